@@ -71,6 +71,7 @@ impl Core {
             tracing::warn!(%error, "the manifest in force cannot be read");
             self.checkpointer.replace_if_damaged(&error);
         }
+        drop(self.note_suspects());
         let untouched = self.published().manifest.closed && !self.checkpointer.is_needed();
         // Reused segments hold old records, which the next open would have to clear.
         let blanked = match untouched || stuck {

@@ -40,8 +40,10 @@ pub(crate) struct KnownDamage {
     rereads: Mutex<Rereads>,
     /// The paths in [`Name::Suspects`]. Held while that file changes, and locked before `found`.
     suspects: Mutex<BTreeSet<PathBuf>>,
-    /// That file has grown since its last sync.
-    is_unsynced: AtomicBool,
+    /// Paths for a job to add to that file. Any thread may find damage, and must not wait for the disk.
+    unnoted: Mutex<BTreeSet<PathBuf>>,
+    /// That job has been started, and has not ended.
+    is_noting: AtomicBool,
     /// The suspects of earlier runs that this one has yet to check.
     unchecked: Mutex<BTreeSet<Name>>,
 }
@@ -70,21 +72,25 @@ impl Shared {
         if is_lasting && is_in_images(file) {
             self.emit(Event::Damaged(shard));
         }
-        if (suspect(file).is_some() || file == Dir::Commits.path()) && !self.is_closing() {
-            // Without the note, the next run knows of it only once it comes across it.
-            drop(self.note_suspect(file));
+        if suspect(file).is_some() || file == Dir::Commits.path() {
+            self.damage.unnoted.lock().insert(file.clone());
         }
     }
 
-    /// The sync is left to the next tick, since any thread may find damage.
-    fn note_suspect(&self, file: &Path) -> Result<()> {
+    /// Adds the new suspects to their file, durably. If that fails, the next run knows of them only
+    /// once it comes across them.
+    pub fn note_suspects(&self) -> Result<()> {
         let mut suspects = self.damage.suspects.lock();
-        if suspects.insert(file.into()) {
-            let list = self.files.open(Name::Suspects, Mode::Create)?;
-            list.write(format!("{}\n", file.display()).as_bytes(), list.size()?)?;
-            self.damage.is_unsynced.store(true, Ordering::SeqCst);
+        let unnoted = std::mem::take(&mut *self.damage.unnoted.lock());
+        let new = unnoted.into_iter().filter(|file| suspects.insert(file.clone()));
+        let lines = String::from_iter(new.map(|file| format!("{}\n", file.display())));
+        if lines.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let list = self.files.open(Name::Suspects, Mode::Create)?;
+        list.write(lines.as_bytes(), list.size()?)?;
+        list.sync()?;
+        self.files.sync_dir(Dir::Top)
     }
 
     /// Removes the list of suspects, unless some such file is damaged or still to be checked.
@@ -136,11 +142,11 @@ impl Core {
 
     /// Has new suspects made durable.
     pub fn sync_suspects_if_due(self: &Arc<Self>) {
-        if self.damage.is_unsynced.swap(false, Ordering::SeqCst) {
+        let is_due = !self.damage.unnoted.lock().is_empty();
+        if is_due && !self.damage.is_noting.swap(true, Ordering::SeqCst) {
             self.spawn(Pool::Wait, |core| {
-                if let Ok(Some(list)) = core.files.try_open(Name::Suspects, Mode::Write) {
-                    drop(list.sync().and_then(|()| core.files.sync_dir(Dir::Top)));
-                }
+                drop(core.note_suspects());
+                core.damage.is_noting.store(false, Ordering::SeqCst);
             });
         }
     }

@@ -249,6 +249,7 @@ fn a_restart_forgets_damage_only_once_the_file_is_whole_again() {
     rig.disk().flip_bit(table.path(), 20, 0);
     rig.open().unwrap();
     rig.store().scan(Scan::all(table.shard().unwrap())).unwrap_err();
+    rig.settle();
     let mut damage_after_a_restart = || {
         rig.kill();
         rig.open().unwrap();
@@ -296,6 +297,7 @@ fn a_restart_forgets_damage_to_history_only_once_it_is_whole_again() {
         let observer = Observer::open_in(rig.process.env(), Default::default()).unwrap();
         let mut feed = observer.feed(Cursor::after(0), &[]).unwrap();
         rig.store().report_damage(&(0..20).find_map(|_| feed.next(1).err()).unwrap());
+        rig.settle();
         let mut damage_after_a_restart = || {
             rig.kill();
             rig.open().unwrap();
@@ -329,4 +331,17 @@ fn a_read_that_fails_once_is_repeated_and_one_that_goes_on_failing_is_damage() {
     assert_eq!(rig.store().damage().len(), 1);
     rig.process.clear_hook();
     rig.store().scan(all).unwrap();
+}
+
+/// That may be a network thread, which a hung disk must not stop.
+#[test]
+fn whoever_reports_damage_waits_for_no_file_and_a_close_still_notes_it() {
+    let mut rig = lived_in(150);
+    let table = rig.disk().names().into_iter().find(|it| it.dir() == Dir::Tables).unwrap();
+    let ((), calls) =
+        rig.process.trace(|| rig.store().report_damage(&table.damaged("it is wrong")));
+    assert!(calls.is_empty(), "{calls:?}");
+    rig.close().unwrap();
+    rig.power_loss(Survival::Nothing);
+    assert!(rig.disk().size(Name::Suspects.path()) > Some(0), "the note is lost");
 }
