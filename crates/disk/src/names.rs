@@ -58,6 +58,12 @@ pub enum Name {
     Manifest(u64),
     /// The pages that a generation wrote.
     Pages(u64),
+    /// The same bytes as that generation's [`Manifest`](Name::Manifest).
+    ManifestTwin(u64),
+    /// The same bytes as that generation's [`Pages`](Name::Pages).
+    PagesTwin(u64),
+    /// A [`ManifestTwin`](Name::ManifestTwin), before it is renamed into place.
+    DraftTwin,
     /// A file of a shard's log.
     Log {
         /// The shard.
@@ -127,6 +133,7 @@ impl Name {
             Name::Suspects | Name::Runs => Dir::Top,
             Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
+            Name::ManifestTwin(_) | Name::PagesTwin(_) | Name::DraftTwin => Dir::Manifests,
             Name::Log { .. } => Dir::Logs,
             Name::Table { .. } => Dir::Tables,
             Name::Partial(..) | Name::Staged(..) => Dir::Staging,
@@ -139,6 +146,16 @@ impl Name {
         match self {
             Name::Log { shard, .. } | Name::Table { shard, .. } => Some(shard),
             _ => None,
+        }
+    }
+
+    /// This file and its twin. It must be a manifest, its draft or its pages.
+    pub fn twins(self) -> [Name; 2] {
+        match self {
+            Name::Manifest(generation) => [self, Name::ManifestTwin(generation)],
+            Name::Pages(generation) => [self, Name::PagesTwin(generation)],
+            Name::Draft(Dir::Manifests) => [self, Name::DraftTwin],
+            _ => panic!("{self:?} has no twin"),
         }
     }
 
@@ -173,6 +190,9 @@ impl Name {
             Name::Suspects => "suspects".into(),
             Name::Manifest(generation) => format!("{generation:010}.manifest"),
             Name::Pages(generation) => format!("{generation:010}.pages"),
+            Name::ManifestTwin(generation) => format!("{generation:010}.manifest-twin"),
+            Name::PagesTwin(generation) => format!("{generation:010}.pages-twin"),
+            Name::DraftTwin => "draft-twin".into(),
             Name::Log { shard, first_seq } => format!("{shard:05}-{first_seq}.log"),
             Name::Table { shard, id } => format!("{shard:05}-{id}.table"),
             Name::Partial(shard, key) => format!("{shard:05}-{key}.partial"),
@@ -193,6 +213,7 @@ impl Name {
                 Name::Ballast,
                 Name::Replica,
                 Name::Draft(dir),
+                Name::DraftTwin,
             ]
             .into_iter()
             .chain([
@@ -208,6 +229,8 @@ impl Name {
             Some((stem, "purged")) => Name::Purged(stem.parse().ok()?),
             Some((stem, "gap")) => Name::Gap(stem.parse().ok()?),
             Some((stem, "pages")) => Name::Pages(stem.parse().ok()?),
+            Some((stem, "manifest-twin")) => Name::ManifestTwin(stem.parse().ok()?),
+            Some((stem, "pages-twin")) => Name::PagesTwin(stem.parse().ok()?),
             Some((stem, extension)) => {
                 let (first, second) = stem.split_once('-')?;
                 let second = second.parse().ok()?;

@@ -67,6 +67,7 @@ impl Scrub {
     }
 
     fn pass(self, service: &Service, env: &Env, is_stopped: impl Fn() -> bool) -> Result<()> {
+        service.replica.store().inspect(|store| store.scrub_manifest());
         let mut pass = Pass { service, env, pace: Pace::new(self.rate), pin: None };
         let mut shards = pass.snapshot()?.written_shards();
         let first = ((env.random)() as usize).checked_rem(shards.len());

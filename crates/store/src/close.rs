@@ -8,7 +8,6 @@ use futures_channel::oneshot;
 
 use crate::core::Core;
 use crate::env::Pool;
-use crate::format::manifest::Manifest;
 use crate::{Cause, Error, Result};
 
 const POLL: Duration = Duration::from_millis(1);
@@ -65,12 +64,7 @@ impl Core {
 
         // The next open of a cleanly closed store does not look for booked space.
         while self.logs.cancel_a_booking() {}
-        let generation = self.published().manifest.generation;
-        let stored = Manifest::read(&self.files, generation);
-        if let Err(error) = stored.and_then(|manifest| manifest.check_pages(&self.files)) {
-            tracing::warn!(%error, "the manifest in force cannot be read");
-            self.checkpointer.replace_if_damaged(&error);
-        }
+        self.checkpointer.renew_if_damaged();
         drop(self.note_suspects());
         let untouched = self.published().manifest.closed && !self.checkpointer.is_needed();
         // Reused segments hold old records, which the next open would have to clear.

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use super::{Disk, File, Mode, STEP_BYTES};
-use crate::names::Name;
+use crate::names::{Dir, Name};
 
 /// A read is repeated this often, unless that takes long: a drive may spend seconds on each try.
 const TRIES: usize = 32;
@@ -33,8 +33,9 @@ impl dyn Disk + '_ {
     ) -> io::Result<T> {
         let dir = name.dir().path();
         let works = || self.size(dir).and_then(|_| self.check_alive(dir)).is_ok();
-        let can_be_spared =
-            name.shard().is_some() || matches!(name, Name::Reserve | Name::Ballast | Name::Runs);
+        let can_be_spared = name.shard().is_some()
+            || name.dir() == Dir::Manifests
+            || matches!(name, Name::Reserve | Name::Ballast | Name::Runs);
         insist(call, || can_be_spared && works())
     }
 

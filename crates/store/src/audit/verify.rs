@@ -1,7 +1,7 @@
 //! Reads every saved byte of a store, and names each file that is wrong.
 //!
 //! The global root attests the shards' roots, those attest their logs, and the manifest's hashes
-//! attest the tables. The manifest and the records after it were checked to make the snapshot.
+//! attest the tables. The records after the manifest were checked to make the snapshot.
 
 use std::cmp::Reverse;
 use std::path::PathBuf;
@@ -87,6 +87,9 @@ pub fn verify(
     let mut damage = tail::check(snapshot)?;
     damage.extend(damage_in(look_again(snapshot.files(), || check_gap(snapshot.files())))?);
     damage.extend(damage_in(Label::read(snapshot.files()).map(drop))?);
+    for error in snapshot.manifest().check_twins(snapshot.files()) {
+        damage.push(error.try_into()?);
+    }
     let mut tasks = all_tasks(snapshot)?;
     // Largest first, so that no long file is left to run alone at the end.
     tasks.sort_by_key(|task| Reverse(task.size()));

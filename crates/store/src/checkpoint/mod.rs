@@ -199,6 +199,17 @@ impl Checkpointer {
         }
     }
 
+    /// Reads back both twins of the manifest in force and of its pages, and does the same.
+    pub fn renew_if_damaged(&self) {
+        let published = self.shared.published();
+        let errors = published.manifest.check_twins(&self.shared.files);
+        // A later checkpoint may have had those files removed.
+        for error in errors.iter().filter(|_| Arc::ptr_eq(&published, &self.shared.published())) {
+            tracing::warn!(%error, "a file of the manifest in force cannot be read back");
+            self.replace_if_damaged(error);
+        }
+    }
+
     /// The checkpoint that closes the store. Nothing else may be running.
     pub fn last(self: &Arc<Self>, clean: bool, done: Done) {
         self.schedule.lock().requests.push(done);

@@ -8,7 +8,7 @@ use super::mend::{Mender, Progress};
 use super::{Checkpointer, Done};
 use crate::catalog::Catalog;
 use crate::env::Pool;
-use crate::format::manifest::{Manifest, Unsynced};
+use crate::format::manifest::{Manifest, Unsynced, remove_twins};
 use crate::format::{Dir, Name};
 use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
 use crate::reclaim::Garbage;
@@ -154,7 +154,7 @@ impl Run {
         manifest.publish(&shared.files, pages).inspect_err(|_| {
             // The next try needs their room. A manifest that has its name may be in force, though.
             if let Ok(None) = shared.files.size(Name::Manifest(generation)) {
-                shared.files.remove(Name::Pages(generation)).ok();
+                remove_twins(&shared.files, Name::Pages(generation)).ok();
             }
         })?;
         Ok(Some(manifest))

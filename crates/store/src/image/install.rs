@@ -68,6 +68,7 @@ impl Destination {
 
         let generation = 1 + highest(files, Dir::Manifests, |name| match name {
             Name::Manifest(generation) | Name::Pages(generation) => generation,
+            Name::ManifestTwin(generation) | Name::PagesTwin(generation) => generation,
             _ => 0,
         })?;
         let decision =

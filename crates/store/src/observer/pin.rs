@@ -4,9 +4,11 @@
 //! starts with all of them, and shrinks once the reader knows its root. So a reader of many hours
 //! holds the files of that root, and none of what is written meanwhile.
 
+use std::sync::Arc;
+
 use crate::disk::{Files, Handle, Lock, Mode};
 use crate::format::Name;
-use crate::format::manifest::Manifest;
+use crate::format::manifest::{Manifest, either_twin};
 use crate::layout::Layout;
 use crate::{Error, Result, Seq, image};
 
@@ -27,6 +29,7 @@ pub(super) struct Fingerprint {
 /// A shared lock on a manifest. While that file stays, the node keeps every file that it names,
 /// and the later logs up to the end of the lock.
 pub(super) struct Pin {
+    files: Arc<Files>,
     file: Handle,
     pub fingerprint: Fingerprint,
 }
@@ -35,7 +38,7 @@ impl Fingerprint {
     /// That of the manifest in force.
     pub fn newest(files: &Files) -> Result<Self> {
         let generation = Layout::newest_generation(files)?;
-        Self::of(&files.open(Name::Manifest(generation), Mode::Read)?, generation)
+        Ok(open_manifest(files, generation)?.1)
     }
 
     fn of(file: &Handle, generation: u64) -> Result<Self> {
@@ -48,16 +51,16 @@ impl Fingerprint {
 
 impl Pin {
     /// Pins the manifest in force.
-    pub fn newest(files: &Files) -> Result<Self> {
+    pub fn newest(files: &Arc<Files>) -> Result<Self> {
         let generation = Layout::newest_generation(files)?;
-        let file = files.open(Name::Manifest(generation), Mode::Read)?;
+        let (file, fingerprint) = open_manifest(files, generation)?;
         // The node looks for pins only once a manifest is no longer in force. So if this one still
         // is, the node has removed nothing that follows it, and will find the lock.
         if !file.try_lock(Lock::Shared, 0..END)? || Layout::newest_generation(files)? != generation
         {
             return Err(moved_on());
         }
-        Ok(Self { fingerprint: Fingerprint::of(&file, generation)?, file })
+        Ok(Self { files: files.clone(), file, fingerprint })
     }
 
     /// Lets go of all that follows `seq`.
@@ -66,7 +69,9 @@ impl Pin {
     }
 
     pub fn manifest(&self) -> Result<Manifest> {
-        Manifest::decode(&self.file.read_all()?, self.fingerprint.generation)
+        let generation = self.fingerprint.generation;
+        let own = self.file.read_all().and_then(|bytes| Manifest::decode(&bytes, generation));
+        own.or_else(|_| Manifest::read(&self.files, generation))
     }
 
     /// Fails unless the manifest is still in the directory. If it is, so was all that it pins,
@@ -83,6 +88,13 @@ impl Pin {
                 .into(),
         ))
     }
+}
+
+fn open_manifest(files: &Files, generation: u64) -> Result<(Handle, Fingerprint)> {
+    either_twin(Name::Manifest(generation), |name| {
+        let file = files.open(name, Mode::Read)?;
+        Fingerprint::of(&file, generation).map(|fingerprint| (file, fingerprint))
+    })
 }
 
 /// The node's side: the highest `seq` that any reader of `manifest` needs, or `None` if it has no

@@ -15,6 +15,7 @@ use crate::audit::Proof;
 use crate::catalog::{Catalog, Info, LogFile, Overview};
 use crate::disk::Files;
 use crate::env::Env;
+use crate::format::manifest::Manifest;
 use crate::format::{Dir, Extent, Name, entry};
 use crate::layout::Layout;
 use crate::log::{Reader, history_segments};
@@ -343,6 +344,10 @@ impl Snapshot {
         sound
             .then_some(tree)
             .ok_or_else(|| manifest.damaged("the shards' roots do not lead to the global root"))
+    }
+
+    pub(crate) fn manifest(&self) -> &Manifest {
+        &self.pinned.view.base.manifest
     }
 
     pub(crate) fn files(&self) -> &Arc<Files> {

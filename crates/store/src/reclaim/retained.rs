@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::history::Start;
 use crate::disk::{Files, Mode};
-use crate::format::manifest::Manifest;
+use crate::format::manifest::{Manifest, remove_twins};
 use crate::format::{Dir, Name};
 use crate::observer::pinned_through;
 use crate::space::{Room, SpaceGuard};
@@ -98,28 +98,25 @@ impl Retained {
     pub fn open(files: &Files, current: &Manifest, mut orphans: Vec<Garbage>) -> Result<Self> {
         let mut reclaimer = Self::default();
         reclaimer.add_manifest(current);
-        for name in files.list(Dir::Manifests)? {
-            match name {
-                Name::Pages(generation) => drop(reclaimer.page_files.insert(generation)),
-                Name::Manifest(generation) if generation < current.generation => {
-                    match Manifest::read(files, generation) {
-                        Ok(manifest) => reclaimer.add_manifest(&manifest),
-                        // A reader may have read it, so it is taken to need all that it could.
-                        Err(error) if error.is_unreadable() => {
-                            let kept = Kept {
-                                next_table: current.next_table,
-                                first_segment: 0,
-                                page_files: pages_through(files, generation)?,
-                                through: Seq::MAX,
-                            };
-                            reclaimer.manifests.insert(generation, kept);
-                        }
-                        // No reader can be using it either.
-                        Err(Error::Damaged { .. }) => files.remove(name)?,
-                        Err(error) => return Err(error),
-                    }
+        reclaimer.page_files.extend(pages_through(files, u64::MAX)?);
+        for generation in
+            Manifest::generations(files)?.into_iter().filter(|&it| it < current.generation)
+        {
+            match Manifest::read(files, generation) {
+                Ok(manifest) => reclaimer.add_manifest(&manifest),
+                // A reader may have read it, so it is taken to need all that it could.
+                Err(error) if error.is_unreadable() => {
+                    let kept = Kept {
+                        next_table: current.next_table,
+                        first_segment: 0,
+                        page_files: pages_through(files, generation)?,
+                        through: Seq::MAX,
+                    };
+                    reclaimer.manifests.insert(generation, kept);
                 }
-                _ => {}
+                // No reader can be using it either.
+                Err(Error::Damaged { .. }) => remove_twins(files, Name::Manifest(generation))?,
+                Err(error) => return Err(error),
             }
         }
         orphans.iter_mut().for_each(|file| file.is_guess = matches!(file.name, Name::Log { .. }));
@@ -186,20 +183,26 @@ impl Retained {
             self.manifests.range(..self.current).map(|(&generation, _)| generation).collect();
         for (at, generation) in old.into_iter().enumerate() {
             let name = Name::Manifest(generation);
-            let file = files.try_open(name, Mode::Write)?;
-            if let Some(file) = &file
-                && let Some(through) = pinned_through(file)?
-            {
+            let (mut locked, mut pinned) = (Vec::new(), None);
+            for twin in name.twins() {
+                let file = match files.try_open(twin, Mode::Write) {
+                    Err(error) if error.is_unreadable() => None,
+                    file => file?,
+                };
+                pinned = pinned.max(file.as_ref().map(pinned_through).transpose()?.flatten());
+                locked.extend(file);
+            }
+            if let Some(through) = pinned {
                 if !(force_oldest && at == 0) {
                     self.manifests
                         .entry(generation)
                         .and_modify(|kept| kept.through = kept.through.min(through));
-                    kept_bytes += file.size()?;
+                    kept_bytes += size_of_twins(files, name)?;
                     continue;
                 }
                 tracing::warn!(generation, "ended a reader's pin, which held too much space");
             }
-            files.remove(name)?;
+            remove_twins(files, name)?;
             // A crash must not bring it back without its files, to stand in for a lost successor.
             files.sync_dir(Dir::Manifests)?;
             self.manifests.remove(&generation);
@@ -209,11 +212,11 @@ impl Retained {
         for generation in
             self.page_files.iter().copied().filter(|file| !needed(file)).collect::<Vec<_>>()
         {
-            files.remove(Name::Pages(generation))?;
+            remove_twins(files, Name::Pages(generation))?;
             self.page_files.remove(&generation);
         }
         for &generation in self.page_files.difference(&self.manifests[&self.current].page_files) {
-            kept_bytes += files.size(Name::Pages(generation))?.unwrap_or(0);
+            kept_bytes += size_of_twins(files, Name::Pages(generation))?;
         }
         Ok(kept_bytes)
     }
@@ -236,10 +239,14 @@ impl Retained {
     }
 }
 
+fn size_of_twins(files: &Files, name: Name) -> Result<u64> {
+    name.twins().into_iter().map(|twin| Ok(files.removable_size(twin)?.unwrap_or(0))).sum()
+}
+
 /// The files of pages that the manifest of `generation` could name.
 fn pages_through(files: &Files, generation: u64) -> Result<BTreeSet<u64>> {
     let earlier = |name| match name {
-        Name::Pages(number) if number <= generation => Some(number),
+        Name::Pages(number) | Name::PagesTwin(number) if number <= generation => Some(number),
         _ => None,
     };
     Ok(files.list(Dir::Manifests)?.into_iter().filter_map(earlier).collect())

@@ -208,6 +208,11 @@ impl Store {
         self.core.checkpointer.replace_if_damaged(error);
     }
 
+    /// Reads back all files of the manifest in force. If one is damaged, the next checkpoint replaces it.
+    pub fn scrub_manifest(&self) {
+        self.core.checkpointer.renew_if_damaged();
+    }
+
     /// Takes note that these `files` of `shard` were read, and are whole. Its damage is forgotten,
     /// unless it is in another file that is still there, such as a newer one.
     pub fn report_whole(&self, shard: ShardId, files: &[Name]) {

@@ -219,7 +219,8 @@ impl SpaceGuard {
     /// Keeps room for a checkpoint of a `catalog` whose pages take `page_bytes`, or a quarter more.
     pub fn keep_for_checkpoint(&self, catalog: &Catalog, page_bytes: u64) {
         let (shards, mut level) = (catalog.written().count() as u64, self.level.lock());
-        level.checkpoint = Room::file(page_bytes + page_bytes / 4) + Room::file(1);
+        let each_twin = Room::file(page_bytes + page_bytes / 4) + Room::file(1);
+        level.checkpoint = each_twin + each_twin;
         level.shards = shards;
     }
 

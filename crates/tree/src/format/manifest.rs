@@ -10,6 +10,7 @@
 mod lists;
 mod page_file;
 mod spent;
+mod twins;
 mod unsynced;
 
 use std::collections::BTreeSet;
@@ -19,13 +20,14 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use lists::Directory;
 pub use page_file::PageFile;
+pub use twins::{either_twin, remove_twins};
 pub(crate) use unsynced::Cohort;
 pub use unsynced::{LogId, Unsynced};
 
 use super::record::Position;
-use super::{Dir, Name, VERSION, Versioned};
+use super::{Name, VERSION, Versioned};
 use crate::catalog::{Catalog, Clients, Overview, Pages, Trace};
-use crate::disk::{Files, Handle, Mode};
+use crate::disk::{Files, Handle};
 use crate::{Result, Root, limits};
 
 /// One generation of a store's checkpointed state.
@@ -71,12 +73,7 @@ fn hash(bytes: &[u8]) -> Root {
 }
 
 impl PageRef {
-    /// Not through the cache of handles, where it would hold the file's space once it is removed.
-    fn open(&self, files: &Files) -> Result<Handle> {
-        files.open(Name::Pages(self.generation), Mode::Read)
-    }
-
-    fn read<T>(&self, file: &Handle, decode: impl Fn(&[u8]) -> Option<T>) -> Result<T> {
+    fn read_in<T>(&self, file: &Handle, decode: impl Fn(&[u8]) -> Option<T>) -> Result<T> {
         let Self { offset, len, .. } = *self;
         let bytes = file.read(offset, len as usize)?;
         let page = (hash(&bytes) == self.hash).then(|| decode(&bytes)).flatten();
@@ -146,22 +143,8 @@ impl Manifest {
         assert_eq!(self.version, VERSION, "only the current format is written");
         if !pages.is_empty() {
             pages.write(files)?;
-            files.sync_dir(Dir::Manifests)?;
         }
-        files.publish(Name::Manifest(self.generation), &super::seal_versioned(self))
-    }
-
-    /// The generations in the directory, oldest first. Empty if there is no such directory.
-    pub fn generations(files: &Files) -> Result<Vec<u64>> {
-        let generation =
-            |name| if let Name::Manifest(generation) = name { Some(generation) } else { None };
-        Ok(files.list(Dir::Manifests)?.into_iter().filter_map(generation).collect())
-    }
-
-    /// Reads one generation.
-    pub fn read(files: &Files, generation: u64) -> Result<Manifest> {
-        let name = Name::Manifest(generation);
-        Self::decode(&files.open(name, Mode::Read)?.read_all()?, generation)
+        twins::publish(files, self.generation, &super::seal_versioned(self))
     }
 
     /// Reads the bytes of a manifest file.
@@ -201,15 +184,6 @@ impl Manifest {
         Ok(catalog)
     }
 
-    /// Reads all pages back, and keeps none of the clients' while it reads the next.
-    pub fn check_pages(mut self, files: &Files) -> Result<()> {
-        let places = self.client_pages.iter_mut().chain(&mut self.trace_pages);
-        for place in places.filter_map(Option::take) {
-            place.read(&place.open(files)?, |_| Some(()))?;
-        }
-        self.catalog(files, None).map(drop)
-    }
-
     fn directory(&self, page: usize) -> Option<&lists::Directory> {
         self.directories.get(page)?.as_ref()
     }
@@ -229,7 +203,7 @@ impl Manifest {
         (&manifest.trace_pages, &catalog.clients.traces.pages)
     }
 
-    /// The size of all its pages, which is the most that a checkpoint of this catalog writes.
+    /// The size of all its pages, which is the most that a checkpoint writes to each twin.
     pub fn page_bytes(&self) -> u64 {
         let lists = self.directories.iter().flatten().map(|directory| directory.bytes);
         self.pages().map(|page| page.len).chain(lists).sum()

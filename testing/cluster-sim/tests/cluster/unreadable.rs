@@ -180,7 +180,7 @@ fn a_read_error_that_passes_lets_no_image_replace_another_store() {
     cluster.wait_for("a refusal", |it| it.nodes[node].why_closed.contains("another store"));
     cluster.wait_for("the next try", |it| it.nodes[node].store().is_some());
     cluster.nodes[node].process.set_hook(|call| match (call.kind, call.name()) {
-        (CallKind::Read, Some(Name::Manifest(_))) => Fault::Fail,
+        (CallKind::Read, Some(Name::Manifest(_) | Name::ManifestTwin(_))) => Fault::Fail,
         _ => Fault::None,
     });
     cluster.run_for(ms(5000));
@@ -225,10 +225,13 @@ fn a_log_with_a_bad_inode_is_repaired_once_the_peers_have_flushed_theirs() {
 }
 
 #[test]
-#[should_panic(expected = "waited in vain for a repair")]
-fn a_manifest_with_a_bad_inode_is_repaired() {
-    let (mut cluster, _) = with_bad_inode(false, |it| matches!(it, Name::Manifest(_)));
-    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+fn a_manifest_with_a_bad_inode_is_read_from_its_twin() {
+    let (mut cluster, node) = with_bad_inode(false, |it| matches!(it, Name::Manifest(_)));
+    cluster.add_client(ms(10));
+    cluster.run_for(ms(5000));
+    cluster.nodes[node].store().unwrap().checkpoint().unwrap();
+    cluster.await_health();
+    cluster.finish();
 }
 
 /// Nothing is written, so no write can fail. An error on a file system that lives may pass.

@@ -12,7 +12,7 @@ use shardroot_store::{Commit, Error, Options, Scan, Store};
 use crate::{Context, on_commit_log, put_in, roomy_options, strike_once};
 
 #[derive(Clone, Copy, Debug)]
-enum Harm {
+pub enum Harm {
     Flip(u64, u8),
     Cut(u64),
     ZeroSector(usize),
@@ -20,7 +20,7 @@ enum Harm {
 }
 
 impl Harm {
-    fn inflict(self, disk: &SimDisk, name: Name) {
+    pub fn inflict(self, disk: &SimDisk, name: Name) {
         match self {
             Harm::Flip(offset, bit) => disk.flip_bit(name.path(), offset, bit),
             Harm::Cut(size) => disk.truncate(name.path(), size),
@@ -34,7 +34,7 @@ impl Harm {
     }
 
     /// Harm all over the part of a file that ends at `end`.
-    fn many(bytes: &[u8], end: usize, rng: &mut Rng) -> Vec<Harm> {
+    pub fn many(bytes: &[u8], end: usize, rng: &mut Rng) -> Vec<Harm> {
         let used: Vec<u64> = (0..end).filter(|&at| bytes[at] != 0).map(|at| at as u64).collect();
         let (Some(&first), Some(&last)) = (used.first(), used.last()) else {
             return vec![Harm::Remove];
@@ -221,7 +221,7 @@ fn a_store_that_lost_its_manifest_is_never_made_afresh() {
     rig.save(3);
     rig.power_loss(Survival::Nothing);
     assert!(rig.disk().names().iter().all(|name| name.shard().is_none()));
-    rig.disk().remove(Name::Manifest(1).path());
+    Name::Manifest(1).twins().into_iter().for_each(|name| rig.disk().remove(name.path()));
     assert_names(&rig.open().unwrap_err(), Name::Manifest(1), Harm::Remove);
 }
 

@@ -81,21 +81,24 @@ impl PageFile {
         pages.iter().enumerate().map(place).collect()
     }
 
-    /// Writes the file and syncs it. Its directory entry is not yet durable.
+    /// Writes the file and its twin, and syncs them. Their directory entries are not yet durable.
     pub(super) fn write(self, files: &Files) -> Result<()> {
-        let file = files.open(Name::Pages(self.generation), Mode::Create)?;
+        let [first, twin] = Name::Pages(self.generation).twins();
+        let twins = [files.open(first, Mode::Create)?, files.open(twin, Mode::Create)?];
         let (mut bytes, mut offset) = (self.bytes, 0);
         for page in self.deferred {
             if bytes.len() >= BUFFER {
-                file.write_in_steps(&bytes, offset)?;
+                twins.iter().try_for_each(|file| file.write_in_steps(&bytes, offset))?;
                 offset += bytes.len() as u64;
                 bytes.clear();
             }
             page(&mut bytes);
         }
         assert_eq!(offset + bytes.len() as u64, self.len, "a page serializes the same each time");
-        file.write_in_steps(&bytes, offset)?;
-        file.set_size(self.len)?;
-        file.sync()
+        twins.iter().try_for_each(|file| {
+            file.write_in_steps(&bytes, offset)?;
+            file.set_size(self.len)?;
+            file.sync()
+        })
     }
 }

@@ -19,9 +19,8 @@ impl Manifest {
     /// But on a disk that `is_desperate`, no page may die in a file that stays. And a file that is
     /// missing or has been shortened must never be named again.
     pub fn spent_files(&self, files: &Files, is_desperate: bool) -> Result<BTreeSet<u64>> {
-        let lists = self.directories.iter().flatten().flat_map(|it| it.lists());
         let mut used = BTreeMap::<u64, (u64, u64)>::new();
-        for page in self.pages().chain(lists) {
+        for page in self.pages_and_lists() {
             let (live, end) = used.entry(page.generation).or_default();
             (*live, *end) = (*live + page.len, (page.offset + page.len).max(*end));
         }
@@ -30,7 +29,8 @@ impl Manifest {
         }
         let (mut spent, mut shortened, mut stored) = (BTreeSet::new(), BTreeSet::new(), 0);
         for (&generation, &(live, end)) in &used {
-            let size = files.size(Name::Pages(generation))?.unwrap_or(0);
+            let [first, twin] = Name::Pages(generation).twins().map(|it| files.removable_size(it));
+            let size = first?.min(twin?).unwrap_or(0);
             stored += size;
             if size < end {
                 shortened.insert(generation);
