@@ -10,6 +10,7 @@ use crate::checkpoint::Checkpointer;
 use crate::close::Closer;
 use crate::disk::Handle;
 use crate::env::Pool;
+use crate::health::Health;
 use crate::maintenance::Maintenance;
 use crate::pipeline::Pipeline;
 use crate::reclaim::Reclaimer;
@@ -27,6 +28,7 @@ pub(crate) struct Core {
     pub reclaimer: Arc<Reclaimer>,
     pub maintenance: Arc<Maintenance>,
     pub expirer: Arc<Expirer>,
+    pub health: Health,
     /// The lock that keeps out a second writer.
     pub writer_lock: Mutex<Option<Handle>>,
     pub closer: Mutex<Closer>,
@@ -65,6 +67,7 @@ impl Core {
         }
         self.maintenance.tick();
         self.expirer.tick();
+        self.watch_disk();
         self.reread_if_due();
         self.sync_suspects_if_due();
         self.spawn_after(TICK, Pool::Commit, |core| core.tick());

@@ -30,6 +30,7 @@ mod close;
 mod core;
 mod delivery;
 mod governor;
+mod health;
 pub mod image;
 pub mod layout;
 mod ledger;
@@ -61,6 +62,7 @@ pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appe
 pub use delivery::{Delivery, Sending};
 pub use error::{Cause, CommitError, Error, Flaw, Result};
 pub use governor::{Charge, Memory, Use};
+pub use health::{DiskHealth, Trial};
 pub use maintenance::{Compacted, ShardStats, StorageStats};
 pub use open::{Recovery, connection_limit};
 pub use options::Options;

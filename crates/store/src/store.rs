@@ -265,7 +265,12 @@ impl Store {
     /// `flushes` or `checkpoints`, while the disk fails those, and not for lack of room. They are tried
     /// again, and unless they succeed commits stop sooner or later.
     pub fn failing_work(&self) -> Option<&'static str> {
-        self.core.governor.failing_work()
+        match self.disk_health() {
+            crate::DiskHealth::FailsCheckpoints => Some("checkpoints"),
+            crate::DiskHealth::FailsFlushes => Some("flushes"),
+            crate::DiskHealth::FailsCommits | crate::DiskHealth::Dead => Some("commits"),
+            _ => None,
+        }
     }
 
     /// The account of the memory that peers, readers and watchers make this process hold.

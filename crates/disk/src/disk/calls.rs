@@ -10,7 +10,8 @@ pub struct CallWatch {
 }
 
 impl CallWatch {
-    pub(super) fn during<T>(&self, call: impl FnOnce() -> T) -> T {
+    /// Counts `call` as under way while it runs.
+    pub fn during<T>(&self, call: impl FnOnce() -> T) -> T {
         let count = &self.under_way[self.generation.load(SeqCst) % 2];
         count.fetch_add(1, SeqCst);
         let result = call();

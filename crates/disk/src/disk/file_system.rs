@@ -133,6 +133,12 @@ impl FileSystem {
     }
 }
 
+/// Whether ext4 has stopped itself after an error. From Linux 6.15 on it does not turn read-only then.
+pub(super) fn has_stopped(dir: BorrowedFd<'_>) -> bool {
+    let says_so = |all: String| all.split(',').any(|it| matches!(it, "emergency_ro" | "shutdown"));
+    mount_options(dir).is_some_and(says_so)
+}
+
 /// The spellings are those of ext4, btrfs, F2FS, NILFS, ReiserFS, overlays, and XFS before Linux 4.19.
 fn hazard_of(option: &str) -> Option<Hazard> {
     match option {

@@ -12,6 +12,7 @@ mod os;
 mod page_cache;
 mod power_loss;
 mod relief;
+mod trial;
 mod unreadable;
 mod watch;
 
@@ -68,6 +69,15 @@ pub trait Disk: Send + Sync {
     /// As [`File::check_alive`], for a directory.
     fn check_alive(&self, _path: &Path) -> io::Result<()> {
         Ok(())
+    }
+    /// False if a directory is seen to take no changes. This never causes a write, as
+    /// [`check_alive`](Self::check_alive) does to the journal of an idle file system.
+    fn looks_writable(&self, _path: &Path) -> bool {
+        true
+    }
+    /// False if the device fails a read of the start of a file, whatever the cache holds.
+    fn looks_attached(&self, _path: &Path) -> bool {
+        true
     }
     /// The file system's size and free space.
     fn space(&self) -> io::Result<Space>;

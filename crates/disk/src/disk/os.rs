@@ -14,16 +14,16 @@ use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{
-    Advice, AtFlags, CWD, FallocateFlags, OFlags, ResolveFlags, Stat, StatxFlags, fallocate,
-    mkdirat, openat, openat2, renameat, statat, statx, unlinkat,
+    Access, Advice, AtFlags, CWD, FallocateFlags, OFlags, ResolveFlags, Stat, StatxFlags, accessat,
+    fallocate, mkdirat, openat, openat2, renameat, statat, statx, unlinkat,
 };
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
 use super::claim::Claim;
-use super::file_system::FileSystem;
+use super::file_system::{self, FileSystem};
 use super::power_loss::{Doubt, check_outlives_power_loss};
 use super::watch::{Disturbance, OsWatch};
-use super::{Disk, File, Lock, Mode, PageCache, Space, Watch, forks, liveness};
+use super::{Disk, File, Lock, Mode, PAGE, PageCache, Space, Watch, forks, liveness};
 use crate::names::{Dir, Name};
 
 /// A directory on a real file system. Until it is [claimed](Disk::claim), each call looks the path
@@ -244,6 +244,23 @@ impl Disk for OsDisk {
 
     fn check_alive(&self, path: &Path) -> io::Result<()> {
         liveness::check(self.open_dir(path)?)
+    }
+
+    fn looks_writable(&self, path: &Path) -> bool {
+        let is_top = path.as_os_str().is_empty();
+        self.at(path, |dir, path| {
+            accessat(dir, path, Access::WRITE_OK, AtFlags::EACCESS).is_ok()
+                && !(is_top && file_system::has_stopped(dir))
+        })
+    }
+
+    fn looks_attached(&self, path: &Path) -> bool {
+        #[repr(align(4096))]
+        struct Page([u8; PAGE as usize]);
+        let read = |file| Ok(pread(file, &mut Page([0; _]).0, 0)?);
+        let read = self.open_untouched(path, OFlags::RDONLY | OFlags::DIRECT, 0).and_then(read);
+        // The file may have gone meanwhile, and a file system need not have direct reads.
+        !read.is_err_and(|error| !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EINVAL)))
     }
 
     fn space(&self) -> io::Result<Space> {

@@ -24,6 +24,11 @@ pub(crate) use retry::{Backoff, Retry};
 use self::background::Background;
 use self::congestion::Congestion;
 use self::throttle::Throttle;
+use crate::DiskHealth;
+
+/// A failed batch counts until another is saved, and for this long at least: the disk may fail only
+/// some shards.
+const FAILURE_LASTS: Duration = Duration::from_secs(10);
 
 /// With no commit for this long, the store is idle, and background work need not hold back.
 const IDLE: Duration = Duration::from_secs(1);
@@ -75,6 +80,8 @@ pub(crate) struct Governor {
     opened: Duration,
     /// When the last batch was saved, in microseconds; 0 before the first.
     last_batch: AtomicU64,
+    /// The same for the last that the disk failed.
+    failed_batch: AtomicU64,
 }
 
 impl Governor {
@@ -91,6 +98,7 @@ impl Governor {
             background: Mutex::new(Background::new(cores)),
             opened: now,
             last_batch: AtomicU64::new(0),
+            failed_batch: AtomicU64::new(0),
         }
     }
 
@@ -143,11 +151,29 @@ impl Governor {
         self.disk_fails[backlog as usize].store(fails, Ordering::Relaxed);
     }
 
-    /// The work that the disk fails, for want of which commits stop sooner or later.
-    pub fn failing_work(&self) -> Option<&'static str> {
-        let works = [(Backlog::Logs, "flushes"), (Backlog::Replay, "checkpoints")];
+    /// Notes when the disk failed a batch, and not for lack of room, or that it has been mended.
+    pub fn note_failed_batch(&self, at: Option<Duration>) {
+        self.failed_batch
+            .store(at.map_or(0, |at| (at.as_micros() as u64).max(1)), Ordering::Relaxed);
+    }
+
+    /// What the store's own work says of the disk.
+    pub fn failed_work(&self, now: Duration) -> DiskHealth {
         let fails = |backlog: Backlog| self.disk_fails[backlog as usize].load(Ordering::Relaxed);
-        works.into_iter().find_map(|(backlog, work)| fails(backlog).then_some(work))
+        let failed = self.failed_batch.load(Ordering::Relaxed);
+        let is_past = || {
+            self.last_batch.load(Ordering::Relaxed) > failed
+                && now >= Duration::from_micros(failed) + FAILURE_LASTS
+        };
+        if failed > 0 && !is_past() {
+            DiskHealth::FailsCommits
+        } else if fails(Backlog::Logs) {
+            DiskHealth::FailsFlushes
+        } else if fails(Backlog::Replay) {
+            DiskHealth::FailsCheckpoints
+        } else {
+            DiskHealth::Sound
+        }
     }
 
     /// The highest pressure of any backlog.

@@ -107,6 +107,7 @@ impl Opening {
             reclaimer,
             maintenance,
             writer_lock: Mutex::new(Some(writer_lock)),
+            health: Default::default(),
             closer: Mutex::default(),
         });
         // Before any reclaim, which would take the logs' parts for unneeded.

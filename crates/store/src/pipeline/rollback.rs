@@ -22,8 +22,12 @@ impl Pipeline {
         let unsaved: Vec<Record> = durable.filter_map(|flight| flight.record.clone()).collect();
         drop(state);
 
-        if failure.as_ref().is_some_and(|failure| failure.cause == Cause::DiskFull) {
-            self.shared.space.give_up_reserve();
+        match failure.as_ref().map(|failure| failure.cause) {
+            Some(Cause::DiskFull) => self.shared.space.give_up_reserve(),
+            Some(Cause::DiskError) => {
+                self.shared.governor.note_failed_batch(Some(self.shared.now()))
+            }
+            _ => {}
         }
         let last =
             unsaved.last().map_or_else(|| self.shared.ledger.lock().saved(), Record::position);

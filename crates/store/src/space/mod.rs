@@ -263,6 +263,12 @@ impl SpaceGuard {
         self.refuses_puts(self.look())
     }
 
+    /// The same, but it leaves no trace, so it starts no reclaiming in an idle store.
+    pub fn looks_full(&self) -> bool {
+        let space = self.space();
+        self.refuses_puts(Level { space, ..self.level() })
+    }
+
     fn refuses_puts(&self, level: Level) -> bool {
         self.is_capped.load(Ordering::Relaxed) || self.shows_full(level)
     }

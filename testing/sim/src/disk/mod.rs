@@ -72,6 +72,11 @@ impl SimDisk {
         self.volume().power_loss(survival);
     }
 
+    /// Has the file system turn read-only until the next power loss, as it does after a fatal error.
+    pub fn abort(&self) {
+        self.volume().has_failed = true;
+    }
+
     /// As `sync(1)`. Sectors that a failed sync dropped stay dropped.
     pub fn sync_everything(&self) {
         self.volume().sync_everything();

@@ -161,6 +161,10 @@ impl Disk for View {
         self.disk().volume().check_alive()
     }
 
+    fn looks_writable(&self, path: &Path) -> bool {
+        self.check_alive(path).is_ok()
+    }
+
     fn page_cache(&self) -> Option<PageCache> {
         self.disk().volume().page_cache
     }
