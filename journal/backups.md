@@ -121,3 +121,19 @@ The history is kept for a damaged parent too, so a wrong sorting costs space and
 The plain cure for silence, object_store's `read_timeout`, also runs while a body is sent (reqwest's issue 2784). At 30 s it would fail every pack of 16 MiB
 under 0.5 MiB/s, for ever. So uploads have a limit of their own: 30 s and a second for each MiB, with that second eight times longer after each try that ran out.
 A pack of 4 MiB to a mock that reads 80 kB/s was sent twice, and the backup ended after 88 s.
+
+## Forks
+
+Each fix of `bugs/043` added one more name of the disk, and a clone could share that too. No name can say which copy is real, but the second copy's backup proves that there are two.
+
+| Once it has | Outcome |
+|---|---|
+| Refuse it, as before | The real store has no backups, and a restore gives the clone |
+| Also refuse restores while a note names the newest backup | The prototype. By reading, the clone's next backup ends the dispute |
+| Give both copies' records numbers in one run | Not built. Prunes need no lock only because backup `n + 1` builds on `n` |
+| Give the second copy a place inside the place | Chosen. Every command already works on it. It costs a second full copy |
+
+A lone node's schedule hid the fork: while a clone renewed the lease, the original never made a backup, and took the clone's for its own. So a node with no peers now takes the lease
+back at once, and backs up. A copy of three cannot do that, since the holder may be its peer, and it cannot call a lower `seq` a fork, since it may be catching up.
+
+At first a restore listed `leases` twice, which failed a test that counts requests. It now lists them once.

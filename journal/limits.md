@@ -33,6 +33,11 @@ first, so it serves in the second, until a peer reaches it.
 
 It may write nothing, so after a crash the node has the same bytes as if it had never come, and its repeat is the same request as a first attempt. `bugs/137` has the challenges.
 
+## A perfect clone that backs up first
+
+A store is stopped, and its disk is copied to one that has the same name or none. In one run the original is mounted again, and in the other the copy. Then one commit and one backup
+are made. Every byte and name that the backup can read is the same in both. The first must be accepted and restored, so the second is too, until the original's next backup shows the fork.
+
 ## Two of three disks at once
 
 A commit is saved once A and B have it, while C is down. Then A's and B's disks go back to copies from before it, and all three start. That is the state

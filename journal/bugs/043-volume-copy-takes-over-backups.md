@@ -1,6 +1,6 @@
 # 43. A block-level copy passed as its backups' owner
 
-Status: partly fixed
+Status: fixed
 Found by: the review of 5e87bd0
 Last fix tried by: the tester of the clients' and backups' fixes, who ran it
 
@@ -29,12 +29,8 @@ mounted.
 LVM and RAID have names of their own, in `dm/uuid` and `md/uuid`, and a clone of the whole disk keeps them. They would tell only a copy to a new volume. That was not built: the kernel at hand has neither driver, and a name that
 proved unsteady would stop the real owner's backups. The disks under such a volume, or a btrfs of several, change while it stays the same.
 
-The rest cannot be fixed. Stop a store, and copy its disk to one that has the same name or none. In one run the original is
-mounted again, and in the other the copy. Then one commit and one backup are made. Every byte and every name that the backup can
-read is the same in both runs, and the first must be accepted, so the second is too.
+A clone on a disk of the same name, or none, must be accepted: see [the limits](../limits.md#a-perfect-clone-that-backs-up-first). But the original's next backup shows that there are two,
+and from then on [no restore chooses](../backups.md#forks). The tests are in `forks.rs`. 0.3.0 fails each of these scripts in CI: lose/clone-on-a-twin-disk-takes-over-backups,
+lose/schedule-believes-a-clone and lose/cluster-restore-chooses-a-fork.
 
 **Cost.** A volume that moves to another disk, or to another device and another path at once, needs `--take-over` once.
-
-Known issue: A block-level clone of a lone store passes as the owner of its backups if it has the original's path or device number, and its disk shows the same serial number or none, as under LVM, RAID or a btrfs of several disks. If it commits and backs up first, the original is refused until `backup --take-over`. Give a clone another place.
-
-Expected to fail: lose/clone-on-a-twin-disk-takes-over-backups

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use shardroot_store::catalog::Lineage;
 use shardroot_store::disk::Files;
 use shardroot_store::format::{VERSION, purge_mark};
 use shardroot_store::image::{Image, Source};
@@ -36,6 +37,8 @@ pub enum Ended {
     Behind(Seq),
     /// Another backup took its number.
     Overtaken,
+    /// The store has [forked](crate::fork), as this says.
+    Forked(String),
 }
 
 /// What one try hands on to the next.
@@ -113,7 +116,10 @@ impl Attempt<'_> {
         if let Some(ahead) = last.as_ref().filter(is_ahead).filter(|_| may_wait) {
             return Ok(Ended::Behind(ahead.head.seq));
         }
-        let mut scene = self.survey(snapshot, numbers, last)?;
+        let mut scene = match self.survey(snapshot, numbers, last)? {
+            Ok(scene) => scene,
+            Err(fork) => return Ok(Ended::Forked(fork)),
+        };
         scene.stock.0.retain(|pack, _| !progress.damaged.contains(pack));
         // The commits that an earlier try copied may have what has been purged since.
         let marks = (scene.purge, scene.copy);
@@ -142,7 +148,13 @@ impl Attempt<'_> {
         }
     }
 
-    fn survey(&self, snapshot: Snapshot, numbers: Numbers, last: Option<Record>) -> Result<Scene> {
+    /// The inner error is that of [`line::continued`].
+    fn survey(
+        &self,
+        snapshot: Snapshot,
+        numbers: Numbers,
+        last: Option<Record>,
+    ) -> Result<Result<Scene, String>> {
         let (place, owner) = (self.place, Owner::of(&snapshot)?);
         let stock = Stock::list(place)?;
         let newest = last.as_ref().filter(|last| last.number == numbers.newest());
@@ -152,7 +164,10 @@ impl Attempt<'_> {
         let image = contents.as_ref().map(|contents| &contents.image);
         let continued =
             |last| line::continued(place, (last, image), (&snapshot, &owner), self.scope.take_over);
-        let line = last.as_ref().map(continued).transpose()?.flatten();
+        let line = match last.as_ref().map_or(Ok(Ok(None)), continued)? {
+            Ok(line) => line,
+            Err(fork) => return Ok(Err(fork)),
+        };
         // A purge ends only once no pin is older, so the snapshot is from after the one that it marks.
         let purge = purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?;
         let copy = line::copy_of(&snapshot);
@@ -170,7 +185,7 @@ impl Attempt<'_> {
             Some(last) if noted.is_some() && last.number == numbers.newest() => last.last_full(),
             _ => numbers.last_full(place),
         };
-        Ok(Scene {
+        Ok(Ok(Scene {
             snapshot,
             owner,
             numbers,
@@ -183,7 +198,7 @@ impl Attempt<'_> {
             purge,
             copy,
             was_purged,
-        })
+        }))
     }
 
     /// The newest backup, if it is all that a new one would be.
@@ -251,6 +266,7 @@ impl Attempt<'_> {
             time: snapshot.env().clock.wall_micros(),
             current_at: self.latest.current_at,
             line: line.unwrap_or(number),
+            writer_line: image.line(),
             owner: Some(scene.owner),
             store_bytes,
             image: record::store_image(&packer, image)?,
@@ -367,7 +383,7 @@ impl Attempt<'_> {
         }
         if let Some((copied, end)) = earlier
             && copied.base == begun.base
-            && !history::leaves(snapshot, end)?
+            && history::lineage(snapshot, end)? == Lineage::Follows
         {
             begun = copied.clone();
         }

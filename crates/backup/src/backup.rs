@@ -4,6 +4,7 @@ use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
 use crate::attempt::{Attempt, Ended, Progress};
+use crate::fork::{self, Forks};
 use crate::latest::{Latest, Look};
 use crate::pack::{PackId, Stock};
 use crate::record::{Numbers, Record};
@@ -94,12 +95,28 @@ pub fn backup_latest(
     work: &Work,
 ) -> Result<Made> {
     let mut progress = Progress::avoiding(damaged);
+    // A fork that is found after this was not the operator's to settle.
+    let disputed = if scope.take_over { Forks::list(place)?.open() } else { None };
+    let settle = |made: &Made| disputed.map_or(Ok(()), |it| fork::settle(place, it, made.number));
     let running = scope.full.then(|| place.share_full_packs()).flatten();
     let (mut least_lacking, mut in_vain, mut overtaken, mut outrun) = (u64::MAX, 0, 0, 0);
     loop {
         let attempt = Attempt { latest: &latest, place, scope, work };
         latest = match attempt.run(&mut progress) {
-            Ok(Ended::Made(made)) => return Ok(made),
+            Ok(Ended::Made(made)) => return settle(&made).map(|()| made),
+            Err(Error::Gap { made, after, why }) => {
+                return settle(&made).and(Err(Error::Gap { made, after, why }));
+            }
+            Ok(Ended::Forked(why)) => {
+                let fork = fork::note(place)?;
+                let branch = place.inside(&fork::branch(fork))?;
+                let outcome = match backup_latest(latest, look, &branch, &[], scope, work) {
+                    Ok(made) => format!("so its backup is number {} in {branch}", made.number),
+                    Err(error) => format!("and its backup to {branch} says: {error}"),
+                };
+                let advice = fork::advice(place, fork);
+                return Err(Error::Invalid(format!("{place} {why}, {outcome}. {advice}")));
+            }
             // A schedule's backup may be of a root that was saved just now, or was never returned.
             Ok(Ended::Behind(seq)) => match latest.reaching(seq, look)? {
                 // If the store cannot reach it, the next try says that it was rolled back.

@@ -13,7 +13,7 @@ use crate::backup::newest_readable;
 use crate::pack::{Chunk, PackId, Stock};
 use crate::record::{self, History, Numbers, Record, between_prunes};
 use crate::work::Meter;
-use crate::{Covered, Error, Place, Result, Work};
+use crate::{Covered, Error, Place, Result, Work, lease};
 
 /// A check gives up once prunes have this often removed every backup that it set out to read.
 const STARTS: u32 = 2;
@@ -200,7 +200,7 @@ fn check_once(
         }
     }
     if let Some(newest) = newest_readable(place, numbers)?
-        && let Err(error) = Covered::expect_none_after(place, &newest)
+        && let Err(error) = Covered::expect_none_after(place, &place.list(lease::DIR)?, &newest)
     {
         found.push(Damage::of(error, [newest.number + 1])?);
     }

@@ -17,7 +17,7 @@ use shardroot_store::observer::{Cursor, Snapshot};
 use shardroot_store::{self as store, Event, Head, LogEntry, Options, Seq, Store};
 
 use crate::pack::{self, Chunk, Class, Packer};
-use crate::record::History;
+use crate::record::{History, Record};
 use crate::work::Meter;
 use crate::{Error, Place, Result};
 
@@ -79,22 +79,32 @@ fn patiently<T, E>(read: impl Fn() -> Result<T, E>, may_pass: impl Fn(&E) -> boo
     read()
 }
 
-/// Whether the store fails to show that it passed through `earlier`, an image of no higher `seq`.
-/// One that was copied or rolled back may have taken another course.
-pub fn leaves(snapshot: &Snapshot, earlier: &Image) -> Result<bool> {
+/// How the store stands to `earlier`, an image of no higher `seq`. One that was copied or rolled
+/// back may have taken another course.
+pub fn lineage(snapshot: &Snapshot, earlier: &Image) -> Result<Lineage> {
     if snapshot.head().seq == earlier.head().seq {
-        return Ok(snapshot.head() != earlier.head());
+        return Ok(follows_if(snapshot.head() == earlier.head()));
     }
     Ok(match batch_after(snapshot, earlier.head().seq)? {
-        Some(batch) => !earlier.is_followed_by(&batch),
-        None => earlier.lineage(snapshot.catalog()) != Lineage::Follows,
+        Some(batch) => follows_if(earlier.is_followed_by(&batch)),
+        None => earlier.lineage(snapshot.catalog()),
     })
 }
 
-/// As [`leaves`], where only the root is known.
-pub fn leaves_root(snapshot: &Snapshot, earlier: Head) -> Result<bool> {
-    let Some(before) = earlier.seq.checked_sub(1) else { return Ok(false) };
-    Ok(batch_after(snapshot, before)?.is_some_and(|batch| batch.summary.head != earlier))
+/// As [`lineage`], for a backup whose image cannot be read.
+pub fn lineage_of_record(snapshot: &Snapshot, earlier: &Record) -> Result<Lineage> {
+    if snapshot.head().seq == earlier.head.seq {
+        return Ok(follows_if(snapshot.head() == earlier.head));
+    }
+    let before = earlier.head.seq.checked_sub(1);
+    Ok(match before.map_or(Ok(None), |before| batch_after(snapshot, before))? {
+        Some(batch) => follows_if(batch.summary.head == earlier.head),
+        None => snapshot.catalog().overview.lines.lineage(earlier.head, earlier.writer_line),
+    })
+}
+
+fn follows_if(is_same: bool) -> Lineage {
+    if is_same { Lineage::Follows } else { Lineage::Parted }
 }
 
 fn copy_runs(

@@ -127,8 +127,13 @@ impl Covered {
     }
 
     /// Fails if the lease knows of a later backup than `newest`, the last that `place` has.
-    pub(crate) fn expect_none_after(place: &Place, newest: &Record) -> Result<()> {
-        let Some(Lease { holder, covered, .. }) = Lease::newest_whole(place)? else {
+    /// `listed` is what [`DIR`] holds.
+    pub(crate) fn expect_none_after(
+        place: &Place,
+        listed: &[(String, u64)],
+        newest: &Record,
+    ) -> Result<()> {
+        let Some(Lease { holder, covered, .. }) = Lease::newest_whole_of(place, listed)? else {
             return Ok(());
         };
         let is_superseded =
@@ -158,13 +163,19 @@ impl Covered {
 impl Lease {
     /// The number that counts, or 0 if there is none, and its lease if that can be read.
     pub fn read(place: &Place) -> Result<(u64, Option<Self>)> {
-        let Some(number) = numbers(place)?.into_iter().max() else { return Ok((0, None)) };
+        let Some(number) = numbers(&place.list(DIR)?).into_iter().max() else {
+            return Ok((0, None));
+        };
         Ok((number, Self::numbered(place, number)?))
     }
 
     /// The latest lease that can be read. Each says much the same as the one before it.
     pub fn newest_whole(place: &Place) -> Result<Option<Self>> {
-        let mut numbers = numbers(place)?;
+        Self::newest_whole_of(place, &place.list(DIR)?)
+    }
+
+    fn newest_whole_of(place: &Place, listed: &[(String, u64)]) -> Result<Option<Self>> {
+        let mut numbers = numbers(listed);
         numbers.sort_unstable();
         let mut leases = numbers.into_iter().rev().map(|number| Self::numbered(place, number));
         leases.find_map(Result::transpose).transpose()
@@ -201,7 +212,7 @@ impl Lease {
             return Ok(false);
         }
         // A number is free again once it is removed, so to have written it is not enough.
-        let numbers = numbers(place)?;
+        let numbers = numbers(&place.list(DIR)?);
         // The last one stays for a reader that has just listed it.
         let old = numbers.iter().copied().filter(|&it| it < last).map(name);
         if let Err(error) = place.remove(old.collect()) {
@@ -222,9 +233,9 @@ fn name(number: u64) -> String {
     format!("{DIR}/{number:010}.lease")
 }
 
-fn numbers(place: &Place) -> Result<Vec<u64>> {
-    let number = |(object, _): (String, u64)| {
+fn numbers(listed: &[(String, u64)]) -> Vec<u64> {
+    let number = |(object, _): &(String, u64)| {
         object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".lease")?.parse().ok()
     };
-    Ok(place.list(DIR)?.into_iter().filter_map(number).collect())
+    listed.iter().filter_map(number).collect()
 }

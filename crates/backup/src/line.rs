@@ -3,7 +3,8 @@
 //! A restore takes the newest backup, so whatever may add one decides what a restore gives. A copy
 //! of a store has the store's id and may well continue from its last backup, so roots alone cannot
 //! tell it from the original. Each record therefore names its owner. Only the owner adds a backup,
-//! and only one that continues the last, unless the operator has another take the place over.
+//! and only one that continues the last, unless the operator has another take the place over. An
+//! owner that does not continue it shows a [fork](crate::fork).
 //!
 //! A partition inherits the place of the directory that it was founded on: see [`origin_of`].
 
@@ -16,6 +17,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardroot_store::Info;
+use shardroot_store::catalog::Lineage;
 use shardroot_store::disk::Files;
 use shardroot_store::format::{Label, seal};
 use shardroot_store::image::Image;
@@ -188,6 +190,15 @@ impl Owner {
         self.label.filter(|_| self.seated)
     }
 
+    /// Whether the partition that made `last` was founded on what seems to be this directory, or on
+    /// what this one's own partition was. One of the two founders is then a clone of the other.
+    fn is_founder_s_twin(&self, epoch: u64, last: &Record) -> bool {
+        let stranger = last.owner.filter(|earlier| self.generation_against(earlier).is_none());
+        stranger
+            .and_then(|earlier| earlier.seat())
+            .is_some_and(|Label { origin, .. }| self.is_origin(origin, epoch))
+    }
+
     /// Why this owner, whose store is in `epoch`, may not add a backup after `last`.
     fn objection(&self, epoch: u64, last: &Record) -> Option<&'static str> {
         let same_epoch = epoch == last.info.epoch;
@@ -219,17 +230,19 @@ impl Owner {
 }
 
 /// The line that a backup of `snapshot` belongs to, given the place's newest readable record and,
-/// if it is whole, that record's image. `None` if it starts a new one.
+/// if it is whole, that record's image. `None` if it starts a new one. The inner error says how the
+/// store has forked.
 pub fn continued(
     place: &Place,
     (last, image): (&Record, Option<&Image>),
     (snapshot, owner): (&Snapshot, &Owner),
     take_over: bool,
-) -> Result<Option<u64>> {
+) -> Result<Result<Option<u64>, String>> {
     let (info, head) = (snapshot.info(), snapshot.head());
     check_store(place, last, info, owner)?;
     let same_epoch = last.info == info;
     let to_owner = owner.objection(info.epoch, last);
+    let is_twin = owner.is_founder_s_twin(info.epoch, last);
     let break_in_history = if !same_epoch {
         None
     } else if head.seq < last.head.seq {
@@ -239,46 +252,57 @@ pub fn continued(
                 "{place} covers up to seq {theirs} already, and this directory is stale at {ours}"
             )));
         }
+        let why = format!("has a backup at seq {theirs}, and this directory is only at {ours}");
         // A replica catches up.
+        if owner.replicated && !is_twin && !take_over {
+            return Err(refusal(place, &why));
+        }
         if to_owner.is_none() && !owner.replicated && snapshot.status().stale.is_none() {
             note_parting(place, last, snapshot);
         }
-        Some(format!("has a backup at seq {theirs}, and this directory is only at {ours}"))
+        Some(why)
     } else {
-        has_parted(place, (last, image), snapshot, to_owner.is_none())?
-            .then(|| format!("has other commits up to seq {} than this store", last.head.seq))
+        let seq = last.head.seq;
+        match lineage(place, (last, image), snapshot, to_owner.is_none())? {
+            Lineage::Follows => None,
+            Lineage::Parted => Some(format!("has other commits up to seq {seq} than this store")),
+            Lineage::Unknown => Some(format!(
+                "ends at seq {seq}, too long ago for this store to know it as its own"
+            )),
+        }
     };
     let continues = same_epoch && break_in_history.is_none();
     let objection = break_in_history.or(to_owner.map(String::from));
     match objection {
+        Some(why) if !take_over && (to_owner.is_none() || is_twin) => Ok(Err(why)),
         Some(why) if !take_over => Err(refusal(place, &why)),
-        _ => Ok(continues.then_some(last.line)),
+        _ => Ok(Ok(continues.then_some(last.line))),
     }
 }
 
-/// Whether `snapshot`, at no lower a `seq`, did not pass through `last`. The signs of that fade once
-/// its history is gone, so the place notes them for a copy that `is_owner`.
-fn has_parted(
+/// How `snapshot`, at no lower a `seq`, stands to `last`. For a machine that was copied with its memory,
+/// the signs of a parting fade with its history, so the place notes them for a copy that `is_owner`.
+fn lineage(
     place: &Place,
     (last, image): (&Record, Option<&Image>),
     snapshot: &Snapshot,
     is_owner: bool,
-) -> Result<bool> {
-    let is_seen = match image {
-        _ if snapshot.head() == last.head => return Ok(false),
-        _ if snapshot.head().seq == last.head.seq => true,
-        Some(image) => history::leaves(snapshot, image)?,
-        None => history::leaves_root(snapshot, last.head)?,
+) -> Result<Lineage> {
+    let seen = match image {
+        _ if snapshot.head() == last.head => return Ok(Lineage::Follows),
+        Some(image) => history::lineage(snapshot, image)?,
+        None => history::lineage_of_record(snapshot, last)?,
     };
-    if !is_seen {
+    if seen != Lineage::Parted {
         let (note, from) = parting(last, snapshot);
         let is_open = history::batch_after(snapshot, last.head.seq)?.is_none();
-        return Ok(is_open && lease::if_whole(place.get(&note))? == Some(from));
+        let was_seen = is_open && lease::if_whole(place.get(&note))? == Some(from);
+        return Ok(if was_seen { Lineage::Parted } else { seen });
     }
     if is_owner {
         note_parting(place, last, snapshot);
     }
-    Ok(true)
+    Ok(seen)
 }
 
 fn note_parting(place: &Place, last: &Record, snapshot: &Snapshot) {
@@ -299,10 +323,13 @@ pub fn copy_of(snapshot: &Snapshot) -> u64 {
     short_hash(&snapshot.catalog().overview.salt.to_le_bytes())
 }
 
-/// Refuses an `owner` that could not add a backup after `last`, however far it caught up.
+/// Refuses an `owner` that could neither add a backup after `last`, however far it caught up, nor fork.
 pub fn admit(place: &Place, last: &Record, info: Info, owner: &Owner) -> Result<()> {
     check_store(place, last, info, owner)?;
-    owner.objection(info.epoch, last).map_or(Ok(()), |why| Err(refusal(place, why)))
+    let objection = owner.objection(info.epoch, last);
+    objection
+        .filter(|_| !owner.is_founder_s_twin(info.epoch, last))
+        .map_or(Ok(()), |why| Err(refusal(place, why)))
 }
 
 /// How the line that a backup of `snapshot` begins came about, after the place's `last`.

@@ -48,6 +48,7 @@ impl Target {
         let Moment { time, in_flight } = moment.into();
         let (numbers, time) = (Numbers::list(place)?, record::micros(time));
         numbers.expect_some(place)?;
+        crate::expect_no_fork(place)?;
         let stock = Stock::list(place)?;
         let mut search = Search { place, numbers, stock, time, met_doubt: false };
         if let Some(in_flight) = in_flight {

@@ -11,6 +11,7 @@ use std::{fmt, fs, io};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use shardroot_store::disk::{Disk, File, Lock, OsDisk};
 use shardroot_store::observer::Snapshot;
@@ -41,7 +42,7 @@ pub struct Place {
     folder: Option<Folder>,
     bucket: Option<Bucket>,
     runtime: Runtime,
-    halted: AtomicBool,
+    halted: Arc<AtomicBool>,
     /// A pack could not be written for lack of room.
     ran_out: AtomicBool,
 }
@@ -98,6 +99,22 @@ impl Place {
         Self::of_partition(all, partition)?.map_or_else(made, Ok)
     }
 
+    /// The place `inner` inside this one, which is made if it is missing, and halts with it.
+    pub(crate) fn inside(&self, inner: &str) -> Result<Self> {
+        let name = self.name_of(inner);
+        let place = match (&self.folder, &self.bucket) {
+            (None, None) => {
+                Self::with(name, Arc::new(PrefixStore::new(self.objects.clone(), inner)))
+            }
+            _ => Self::create(&name),
+        };
+        Ok(Self { halted: self.halted.clone(), ..place? })
+    }
+
+    pub(crate) fn name_of(&self, inner: &str) -> String {
+        format!("{}/{inner}", self.name.trim_end_matches('/'))
+    }
+
     /// Makes a backup that is running here fail at its next write.
     pub fn halt(&self) {
         self.halted.store(true, Ordering::Relaxed);
@@ -121,7 +138,7 @@ impl Place {
             folder: None,
             bucket: None,
             runtime,
-            halted: AtomicBool::new(false),
+            halted: Arc::default(),
             ran_out: AtomicBool::new(false),
         })
     }
@@ -355,7 +372,7 @@ impl Place {
     }
 
     fn failure<E: StdError + 'static>(&self, object: &str) -> impl FnOnce(E) -> Error {
-        move |error| failure(&format!("{}/{object}", self.name))(error)
+        move |error| failure(&self.name_of(object))(error)
     }
 }
 

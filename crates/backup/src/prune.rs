@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::pack::{self, PackId, Stock};
 use crate::record::{self, Numbers, PRUNED, Record, between_prunes};
-use crate::{Error, Place, Result};
+use crate::{Error, Place, Result, fork};
 
 /// A pruned backup's number stays taken until this many later backups are complete.
 const NUMBERS_HELD: u64 = 100;
@@ -44,6 +44,7 @@ pub fn prune(place: &Place, keep: Keep, dry_run: bool) -> Result<Pruned> {
 
 fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Result<Pruned> {
     numbers.expect_some(place)?;
+    fork::expect_no_fork(place)?;
     let newest = numbers.newest();
     let stock = Stock::list(place)?;
     let latest = Record::read(place, newest)?;
@@ -75,6 +76,7 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
         // Records first, and durably, so that no crash leaves one without its packs.
         removed.iter().try_for_each(|&number| place.shrink(&record::name(number), PRUNED))?;
         place.remove(packs)?;
+        fork::prune(place, *kept.first().expect("the newest is kept"))?;
         let long_gone = numbers.pruned.range(..newest.saturating_sub(NUMBERS_HELD));
         place.remove(long_gone.copied().map(record::name).collect())?;
         place

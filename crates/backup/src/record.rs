@@ -39,6 +39,8 @@ pub struct Record {
     pub current_at: u64,
     /// The number of the first backup in its line of history. It is 0 in format 1.
     pub line: u64,
+    /// See [`Image::line`].
+    pub writer_line: u64,
     /// Format 1 names none.
     pub owner: Option<Owner>,
     /// The size of the store's tables and logs.

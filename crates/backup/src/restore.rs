@@ -12,11 +12,12 @@ use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info, Options, Seq, Store};
 
 use crate::backup::newest_readable;
+use crate::fork::Forks;
 use crate::pack::{self, Chunk, PackId, Stock};
 use crate::record::{self, Contents, History, Numbers, Record};
 use crate::site::Site;
 use crate::work::Meter;
-use crate::{Covered, Error, Place, Result, Work};
+use crate::{Covered, Error, Place, Result, Work, lease};
 
 /// Which root to restore. By default, the newest backup's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -164,12 +165,14 @@ impl Route {
 
     /// A record that cannot be read is an error: to pass over it could give another epoch's root.
     fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
+        let notes = if target.backup.is_none() { place.list(lease::DIR)? } else { Vec::new() };
+        Forks::of(&notes).expect_settled(place)?;
         let candidates = numbers.kept.iter().rev();
         let (mut covered, mut newest) = (Vec::new(), None);
         for &number in candidates.filter(|&&number| target.backup.is_none_or(|it| it == number)) {
             let covering = Record::read(place, number)?;
             if (target.backup, target.seq) == (None, None) {
-                Covered::expect_none_after(place, &covering)?;
+                Covered::expect_none_after(place, &notes, &covering)?;
             }
             let (end, seq) = (covering.head, target.seq.unwrap_or(covering.head.seq));
             let history = covering.usable_history(&numbers.kept).cloned();

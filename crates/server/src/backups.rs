@@ -5,7 +5,8 @@
 //! independently, and so a change of holder copies most tables again. It moves only when its holder
 //! has stopped renewing it: because it is down, is cut off from its partition, keeps failing, or
 //! lacks the commits since the last backup. A partition that was restored or recovered takes it at
-//! once, and its old nodes never take it back.
+//! once, and its old nodes never take it back. A node with no peers shares it with no one: another
+//! holder may be its clone, which only a backup of its own can show.
 //!
 //! All that is remembered is in the place, but for the fact that it exists: see [`opening`].
 
@@ -80,6 +81,8 @@ struct Schedule {
     state: State,
     /// The lease's number, and when that was first seen.
     seen: (u64, Instant),
+    /// The number of the last lease that it wrote.
+    written: Option<u64>,
     running: Option<Round>,
     audit: Audit,
     /// The packs that the audit has found damaged, until a backup does without them.
@@ -111,6 +114,7 @@ impl Backups {
             saved: Saved { service: service.clone(), runtime: Handle::current() },
             service,
             seen: (0, now),
+            written: None,
             running: None,
             news: None,
             failures_in_a_row: 0,
@@ -239,7 +243,11 @@ impl Schedule {
         }
         let was_mine = lease.as_ref().is_some_and(|lease| lease.holder.is(&holder));
         let recency = lease.as_ref().map_or(Ordering::Equal, |lease| holder.recency(&lease.holder));
-        let is_free = number == 0 || recency.is_gt() || self.seen.1.elapsed() >= self.lapse();
+        // A clone may have this node's address too.
+        let is_contested =
+            !self.has_peers() && (!was_mine || self.written.is_some_and(|it| it != number));
+        let is_free =
+            number == 0 || is_contested || recency.is_gt() || self.seen.1.elapsed() >= self.lapse();
         if !was_mine || recency.is_ne() {
             (self.running, self.news) = (None, None);
         }
@@ -273,7 +281,7 @@ impl Schedule {
         if !self.state.holds_lease {
             return Ok(());
         }
-        self.news = None;
+        (self.news, self.written) = (None, Some(number + 1));
         if !was_mine {
             tracing::info!(%place, "this node now makes its partition's backups");
         }
@@ -281,7 +289,7 @@ impl Schedule {
         let Backups { period, keep, .. } = self.settings;
         let age = since.and_then(|since| began.duration_since(since).ok());
         let is_due = age.is_none_or(|age| age + period / BEATS / 2 >= period);
-        if self.running.is_none() && (is_due || !self.damaged.is_empty()) {
+        if self.running.is_none() && (is_due || is_contested || !self.damaged.is_empty()) {
             // A prune reads the record of every backup that it keeps, so few rounds have one.
             let prunes = self.next_prune <= Instant::now();
             if prunes {

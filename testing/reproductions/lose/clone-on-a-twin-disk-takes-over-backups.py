@@ -1,5 +1,6 @@
-"""A place should refuse a block-level clone of its store, also one that is mounted where the
-original is, on a disk of the same name. Here the two take turns as one disk. Needs root.
+"""A restore should not give a block-level clone's data once the original has run `backup`, though the
+clone was mounted where the original is, on a disk of the same name. Neither copy's backup may be
+lost. Here the two take turns as one disk. Needs root.
 """
 
 from isolation import isolate
@@ -24,6 +25,19 @@ for disk, key in ((clone, "test"), (aside, "real")):
     run("put", "--dir", store, "--shard", 1, key, "v")
     exits.append(call("backup", "--dir", store, "--to", place).returncode)
     system("umount", store.parent)
-run("restore", "--from", place, "--dir", TMP / "restored")
-keys = [entry["key"] for entry in run("dump", "--dir", TMP / "restored")[1:]]
-verdict(keys == ["first", "real"], f"the two backups exit {exits}, and a restore has {keys}")
+
+
+def restored(name: str, *source: object) -> list[str] | None:
+    if call("restore", "--from", *source, "--dir", TMP / name).returncode:
+        return None
+    return [entry["key"] for entry in run("dump", "--dir", TMP / name)[1:]]
+
+
+keys = [restored("a", place), restored("b", place, "--backup", 2), restored("c", place / "fork-1")]
+mount("data", "-o", "loop", original)
+run("backup", "--dir", store, "--to", place, "--take-over")
+keys.append(restored("d", place))
+verdict(
+    keys == [None, ["first", "test"], ["first", "real"], ["first", "real"]],
+    f"the backups exit {exits}. A plain restore, each fork's and one after --take-over have {keys}",
+)

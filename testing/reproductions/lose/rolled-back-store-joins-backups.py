@@ -25,10 +25,12 @@ need(
     "its history did not expire",
 )
 later = call("backup", "--dir", store, "--to", place)
-run("restore", "--from", place, "--dir", TMP / "restored")
+# The place is forked, so a restore must name its newest backup.
+newest = max(it["backup"] for it in run("backup", "list", "--from", place))
+run("restore", "--from", place, "--dir", TMP / "restored", "--backup", newest)
 keys = [entry["key"] for entry in run("dump", "--dir", TMP / "restored")[1:]]
 verdict(
-    "saved" in keys,
+    "saved" in keys and later.returncode,
     f"refused at first, the same command later prints {[(line['backup'], line['seq']) for line in parse(later.stdout)]} "
     f"as (backup, seq) and exits {later.returncode}; a restore then has the keys {keys}",
 )

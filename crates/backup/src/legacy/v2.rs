@@ -58,6 +58,7 @@ impl Upgrade<record::Record> for Record {
             time: self.time,
             current_at: self.current_at,
             line: self.line,
+            writer_line: 0,
             owner: self.owner.map(|owner| owner.upgrade().on(volume)),
             store_bytes: self.store_bytes,
             image: self.image,

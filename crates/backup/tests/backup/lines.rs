@@ -60,7 +60,7 @@ pub fn seat(dir: &Path, partition: u32, generation: u64) {
 }
 
 /// Seats `dir` in a partition of `cluster` that was founded on `founder`.
-fn seat_from(dir: &Path, cluster: u64, founder: &Path) {
+pub fn seat_from(dir: &Path, cluster: u64, founder: &Path) {
     let epoch = Observer::open(founder).unwrap().snapshot().unwrap().info().epoch;
     let origin = origin_of(founder, epoch).unwrap();
     seat_with(dir, Label { cluster, partition: 0, generation: 0, origin });

@@ -3,6 +3,7 @@
 mod clocks;
 mod damage;
 mod faulty;
+mod forks;
 mod interruptions;
 mod lineage;
 mod lines;

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use shardroot_backup::{Damage, Keep, Listed, Place, Scope, State, Work};
+use shardroot_backup::{Damage, Keep, Listed, Place, Scope, State, Work, expect_no_fork};
 use shardroot_store::Error;
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, Status};
@@ -184,6 +184,9 @@ fn list(place: &Place, out: Output) -> Result<()> {
     if listed.is_empty() {
         tracing::warn!("{place} has no backups");
     }
+    if let Err(fork) = expect_no_fork(place) {
+        tracing::warn!("{fork}");
+    }
     for Listed { number, state } in listed {
         match state {
             State::Complete { head, epoch, partition, from_seq, time, store_bytes } => {
@@ -223,8 +226,9 @@ fn check(place: &Place, pace: &Pace, out: Output) -> Result<()> {
     for Damage { object, detail, backups } in &checked.damage {
         out.line(&json!({ "damaged": object, "detail": detail, "backups": backups }))?;
     }
+    let unforked = expect_no_fork(place);
     out.line(&json!({
-        "ok": checked.damage.is_empty(),
+        "ok": checked.damage.is_empty() && unforked.is_ok(),
         "whole": checked.whole,
         "bytes_checked": checked.bytes,
     }))?;
@@ -234,5 +238,5 @@ fn check(place: &Place, pace: &Pace, out: Output) -> Result<()> {
         "damage in {place}, at {}: make a new backup with --full",
         names.join(", ")
     );
-    Ok(())
+    Ok(unforked?)
 }

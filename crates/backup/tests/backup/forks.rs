@@ -1,0 +1,112 @@
+//! Two copies of a store that both pass for the place's owner, and take different courses.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use shardroot_backup::{Place, Target, Work, list, prune, restore};
+use shardroot_store::Head;
+use shardroot_store::observer::Observer;
+
+use crate::lines::{back_up, copy, end_history, put, roll_back, scene, seat_from};
+use crate::support::{Subject, assert_invalid, keep};
+
+fn head(dir: &Path) -> Head {
+    Observer::open(dir).unwrap().snapshot().unwrap().head()
+}
+
+fn restored(place: &Place, backup: Option<u64>) -> shardroot_backup::Result<Head> {
+    let (dir, target) = (tempfile::tempdir().unwrap(), Target { backup, ..Target::default() });
+    restore(place, target, dir.path(), &Work::default()).map(|it| it.head)
+}
+
+fn branch(subject: &Subject) -> Place {
+    Place::open(subject.path("place/fork-1").to_str().unwrap()).unwrap()
+}
+
+/// A clone has made backup 2, and then the original has tried. The two take turns in `store`, which
+/// has the original now. Their states are in `clone` and `original`.
+fn forked(later_keys: &[&'static str]) -> (Subject, Place) {
+    let (subject, place) = scene();
+    let [dir, clone, original] = ["store", "clone", "original"].map(|name| subject.path(name));
+    copy(&dir, &original);
+    later_keys.iter().for_each(|key| put(&original, key));
+    put(&dir, "test");
+    back_up(&dir, &place, false).unwrap();
+    copy(&dir, &clone);
+    roll_back(&dir, &original);
+    assert_invalid(back_up(&dir, &place, false), "--take-over");
+    (subject, place)
+}
+
+#[test]
+fn a_restore_never_chooses_between_forks_and_can_give_either() {
+    for later_keys in [&[][..], &["real"], &["real", "more"]] {
+        let (subject, place) = forked(later_keys);
+        assert_invalid(restored(&place, None), "have parted");
+        assert_invalid(Target { seq: Some(4), ..Target::default() }.find(&place), "have parted");
+        assert_invalid(Target::at(&place, SystemTime::now()), "have parted");
+        assert_eq!(restored(&place, Some(2)).unwrap(), head(&subject.path("clone")));
+        assert_eq!(restored(&branch(&subject), None).unwrap(), head(&subject.path("original")));
+    }
+}
+
+#[test]
+fn a_fork_stands_while_both_copies_go_on_backing_up() {
+    let (subject, place) = forked(&["real"]);
+    let dir = subject.path("store");
+    put(&dir, "more");
+    assert_invalid(back_up(&dir, &place, false), "fork-1");
+    assert_eq!(restored(&branch(&subject), None).unwrap(), head(&dir));
+    roll_back(&dir, &subject.path("clone"));
+    put(&dir, "test 2");
+    assert_eq!(back_up(&dir, &place, false).unwrap().number, 3);
+    assert_invalid(restored(&place, None), "have parted");
+    assert_invalid(prune(&place, keep(1), false), "have parted");
+    assert_eq!(list(&place).unwrap().len(), 3);
+}
+
+#[test]
+fn either_copy_settles_a_fork_and_the_branch_is_pruned_with_that_backup() {
+    for winner in ["original", "clone"] {
+        let (subject, place) = forked(&["real"]);
+        let dir = subject.path("store");
+        roll_back(&dir, &subject.path(winner));
+        back_up(&dir, &place, true).unwrap();
+        assert_eq!(restored(&place, None).unwrap(), head(&dir));
+        for left in [1, 0] {
+            prune(&place, keep(1), false).unwrap();
+            assert_eq!(list(&branch(&subject)).unwrap().len(), left);
+            put(&dir, "later");
+            back_up(&dir, &place, false).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_original_of_a_clone_that_founded_a_partition_forks_the_place() {
+    let (subject, place) = scene();
+    let [original, peer] = ["store", "peer"].map(|name| subject.path(name));
+    copy(&original, &peer);
+    put(&peer, "test");
+    // A perfect clone gives its partition the very origin that its original would.
+    seat_from(&peer, 7, &original);
+    back_up(&peer, &place, false).unwrap();
+    put(&original, "real");
+    assert_invalid(back_up(&original, &place, false), "--take-over");
+    assert_invalid(restored(&place, None), "have parted");
+    assert_eq!(restored(&branch(&subject), None).unwrap(), head(&original));
+}
+
+#[test]
+fn a_fork_shows_with_neither_history_nor_the_last_backup_s_image() {
+    let (subject, place) = scene();
+    let [dir, old] = ["store", "old"].map(|name| subject.path(name));
+    copy(&dir, &old);
+    put(&dir, "test");
+    back_up(&dir, &place, false).unwrap();
+    std::fs::remove_dir_all(subject.path("place/packs")).unwrap();
+    roll_back(&dir, &old);
+    ["real", "more"].into_iter().for_each(|key| put(&dir, key));
+    end_history(&dir);
+    assert_invalid(back_up(&dir, &place, false), "other commits up to seq 4");
+}
