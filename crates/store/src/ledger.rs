@@ -11,6 +11,8 @@ use crate::format::batch::{ClientCommits, Summary};
 use crate::format::record::{Place, Position, Record};
 use crate::format::{Digest, Name};
 use crate::reclaim::Garbage;
+use crate::retention::RULES_SHARD;
+use crate::tree::Expiry;
 use crate::tree::TableSet;
 use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Seq, ShardId};
 
@@ -117,6 +119,14 @@ impl Ledger {
     pub fn unreturned_changes(&self) -> impl Iterator<Item = (ShardId, Seq)> {
         let records = self.unreturned.iter();
         records.flat_map(|record| record.parts.iter().map(|part| (part.shard, record.header.seq)))
+    }
+
+    /// The saved retention rules, if they are known without their shard's log.
+    pub fn rules(&self) -> Option<Expiry> {
+        let (shard, mut changes) =
+            (self.catalog.shard(RULES_SHARD), self.catalog.overview.rules.clone());
+        self.unreturned.iter().for_each(|record| changes.follow(record, shard));
+        changes.onto(shard)
     }
 
     /// Brings the ages up to now. That alone is no reason for a checkpoint.

@@ -3,11 +3,13 @@
 use std::io::ErrorKind;
 
 use crate::Result;
+use crate::catalog::{Catalog, RuleChanges};
 use crate::disk::Files;
 use crate::format::manifest::Manifest;
-use crate::format::{Name, VERSION};
+use crate::format::{Name, VERSION, entry};
 use crate::layout::Layout;
 use crate::log::adopt_gap;
+use crate::retention::RULES_SHARD;
 use crate::shared::Published;
 
 /// Publishes the checkpoint in force again, in the current format, if it is in an older one.
@@ -24,6 +26,12 @@ pub(super) fn upgrade(files: &Files, layout: &mut Layout) -> Result<()> {
     adopt_gap(files, old.version)?;
     // Nothing reads it, so it does no harm if it stays.
     files.remove(Name::Runs).ok();
+    if let Some(rules) = logged_rules(files, &layout.checkpointed) {
+        layout.checkpointed.overview.rules = rules.clone();
+        if layout.catalog.shard(RULES_SHARD) == layout.checkpointed.shard(RULES_SHARD) {
+            layout.catalog.overview.rules = rules;
+        }
+    }
     let (mut new, pages) = Manifest::first(&layout.checkpointed, old.generation + 1);
     (new.closed, new.vouched, new.next_table) = (old.closed, old.vouched, old.next_table);
     new.unsynced = old.unsynced.clone();
@@ -31,6 +39,22 @@ pub(super) fn upgrade(files: &Files, layout: &mut Layout) -> Result<()> {
     tracing::info!(from = old.version, to = VERSION, "upgraded the store's format");
     layout.manifest = new;
     Ok(())
+}
+
+/// The changes to rules in their shard's log, if that is whole.
+fn logged_rules(files: &Files, catalog: &Catalog) -> Option<RuleChanges> {
+    let shard = catalog.shard(RULES_SHARD);
+    let (mut rules, mut root) =
+        (RuleChanges::unknown_through(shard.flushed_seq), shard.flushed_root);
+    for log in &shard.logs {
+        let bytes = files.read(log.extent(RULES_SHARD)).ok()?;
+        entry::check(&bytes, RULES_SHARD, 0).ok()?;
+        root = entry::advance(root, &bytes);
+        for entry in entry::entries(&bytes) {
+            entry.decoded().for_each(|op| rules.take(op, entry.seq));
+        }
+    }
+    (root == shard.root).then_some(rules)
 }
 
 impl Published {

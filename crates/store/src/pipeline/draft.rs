@@ -6,7 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::Pipeline;
-use super::encoded::Encoded;
+use super::encoded::{Asked, Encoded};
+use crate::catalog::RuleChanges;
 use crate::format::Digest;
 use crate::format::batch::{Batch, ClientCommits, Identified, Part, Summary};
 use crate::{Head, Identity, Seq, ShardId};
@@ -22,6 +23,7 @@ pub(super) struct Draft {
     unshown: Vec<Option<u32>>,
     op_shards: Vec<u8>,
     clients: Vec<ClientCommits>,
+    rules: RuleChanges,
 }
 
 struct Drafted {
@@ -61,6 +63,13 @@ impl Draft {
             let previous = self.unshown[shard as usize].replace(self.entries.len() as u32);
             self.entries.push(Drafted { shard, commit, range, previous });
         });
+        if encoded.has_rules || encoded.has_loads {
+            for (_, op) in encoded.ops() {
+                if let Asked::Logged(op) = op {
+                    self.rules.take(op, seq);
+                }
+            }
+        }
         self.commits.push(encoded);
         seq
     }
@@ -125,6 +134,7 @@ impl Draft {
             head: Head { seq: self.seq(), ..Head::default() },
             commits: self.commits.len() as u32,
             time,
+            rules: std::mem::take(&mut self.rules),
             clients: std::mem::take(&mut self.clients),
             op_shards: std::mem::take(&mut self.op_shards).into(),
             ..Summary::default()

@@ -15,11 +15,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::Retention;
 use super::load_passes::LoadPasses;
 use super::loads::Loads;
 use super::notices::{Basis, Hold, Notices};
 use super::pass::{Passes, Saved};
-use super::{RULES_SHARD, Retention};
 use crate::env::Pool;
 use crate::pipeline::{Callback, Pipeline, Role};
 use crate::shared::{Part, Shared};
@@ -178,7 +178,7 @@ impl Expirer {
         let saved = Saved::of(&self.shared.ledger.lock());
         let by_callers = saved.head.saturating_sub(work.saved);
         if must_read {
-            let expiry = self.shared.tree(RULES_SHARD).expiry(&self.shared.forest, saved.head)?;
+            let expiry = self.shared.rules_at(saved.head)?;
             if work.read_at.is_none_or(|(read_under, _)| read_under != fence) {
                 work.rules.clear();
             }

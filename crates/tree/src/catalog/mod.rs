@@ -10,6 +10,7 @@ mod lines;
 mod page;
 mod points;
 mod receipts;
+mod rule_changes;
 mod shard;
 mod stalls;
 mod stopwatch;
@@ -26,6 +27,7 @@ pub use clients::{Client, Clients, Forgotten};
 pub use lines::{Lineage, Lines};
 pub use page::ShardPage;
 pub use points::Points;
+pub use rule_changes::RuleChanges;
 pub use shard::{LogFile, ShardState};
 pub use stalls::Stalls;
 pub use stopwatch::Stopwatch;
@@ -36,6 +38,7 @@ pub use traces::Trace;
 use self::page::PAGE_SHARDS;
 use crate::format::record::{Position, Record};
 use crate::prefetch::prefetch;
+use crate::retention::RULES_SHARD;
 use crate::roots::HashTree;
 use crate::{Head, Seq, ShardId};
 pub use shardroot_types::Info;
@@ -80,6 +83,8 @@ pub struct Overview {
     pub stalls: Stalls,
     /// Maps ages to `seq`s. It belongs to this copy, and does not come from the records.
     pub ages: Ages,
+    /// The changes to retention rules that are not yet flushed.
+    pub rules: RuleChanges,
     /// Which run of a writer made each recent commit.
     pub lines: Lines,
     /// The last root known to have been returned, unless that is the root of `position`.
@@ -150,6 +155,9 @@ impl Catalog {
         for part in &record.parts {
             self.shard_mut(part.shard).apply(part, &position);
         }
+        let mut rules = std::mem::take(&mut self.overview.rules);
+        rules.follow(record, self.shard(RULES_SHARD));
+        self.overview.rules = rules;
         let overview = &mut self.overview;
         self.clients.apply(&record.summary, &mut overview.forgotten);
         overview.timeline.advance(&overview.position, position.time);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{self, put_varint, take_varint};
 use super::{Digest, UNNAMED, VERSION, Versioned};
+use crate::catalog::RuleChanges;
 use crate::{Head, Receipt, Seq, ShardId};
 
 /// All of a batch but its operations.
@@ -29,6 +30,8 @@ pub struct Summary {
     pub saved: Stamp,
     /// No date goes back among the commits after this one. `None` if an earlier release made it.
     pub rising_after: Option<Seq>,
+    /// What its commits did to the retention rules.
+    pub rules: RuleChanges,
     /// The identities of its commits.
     pub clients: Vec<ClientCommits>,
     /// Varints: for each commit its count of operations, then each one's shard. The shard logs

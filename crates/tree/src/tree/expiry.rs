@@ -62,6 +62,7 @@ impl Expiry {
         self.0.iter().flat_map(|all| &all.rules).map(rule).collect()
     }
 
+    /// The ages of loaded keys.
     pub fn loads(&self) -> Arc<Loads> {
         self.0.as_ref().map(|all| all.loads.clone()).unwrap_or_default()
     }
@@ -71,6 +72,7 @@ impl Expiry {
         self.0.as_ref().map_or(0, |all| all.loads.ranges.len())
     }
 
+    /// This, with other loads.
     pub fn with_loads(&self, loads: Loads) -> Self {
         let mut changed = self.clone();
         changed.change().loads = Arc::new(loads);

@@ -42,6 +42,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use cold::ColdLog;
 pub use deletes::Deletes;
+pub use expiry::Expiry;
 pub use expiry::LogFloors;
 pub use forest::Forest;
 pub use merge::Merge;

@@ -276,3 +276,39 @@ fn no_load_is_forgotten_and_one_that_the_list_has_no_room_for_is_invalid() {
     run_under_load(&node, 20 * SECOND);
     assert!(node.store.scan(Scan::prefix(1, "9/")).unwrap().entries.is_empty());
 }
+
+#[test]
+fn rules_hold_and_can_be_changed_though_the_log_that_set_them_is_lost() {
+    for is_closed in [false, true] {
+        let mut node = Node::new(roomy_options(2, 0));
+        let set = |patterns: &[&'static str]| {
+            patterns.iter().fold(Commit::new(), |commit, &it| commit.set_retention(it, MINUTE))
+        };
+        node.store.commit(set(&["flushed", "removed"])).unwrap();
+        node.store.compact(None).unwrap();
+        node.store.commit(set(&["logged", "later"]).remove_retention("removed")).unwrap();
+        if is_closed {
+            node.store.close().unwrap();
+        }
+        node.machine.power_loss(Survival::Nothing);
+        let disk = node.machine.disk();
+        disk.remove(
+            disk.names()
+                .iter()
+                .find(|it| matches!(it, Name::Log { first_seq: 2, .. }))
+                .unwrap()
+                .path(),
+        );
+        node.reopen();
+
+        node.store.commit(set(&["new"]).remove_retention("later")).unwrap();
+        let rules = node.store.retention().unwrap().into_iter().map(|rule| rule.pattern);
+        assert_eq!(Vec::from_iter(rules), ["flushed", "logged", "new"]);
+        for key in ["flushed", "later", "logged", "new", "removed"] {
+            node.store.commit(Commit::new().put(1, key, "")).unwrap();
+        }
+        node.world.run_for(2 * MINUTE);
+        assert_eq!(keys(&node, 1), ["later", "removed"]);
+        assert_eq!(node.store.damage().len(), 1);
+    }
+}

@@ -274,7 +274,9 @@ impl<'a> Round<'a> {
             (&self.overfull, "repair it from a peer, or restore a backup"),
             (&self.overfull_on_peers, "that is on a follower, whose repair needs the third node"),
         ] {
+            // Keys go on expiring meanwhile, so it must be possible to remove their rule.
             if let Some(shard) = overfull.iter().find(|&&it| encoded.shards().any(|own| own == it))
+                && (encoded.has_puts || !encoded.has_rules)
             {
                 let message =
                     format!("shard {shard}'s log is damaged and cannot be flushed; {way_out}");

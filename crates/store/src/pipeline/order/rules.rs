@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::resolve::Stop;
-use crate::retention::{Basis, RULES_SHARD};
+use crate::retention::Basis;
 use crate::shared::Shared;
 use crate::tree::Reach;
 use crate::{CommitError, Seq, limits};
@@ -32,7 +32,7 @@ impl Rules {
         if reach == Reach::Memory {
             return Err(Stop::Cold);
         }
-        let expiry = shared.tree(RULES_SHARD).expiry(&shared.forest, Seq::MAX);
+        let expiry = shared.rules_at(Seq::MAX);
         let rules = expiry.inspect_err(|error| shared.report(error))?.rules();
         let bytes = rules.iter().map(|rule| rule.pattern.len()).sum();
         self.patterns = Some((rules.into_iter().map(|rule| rule.pattern).collect(), bytes));

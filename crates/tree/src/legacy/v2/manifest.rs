@@ -123,6 +123,7 @@ impl Upgrade<catalog::Overview> for Overview {
             timeline: self.timeline.upgrade(),
             stalls: catalog::Stalls::default(),
             ages: self.ages.upgrade(),
+            rules: catalog::RuleChanges::unknown_through(self.position.head.seq),
             lines: catalog::Lines::default(),
             last_returned: None,
         }

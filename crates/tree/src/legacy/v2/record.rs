@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::Deserialize;
 
+use crate::catalog::RuleChanges;
 use crate::format::Digest;
 use crate::format::batch::{self, ClientCommits, Identified};
 use crate::format::entry::take_varint;
@@ -67,6 +68,7 @@ impl Upgrade<batch::Summary> for Summary {
             // Nothing says when it was saved, so its date stands for that.
             saved: batch::Stamp { seq: self.head.seq, time: self.time },
             rising_after: None,
+            rules: RuleChanges::unknown_through(self.head.seq),
             clients: self.clients.upgrade(),
             op_shards,
         }
