@@ -167,7 +167,9 @@ impl Memory {
                 | Op::Expire { shard, .. } => {
                     sent.last_delete.insert(*shard, sent.commits);
                 }
-                Op::Add { shard, key, .. } => puts.retain(|put| put.key != self.hash(*shard, key)),
+                Op::Add { shard, key, .. } | Op::PutAt { shard, key, .. } => {
+                    puts.retain(|put| put.key != self.hash(*shard, key))
+                }
                 Op::Append { .. } | Op::SetRetention { .. } | Op::Backdate { .. } => {}
             }
         }

@@ -28,6 +28,7 @@ pub mod audit;
 mod checkpoint;
 mod close;
 mod core;
+mod deed;
 mod delivery;
 mod governor;
 mod health;
@@ -54,7 +55,9 @@ pub use bytes::Bytes;
 pub use shardroot_disk::{disk, env, watermark};
 use shardroot_tree::{Map, read, table};
 pub use shardroot_tree::{catalog, format, legacy, tree};
-pub use shardroot_types::{Answer, Item, Page, Read, Reads, Scan, Seq, ShardId, Versioned, roots};
+pub use shardroot_types::{
+    Answer, DEEDS_SHARD, Item, Page, Read, Reads, Scan, Seq, ShardId, Versioned, roots,
+};
 use shardroot_types::{commit, error, prefetch};
 
 pub use catalog::Info;

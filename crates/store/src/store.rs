@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use futures_channel::oneshot;
 
 use crate::core::Core;
+use crate::deed::Deed;
 use crate::env::Env;
 use crate::pipeline::{Callback, Lane, in_callback};
 use crate::tree::{Lookup, Reach, prefetch_reads};
@@ -26,6 +27,8 @@ pub struct Store {
     pub(crate) core: Arc<Core>,
     /// The only epoch that this handle may read.
     epoch: Option<u64>,
+    /// The deed that its reads require.
+    deed: Option<Arc<Deed>>,
     _owner: Arc<Owner>,
 }
 
@@ -66,7 +69,7 @@ impl Store {
     }
 
     fn owning(core: Arc<Core>) -> Store {
-        Store { _owner: Arc::new(Owner(core.clone())), core, epoch: None }
+        Store { _owner: Arc::new(Owner(core.clone())), core, epoch: None, deed: None }
     }
 
     /// Commits, and waits for the outcome.
@@ -189,8 +192,13 @@ impl Store {
         // on a read that is too slow ever to finish between two.
         for _ in 0..100 {
             self.check_open()?;
-            let found =
-                read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, self.head(), reach);
+            let head = self.head();
+            let answer =
+                |()| read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, head, reach);
+            let found = match &self.deed {
+                Some(deed) => deed.check(core, head.seq, reach).and_then(|it| it.and_then(answer)),
+                None => answer(()),
+            };
             // A read writes nothing that all cores share, so a close cannot wait for it. One that a
             // close overtook may have read another writer's files, and may have left them open.
             self.check_open().inspect_err(|_| core.files.forget_all())?;
@@ -227,6 +235,12 @@ impl Store {
     /// A handle whose reads fail once a replica's forced recovery has ended `epoch`.
     pub fn in_epoch(self, epoch: u64) -> Store {
         Store { epoch: Some(epoch), ..self }
+    }
+
+    /// A handle whose reads fail as [`Moved`](Error::Moved) unless, at their own root, the
+    /// [deed](crate::DEEDS_SHARD) has that `tenure`. Keep it: its clones share what it has checked.
+    pub fn under(self, deed: impl Into<Bytes>, tenure: Seq) -> Store {
+        Store { deed: Some(Arc::new(Deed::new(deed.into(), tenure))), ..self }
     }
 
     fn check_epoch(&self) -> Result<()> {

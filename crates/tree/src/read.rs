@@ -91,6 +91,15 @@ pub fn answer<T: std::ops::Deref<Target = Tree>>(
 }
 
 impl<T> Lookup<T> {
+    /// Goes on with what was found, if anything was.
+    pub fn and_then<U>(self, next: impl FnOnce(T) -> Result<Lookup<U>>) -> Result<Lookup<U>> {
+        match self {
+            Lookup::Found(found) => next(found),
+            Lookup::NeedsDisk => Ok(Lookup::NeedsDisk),
+            Lookup::Gone => Ok(Lookup::Gone),
+        }
+    }
+
     fn map<U>(self, change: impl FnOnce(T) -> U) -> Lookup<U> {
         match self {
             Lookup::Found(found) => Lookup::Found(change(found)),

@@ -30,6 +30,8 @@ pub mod limits {
     pub const RULES: usize = 4096;
     /// Bytes in the patterns of all those rules.
     pub const RULE_BYTES: usize = 1 << 20;
+    /// The version in a `put_at`. Any `seq` that can follow is exact in JSON.
+    pub const VERSION: u64 = 1 << 52;
     /// Shards in a store.
     pub const SHARDS: u32 = 65_536;
 }
@@ -91,6 +93,14 @@ pub struct Identity {
 pub enum Op {
     /// Sets `key` to `value`.
     Put { shard: ShardId, key: Bytes, value: Bytes },
+    /// Sets `key` to `value`, at the `version` that it had in another store. The store skips `seq`s
+    /// if it must, so that the commit's own is higher. No node takes this from the network.
+    ///
+    /// The store assumes that later writes have later versions, and cannot check that. So the key
+    /// must never have had a higher version here, no earlier range delete or expiry may cover it at
+    /// this one, and no retention rule may match it. Otherwise reads of it may be wrong. Move keys
+    /// under a prefix that was never used, with [`Commit::replay`].
+    PutAt { shard: ShardId, key: Bytes, value: Bytes, version: Seq },
     /// Removes `key`.
     Delete { shard: ShardId, key: Bytes },
     /// Removes the keys from `start` up to but not including `end`, or to the shard's end. With
@@ -138,6 +148,10 @@ pub enum Expect {
     Version(Seq),
     /// It has this value.
     Value(Bytes),
+    /// It is a [deed](crate::DEEDS_SHARD) with this version. Otherwise the commit is refused as
+    /// [`Moved`](crate::Cause::Moved), and its identity stays free for the same commit under another
+    /// tenure. This is checked before other conditions, but a retry gets its receipt first.
+    Tenure(Seq),
 }
 
 /// Says that a commit is saved.
@@ -204,6 +218,7 @@ impl Op {
     pub fn shard(&self) -> ShardId {
         match *self {
             Op::Put { shard, .. }
+            | Op::PutAt { shard, .. }
             | Op::Delete { shard, .. }
             | Op::DeleteRange { shard, .. }
             | Op::Add { shard, .. }
@@ -221,7 +236,9 @@ impl Op {
     /// The lengths of its key, of a range's end key, and of its value.
     pub fn lengths(&self) -> [usize; 3] {
         match self {
-            Op::Put { key, value, .. } => [key.len(), 0, value.len()],
+            Op::Put { key, value, .. } | Op::PutAt { key, value, .. } => {
+                [key.len(), 0, value.len()]
+            }
             Op::Delete { key, .. } | Op::Add { key, .. } => [key.len(), 0, 0],
             Op::DeleteRange { start, end, .. } => {
                 [start.len(), end.as_ref().map_or(0, Bytes::len), 0]
@@ -341,6 +358,9 @@ impl Commit {
                          use two commits or two prefixes",
                         prefix.escape_ascii()
                     ));
+                }
+                Op::PutAt { version, .. } if !(1..=limits::VERSION).contains(version) => {
+                    return Err(format!("put_at needs a version from 1 to {}", limits::VERSION));
                 }
                 Op::Backdate { first, last, .. } if first > last => {
                     return Err("backdate has its first key after its last; swap them".into());

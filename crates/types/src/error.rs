@@ -78,6 +78,9 @@ pub enum Error {
         /// The lowest `seq` that history can be read after.
         oldest: Seq,
     },
+    /// The read named a tenure that does not hold here. Find the new route.
+    #[error("moved: {0}")]
+    Moved(String),
     /// The state being read is not available now. Start the read again.
     #[error("{0}")]
     Unavailable(String),
@@ -162,6 +165,8 @@ pub enum Cause {
     Fenced,
     /// This replica does not lead its partition.
     NotLeader,
+    /// It named a tenure that does not hold here. Find the new route.
+    Moved,
     /// The store is closing.
     Closed,
     /// No node answered in time.
@@ -190,6 +195,7 @@ impl fmt::Display for Cause {
             Cause::Forgotten => "forgotten",
             Cause::Fenced => "fenced",
             Cause::NotLeader => "not_leader",
+            Cause::Moved => "moved",
             Cause::Closed => "closed",
             Cause::Unreachable => "unreachable",
         })

@@ -4,6 +4,7 @@ pub mod commit;
 mod cursor;
 pub mod error;
 mod history;
+mod moves;
 pub mod prefetch;
 mod proof;
 mod read;
@@ -15,6 +16,7 @@ pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appe
 pub use cursor::{Cursor, Origin};
 pub use error::{Cause, CommitError, Error, Flaw, Result};
 pub use history::{Change, Info, Selection};
+pub use moves::DEEDS_SHARD;
 pub use proof::Proof;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned, prefix_end};
 pub use retention::Retention;

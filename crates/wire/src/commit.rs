@@ -49,7 +49,13 @@ impl pb::Commit {
         *conditions = parse_all(std::mem::take(&mut self.conditions))?;
         *skip_unchanged = self.skip_unchanged;
         ops.clear();
-        self.ops.drain(..).try_for_each(|op| op.try_into().map(|op| ops.push(op)))
+        self.ops.drain(..).try_for_each(|op| match op.kind {
+            // The store cannot check its rules.
+            Some(Kind::PutAt(_)) => {
+                Err(Malformed("a node takes no put_at from the network: send a put"))
+            }
+            _ => op.try_into().map(|op| ops.push(op)),
+        })
     }
 }
 
@@ -57,6 +63,9 @@ impl From<Op> for pb::Op {
     fn from(op: Op) -> Self {
         let kind = match op {
             Op::Put { shard, key, value } => Kind::Put(pb::Put { shard, key, value }),
+            Op::PutAt { shard, key, value, version } => {
+                Kind::PutAt(pb::PutAt { shard, key, value, version })
+            }
             Op::Delete { shard, key } => Kind::Delete(pb::Delete { shard, key }),
             Op::DeleteRange { shard, start, end, before_seq } => {
                 Kind::DeleteRange(pb::DeleteRange { shard, start, end, before_seq })
@@ -88,6 +97,9 @@ impl TryFrom<pb::Op> for Op {
         );
         Ok(match op.kind.ok_or(missing)? {
             Kind::Put(pb::Put { shard, key, value }) => Op::Put { shard, key, value },
+            Kind::PutAt(pb::PutAt { shard, key, value, version }) => {
+                Op::PutAt { shard, key, value, version }
+            }
             Kind::Delete(pb::Delete { shard, key }) => Op::Delete { shard, key },
             Kind::DeleteRange(pb::DeleteRange { shard, start, end, before_seq }) => {
                 Op::DeleteRange { shard, start, end, before_seq }
@@ -134,6 +146,7 @@ impl From<Condition> for pb::Condition {
             Expect::Absent => condition::Expect::Absent(true),
             Expect::Present => condition::Expect::Absent(false),
             Expect::Version(seq) => condition::Expect::Version(seq),
+            Expect::Tenure(seq) => condition::Expect::Tenure(seq),
             Expect::Value(value) => condition::Expect::Value(value),
         };
         Self { shard, key, expect: Some(expect) }
@@ -149,6 +162,7 @@ impl TryFrom<pb::Condition> for Condition {
             condition::Expect::Absent(true) => Expect::Absent,
             condition::Expect::Absent(false) => Expect::Present,
             condition::Expect::Version(seq) => Expect::Version(seq),
+            condition::Expect::Tenure(seq) => Expect::Tenure(seq),
             condition::Expect::Value(value) => Expect::Value(value),
         };
         Ok(Self { shard, key, expect })
@@ -206,7 +220,7 @@ macro_rules! same_causes {
 
 same_causes! {
     Unreachable, Overloaded, DiskFull, DiskError, Damaged, Superseded, Forgotten, Fenced, NotLeader,
-    Closed
+    Closed, Moved
 }
 
 /// Whether `error` leaves its commit for another attempt to decide. Such an answer ends a stream,
@@ -218,5 +232,18 @@ pub fn is_undecided(error: &CommitError) -> bool {
             matches!(cause, Cause::NotLeader | Cause::Fenced | Cause::Closed)
         }
         CommitError::Invalid(_) | CommitError::Conflict(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_put_at_travels_in_a_feed_and_in_no_commit() {
+        let commit = Commit::new().put_at(1, "k", "v", 7);
+        let op = &commit.ops[0];
+        assert_eq!(Op::try_from(pb::Op::from(op.clone())).ok().as_ref(), Some(op));
+        assert!(pb::Commit::from(commit).attempt(None).is_err());
     }
 }

@@ -24,6 +24,7 @@ pub mod trailers {
 pub fn status_of(error: Error) -> Status {
     let code = match error {
         Error::Invalid(_) => Code::InvalidArgument,
+        Error::Moved(_) => Code::FailedPrecondition,
         Error::TooOld { .. } => Code::OutOfRange,
         Error::Unavailable(_) => Code::Unavailable,
         Error::Damaged { .. } => Code::DataLoss,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardroot_store::{
-    Answer, Commit, CommitError, Head, Op, Outcome, Read, Reads, Receipt, Result, Scan, Seq,
+    Answer, Cause, Commit, CommitError, Head, Op, Outcome, Read, Reads, Receipt, Result, Scan, Seq,
     ShardId, Store,
 };
 
@@ -27,7 +27,7 @@ pub struct Ledger {
     entries: Vec<Entry>,
     unmarked: BTreeMap<Seq, Ticket>,
     /// The store after each `seq` that an audit has seen. It only grows.
-    history: Vec<Model>,
+    history: BTreeMap<Seq, Model>,
     /// The highest `seq` that the store has shown anyone.
     shown: Seq,
     /// Each `seq` whose root some commit returned.
@@ -55,7 +55,7 @@ impl Ledger {
     /// For a new store of `shards` shards, at least three.
     pub fn new(shards: u32) -> Self {
         assert!(shards > MARKER_SHARDS);
-        Self { history: vec![Model::new(shards)], ..Self::default() }
+        Self { history: [(0, Model::new(shards))].into(), ..Self::default() }
     }
 
     /// Commits may use the shards below this.
@@ -65,7 +65,7 @@ impl Ledger {
 
     /// The store as the last audit found it.
     pub fn model(&self) -> &Model {
-        &self.history[self.history.len() - 1]
+        self.history.last_key_value().expect("it has the new store").1
     }
 
     /// The highest `seq` that the store has shown anyone.
@@ -88,7 +88,7 @@ impl Ledger {
         let ticket = self.next_ticket();
         let tag = format!("{TAG}{ticket}#");
         for op in &mut commit.ops {
-            if let Op::Put { value, .. } | Op::Append { value, .. } = op
+            if let Op::Put { value, .. } | Op::PutAt { value, .. } | Op::Append { value, .. } = op
                 && value.starts_with(b"<")
             {
                 *value = [tag.as_bytes(), value].concat().into();
@@ -218,8 +218,11 @@ impl Ledger {
             }
         }
         let mut previous = None;
-        for seq in self.model().seq() + 1..=markers.head.seq {
-            let ticket = *order.get(&seq).unwrap_or_else(|| panic!("no commit has seq {seq}"));
+        while self.model().seq() < markers.head.seq {
+            // If the commit was not to skip to its `seq`, the model gives it another.
+            let next = self.model().seq() + 1;
+            let (&seq, &ticket) =
+                order.range(next..).next().unwrap_or_else(|| panic!("no commit has seq {next}"));
             let mut model = self.model().clone();
             let entry = &mut self.entries[ticket];
             assert_eq!(entry.seq.replace(seq), None, "commit {ticket} was applied twice");
@@ -232,12 +235,12 @@ impl Ledger {
             if entry.ordered {
                 assert!(previous.replace(ticket) < Some(ticket), "commit {ticket} is out of order");
             }
-            self.history.push(model);
+            self.history.insert(seq, model);
         }
     }
 
     fn at(&self, head: Head) -> &Model {
-        let Some(model) = self.history.get(head.seq as usize) else {
+        let Some(model) = self.history.get(&head.seq) else {
             panic!("the store stepped back to seq {} from {}", self.model().seq(), head.seq)
         };
         assert_eq!(head, model.head(), "the root is not that of its commits");
@@ -263,8 +266,8 @@ impl Ledger {
     fn check(&self, ticket: Ticket) {
         let entry = &self.entries[ticket];
         let ever = |verdict, last: Seq| {
-            let states = &self.history[entry.floor as usize..=last as usize];
-            states.iter().any(|state| state.clone().apply(&entry.commit) == verdict)
+            let mut states = self.history.range(entry.floor..=last);
+            states.any(|(_, state)| state.clone().apply(&entry.commit) == verdict)
         };
         match entry.outcome.as_ref().expect("it was answered") {
             Ok(saved) => {
@@ -281,6 +284,10 @@ impl Ledger {
             Err(CommitError::Conflict(why)) => assert!(
                 ever(Verdict::Conflict, self.model().seq()),
                 "commit {ticket} conflicts with no saved state: {why}"
+            ),
+            Err(CommitError::Refused(Cause::Moved, why)) => assert!(
+                entry.seq.is_none() && ever(Verdict::Moved, self.model().seq()),
+                "the tenure of commit {ticket} held in every saved state: {why}"
             ),
             Err(_) => assert_eq!(entry.seq, None, "commit {ticket} was refused, and is there"),
         }

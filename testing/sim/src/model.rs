@@ -32,6 +32,8 @@ pub enum Verdict {
     Unchanged,
     /// A condition failed, or an `add` or an `append` could not be done.
     Conflict,
+    /// It named a tenure that does not hold.
+    Moved,
 }
 
 impl Model {
@@ -79,15 +81,22 @@ impl Model {
 
     /// Applies a valid commit, all or not at all.
     pub fn apply(&mut self, commit: &Commit) -> Verdict {
+        let mut tenures =
+            commit.conditions.iter().filter(|it| matches!(it.expect, Expect::Tenure(_)));
+        if !tenures.all(|tenure| self.holds(tenure)) {
+            return Verdict::Moved;
+        }
         if !commit.conditions.iter().all(|condition| self.holds(condition)) {
             return Verdict::Conflict;
         }
-        let mut next = Self { seq: self.seq + 1, ..self.clone() };
+        let version = |op: &Op| if let Op::PutAt { version, .. } = *op { version } else { 0 };
+        let seq = commit.ops.iter().map(version).fold(self.seq, Seq::max) + 1;
+        let mut next = Self { seq, ..self.clone() };
         let mut logs = BTreeMap::<ShardId, Vec<u8>>::new();
         let mut put = Vec::new();
         for op in &commit.ops {
             let Some(plain) = next.resolve(op, &put, self) else { return Verdict::Conflict };
-            if let Op::Put { shard, key, .. } = &plain {
+            if let Op::Put { shard, key, .. } | Op::PutAt { shard, key, .. } = &plain {
                 put.push((*shard, key.clone()));
             }
             let may_skip = commit.skip_unchanged && !matches!(op, Op::Append { .. });
@@ -112,7 +121,9 @@ impl Model {
             (None, expect) => *expect == Expect::Absent,
             (Some(_), Expect::Absent) => false,
             (Some(_), Expect::Present) => true,
-            (Some(found), Expect::Version(version)) => found.version == *version,
+            (Some(found), Expect::Version(version) | Expect::Tenure(version)) => {
+                found.version == *version
+            }
             (Some(found), Expect::Value(value)) => found.value == value,
         }
     }
@@ -161,6 +172,11 @@ impl Model {
             Op::Put { shard, key, value } => {
                 encode(log, 1, [&key, &value]);
                 self.keys.insert((shard, key), Versioned { value, version: self.seq });
+            }
+            Op::PutAt { shard, key, value, version } => {
+                encode(log, 8, [&key, &value]);
+                varint(log, version);
+                self.keys.insert((shard, key), Versioned { value, version });
             }
             Op::Delete { shard, key } => {
                 encode(log, 2, [&key]);

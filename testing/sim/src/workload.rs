@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use shardroot_store::{Bytes, Commit, Expect, Op, Read, Scan, Seq, ShardId};
+use shardroot_store::observer::Change;
+use shardroot_store::{Bytes, Commit, DEEDS_SHARD, Expect, Op, Read, Scan, Seq, ShardId};
 
 const PATTERNS: [&str; 5] = ["*/1", "log/*/", "key/*", "*", "*/*/0"];
 /// An age that no run reaches, so that the store makes no commit of its own.
@@ -20,12 +21,62 @@ pub struct Workload {
     pub keys: u32,
     /// Most values are under 60 bytes. One in eight is up to this long.
     pub long_value_bytes: usize,
+    /// The shard that takes another store's commits, and that store's last `seq`.
+    source: Option<(ShardId, Seq)>,
 }
 
 impl Workload {
     /// A workload for a store of `shards` shards.
     pub fn new(seed: u64, shards: u32) -> Self {
-        Self { rng: Rng::with_seed(seed), drawn: 0, shards, keys: 12, long_value_bytes: 1500 }
+        Self {
+            rng: Rng::with_seed(seed),
+            drawn: 0,
+            shards,
+            keys: 12,
+            long_value_bytes: 1500,
+            source: None,
+        }
+    }
+
+    /// From now on its last shard takes only the replayed commits of another store, whose `seq`s are
+    /// now behind and now far ahead. Those must be sent in order. Commits also name and end tenures.
+    pub fn start_moves(&mut self) {
+        self.shards -= 1;
+        self.source = Some((self.shards, 0));
+    }
+
+    fn with_move(
+        &mut self,
+        mut commit: Commit,
+        (shard, last): (ShardId, Seq),
+        near: Seq,
+    ) -> Commit {
+        match self.rng.u8(..4) {
+            0 => commit = commit.put(DEEDS_SHARD, "deed", ""),
+            1 => commit = commit.under("deed", near.saturating_sub(self.rng.u64(..3))),
+            _ => {}
+        }
+        if self.rng.bool() {
+            return commit;
+        }
+        let seq = match self.rng.u8(..12) {
+            0 => last.max(near) + (1 << self.rng.u32(..37)),
+            1 | 2 => last.max(near) + self.rng.u64(1..20),
+            _ => last + 1,
+        };
+        self.source = Some((shard, seq));
+        let ops = (0..self.rng.usize(1..8)).filter_map(|_| match self.op(0, seq) {
+            Op::Put { key, value, .. } => Some(Op::Put { shard, key, value }),
+            Op::Delete { key, .. } => Some(Op::Delete { shard, key }),
+            Op::DeleteRange { start, end, before_seq, .. } => {
+                Some(Op::DeleteRange { shard, start, end, before_seq })
+            }
+            Op::Expire { pattern, before_seq, .. } => {
+                Some(Op::Expire { shard, pattern, before_seq })
+            }
+            _ => None,
+        });
+        commit.replay(&Change { seq, wall_micros: 0, ops: ops.collect() })
     }
 
     /// Two to five puts of values never used before. It always takes a `seq`.
@@ -49,12 +100,16 @@ impl Workload {
             };
             commit = commit.when(self.shard(), self.key(), expect);
         }
-        commit
+        match self.source {
+            Some(source) => self.with_move(commit, source, near),
+            None => commit,
+        }
     }
 
     /// A get or a scan.
     pub fn read(&mut self) -> Read {
-        let shard = self.shard();
+        let moved = self.source.filter(|_| self.rng.bool());
+        let shard = moved.map_or_else(|| self.shard(), |(shard, _)| shard);
         if self.rng.bool() {
             return Read::Get { shard, key: self.key() };
         }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_backup::Error;
+use shardroot_backup::{Error, Target, Work, check, restore};
 use shardroot_sim::{CallKind, Fault, World};
 use shardroot_store::catalog::Lineage;
 use shardroot_store::env::Env;
@@ -83,4 +83,26 @@ fn a_copy_that_has_a_voided_record_is_not_taken_for_the_store_s_past() {
         observer.snapshot().unwrap().catalog().overview.lines.clone()
     });
     assert_eq!(own.lineage(copied.head(), theirs.of(2)), Lineage::Parted);
+}
+
+#[test]
+fn backups_go_on_over_a_skip_and_restore_the_roots_on_both_sides() {
+    let (subject, place) = scene();
+    let dir = subject.path("store");
+    let store = Store::open(&dir, Options::default()).unwrap();
+    let skips = [1 << 36, 1 << 37].map(|at| store.commit(Commit::new().put_at(1, "k", "v", at)));
+    store.close().unwrap();
+    back_up(&dir, &place, false).unwrap();
+    assert_eq!(check(&place, &Work::default()).unwrap().damage, []);
+    let restore_to = |seq: u64| {
+        let (target, dir) =
+            (Target { seq: Some(seq), backup: None }, subject.path(&seq.to_string()));
+        restore(&place, target, &dir, &Work::default()).map(|_| dir)
+    };
+    for saved in skips.map(Result::unwrap) {
+        let restored = Store::open(restore_to(saved.seq).unwrap(), Options::default()).unwrap();
+        assert_eq!(restored.head().root, saved.root);
+        assert_eq!(restored.get(1, "k").unwrap().unwrap().version, saved.seq - 1);
+    }
+    assert_invalid(restore_to(99), "restore seq 3, which is before it");
 }

@@ -67,6 +67,8 @@ struct OpLine<'a> {
     end: Option<()>,
     #[serde(skip_serializing_if = "Option::is_none")]
     before_seq: Option<Seq>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<Seq>,
     /// A rule's age, or `null` where it is removed.
     #[serde(skip_serializing_if = "Option::is_none")]
     after: Option<Option<String>>,
@@ -231,12 +233,17 @@ impl<'a> From<&'a Op> for OpLine<'a> {
             second,
             end: None,
             before_seq: None,
+            version: None,
             after: None,
             of_shard: None,
             age: None,
         };
         match op {
             Op::Put { key, value, .. } => line("put", Field::Key(key), Some(Field::Value(value))),
+            Op::PutAt { key, value, version, .. } => OpLine {
+                version: Some(*version),
+                ..line("put_at", Field::Key(key), Some(Field::Value(value)))
+            },
             Op::Delete { key, .. } => line("delete", Field::Key(key), None),
             Op::DeleteRange { start, end, before_seq, .. } => {
                 let bound = end.as_deref().map(Field::End);

@@ -121,7 +121,10 @@ impl State {
             Op::DeleteRange { shard, start, end, .. } => {
                 self.data.extract_if((shard, start)..(shard, end.unwrap()), |_, _| true).count();
             }
-            Op::Expire { .. } | Op::SetRetention { .. } | Op::Backdate { .. } => {
+            Op::PutAt { .. }
+            | Op::Expire { .. }
+            | Op::SetRetention { .. }
+            | Op::Backdate { .. } => {
                 unreachable!("no load sends these")
             }
         }

@@ -123,7 +123,7 @@ impl Feed {
                     cursor = stored.record.header.seq;
                     continue;
                 }
-                let seen = (cursor - stored.record.summary.base_seq()) as usize;
+                let seen = (cursor + 1).saturating_sub(stored.record.summary.first_seq()) as usize;
                 for change in &stored.changes(track.source.files())?[seen..] {
                     let ops: Vec<Op> =
                         change.ops.iter().filter(|op| wanted(op.shard())).cloned().collect();
@@ -309,7 +309,7 @@ pub fn changes_of(batch: &Batch) -> Option<Vec<Change>> {
         Some(Change { seq, wall_micros: summary.date(), ops })
     };
     let changes: Vec<Change> =
-        summary.op_order().zip(summary.base_seq() + 1..).map(change).collect::<Option<_>>()?;
+        summary.op_order().zip(summary.first_seq()..).map(change).collect::<Option<_>>()?;
     let even = changes.len() == summary.commits as usize
         && queues.iter_mut().all(|queue| queue.next().is_none());
     even.then_some(changes)

@@ -16,6 +16,8 @@ use crate::{Head, Identity, Seq, ShardId};
 #[derive(Default)]
 pub(super) struct Draft {
     base_seq: Seq,
+    /// See [`Summary::skipped`].
+    skipped: u64,
     commits: Vec<Encoded>,
     size: usize,
     entries: Vec<Drafted>,
@@ -40,23 +42,31 @@ impl Draft {
     }
 
     pub fn begin(&mut self, base_seq: Seq) {
-        (self.base_seq, self.size) = (base_seq, 0);
+        (self.base_seq, self.skipped, self.size) = (base_seq, 0, 0);
         self.commits.clear();
         self.entries.clear();
     }
 
     /// The `seq` of the last commit so far.
     pub fn seq(&self) -> Seq {
-        self.base_seq + self.commits.len() as u64
+        self.base_seq + self.skipped + self.commits.len() as u64
     }
 
     pub fn is_empty(&self) -> bool {
         self.commits.is_empty()
     }
 
+    /// The `seq` that `encoded` would get, unless it must wait for the next batch.
+    pub fn seq_for(&self, encoded: &Encoded) -> Option<Seq> {
+        let last = self.seq().max(encoded.highest_version);
+        (last == self.seq() || self.is_empty()).then_some(last + 1)
+    }
+
     /// Adds a commit, and gives its `seq`.
     pub fn add(&mut self, mut encoded: Encoded) -> Seq {
-        let (seq, commit) = (self.seq() + 1, self.commits.len() as u32);
+        let seq = self.seq_for(&encoded).expect("only a batch's first commit skips");
+        self.skipped += seq - 1 - self.seq();
+        let commit = self.commits.len() as u32;
         self.op_shards.extend_from_slice(encoded.op_order());
         encoded.stamp(seq, |shard, range| {
             self.size += range.len();
@@ -133,6 +143,7 @@ impl Draft {
         let summary = Summary {
             head: Head { seq: self.seq(), ..Head::default() },
             commits: self.commits.len() as u32,
+            skipped: self.skipped,
             time,
             rules: std::mem::take(&mut self.rules),
             clients: std::mem::take(&mut self.clients),

@@ -36,6 +36,8 @@ pub(super) struct Encoded {
     pub has_loads: bool,
     /// The highest number that any key of its puts ends in, or 0.
     pub highest_number: Seq,
+    /// The highest version that it puts a key at, or 0. Its `seq` must be above this.
+    pub highest_version: Seq,
 }
 
 /// An operation as its commit asks for it.
@@ -81,7 +83,8 @@ impl Encoded {
             Asked::Add { key, by } => (ADD, key, &by.to_le_bytes()[..]),
             Asked::Append { prefix, value } => (APPEND, prefix, value),
             Asked::Logged(op) => {
-                if let LoggedOp::Put { key, .. } = op {
+                if let LoggedOp::Put { key, version, .. } = op {
+                    self.highest_version = self.highest_version.max(version.unwrap_or(0));
                     self.has_puts = true;
                     self.highest_number = self.highest_number.max(number_ahead(key, 0));
                 }
@@ -92,7 +95,7 @@ impl Encoded {
         };
         self.has_holes = true;
         self.bytes.push(hole);
-        LoggedOp::Put { key, value }.encode(&mut self.bytes);
+        LoggedOp::put(key, value).encode(&mut self.bytes);
     }
 
     /// The operations so far of the entry that began at `start`.
@@ -195,7 +198,10 @@ impl<'a> Asked<'a> {
         Self::Logged(match *op {
             Op::Add { ref key, by, .. } => return Self::Add { key, by },
             Op::Append { ref prefix, ref value, .. } => return Self::Append { prefix, value },
-            Op::Put { ref key, ref value, .. } => LoggedOp::Put { key, value },
+            Op::Put { ref key, ref value, .. } => LoggedOp::put(key, value),
+            Op::PutAt { ref key, ref value, version, .. } => {
+                LoggedOp::Put { key, value, version: Some(version) }
+            }
             Op::Delete { ref key, .. } => LoggedOp::Delete { key },
             Op::DeleteRange { ref start, ref end, before_seq, .. } => {
                 let (end, before_seq) = (end.as_deref(), before_seq.unwrap_or(Seq::MAX));
@@ -217,10 +223,10 @@ impl<'a> Asked<'a> {
             *input = rest;
         }
         Some(match (tag, LoggedOp::decode(input)?) {
-            (ADD, LoggedOp::Put { key, value }) => {
+            (ADD, LoggedOp::Put { key, value, .. }) => {
                 Self::Add { key, by: i64::from_le_bytes(value.try_into().ok()?) }
             }
-            (APPEND, LoggedOp::Put { key, value }) => Self::Append { prefix: key, value },
+            (APPEND, LoggedOp::Put { key, value, .. }) => Self::Append { prefix: key, value },
             (_, op) => Self::Logged(op),
         })
     }

@@ -126,7 +126,7 @@ impl Pipeline {
             releaser,
             background,
             state: Mutex::new(state),
-            shown: Shown::new(hash_tree.shards()),
+            shown: Shown::new(hash_tree.shards(), last.head.seq),
             sequencer: Mutex::new(Sequencer::new(last, date, hash_tree.shards(), memory)),
             hash_tree: RwLock::new(hash_tree),
         })

@@ -44,10 +44,16 @@ impl OwnWrites {
         }
     }
 
-    /// The offset of the last put or delete of `key`, and the value that it leaves.
-    pub fn last_write<'a>(&self, ops: &'a [u8], key: &[u8]) -> Option<(u32, Option<&'a [u8]>)> {
+    /// The moment of the last put or delete of `key` in commit `seq`, and the value that it leaves.
+    pub fn last_write<'a>(
+        &self,
+        ops: &'a [u8],
+        key: &[u8],
+        seq: Seq,
+    ) -> Option<(Moment, Option<&'a [u8]>)> {
         let at = *self.writes.find(self.hasher.hash_one(key), |&at| write_at(ops, at).0 == key)?;
-        Some((at, write_at(ops, at).1))
+        let (_, value, version) = write_at(ops, at);
+        Some((version.map_or(Moment { seq, op: at }, Moment::of), value))
     }
 
     /// The range deletes and expiries have removed the versions of `key` below this.
@@ -56,10 +62,10 @@ impl OwnWrites {
     }
 }
 
-fn write_at(ops: &[u8], at: u32) -> (&[u8], Option<&[u8]>) {
+fn write_at(ops: &[u8], at: u32) -> (&[u8], Option<&[u8]>, Option<Seq>) {
     match LoggedOp::decode(&mut &ops[at as usize..]) {
-        Some(LoggedOp::Put { key, value }) => (key, Some(value)),
-        Some(LoggedOp::Delete { key }) => (key, None),
+        Some(LoggedOp::Put { key, value, version }) => (key, Some(value), version),
+        Some(LoggedOp::Delete { key }) => (key, None, None),
         _ => unreachable!("a put or a delete is there"),
     }
 }

@@ -6,6 +6,7 @@ use std::io::Write;
 use super::encoded::{Asked, Encoded};
 use super::own_writes::OwnWrites;
 use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
+use crate::deed::check_tenure;
 use crate::format::entry::LoggedOp;
 use crate::table::Moment;
 use crate::{Cause, CommitError, Condition, Error, Expect, Seq, ShardId};
@@ -56,6 +57,8 @@ pub(super) enum Stop {
     Early,
     /// It waits for room on a disk, and so do all behind it.
     Crowded,
+    /// It skips `seq`s, which only the first commit of a batch can.
+    Skips,
     Failed(CommitError),
 }
 
@@ -86,8 +89,20 @@ impl Request {
         })
     }
 
-    /// Checks the conditions, and gives the entries to log if the commit becomes `seq`. That uses
-    /// the request up. After a stop it is as it was.
+    /// Refuses it as moved, unless each tenure that it names holds.
+    pub fn check_tenures(&self, earlier: &mut impl Earlier) -> Result<(), Stop> {
+        for Condition { shard, key, expect } in &self.conditions {
+            if let Expect::Tenure(tenure) = *expect {
+                let found = earlier.get(*shard, key, Need::Version)?.map(|it| it.version);
+                check_tenure(key, tenure, found)
+                    .map_err(|why| Stop::Failed(CommitError::Refused(Cause::Moved, why)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the other conditions, and gives the entries to log if the commit becomes `seq`.
+    /// That uses the request up. After a stop it is as it was.
     pub fn resolve(&mut self, seq: Seq, earlier: &mut impl Earlier) -> Result<Encoded, Stop> {
         for (at, condition) in self.conditions.iter().enumerate() {
             check(
@@ -174,18 +189,20 @@ impl<'a> Resolving<'a> {
             Asked::Logged(op) => op,
             Asked::Add { key, by } => {
                 let sum = add(shard, key, self.current(key, earlier)?, by)?;
-                LoggedOp::Put { key, value: decimal(sum, &mut counter) }
+                LoggedOp::put(key, decimal(sum, &mut counter))
             }
             Asked::Append { prefix, value } => {
                 let own_last = self.numbers.get(prefix).copied();
                 let last = earlier.last_number(shard, prefix, seq)?.max(own_last);
                 *numbered = numbered_key(prefix, next_number(shard, prefix, seq, last)?);
-                LoggedOp::Put { key: numbered, value }
+                LoggedOp::put(numbered, value)
             }
         };
         let is_kept = match op {
             _ if !skip_unchanged || matches!(asked, Asked::Append { .. }) => true,
-            LoggedOp::Put { key, value } => self.current(key, earlier)? != Some(value),
+            LoggedOp::Put { key, value, version: None } => {
+                self.current(key, earlier)? != Some(value)
+            }
             LoggedOp::Delete { key } => self.current(key, earlier)?.is_some(),
             _ => true,
         };
@@ -204,8 +221,8 @@ impl<'a> Resolving<'a> {
         let (ops, seq) = (self.out.ops_from(self.start), self.seq);
         let own = self.own.get_or_insert_default();
         own.index(ops, seq);
-        let found = match own.last_write(ops, key) {
-            Some((at, value)) => value.map(|value| (Moment { seq, op: at }, value)),
+        let found = match own.last_write(ops, key, seq) {
+            Some((moment, value)) => value.map(|value| (moment, value)),
             None => {
                 let stored = earlier.get(self.shard, key, Need::Value)?;
                 stored.map(|stored| (Moment::of(stored.version), stored.value))
@@ -231,7 +248,9 @@ fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
 
 fn check(at: usize, condition: &Condition, found: Option<Stored<'_>>) -> Result<(), Stop> {
     let wanted = match (&condition.expect, &found) {
-        (Expect::Absent, None) | (Expect::Present, Some(_)) => return Ok(()),
+        (Expect::Tenure(_), _) | (Expect::Absent, None) | (Expect::Present, Some(_)) => {
+            return Ok(());
+        }
         (Expect::Version(version), Some(found)) if found.version == *version => return Ok(()),
         (Expect::Value(value), Some(found)) if found.value == &value[..] => return Ok(()),
         (Expect::Absent, _) => "it absent".into(),

@@ -4,27 +4,39 @@
 //! cores. But a commit that reads a shard must see all that was ordered before it, so the order
 //! stage shows that one shard's entries itself. Whichever comes second skips them.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use parking_lot::Mutex;
 
 use super::Pipeline;
 use crate::format::batch::{Batch, Part};
 use crate::format::entry;
 use crate::prefetch::prefetch;
-use crate::{Seq, ShardId};
+use crate::{DEEDS_SHARD, Seq, ShardId};
 
 /// The state of this many shards fits in a core's nearest cache.
 pub(super) const PREFETCHED: usize = 32;
 
-/// For each shard, the last `seq` that its tree was given in this run.
-pub(super) struct Shown(Box<[Mutex<Seq>]>);
+pub(super) struct Shown {
+    /// For each shard, the last `seq` that its tree was given in this run.
+    seqs: Box<[Mutex<Seq>]>,
+    /// See [`Pipeline::deeds_changed`].
+    deeds: AtomicU64,
+}
 
 impl Shown {
-    pub fn new(shards: u32) -> Self {
-        Self((0..shards).map(|_| Mutex::new(0)).collect())
+    /// The trees have the commits up to `last`.
+    pub fn new(shards: u32, last: Seq) -> Self {
+        Self { seqs: (0..shards).map(|_| Mutex::new(0)).collect(), deeds: last.into() }
     }
 }
 
 impl Pipeline {
+    /// No commit after this `seq` that a read can see has changed the deeds' shard.
+    pub fn deeds_changed(&self) -> Seq {
+        self.shown.deeds.load(Ordering::Acquire)
+    }
+
     /// Shows some of a batch's parts.
     pub(super) fn show_parts(&self, batch: &Batch, parts: &[Part]) {
         for parts in parts.chunks(PREFETCHED) {
@@ -36,7 +48,7 @@ impl Pipeline {
     /// Prefetches what it takes to show each shard so many bytes.
     pub(super) fn prefetch_shards(&self, shards: impl Iterator<Item = (ShardId, usize)> + Clone) {
         for (shard, _) in shards.clone() {
-            prefetch(&self.shown.0[shard as usize]);
+            prefetch(&self.shown.seqs[shard as usize]);
             prefetch(&self.shared.trees[shard as usize]);
         }
         shards.clone().for_each(|(shard, _)| prefetch(self.shared.tree(shard)));
@@ -46,13 +58,16 @@ impl Pipeline {
 
     /// Every earlier entry of the shard must have been shown.
     pub(super) fn show(&self, shard: ShardId, entries: &[u8]) {
-        let mut shown = self.shown.0[shard as usize].lock();
+        let mut shown = self.shown.seqs[shard as usize].lock();
         let (mut skipped, known) = (0, *shown);
         for entry in entry::entries(entries) {
             skipped += if entry.seq <= known { entry.size() } else { 0 };
             *shown = known.max(entry.seq);
         }
         if skipped < entries.len() {
+            if shard == DEEDS_SHARD {
+                self.shown.deeds.fetch_max(*shown, Ordering::Release);
+            }
             self.shared.tree(shard).append(&self.shared.forest, &entries[skipped..]);
         }
     }
@@ -61,7 +76,7 @@ impl Pipeline {
     pub(super) fn unshow(&self, shard: ShardId, last_seq: Seq) {
         // Not `last_seq`: a later rollback may go further back without touching this shard. Every
         // batch that stays has been written, so nothing is left to skip.
-        *self.shown.0[shard as usize].lock() = 0;
+        *self.shown.seqs[shard as usize].lock() = 0;
         self.shared.tree(shard).truncate(&self.shared.forest, last_seq);
     }
 }

@@ -18,6 +18,8 @@ pub struct Summary {
     pub head: Head,
     /// How many commits it has. They end at `head.seq`.
     pub commits: u32,
+    /// How many `seq`s it leaves out before its first commit. No commit ever has them.
+    pub skipped: u64,
     /// The run of a writer that made it, or 0 before format 3. See [`Lines`](crate::catalog::Lines).
     pub line: u64,
     /// What the leader's wall clock said, in microseconds since 1970.
@@ -106,14 +108,19 @@ pub struct Batch {
 }
 
 impl Summary {
-    /// The `seq` before the batch's first commit.
+    /// The last `seq` before the batch.
     pub fn base_seq(&self) -> Seq {
-        self.head.seq.saturating_sub(self.commits.into())
+        self.first_seq().saturating_sub(self.skipped).saturating_sub(1)
+    }
+
+    /// The `seq` of its first commit.
+    pub fn first_seq(&self) -> Seq {
+        self.head.seq.saturating_sub(self.commits.into()).saturating_add(1)
     }
 
     /// The receipt of the commit at `place` in the batch.
     pub fn receipt(&self, place: u32) -> Receipt {
-        let seq = self.base_seq().saturating_add(u64::from(place) + 1);
+        let seq = self.first_seq().saturating_add(place.into());
         Receipt { seq, root: self.head.root, root_seq: self.head.seq }
     }
 
@@ -180,7 +187,7 @@ impl Batch {
         for (shard, len) in lengths {
             let range = end..end.checked_add(len)?;
             let last_seq =
-                entry::check(data.get(range.clone())?, shard, summary.base_seq()).ok()?;
+                entry::check(data.get(range.clone())?, shard, summary.first_seq() - 1).ok()?;
             let in_order = parts.last().is_none_or(|last| last.shard < shard);
             if len == 0 || shard >= shards || last_seq > summary.head.seq || !in_order {
                 return None;

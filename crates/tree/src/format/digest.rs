@@ -15,7 +15,7 @@ impl Digest {
     /// Stands for a commit that was saved in format 1, which had no digests.
     pub const UNKNOWN: Digest = Digest([0; 8]);
 
-    /// Covers all of `commit` but its identity. Digests are stored, so this may never change.
+    /// Covers all of `commit` but its identity and tenures. Digests are stored, so this may never change.
     pub fn of(commit: &Commit) -> Digest {
         let mut chain = Chain(commit.skip_unchanged.into());
         for condition in &commit.conditions {
@@ -25,11 +25,15 @@ impl Digest {
                 Expect::Present => chain.item(2, shard, 0, [key]),
                 Expect::Version(version) => chain.item(3, shard, *version, [key]),
                 Expect::Value(value) => chain.item(4, shard, 0, [key, value]),
+                Expect::Tenure(_) => {}
             }
         }
         for op in &commit.ops {
             match op {
                 Op::Put { shard, key, value } => chain.item(5, *shard, 0, [key, value]),
+                Op::PutAt { shard, key, value, version } => {
+                    chain.item(14, *shard, *version, [key, value])
+                }
                 Op::Delete { shard, key } => chain.item(6, *shard, 0, [key]),
                 Op::DeleteRange { shard, start, end, before_seq } => {
                     let before_seq = before_seq.unwrap_or(u64::MAX);

@@ -4,6 +4,7 @@
 //! entry = checksum:u32  length:u32  seq:u64  ops[length]
 //! op    = 1 key value | 2 key | 3 start end before_seq | 4 start before_seq
 //!       | 5 pattern before_seq | 6 pattern after_micros | 7 first last of_shard age_micros
+//!       | 8 key value version
 //! ```
 //!
 //! Keys and values are a varint length, then bytes. An entry says nothing of its batch, so a
@@ -27,8 +28,8 @@ pub const MOST_PADDING: u64 = 64 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are those of `Op`")]
 pub enum LoggedOp<'a> {
-    /// See [`Op::Put`].
-    Put { key: &'a [u8], value: &'a [u8] },
+    /// See [`Op::Put`], or with a `version`, [`Op::PutAt`].
+    Put { key: &'a [u8], value: &'a [u8], version: Option<Seq> },
     /// See [`Op::Delete`].
     Delete { key: &'a [u8] },
     /// See [`Op::DeleteRange`]. With no bound on versions, `before_seq` is `Seq::MAX`.
@@ -51,13 +52,21 @@ pub struct Entry<'a> {
 }
 
 impl<'a> LoggedOp<'a> {
+    /// A put whose version is its commit's `seq`.
+    pub fn put(key: &'a [u8], value: &'a [u8]) -> Self {
+        Self::Put { key, value, version: None }
+    }
+
     /// Appends the encoded operation to `out`.
     pub fn encode(self, out: &mut Vec<u8>) {
         match self {
-            LoggedOp::Put { key, value } => {
-                out.push(1);
+            LoggedOp::Put { key, value, version } => {
+                out.push(if version.is_some() { 8 } else { 1 });
                 put_bytes(out, key);
                 put_bytes(out, value);
+                if let Some(version) = version {
+                    put_varint(out, version);
+                }
             }
             LoggedOp::Delete { key } => {
                 out.push(2);
@@ -96,7 +105,7 @@ impl<'a> LoggedOp<'a> {
         let tag = *input.split_off_first()?;
         let key = take_bytes(input)?;
         Some(match tag {
-            1 => LoggedOp::Put { key, value: take_bytes(input)? },
+            1 => LoggedOp::put(key, take_bytes(input)?),
             2 => LoggedOp::Delete { key },
             3 | 4 => {
                 let end = if tag == 3 { Some(take_bytes(input)?) } else { None };
@@ -110,6 +119,9 @@ impl<'a> LoggedOp<'a> {
                 of_shard: take_varint(input)?.try_into().ok()?,
                 age_micros: take_varint(input)?,
             },
+            8 => {
+                LoggedOp::Put { key, value: take_bytes(input)?, version: Some(take_varint(input)?) }
+            }
             _ => return None,
         })
     }
@@ -118,7 +130,12 @@ impl<'a> LoggedOp<'a> {
     pub fn to_op(self, shard: ShardId) -> Op {
         let own = Bytes::copy_from_slice;
         match self {
-            LoggedOp::Put { key, value } => Op::Put { shard, key: own(key), value: own(value) },
+            LoggedOp::Put { key, value, version: None } => {
+                Op::Put { shard, key: own(key), value: own(value) }
+            }
+            LoggedOp::Put { key, value, version: Some(version) } => {
+                Op::PutAt { shard, key: own(key), value: own(value), version }
+            }
             LoggedOp::Delete { key } => Op::Delete { shard, key: own(key) },
             LoggedOp::DeleteRange { start, end, before_seq } => Op::DeleteRange {
                 shard,
@@ -209,7 +226,10 @@ pub fn check(log: &[u8], shard: ShardId, mut after: Seq) -> Result<Seq, usize> {
         let bytes = &log[offset..offset + entry.size()];
         let mut ops = entry.ops;
         while !ops.is_empty() {
-            LoggedOp::decode(&mut ops).ok_or(offset)?;
+            let op = LoggedOp::decode(&mut ops).ok_or(offset)?;
+            if matches!(op, LoggedOp::Put { version: Some(version), .. } if version >= entry.seq) {
+                return Err(offset);
+            }
         }
         if entry.seq <= after || bytes[..4] != entry_checksum(bytes, shard).to_le_bytes() {
             return Err(offset);

@@ -284,10 +284,15 @@ impl Log {
         self.entry(place).expect("an entry is there").seq
     }
 
-    /// The put or delete at `place`.
+    /// The put or delete at `place`, and the moment by which deletes judge it.
     pub fn record(&self, place: Place) -> (Moment, Record<'_>) {
         let Logged { op, moment, .. } = self.first_from(place).expect("an operation is there");
-        let value = if let LoggedOp::Put { value, .. } = op { Some(value) } else { None };
+        let (moment, value) = match op {
+            LoggedOp::Put { value, version, .. } => {
+                (version.map_or(moment, Moment::of), Some(value))
+            }
+            _ => (moment, None),
+        };
         (moment, Record { seq: moment.seq, value })
     }
 

@@ -3,7 +3,7 @@
 //! The latest messages of a conversation lie in the newest runs, but no filter or index can say
 //! that an older run has no later key, so a scan reads a block of each. Once one has, it knows that
 //! every live key up to where it stopped has at least some version. That stays true whatever is
-//! written, flushed or merged afterwards: later writes only have higher versions.
+//! written, flushed or merged afterwards: later writes only go to later runs.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

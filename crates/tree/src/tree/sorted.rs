@@ -74,7 +74,7 @@ fn gather(log: &Log, expiry: &mut Expiry, ticker: &Ticker<'_>) -> (Vec<Slot>, Ra
     for logged in log.all_ops() {
         ticker.tick();
         let (key, value) = match logged.op {
-            LoggedOp::Put { key, value } => (key, value),
+            LoggedOp::Put { key, value, .. } => (key, value),
             LoggedOp::Delete { key } => (key, &[][..]),
             LoggedOp::DeleteRange { start, end, before_seq } => {
                 ranges.push(Arc::new(Ranges::one(start, end, logged.moment, before_seq)));

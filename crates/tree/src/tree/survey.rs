@@ -130,8 +130,8 @@ impl Tree {
                             passed += op_bytes(early.op);
                         }
                         match ops.peek().map(|logged| (logged.op, logged.moment.seq)) {
-                            Some((LoggedOp::Put { key, .. }, seq)) => {
-                                sampler.is_current(key, seq)?
+                            Some((LoggedOp::Put { key, version, .. }, seq)) => {
+                                sampler.is_current(key, version.unwrap_or(seq))?
                             }
                             _ => false,
                         }
@@ -151,7 +151,7 @@ impl Tree {
 
 fn op_bytes(op: LoggedOp<'_>) -> u64 {
     (match op {
-        LoggedOp::Put { key, value } => key.len() + value.len(),
+        LoggedOp::Put { key, value, .. } => key.len() + value.len(),
         LoggedOp::Delete { key } | LoggedOp::DeleteRange { start: key, .. } => key.len(),
         LoggedOp::Expire { pattern, .. } | LoggedOp::SetRetention { pattern, .. } => pattern.len(),
         LoggedOp::Backdate { first, last, .. } => first.len() + last.len(),

@@ -20,6 +20,7 @@ mod hung_reads;
 mod identities;
 mod lies;
 mod model;
+mod moves;
 mod node;
 mod overlapping_syncs;
 mod padding;

@@ -4,19 +4,18 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, Model, Rig, Survival, Verdict, Workload, World, tiny_options};
-use shardroot_store::{CommitError, Outcome, Read, Scan, Store};
+use shardroot_store::{Cause, Commit, CommitError, Outcome, Read, Scan, Store};
 
 use crate::{Context, roomy_options};
 
 fn assert_agrees(outcome: &Outcome, verdict: Verdict, history: &[Model]) {
     match (outcome, verdict) {
-        (Err(CommitError::Conflict(_)), Verdict::Conflict) => {}
+        (Err(CommitError::Conflict(_)), Verdict::Conflict)
+        | (Err(CommitError::Refused(Cause::Moved, _)), Verdict::Moved) => {}
         (Ok(saved), Verdict::Changed(_) | Verdict::Unchanged) => {
             let seq = if let Verdict::Changed(seq) = verdict { seq } else { saved.root_seq };
-            assert_eq!(
-                (saved.seq, saved.root),
-                (seq, history[saved.root_seq as usize].head().root)
-            );
+            let at = history.binary_search_by_key(&saved.root_seq, Model::seq).unwrap();
+            assert_eq!((saved.seq, saved.root), (seq, history[at].head().root));
         }
         _ => panic!("the store says {outcome:?}, and the model {verdict:?}"),
     }
@@ -46,17 +45,33 @@ fn commit_some(store: &Store, world: &World, load: &mut Workload, history: &mut 
 
 #[test]
 fn random_operations_match_the_model_across_reopens() {
+    match_the_model_across_reopens(false);
+}
+
+#[test]
+fn so_do_moved_keys_skips_and_tenures() {
+    match_the_model_across_reopens(true);
+}
+
+fn match_the_model_across_reopens(has_moves: bool) {
     (0..60).into_par_iter().for_each(|seed| {
         let _context = Context(format!("seed {seed}"));
         let world = World::new(seed);
         let (machine, mut rng) = (world.machine(), world.rng());
-        let shards = [1, 2, 5, 16, 100][seed as usize % 5];
+        let shards = [1, 2, 5, 16, 100][seed as usize % 5] + u32::from(has_moves);
         let (mut load, mut history) = (Workload::new(seed, shards), vec![Model::new(shards)]);
+        if has_moves {
+            load.start_moves();
+        }
         for _ in 0..6 {
             let options = [tiny_options, roomy_options][rng.usize(..2)];
             let (process, options) =
                 (machine.process(), options(shards, CARRY_LIMITS[rng.usize(..3)]));
             let store = Store::open_in(process.env(), options).unwrap();
+            if has_moves {
+                // Every commit of a round may be moved, and so return no root.
+                store.commit(Commit::new()).unwrap();
+            }
             for _ in 0..8 {
                 commit_some(&store, &world, &mut load, &mut history);
                 let reads: Vec<Read> = (0..rng.usize(..6)).map(|_| load.read()).collect();

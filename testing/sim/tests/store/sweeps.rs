@@ -107,6 +107,25 @@ fn crash_at_every_call() {
 }
 
 #[test]
+fn crash_at_and_fail_every_change_of_a_life_with_moves() {
+    let fresh = || {
+        let mut rig = Rig::new(1, options(150));
+        rig.load.start_moves();
+        rig
+    };
+    let scenes = scenes(&mut fresh(), |rig| {
+        life(rig).unwrap();
+        rig.burst(60);
+        rig.audit();
+        assert!(rig.store().head().seq > rig.ledger().next_ticket() as u64, "nothing skipped");
+    });
+    scenes.par_iter().for_each(|scene| {
+        CRASHES.into_iter().for_each(|crash| must_recover(&mut crashed(scene, 150, crash).0));
+    });
+    fail_calls(|call| call.kind.changes_disk(), fresh, life);
+}
+
+#[test]
 fn crash_at_every_call_of_recovery() {
     for carry_limit in CARRY_LIMITS {
         scenes_of_a_life(carry_limit).par_iter().step_by(13).for_each(|scene| {

@@ -178,7 +178,9 @@ impl KeyCache {
     /// Takes in an operation of commit `seq`. What a range may have deleted is forgotten.
     pub fn apply(&mut self, shard: ShardId, op: LoggedOp<'_>, seq: Seq) {
         let (key, stored) = match op {
-            LoggedOp::Put { key, value } => (key, Some(Stored { version: seq, value })),
+            LoggedOp::Put { key, value, version } => {
+                (key, Some(Stored { version: version.unwrap_or(seq), value }))
+            }
             LoggedOp::Delete { key } => (key, None),
             LoggedOp::DeleteRange { start, end, .. } => {
                 return self.forget(shard, start, |key| end.is_none_or(|end| key < end));
@@ -268,7 +270,7 @@ mod tests {
                 }
                 10..40 => {
                     let value = vec![seq as u8; rng.usize(..2 * SHORT_VALUE)];
-                    cache.apply(shard, LoggedOp::Put { key, value: &value }, seq);
+                    cache.apply(shard, LoggedOp::put(key, &value), seq);
                     truth.insert(name, (seq, value));
                 }
                 _ => {

@@ -61,7 +61,8 @@ impl Earlier for CommitReads<'_> {
                 let ceiling = self.sequencer.ceilings.get(shard, prefix);
                 return self.trees.last_number(shard, prefix, seq.into()..=ceiling);
             }
-            self.sequencer.level[shard as usize] = true;
+            // A commit that skips may yet fail, and leave the next a lower `seq`.
+            self.sequencer.level[shard as usize] = seq == self.sequencer.draft.seq() + 1;
         }
         Ok(None)
     }

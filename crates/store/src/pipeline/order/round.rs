@@ -36,9 +36,17 @@ pub(super) struct Round<'a> {
     limits: Option<Limits>,
     overfull: BTreeSet<ShardId>,
     overfull_on_peers: BTreeSet<ShardId>,
-    /// A put waits for room, which ends the draft.
-    is_crowded: bool,
+    /// Why the draft takes no more commits.
+    end: Option<End>,
     verdicts: Vec<(Reply, Verdict)>,
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    /// A put waits for room.
+    Crowded,
+    /// A commit must begin a batch.
+    Skips,
 }
 
 impl<'a> Round<'a> {
@@ -58,7 +66,7 @@ impl<'a> Round<'a> {
             limits: None,
             overfull,
             overfull_on_peers,
-            is_crowded: false,
+            end: None,
             verdicts: Vec::new(),
         }
     }
@@ -69,10 +77,10 @@ impl<'a> Round<'a> {
         self.sequencer.draft.begin(self.sequencer.seq);
         self.verdicts.reserve(queued.len());
         self.unpark();
-        let (mut queued, mut crowded) = (queued.into_iter(), None);
+        let (mut queued, mut left) = (queued.into_iter(), None);
         for at in 0.. {
-            if self.is_crowded {
-                self.pipeline.await_room(crowded.into_iter().chain(queued).collect());
+            if let Some(end) = self.end {
+                self.put_back(left.into_iter().chain(queued).collect(), end);
                 break;
             }
             if at % PREFETCHED == 0 {
@@ -83,8 +91,8 @@ impl<'a> Round<'a> {
                 true => Some(pending),
                 false => self.judge(pending, Reach::Memory),
             };
-            if self.is_crowded {
-                crowded = waiting;
+            if self.end.is_some() {
+                left = waiting;
             } else if let Some(pending) = waiting {
                 let is_warm = self.warm(pending.request.as_ref());
                 self.sequencer.parked.park(pending, is_warm);
@@ -96,6 +104,18 @@ impl<'a> Round<'a> {
             self.sequencer.gate.close(&limits);
         }
         self.verdicts
+    }
+
+    fn put_back(&self, unjudged: Vec<Pending>, end: End) {
+        match end {
+            End::Crowded => self.pipeline.await_room(unjudged),
+            End::Skips => {
+                let mut state = self.pipeline.state.lock();
+                state.queue.put_back(unjudged);
+                // The commit may be a parked one.
+                state.warmed = true;
+            }
+        }
     }
 
     /// The commits were made on other cores, and the shards that they read are mostly cold.
@@ -120,7 +140,7 @@ impl<'a> Round<'a> {
         // Their keys were just read, so this waits for the disk only if they outgrow the cache.
         if let Some(pending) = warm.find_map(|pending| self.judge(pending, Reach::Disk)) {
             assert!(
-                self.is_crowded,
+                self.end.is_some(),
                 "a read of the latest state that may use the disk always ends"
             );
             self.sequencer.parked.put_back(std::iter::once(pending).chain(warm));
@@ -147,17 +167,27 @@ impl<'a> Round<'a> {
         let verdict = match id.and_then(|id| self.recognize(id)) {
             Some(verdict) => verdict,
             None => {
-                let applied = match is_only_looked_up {
+                let held = self.check_tenures(pending.request.as_ref(), reach);
+                let applied = held.and_then(|()| match is_only_looked_up {
                     // It spends its number all the same: another attempt may be on its way.
                     true => Ok(Verdict::Retry),
                     false => self.apply(pending.request.as_mut(), &pending.reply, reach),
-                };
+                });
                 let verdict = match applied {
                     Ok(verdict) => verdict,
+                    // That lasts through any restart, and uses up no number.
+                    Err(Stop::Failed(moved @ CommitError::Refused(Cause::Moved, _))) => {
+                        self.verdicts.push((pending.reply, Verdict::Failed(moved)));
+                        return None;
+                    }
                     Err(Stop::Failed(error)) => Verdict::Failed(error),
                     Err(Stop::Cold) => return Some(pending),
                     Err(Stop::Crowded) => {
-                        self.is_crowded = true;
+                        self.end = Some(End::Crowded);
+                        return Some(pending);
+                    }
+                    Err(Stop::Skips) => {
+                        self.end = Some(End::Skips);
                         return Some(pending);
                     }
                     Err(Stop::Early) => {
@@ -178,6 +208,11 @@ impl<'a> Round<'a> {
         }
         self.verdicts.push((pending.reply, verdict));
         None
+    }
+
+    fn check_tenures(&mut self, request: Option<&Request>, reach: Reach) -> Result<(), Stop> {
+        let Some(request) = request.filter(|it| !it.conditions.is_empty()) else { return Ok(()) };
+        request.check_tenures(&mut CommitReads::new(self.pipeline, self.sequencer, reach))
     }
 
     /// Whether `verdict` may be a refusal that only this run of the store knows of.
@@ -239,8 +274,8 @@ impl<'a> Round<'a> {
         let refuse =
             |cause, message: &str| Err(Stop::Failed(CommitError::Refused(cause, message.into())));
         let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
-        let seq = sequencer.draft.seq() + 1;
         let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
+        let seq = sequencer.draft.seq_for(&request.ops).ok_or(Stop::Skips)?;
         if reply.expiry.as_ref().is_some_and(|basis| sequencer.rules.have_changed(basis)) {
             return refuse(Cause::Superseded, "a retention rule has changed");
         }

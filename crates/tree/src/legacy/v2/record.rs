@@ -61,6 +61,7 @@ impl Upgrade<batch::Summary> for Summary {
         batch::Summary {
             head: self.head,
             commits: self.commits,
+            skipped: 0,
             line: 0,
             time: self.time,
             kept_date: kept_date.unwrap_or(0),

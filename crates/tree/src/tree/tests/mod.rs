@@ -117,7 +117,7 @@ impl Rig {
             match change.clone() {
                 Change::Put { keys, len } => keys.map(key).for_each(|key| {
                     let value = Bytes::from_iter(log.iter().rev().cycle().take(len).copied());
-                    LoggedOp::Put { key: &key, value: &value }.encode(&mut log);
+                    LoggedOp::put(&key, &value).encode(&mut log);
                     model.insert(key, Versioned { value, version: seq });
                 }),
                 Change::Delete { keys } => keys.map(key).for_each(|key| {
@@ -579,7 +579,7 @@ fn long_keys_that_differ_only_at_their_ends_fill_their_tables() {
     let (rig, mut log) = (Rig::new(1 << 24, 64 << 20), Vec::new());
     let key = |number| format!("{number:0len$}", len = crate::limits::KEY_BYTES).into_bytes();
     entry::begin(&mut log, 1);
-    (0..2000).for_each(|number| LoggedOp::Put { key: &key(number), value: b"v" }.encode(&mut log));
+    (0..2000).for_each(|number| LoggedOp::put(&key(number), b"v").encode(&mut log));
     entry::finish(&mut log, SHARD);
     rig.tree.append(&rig.forest, &log);
     rig.flush(1);

@@ -168,7 +168,7 @@ fn a_first_scan_of_rising_ids_reads_only_the_runs_that_it_needs() {
         let mut log = Vec::new();
         entry::begin(&mut log, seq);
         for key in (0..40).flat_map(|chat| [message(chat, seq), format!("c/{chat}/name").into()]) {
-            LoggedOp::Put { key: &key, value: b"" }.encode(&mut log);
+            LoggedOp::put(&key, b"").encode(&mut log);
         }
         entry::finish(&mut log, SHARD);
         rig.tree.append(&rig.forest, &log);
@@ -207,7 +207,7 @@ fn conversations_read_right_whether_or_not_their_ids_rise() {
                 LoggedOp::Delete { key: &key }.encode(&mut log);
                 model.remove(&key);
             } else {
-                LoggedOp::Put { key: &key, value: b"" }.encode(&mut log);
+                LoggedOp::put(&key, b"").encode(&mut log);
                 model.insert(key, Versioned { value: Bytes::new(), version: seq });
             }
         }
@@ -238,7 +238,7 @@ fn a_key_is_not_tried_against_floors_that_cannot_match_it() {
         for at in 0..COUNT {
             let (key, pattern) = (format!("c/{at}/m/{at}/1"), format!("c/*/m/{}/", 2 * at));
             match seq {
-                1 => LoggedOp::Put { key: key.as_bytes(), value: b"" },
+                1 => LoggedOp::put(key.as_bytes(), b""),
                 _ => LoggedOp::Expire { pattern: pattern.as_bytes(), before_seq: 2 },
             }
             .encode(&mut log);

@@ -1,0 +1,49 @@
+//! Reads that hold only while the store serves their range.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::core::Core;
+use crate::tree::{Lookup, Reach};
+use crate::{Bytes, DEEDS_SHARD, Error, Result, Seq};
+
+/// A deed, and the tenure that some reads require of it.
+pub(crate) struct Deed {
+    key: Bytes,
+    tenure: Seq,
+    /// A saved root at which it had that tenure, or 0.
+    held_at: AtomicU64,
+}
+
+impl Deed {
+    pub fn new(key: Bytes, tenure: Seq) -> Self {
+        Self { key, tenure, held_at: 0.into() }
+    }
+
+    /// Fails unless it has its tenure at the saved root `at`. It reads the key only if the deeds'
+    /// shard has changed, so that most reads write nothing that all cores share.
+    pub fn check(&self, core: &Core, at: Seq, reach: Reach) -> Result<Lookup<()>> {
+        let held_at = self.held_at.load(Ordering::Acquire);
+        if held_at > 0 && core.pipeline.deeds_changed() <= held_at.min(at) {
+            return Ok(Lookup::Found(()));
+        }
+        let found = core.tree(DEEDS_SHARD).get(&core.forest, &self.key, at, reach)?;
+        found.and_then(|found| {
+            check_tenure(&self.key, self.tenure, found.map(|it| it.version))
+                .map_err(Error::Moved)?;
+            self.held_at.fetch_max(at, Ordering::Release);
+            Ok(Lookup::Found(()))
+        })
+    }
+}
+
+/// Says what is wrong, unless the version that was `found` of `deed` is the `tenure`.
+pub(crate) fn check_tenure(deed: &[u8], tenure: Seq, found: Option<Seq>) -> Result<(), String> {
+    if found == Some(tenure) {
+        return Ok(());
+    }
+    let state = found.map_or("is absent".into(), |version| format!("is at version {version}"));
+    let deed = deed[..deed.len().min(128)].escape_ascii();
+    Err(format!(
+        "deed \"{deed}\" {state}, so tenure {tenure} does not hold here: find the new route"
+    ))
+}
