@@ -3,6 +3,7 @@ was waiting for a majority then.
 
 Both followers are paused for 8 s, and TIME is in the middle of that. From each copy's backup it must be
 refused, and `--in-flight` must give either root. Times before and after the pause must be answered.
+The same goes for `cluster restore`.
 With `control` the commit is sent after the pause, and all must be answered.
 """
 
@@ -14,9 +15,10 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-from rig import TMP, Cluster, Json, call, lines, need, next_line, run, spawn, verdict, within
+from rig import TMP, Cluster, Json, call, lines, need, next_line, parse, run, spawn, verdict, within
 
-cluster = Cluster().form()
+(TMP / "places").mkdir()
+cluster = Cluster("--backup-to", TMP / "places", "--backup-every", "2s").form()
 run("put", "--addr", cluster.addr, "--shard", 1, "k", "good")
 time.sleep(2)
 before = datetime.now(UTC)
@@ -72,15 +74,32 @@ def restored(place, when, *flags):
     return run("get", "--dir", store, "--shard", 1, "k")[0]["value"]
 
 
+def planned(when, *flags):
+    done = call(
+        "cluster",
+        "restore",
+        "--from",
+        TMP / "places",
+        "--dry-run",
+        "--at",
+        when.isoformat(),
+        *flags,
+    )
+    if done.returncode:
+        return "refused" if "--in-flight" in done.stderr + done.stdout else "failed"
+    return "good" if parse(done.stdout)[0]["seq"] < receipt["seq"] else None
+
+
 cases = [(before,), (at,), (at, "--in-flight=drop"), (at, "--in-flight=keep"), (after,)]
 expected = (
     ["good"] * 4 + [None] if "control" in sys.argv else ["good", "refused", "good", None, None]
 )
-found = []
+need(within(30, lambda: planned(after) != "failed"), "no scheduled backup covers the time")
+found = [[planned(*case) for case in cases]]
 for n in cluster.nodes:
     run("backup", "--dir", cluster.dirs[n], "--to", TMP / f"place{n}")
     found.append([restored(TMP / f"place{n}", *case) for case in cases])
 verdict(
-    found == [expected] * 3,
+    found == [expected] * 4,
     f"the delete was saved {saved_after:.1f} s after TIME; the restores give k = {found}",
 )

@@ -1,12 +1,11 @@
 //! A cluster's backups: the map that its nodes saved, and a root to restore for each partition.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rayon::prelude::*;
-use shardroot_backup::{Error, Found, Lease, Place, Target};
+use shardroot_backup::{Error, Found, Lease, Moment, Place, Target};
 use shardroot_server::cluster::map;
 use shardroot_wire::pb::{ClusterMap, Description, Head, Placement, Seat};
 
@@ -65,7 +64,7 @@ impl Archive {
     pub fn roots(
         &self,
         partitions: &[u32],
-        at: Option<SystemTime>,
+        at: Option<Moment>,
         nodes: &[Description],
     ) -> Result<(BTreeMap<u32, Found>, Vec<String>)> {
         let root = |&number: &u32| {
@@ -93,7 +92,7 @@ impl Archive {
     fn root(
         &self,
         number: u32,
-        at: Option<SystemTime>,
+        at: Option<Moment>,
         nodes: &[Description],
     ) -> Result<(Option<Found>, Option<String>)> {
         let empty = || {

@@ -28,7 +28,7 @@ pub struct Restore<'a> {
     pub fleet: &'a Fleet,
     pub archive: &'a Archive,
     pub topology: &'a Topology,
-    pub at: Option<SystemTime>,
+    pub at: Option<shardroot_backup::Moment>,
     /// The most bytes a second for each node to read, or 0.
     pub rate: u64,
     /// A partition with no backup starts empty.
@@ -241,7 +241,7 @@ impl Restore<'_> {
 
     fn intent(&self) -> Intent {
         let micros = |at: SystemTime| at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        Intent { at_micros: self.at.map(|at| micros(at) as u64), seq: 0, restores: true }
+        Intent { at_micros: self.at.map(|at| micros(at.time) as u64), seq: 0, restores: true }
     }
 
     /// The saved map may name nodes that an earlier run has restored, which are among `nodes`.

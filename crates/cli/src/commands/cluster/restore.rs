@@ -13,7 +13,7 @@ use crate::admin::init::with_catalogue;
 use crate::admin::restore::Restore;
 use crate::admin::topology::{Machine, Topology, check_partition};
 use crate::args::{Size, TlsArgs};
-use crate::commands::restore::parse_time;
+use crate::commands::restore::{InFlightArg, parse_time};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -30,6 +30,8 @@ pub struct Args {
     /// Restore each partition to a root saved by this time, in UTC unless it has an offset [default: its newest backup]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<SystemTime>,
+    #[command(flatten)]
+    in_flight: InFlightArg,
     /// The most for each node to read each second [default: no limit]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     rate: Option<Size>,
@@ -65,7 +67,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         fleet: &fleet,
         archive: &archive,
         topology: &topology,
-        at: args.at,
+        at: args.at.map(|time| args.in_flight.at(time)),
         rate: args.rate.map_or(0, |size| size.0),
         accept_data_loss: args.accept_data_loss,
         take_over: args.take_over,
