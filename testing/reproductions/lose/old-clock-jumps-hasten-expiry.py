@@ -1,11 +1,13 @@
 """A wrong clock may delay a deletion by age, and never hastens one: also for what 0.1.0 saved.
 
 A node of 0.1.0 takes twenty puts, and its clock jumps 8 s forward after each. After the upgrade a
-rule of 100 s must keep them all. `seq_at` must still find them by their dates. Run it in the
-checkout: it builds testing/promises/clock.c. Name the binary of 0.1.0 in SHARDROOT_OLD.
+rule of 100 s must keep them all. `seq_at` must refuse a date among them, and name the seq that
+their dates give. Run it in the checkout: it builds testing/promises/clock.c. Name the binary of
+0.1.0 in SHARDROOT_OLD. If SHARDROOT_RELEASED is set, that binary makes the first upgrade.
 """
 
 import os
+import re
 import struct
 import time
 
@@ -27,16 +29,21 @@ for n in range(20):
     run("put", "--addr", addr, "--shard", 1, f"m/{n}", "v")
 stop(node)
 
+rig.BIN = os.environ.get("SHARDROOT_RELEASED", BIN)
+run("put", "--dir", store, "--shard", 2, "k", "v")
 rig.BIN = BIN
 node, addr = serve(store)
 run("retention", "set", "--addr", addr, "--keys", "m/", "--after", "100s")
 time.sleep(6)
 with shardroot.Client(addr) as client:
     left = len(client.scan(shardroot.Scan.prefix(1, "m/")).entries)
-    dated = client.seq_at(time.time() - 100)
+    try:
+        dated = str(client.seq_at(time.time() - 100))
+    except shardroot.Invalid as error:
+        dated = str(error)
 age = time.monotonic() - began
 need(age < 90, "the machine is too slow")
 verdict(
-    left == 20 and dated > 0,
+    left == 20 and re.search(r"take seq [1-9]", dated) is not None,
     f"a rule of 100 s left {left} of 20 keys of at most {age:.0f} s; seq_at gave {dated}",
 )

@@ -69,13 +69,14 @@ fn backups_that_are_old_go() {
     let (temp, passed) = (tempfile::tempdir().unwrap(), Arc::default());
     let place = Place::create(temp.path().join("place").to_str().unwrap()).unwrap();
     let env = shifted(Env::os(temp.path().join("store")), -8, &passed);
-    // One a day for eight days, the last of them yesterday.
-    for _ in 0..8 {
+    // One a day for eight days, the last of them yesterday. A pause between two runs would count
+    // only for as long as it really lasted.
+    for day in 0..8 {
         let store = Store::open_in(env.clone(), Options::creating()).unwrap();
+        passed.store(day * DAY, Ordering::SeqCst);
         store.commit(Commit::new().put(0, "k", "v")).unwrap();
         store.close().unwrap();
         back_up(env.clone(), &place);
-        passed.fetch_add(DAY, Ordering::SeqCst);
     }
     let keep = Keep { within: Some(Duration::from_micros(5 * DAY / 2)), ..keep(1) };
     assert_eq!(prune(&place, keep, false).unwrap().kept, [5, 6, 7, 8]);
@@ -112,11 +113,13 @@ fn a_restore_to_an_old_root_does_not_make_the_backups_before_it_old() {
     }
     let old = Target { backup: Some(1), seq: None };
     restore(&place, old, &temp.path().join("second"), &Work::default()).unwrap();
+    let store = Store::open_in(second.clone(), Options::default()).unwrap();
     passed.fetch_add(30 * DAY, Ordering::SeqCst);
     let snapshot = Observer::open_in(second.clone(), Default::default()).unwrap().snapshot();
     let take_over = Scope { take_over: true, ..Scope::default() };
     backup(snapshot.unwrap(), &place, take_over, &Work::default()).unwrap();
-    commit(&second);
+    store.commit(Commit::new().put(0, "k", "v")).unwrap();
+    store.close().unwrap();
     back_up(second, &place);
     assert_eq!(prune(&place, within(7), false).unwrap().kept, [1, 2, 3, 4]);
 }
@@ -209,4 +212,24 @@ fn a_rollback_is_refused_by_a_first_try_that_comes_after_its_dates_are_thinned()
 #[test]
 fn a_rollback_of_a_client_s_commit_is_refused_whenever_the_first_try_comes() {
     expect_refusal_long_after_a_rollback(None, true);
+}
+
+#[test]
+fn the_uptime_of_a_clone_does_not_age_a_store_that_is_copied_or_restored_to_it() {
+    let (subject, place) = lines::scene();
+    let [store, copied, restored] = ["store", "copied", "restored"].map(|name| subject.path(name));
+    // Both machines have one boot, and the clone has run for ten days longer.
+    let [here, clone] = [0, 10 * DAY].map(|passed| Arc::new(AtomicU64::new(passed)));
+    let original = Store::open_in(shifted(Env::os(&store), 0, &here), Options::default()).unwrap();
+    original.commit(Commit::new().put(0, "k", "v")).unwrap();
+    original.close().unwrap();
+    back_up(shifted(Env::os(&store), 0, &here), &place);
+    copy(&store, &copied);
+    restore(&place, Target::default(), &restored, &Work::default()).unwrap();
+    for dir in [copied, restored] {
+        let (env, day) = (shifted(Env::os(dir), 0, &clone), Duration::from_micros(DAY));
+        let observer = Observer::open_in(env.clone(), Default::default()).unwrap();
+        assert!(observer.snapshot().unwrap().ages().unwrap().of(1) < day);
+        assert_eq!(Store::open_in(env, Options::default()).unwrap().seq_older_than(day), 0);
+    }
 }

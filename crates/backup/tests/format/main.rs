@@ -118,3 +118,20 @@ fn the_retry_of_a_commit_that_format_1_saved_gets_its_receipt() {
     let store = Store::open(dir.path(), Options::default()).unwrap();
     assert_eq!(store.commit(commit(3)).unwrap().root, model_at(3).head().root);
 }
+
+#[test]
+fn a_date_among_its_commits_is_refused_unless_dates_are_trusted() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&Path::new(FIXTURE).join("store"), dir.path());
+    let (store, ago) =
+        (Store::open(dir.path(), Options::default()).unwrap(), Duration::from_hours(1));
+    let why = store.seq_at_remote(u64::MAX, Some(ago)).unwrap_err().to_string();
+    // Its manifest ends there, and the later commits are replayed as new ones.
+    assert!(why.contains("take seq 12 "), "{why}");
+    assert_eq!((store.seq_older_than(ago), store.seq_trusting_dates(u64::MAX, ago)), (0, 12));
+    // Before its first commit, and after the upgrade.
+    assert_eq!(store.seq_at_remote(0, Some(ago)).unwrap(), 0);
+    store.commit(commit(LAST + 1)).unwrap();
+    store.checkpoint().unwrap();
+    assert_eq!(store.seq_at_remote(u64::MAX, Some(Duration::ZERO)).unwrap(), LAST + 1);
+}

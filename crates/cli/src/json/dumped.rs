@@ -1,7 +1,5 @@
 //! One line of a dump, from JSON.
 
-use std::time::Duration;
-
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use shardroot_store::env::Env;
@@ -104,14 +102,6 @@ impl DumpSource {
     pub fn fingerprint(&self) -> Option<blake3::Hash> {
         let Self { store, clock, .. } = self;
         (!clock.is_empty()).then(|| blake3::hash(format!("{store} {clock}").as_bytes()))
-    }
-
-    /// Time that has surely passed since then. No wall clock can prove any.
-    pub fn elapsed(&self) -> Duration {
-        let clock = Env::os("").clock;
-        let uptime = self.clock.strip_prefix(&format!("{:x}.", clock.boot()));
-        let then = uptime.and_then(|micros| micros.parse().ok()).map(Duration::from_micros);
-        then.map_or(Duration::ZERO, |then| clock.monotonic().saturating_sub(then))
     }
 }
 

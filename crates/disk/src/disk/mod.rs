@@ -20,6 +20,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use files::{Files, Handle};
 pub use liveness::sync_all;
@@ -52,6 +53,11 @@ pub trait Disk: Send + Sync {
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
     /// A file's length.
     fn size(&self, path: &Path) -> io::Result<u64>;
+    /// How long a file has been here as it is, by this machine's own clock. No copy can carry that
+    /// along. It is zero if the file cannot be asked, and without limit where files have no times.
+    fn unchanged_for(&self, _path: &Path) -> Duration {
+        Duration::MAX
+    }
     /// Gives back any space that a file has [booked](File::book) past its end. Nothing may change
     /// the file's length meanwhile.
     fn unbook(&self, _path: &Path) {}

@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
@@ -207,6 +207,14 @@ impl Disk for OsDisk {
 
     fn size(&self, path: &Path) -> io::Result<u64> {
         Ok(self.stat(path)?.st_size as u64)
+    }
+
+    fn unchanged_for(&self, path: &Path) -> Duration {
+        let since = |it: Stat| {
+            let changed = Duration::new(it.st_ctime.try_into().ok()?, it.st_ctime_nsec as u32);
+            (UNIX_EPOCH + changed).elapsed().ok()
+        };
+        self.stat(path).ok().and_then(since).unwrap_or_default()
     }
 
     fn unbook(&self, path: &Path) {

@@ -91,10 +91,12 @@ impl store_server::Store for Rpc {
             }
         }
         let store = self.0.for_reads(&header).await?;
+        let ago = time_ago_micros.map(Duration::from_micros);
         let seq = match age_micros {
             Some(age) => store.seq_older_than(Duration::from_micros(age)),
+            None if from_history => store.seq_trusting_dates(time_micros, ago.unwrap_or_default()),
             None => store
-                .seq_at_remote(time_micros, time_ago_micros.map(Duration::from_micros))
+                .seq_at_remote(time_micros, ago)
                 .map_err(|error| Status::invalid_argument(error.to_string()))?,
         };
         Ok(Response::new(pb::SeqAtResponse { seq }))

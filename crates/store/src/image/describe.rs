@@ -51,12 +51,15 @@ impl Image {
         Self { catalog }
     }
 
-    /// The image of `snapshot`, with what is known now of when its last commits were saved.
+    /// The image of `snapshot`, with what is known now of how old its commits are, and when they were saved.
     pub(super) fn of(snapshot: &Snapshot) -> Self {
         let (mut catalog, seq) = (snapshot.catalog().clone(), snapshot.head().seq);
         let said = watermark::stamp(snapshot.files()).ok().flatten().filter(|it| it.0 >= seq);
         let now = snapshot.env().clock.wall_micros();
         catalog.overview.stalls.see(Stamp { seq, time: said.map_or(now, |it| it.1.min(now)) });
+        catalog.overview.ages = snapshot.commit_ages();
+        // A store that is restored from it gives the later `seq`s to new commits.
+        catalog.overview.ages.cut(seq);
         Self::new(catalog)
     }
 
@@ -103,7 +106,7 @@ impl Image {
         self.catalog.overview.stalls.saved_by(wall_micros, made)
     }
 
-    /// How old its commits are now, for [`adopt_ages`](crate::ReplicaLog::adopt_ages).
+    /// How old its commits are at least, for [`adopt_ages`](crate::ReplicaLog::adopt_ages).
     pub fn ages(&self, clock: &dyn crate::env::Clock) -> Bytes {
         self.catalog.overview.ages.export(clock)
     }

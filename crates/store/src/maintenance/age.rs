@@ -7,32 +7,53 @@ use crate::{Error, Result, Seq, Store};
 
 /// A commit's age is noted up to this long after its date.
 const LAG: Duration = Duration::from_secs(1);
-/// A date that is further ahead than this comes from a wrong clock.
-const MOST_AHEAD: Duration = Duration::from_secs(60);
+
+/// How far the store had come by a date.
+struct Reached {
+    /// By the commits' dates, and also by their ages.
+    sure: Seq,
+    /// The same, but those whose ages were [not counted](crate::catalog::Ages::uncounted) go by
+    /// their dates alone.
+    trusting: Seq,
+}
 
 impl Shared {
-    /// A `seq` whose commits were made by a date, by their own dates and also by their ages.
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
+        self.reached(wall_micros, Duration::ZERO).sure
+    }
+
+    /// The date is at least so long `ago`, whatever this machine's clock says.
+    fn reached(&self, wall_micros: u64, ago: Duration) -> Reached {
         let dated = self.ledger.lock().catalog.seq_at(wall_micros);
-        let age = Duration::from_micros(self.env.clock.wall_micros().saturating_sub(wall_micros));
-        age.checked_sub(LAG).map_or(dated, |age| dated.min(self.ages().seq_dated_before(age)))
+        let ages = self.ages();
+        let here = Duration::from_micros(self.env.clock.wall_micros().saturating_sub(wall_micros));
+        let aged = ago.max(here).checked_sub(LAG).map_or(dated, |age| ages.seq_older_than(age));
+        Reached { sure: dated.min(aged), trusting: dated.min(aged.max(ages.uncounted())) }
     }
 }
 
 impl Store {
     /// As [`seq_at`](Self::seq_at), for a caller on another machine, by whose clock that time is
-    /// `age` ago. If that clock is ahead, the date is too late, and the age is still right.
+    /// `age` ago. If that clock is ahead, the date is too late, and the age is still right. So a date
+    /// without one is invalid. So is a date among commits that have no ages.
     pub fn seq_at_remote(&self, wall_micros: u64, age: Option<Duration>) -> Result<Seq> {
-        let ahead = wall_micros.saturating_sub(self.core.env.clock.wall_micros());
-        if age.is_none() && Duration::from_micros(ahead) > MOST_AHEAD {
-            return Err(Error::Invalid(format!(
-                "that time is {} s ahead of this node's clock: check both clocks, or ask by age",
-                ahead / 1_000_000
-            )));
+        let why = "that time may be from a clock that is ahead: send how long ago it was as \
+                   time_ago_micros, or 0 there to have it believed, at the risk of deleting early";
+        let age = age.ok_or_else(|| Error::Invalid(why.into()))?;
+        match self.core.reached(wall_micros, age) {
+            Reached { sure, trusting } if sure < trusting => Err(Error::Invalid(format!(
+                "this store began under release 0.1.0, and has only dates for that time, which a \
+                 clock that jumped makes too early: ask by age, or take seq {trusting} if its clocks \
+                 were right, as from_history does"
+            ))),
+            reached => Ok(reached.sure),
         }
-        let by_age =
-            age.and_then(|age| Some(self.core.ages().seq_dated_before(age.checked_sub(LAG)?)));
-        Ok(self.seq_at(wall_micros).min(by_age.unwrap_or(Seq::MAX)))
+    }
+
+    /// As [`seq_at_remote`](Self::seq_at_remote), but it believes the dates of commits that have no
+    /// ages. It is late if the clock jumped forward while release 0.1.0 ran.
+    pub fn seq_trusting_dates(&self, wall_micros: u64, age: Duration) -> Seq {
+        self.core.reached(wall_micros, age).trusting
     }
 
     /// A `seq` whose commits are all at least `age` old, whatever any wall clock says or said. It

@@ -234,10 +234,12 @@ impl Snapshot {
             }
             root = log.root;
         }
+        Ok(KeyAges { commits: self.commit_ages(), loads: expiry.loads() })
+    }
+
+    pub(crate) fn commit_ages(&self) -> crate::catalog::Ages {
         let live = self.source().context.own().map(|store| store.ages());
-        let mut commits = live.unwrap_or_else(|| self.catalog().overview.ages.clone());
-        commits.advance(&*self.env().clock, 0);
-        Ok(KeyAges { commits, loads: expiry.loads() })
+        live.unwrap_or_else(|| self.pinned.view.base.manifest.ages_now(self.env()))
     }
 
     /// The proof that `shard`'s root is part of this root.

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -220,6 +221,10 @@ impl Disk for DiskInTurns {
 
     fn size(&self, path: &Path) -> io::Result<u64> {
         self.inner.size(path)
+    }
+
+    fn unchanged_for(&self, path: &Path) -> Duration {
+        self.inner.unchanged_for(path)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

@@ -73,6 +73,9 @@ pub(crate) fn open(
 
     let mut layout = Layout::open(&files)?;
     check(&files, &layout.catalog, &options, replicated)?;
+    // Before an upgrade writes them to a new manifest.
+    layout.catalog.overview.ages = layout.manifest.ages_now(&env);
+    layout.checkpointed.overview.ages = layout.catalog.overview.ages.clone();
     for unmet in env.disk.unmet_assumptions() {
         tracing::warn!("saved commits may not be safe here: {unmet}");
     }

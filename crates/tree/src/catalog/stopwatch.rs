@@ -28,9 +28,9 @@ pub struct Stopwatch {
 }
 
 impl Stopwatch {
-    /// The reading now.
+    /// The reading now. If the last was a saved one, no more than `most` of the pause counts.
     #[must_use]
-    pub fn resume(self, clock: &dyn Clock) -> Self {
+    pub fn resume(self, clock: &dyn Clock, most: Duration) -> Self {
         // Two machines' clocks can agree on a pause that never was, if both booted with one date.
         // So each boot counts from a point of its own, which is almost surely centuries from another's.
         let monotonic = (clock.boot() >> 1) + clock.monotonic().as_micros() as u64;
@@ -38,7 +38,9 @@ impl Stopwatch {
         let ticked = monotonic.saturating_sub(self.monotonic);
         let passed = match wall.checked_sub(self.wall) {
             _ if self.is_running => ticked,
-            Some(dated) if dated.abs_diff(ticked) <= TOLERANCE_MICROS => dated.min(ticked),
+            Some(dated) if dated.abs_diff(ticked) <= TOLERANCE_MICROS => {
+                Duration::from_micros(dated.min(ticked)).min(most).as_micros() as u64
+            }
             _ => 0,
         };
         Self { elapsed: self.elapsed.saturating_add(passed), monotonic, wall, is_running: true }
@@ -93,9 +95,10 @@ mod tests {
         let [first, other] = [0x9e37_79b9_7f4a_7c15, u64::MAX];
         let (start, pause) = (Duration::from_secs(60), Duration::from_hours(1000));
         for (from, to) in [(first, first), (other, other), (first, other), (other, first)] {
-            let running = Stopwatch::default().resume(&Machine { boot: from, uptime: start });
+            let running =
+                Stopwatch::default().resume(&Machine { boot: from, uptime: start }, Duration::MAX);
             let saved = Stopwatch { is_running: false, ..running };
-            let later = saved.resume(&Machine { boot: to, uptime: start + pause });
+            let later = saved.resume(&Machine { boot: to, uptime: start + pause }, Duration::MAX);
             assert_eq!(later.since(saved), if from == to { pause } else { Duration::ZERO });
         }
     }

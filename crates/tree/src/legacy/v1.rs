@@ -5,7 +5,7 @@ use serde::Deserialize;
 
 use super::Upgrade;
 use super::v2::{self, LogFile, PageRef, Position};
-use crate::catalog::{Ages, Points};
+use crate::catalog::Points;
 use crate::format::Digest;
 use crate::table::{Location, Span};
 use crate::{Info, Receipt, Root, Seq};
@@ -55,16 +55,11 @@ pub struct Overview {
 impl Upgrade<v2::Overview> for Overview {
     fn upgrade(self) -> v2::Overview {
         let Self { info, replicated, salt, position, note, terms, forgotten, timeline } = self;
-        let mut dates = timeline.clone();
-        if position.head.seq > dates.last().1 {
-            dates.push(position.time.max(dates.last().0), position.head.seq);
-        }
-        let dated = Ages::dated(&dates);
         let ages = v2::Ages {
-            elapsed: dated.stopwatch.elapsed,
+            elapsed: v2::Ages::FROM_DATES,
             monotonic: 0,
             wall: 0,
-            points: dated.points,
+            points: Points::default(),
         };
         let timeline = v2::Timeline { points: timeline, behind_since: None };
         v2::Overview { info, replicated, salt, position, note, terms, forgotten, timeline, ages }

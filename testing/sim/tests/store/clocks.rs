@@ -1,7 +1,9 @@
 //! A wrong wall clock may delay a deletion, and never hastens one.
 
+use std::time::Duration;
+
 use shardroot_sim::Survival;
-use shardroot_store::{Commit, Options, Seq};
+use shardroot_store::{Commit, Error, Options, Seq};
 
 use super::node::{MINUTE, Node, YEAR};
 use super::roomy_options;
@@ -109,9 +111,10 @@ fn a_date_from_a_clock_that_is_ahead_reaches_no_young_commit() {
     assert!((1..9).contains(&right));
     for ahead in [0, 4 * MINUTE.as_micros() as u64, YEAR as u64] {
         assert_eq!(node.store.seq_at_remote(date + ahead, Some(age)).unwrap(), right);
+        let bare = node.store.seq_at_remote(date + ahead, None);
+        assert!(matches!(bare, Err(Error::Invalid(_))), "a date with no age gave {bare:?}");
     }
-    assert_eq!(node.store.seq_at_remote(date, None).unwrap(), right);
-    assert!(node.store.seq_at_remote(date + YEAR as u64, None).is_err());
+    assert_eq!(node.store.seq_at_remote(date, Some(Duration::ZERO)).unwrap(), right);
 }
 
 #[test]

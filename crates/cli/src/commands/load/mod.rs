@@ -107,9 +107,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             awaits_last = (awaits_last || source.is_some()) && !is_last;
             if let Some(source) = source {
                 args.check_source(writer, &source)?;
-                let elapsed = source.elapsed();
-                made = made.max(Some(Instant::now() - elapsed));
-                dump = source.fingerprint();
+                // Its own clock proves no more: that may be a clone's, of the same boot.
+                (made, dump) = (Some(Instant::now()), source.fingerprint());
             }
             let Some(entry) = entry.map(|entry| Dumped { dump, ..entry }) else { continue };
             awaited_key.take_if(|mark| *mark == key_mark(entry.shard, &entry.key));

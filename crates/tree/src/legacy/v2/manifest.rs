@@ -122,8 +122,8 @@ impl Upgrade<catalog::Overview> for Overview {
             forgotten: self.forgotten.upgrade(),
             timeline: self.timeline.upgrade(),
             stalls: catalog::Stalls::default(),
-            ages: self.ages.upgrade(),
             rules: catalog::RuleChanges::unknown_through(self.position.head.seq),
+            ages: self.ages.through(self.position.head.seq),
             lines: catalog::Lines::default(),
             last_returned: None,
         }
@@ -152,11 +152,32 @@ pub struct Ages {
     pub(crate) points: Points,
 }
 
-impl Upgrade<catalog::Ages> for Ages {
-    fn upgrade(self) -> catalog::Ages {
+impl Ages {
+    /// A stopwatch starts at 0, unless its first ages were made up from the dates of release 0.1.0.
+    /// Then 0.2.0 set it to the last date, and 0.3.0 to 2^62. This is twenty years.
+    pub(crate) const FROM_DATES: u64 = 20 * 365 * 86_400_000_000;
+    /// What 0.3.0 has counted since lies above this.
+    const END_OF_DATES: u64 = 1 << 62;
+
+    /// Those that were counted, for a store at `seq`.
+    fn through(self, seq: Seq) -> catalog::Ages {
         let Self { elapsed, monotonic, wall, points } = self;
-        let stopwatch = catalog::Stopwatch { elapsed, monotonic, wall, is_running: false };
-        catalog::Ages { stopwatch, points }
+        let stopwatch =
+            |elapsed| catalog::Stopwatch { elapsed, monotonic, wall, is_running: false };
+        match elapsed {
+            ..Self::FROM_DATES => {
+                catalog::Ages { stopwatch: stopwatch(elapsed), points, uncounted: 0 }
+            }
+            // Nothing says where the dates end.
+            Self::FROM_DATES..Self::END_OF_DATES => catalog::Ages::starting_at(seq),
+            Self::END_OF_DATES.. => {
+                let mut ages = catalog::Ages::starting_at(points.seq_by(Self::END_OF_DATES));
+                for &(time, seq) in &points.all()[points.count_by(Self::END_OF_DATES)..] {
+                    ages.points.push(time - Self::END_OF_DATES, seq);
+                }
+                catalog::Ages { stopwatch: stopwatch(elapsed - Self::END_OF_DATES), ..ages }
+            }
+        }
     }
 }
 
@@ -178,5 +199,31 @@ impl Upgrade<format::Label> for Label {
     fn upgrade(self) -> format::Label {
         let Self { cluster, partition, generation, origin } = self;
         format::Label { cluster, partition, generation, origin }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Commit 1 is dated 180 s before commit 2 and the upgrade, and 3 was made 10 s after those.
+    #[test]
+    fn no_age_that_a_release_made_up_from_dates_is_kept() {
+        let second = 1_000_000;
+        let by_0_2_0 = 1_800_000_000 * second;
+        for (upgrade, expected) in
+            [(by_0_2_0, (3, [0, 0, 0])), (Ages::END_OF_DATES, (2, [3, 2, 0]))]
+        {
+            let mut points = Points::default();
+            points.push(upgrade - 180 * second, 1);
+            points.push(upgrade, 2);
+            points.push(upgrade + 10 * second, 3);
+            let ages =
+                Ages { elapsed: upgrade + 30 * second, monotonic: 0, wall: 0, points }.through(3);
+            let older = [20, 30, 31].map(|age| ages.seq_older_than(Duration::from_secs(age)));
+            assert_eq!((ages.uncounted(), older), expected);
+        }
     }
 }
