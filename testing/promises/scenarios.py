@@ -400,7 +400,7 @@ class Scenario:
         self.damage("logs/*.log", restart=True)
 
     def damaged_manifest(self) -> None:
-        self.damage("manifests/*.manifest", restart=True)
+        self.damage("manifests/*.manifest*", restart=True)
 
     def damaged_commit_log(self) -> None:
         self.damage("commits/*.commits", restart=True)

@@ -166,6 +166,8 @@ fn verify_names_each_damaged_shard_and_file() {
         names("manifests").filter(|name| name.ends_with(".manifest")).max().unwrap()
     );
     flip(&manifest);
+    assert_eq!(shardroot(["verify"]).dir(&dir).run().fails_with(&manifest).last()["damaged"], 3);
+    flip(&format!("{manifest}-twin"));
     assert_eq!(
         shardroot(["verify"]).dir(&dir).run().fails_with(&manifest).last()["file"],
         manifest

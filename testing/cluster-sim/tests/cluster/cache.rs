@@ -228,8 +228,9 @@ fn a_tail_that_an_open_blanked_only_in_the_cache_is_blanked_again() {
     machine.power_loss(Survival::Nothing);
     store.abandon();
     let segment = machine.disk().names().into_iter().find(|it| it.segment_number() == 1).unwrap();
-    // One flipped bit would be mended.
-    (0..2).for_each(|bit| machine.disk().flip_bit(segment.path(), 0, bit));
+    let mut bytes = machine.disk().read(segment.path()).unwrap();
+    bytes[..512].fill(0);
+    machine.disk().write(segment.path(), &bytes);
 
     let process = machine.process();
     fail_once(&process, |call| is_on_segment(call, CallKind::Sync));
