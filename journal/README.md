@@ -72,6 +72,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [catching-up](catching-up.md) | The pace of a replay or a fetch, and what it costs commits and reads |
 | [slow-fetch](slow-fetch.md) | A fetch that waited once for each file, or each part of one |
 | [healing](healing.md) | Repairing a copy with no operator |
+| [garbled-records](garbled-records.md) | Telling a garbled record from a torn one |
+| [twins](twins.md) | Two copies of what every shard depends on |
 | [reading-round-damage](reading-round-damage.md) | Answering reads while a copy is damaged |
 | [growing](growing.md) | From one copy to three while serving, drains that reserve, and the upgrade from 0.1.0 |
 | [epochs](epochs.md) | Telling two histories apart after a forced recovery |

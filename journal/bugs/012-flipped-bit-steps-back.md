@@ -12,7 +12,9 @@ body. If so the record is kept, and the open writes it again. Keeping a whole re
 ruled out by the carried entries' own checksums; for the rest see bug 232. `verify` names the segment.
 
 **Test.** `flipped_bits::a_flipped_bit_in_the_last_record_is_mended_for_good` fails without the fix. `lose/flipped-bit-steps-back` holds.
-`damage::a_crash_with_damage_to_the_last_record_drops_it_and_says_so` flipped one bit to show the limit, and now flips two.
+
+**Second fix.** Two wrong bits still dropped the commit in silence. Stamps now [tell a garbled record from a torn one](../garbled-records.md).
+`lose/garbled-record-steps-back` shows the fault in 0.3.0, and holds. The simulator's `garbled` tests try both kinds, over blank and reused space.
 
 **What failed.** The proposed rule, "a whole header and a bad body within one sector is damage", was weighed and not built. A short write and a
 kill leave just that, so a plain crash could keep a store from opening. It also covers only records of under 465 bytes, and it would turn the
@@ -37,10 +39,8 @@ Four ways out were tried against it, on paper.
 - *A witness written after the receipt.* The second run ends before it. The idle checkpoint is such a witness, 2 s later.
 - *The shards' logs.* They are written before the record, so both runs have the same parts. Parts of several later batches prove nothing
   either: the pipeline writes them while the first record still waits.
-- *A checksum for each sector.* It would tell garbage from a tear, in a new format, but not blanks, nor a reused segment's old sectors.
+- *A stamp in each sector.* It tells garbage from a tear, and was built. It cannot tell blanks, nor a reused segment's old sectors.
 
-So damage of more than one bit to those records is still taken for a tear, garbage included, since a reused segment can hold any bytes there.
-
-Known issue: if a lone node crashes within 2 s of a commit, and the disk then blanks or garbles the end of its commit log, it opens at an earlier root. Run three copies.
+Known issue: if a lone node crashes within 2 s of a commit, and the disk then blanks the end of its commit log, it opens at an earlier root. Run three copies.
 
 Expected to fail: testing/sim/tests/store/flipped_bits.rs::a_last_record_that_the_disk_has_blanked_is_not_lost

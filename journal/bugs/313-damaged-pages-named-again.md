@@ -1,6 +1,6 @@
 # 313. A lone node went on naming a damaged file of pages, and then did not open
 
-Status: partly fixed
+Status: fixed
 Found by: the testers of the core and of the disk's fixes, as leads
 
 **How it showed.** The `.pages` files were emptied under a running node. It saved a commit, made a checkpoint and stopped. No command could then open
@@ -17,10 +17,5 @@ manifest or its pages, the next checkpoint writes them all again. A close reads 
 **What failed.** Checking the shared pages at each checkpoint was not built. It would read every shard's state each time, which promise 4 forbids, and
 damage after the last checkpoint would do the same harm.
 
-A small change cannot close the rest. Damage just before a crash is found by nothing in time, so only a second copy of every page would do.
-
-**Cost.** A close reads the catalog once. Not measured.
-
-Known issue: a lone node that crashes before the scrub or a reader has found wrong bytes in a `.pages` file does not open, though it had those pages in memory. Run three copies, or restore a backup.
-
-Expected to fail: testing/sim/tests/store/damaged_pages.rs::a_store_that_crashes_opens_though_nothing_had_found_the_damage
+**Second fix.** Damage just before a crash, or to a closed store, is found by nothing in time. So each of those files now has [a twin](../twins.md).
+`damaged_pages::a_store_that_crashes_opens_though_nothing_had_found_the_damage` was the expected failure. `lose/one-bit-closes-every-shard` shows the fault in 0.3.0, and holds.
