@@ -50,6 +50,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [format-2](format-2.md) | Changing the format after a release |
 | [format-3](format-3.md) | Frozen shapes, and versions in records |
 | [lines](lines.md) | Proving that a store passed through a root once its history is gone |
+| [moves](moves.md) | Moving keys between stores with their versions and receipts |
 
 ## Observers and backups
 

@@ -1,11 +1,12 @@
 //! What the open store has saved, and how much of that it has returned.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::catalog::{Ages, Catalog};
+use crate::catalog::{Ages, Catalog, Clients};
 use crate::env::Clock;
 use crate::format::batch::{ClientCommits, Summary};
 use crate::format::record::{Place, Position, Record};
@@ -14,7 +15,7 @@ use crate::reclaim::Garbage;
 use crate::retention::RULES_SHARD;
 use crate::tree::Expiry;
 use crate::tree::TableSet;
-use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Seq, ShardId};
+use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Scope, Seq, ShardId};
 
 const VERDICTS_KEPT: usize = 1 << 15;
 const RELEASES_KEPT: usize = 64;
@@ -228,11 +229,34 @@ impl Ledger {
         self.version += 1;
     }
 
+    /// The table of clients as of the last saved record.
+    pub fn saved_clients(&self) -> Clients {
+        let (mut clients, mut forgotten) =
+            (self.catalog.clients.clone(), self.catalog.overview.forgotten);
+        self.unreturned.iter().for_each(|record| clients.apply(&record.summary, &mut forgotten));
+        clients
+    }
+
+    /// A table that, with the listings in the records after the catalog, has all that is saved of
+    /// `client`.
+    fn table_of(&self, client: &[u8]) -> Cow<'_, Clients> {
+        let mut pieces = self.unreturned.iter().flat_map(|record| &record.summary.handovers);
+        match Scope::split(client).0.is_some_and(|copy| pieces.any(|it| it.copy() == copy)) {
+            true => Cow::Owned(self.saved_clients()),
+            false => Cow::Borrowed(&self.catalog.clients),
+        }
+    }
+
+    /// Whether the lack of a receipt proves that `id` was not saved.
+    pub fn would_remember(&self, id: &Identity) -> bool {
+        self.table_of(&id.client).would_remember(id, &self.catalog.overview.forgotten)
+    }
+
     /// The highest number that a record says `client` has used, if it is remembered.
     pub fn highest(&self, client: &[u8]) -> Option<u64> {
         let mut listed = self.unreturned.iter().flat_map(|record| &record.summary.clients);
         let latest = listed.rfind(|listed| listed.name == client);
-        latest.map(ClientCommits::highest).or_else(|| self.catalog.clients.highest(client))
+        latest.map(ClientCommits::highest).or_else(|| self.table_of(client).highest(client))
     }
 
     /// Remembers how a commit that saved nothing ended.
@@ -266,13 +290,17 @@ impl Ledger {
     pub fn outcome_of(&self, id: &Identity, digest: Digest) -> Outcome {
         let saved = match self.receipt(id) {
             Some((receipt, Digest::UNKNOWN)) => return undigested(id, receipt),
+            Some((receipt, _)) if self.would_mislead(id, &receipt) => {
+                let message = "the move of this range is not complete; retry on a new stream";
+                return Err(CommitError::Unknown(Cause::Fenced, message.into()));
+            }
             saved => saved.map(|(receipt, digest)| (Ok(receipt), digest)),
         };
         let decided = saved.or_else(|| self.verdicts.get(&(id.client.clone(), id.number)).cloned());
         if let Some((outcome, first)) = decided {
             return if first == digest { outcome } else { Err(reused(id)) };
         }
-        if !self.catalog.clients.would_remember(id, &self.catalog.overview.forgotten) {
+        if !self.would_remember(id) {
             return Err(forgotten(id));
         }
         let (client, number) = (id.client.escape_ascii(), id.number);
@@ -284,13 +312,20 @@ impl Ledger {
         Err(CommitError::Refused(Cause::Superseded, message))
     }
 
+    /// To give a receipt is to return this store's root of that `seq`. So another store's must wait
+    /// until a later root has been returned.
+    fn would_mislead(&self, id: &Identity, receipt: &Receipt) -> bool {
+        receipt.root_seq > self.returned
+            && self.table_of(&id.client).was_handed_over(&id.client, receipt)
+    }
+
     fn receipt(&self, id: &Identity) -> Option<(Receipt, Digest)> {
         let in_record = |record: &Record| {
             let saved = record.summary.clients.iter().find(|saved| saved.name == id.client)?;
             let at = saved.commits.binary_search_by_key(&id.number, |it| it.number).ok()?;
             Some((record.summary.receipt(saved.commits[at].place), saved.commits[at].digest))
         };
-        self.catalog.clients.receipt(id).or_else(|| self.unreturned.iter().find_map(in_record))
+        self.table_of(&id.client).receipt(id).or_else(|| self.unreturned.iter().find_map(in_record))
     }
 }
 

@@ -31,6 +31,7 @@ mod core;
 mod deed;
 mod delivery;
 mod governor;
+mod handover;
 mod health;
 pub mod image;
 pub mod layout;
@@ -56,7 +57,7 @@ pub use shardroot_disk::{disk, env, watermark};
 use shardroot_tree::{Map, read, table};
 pub use shardroot_tree::{catalog, format, legacy, tree};
 pub use shardroot_types::{
-    Answer, DEEDS_SHARD, Item, Page, Read, Reads, Scan, Seq, ShardId, Versioned, roots,
+    Answer, DEEDS_SHARD, Item, Page, Read, Reads, Scan, Scope, Seq, ShardId, Versioned, roots,
 };
 use shardroot_types::{commit, error, prefetch};
 

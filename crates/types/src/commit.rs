@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::moves::SCOPED;
 use crate::retention::{self, RULES_SHARD, pattern};
-use crate::{CommitError, Root, Seq, ShardId};
+use crate::{CommitError, Root, Scope, Seq, ShardId};
 
 /// The largest requests that a store accepts.
 pub mod limits {
@@ -85,6 +86,8 @@ pub struct Identity {
     /// its receipt, or is refused. So it can be repeated at any time, even if it changed nothing.
     /// Its sender may move this to a newer fence while no attempt has been answered or given up.
     pub born: Option<u64>,
+    /// Set by the process that has the store, if the commit's keys may move. It does not travel.
+    pub scope: Option<Scope>,
 }
 
 /// One change to one shard.
@@ -337,6 +340,16 @@ impl Commit {
         within("commit", self.conditions.len(), limits::COMMIT_OPS, "conditions")?;
         if let Some(id) = &self.id {
             within("client name", id.client.len(), limits::CLIENT_BYTES, "bytes")?;
+            if id.client.starts_with(SCOPED) {
+                return Err(format!(
+                    "a client name may not begin with \"{}\"",
+                    SCOPED.escape_ascii()
+                ));
+            }
+            let is_tenure = |it: &Condition| matches!(it.expect, Expect::Tenure(_));
+            if id.scope.is_some() && !self.conditions.iter().any(is_tenure) {
+                return Err("an identity with a scope needs a tenure".into());
+            }
         }
         let mut total = 0;
         for (shard, [key, end, value]) in self.items() {

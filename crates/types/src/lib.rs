@@ -16,7 +16,7 @@ pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appe
 pub use cursor::{Cursor, Origin};
 pub use error::{Cause, CommitError, Error, Flaw, Result};
 pub use history::{Change, Info, Selection};
-pub use moves::DEEDS_SHARD;
+pub use moves::{DEEDS_SHARD, Scope};
 pub use proof::Proof;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned, prefix_end};
 pub use retention::Retention;

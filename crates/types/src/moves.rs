@@ -8,6 +8,33 @@ use crate::{Change, Commit, Expect, Op, Seq, ShardId};
 /// version is the *tenure*.
 pub const DEEDS_SHARD: ShardId = 0;
 
+/// What the names of scoped clients begin with in a store's table, and no other name may.
+pub(crate) const SCOPED: &[u8] = b"\0copy ";
+
+/// Ties an identity to one store's copy of a range, so that its receipts can follow the range. The
+/// commit must name that copy's tenure. Its `since` is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scope {
+    /// The copy's number in its store.
+    pub copy: u32,
+    /// A hash of the request as its caller wrote it, without shards or prefixes. It tells a retry
+    /// from another commit, in any copy.
+    pub digest: [u8; 8],
+}
+
+impl Scope {
+    /// The name under which a store knows `client` of `copy`.
+    pub fn name(copy: u32, client: &[u8]) -> Bytes {
+        [SCOPED, &copy.to_be_bytes(), client].concat().into()
+    }
+
+    /// What [`name`](Self::name) was given. Any other name has no copy.
+    pub fn split(name: &[u8]) -> (Option<u32>, &[u8]) {
+        let scoped = name.strip_prefix(SCOPED).and_then(<[u8]>::split_first_chunk);
+        scoped.map_or((None, name), |(copy, client)| (Some(u32::from_be_bytes(*copy)), client))
+    }
+}
+
 impl Commit {
     /// Adds an [`Expect::Tenure`].
     pub fn under(self, deed: impl Into<Bytes>, tenure: Seq) -> Self {

@@ -14,12 +14,8 @@ impl From<Commit> for pb::Commit {
     fn from(commit: Commit) -> Self {
         Self {
             id: commit.id.map(
-                |Identity { client, number, settled_below, since, born, fence: _ }| pb::Identity {
-                    client,
-                    number,
-                    settled_below,
-                    since,
-                    born,
+                |Identity { client, number, settled_below, since, born, fence: _, scope: _ }| {
+                    pb::Identity { client, number, settled_below, since, born }
                 },
             ),
             conditions: repeated(commit.conditions),
@@ -44,7 +40,7 @@ impl pb::Commit {
     ) -> Result<(), Malformed> {
         let Commit { id, conditions, ops, skip_unchanged } = commit;
         *id = self.id.take().map(|pb::Identity { client, number, settled_below, since, born }| {
-            Identity { client, number, settled_below, since, fence, born }
+            Identity { client, number, settled_below, since, fence, born, scope: None }
         });
         *conditions = parse_all(std::mem::take(&mut self.conditions))?;
         *skip_unchanged = self.skip_unchanged;

@@ -10,9 +10,10 @@ use super::Pipeline;
 use super::encoded::Encoded;
 use super::finish::as_callback;
 use super::resolve::Request;
+use crate::catalog::Handover;
 use crate::format::Digest;
 use crate::retention::{Basis, LoadNotice};
-use crate::{Cause, Commit, CommitError, Identity, Outcome, limits};
+use crate::{Cause, Commit, CommitError, Identity, Outcome, Scope, limits};
 
 /// The most commits that wait to be ordered.
 const QUEUE_COMMITS: usize = 1 << 16;
@@ -146,6 +147,15 @@ impl Reply {
 }
 
 impl Pending {
+    /// Has `piece` saved with it.
+    pub fn carrying(mut self, piece: Handover) -> Self {
+        let bytes = piece.bytes();
+        self.weight += bytes;
+        self.request.as_mut().expect("it is not queued yet").handover =
+            Some(Box::new((piece, bytes as u64)));
+        self
+    }
+
     /// Marks it as retention's own commit.
     pub fn resting_on(mut self, basis: Basis) -> Self {
         self.reply.expiry = Some(Box::new(basis));
@@ -218,7 +228,12 @@ impl Pipeline {
         let valid = commit.validate(self.shared.info.shards);
         let digest = commit.id.as_ref().map_or(Digest::UNKNOWN, |_| Digest::of(commit));
         let _load = self.background.retention.note_load(commit);
-        let reply = Reply { id: commit.id.take(), digest, lane, callback, expiry: None, _load };
+        let mut id = commit.id.take();
+        if let Some(Identity { client, since, scope: Some(scope), .. }) = &mut id {
+            // A `since` speaks of one store's `seq`s, so a scoped client leaves a trace instead.
+            (*client, *since) = (Scope::name(scope.copy, client), None);
+        }
+        let reply = Reply { id, digest, lane, callback, expiry: None, _load };
         if let Err(error) = valid {
             reply.send(Err(error));
             return None;
@@ -226,7 +241,8 @@ impl Pipeline {
         let weight =
             commit.bytes() + OP_OVERHEAD * (1 + commit.ops.len() + commit.conditions.len());
         let (conditions, ops) = (std::mem::take(&mut commit.conditions), Encoded::new(&commit.ops));
-        let request = Request { conditions, ops, skip_unchanged: commit.skip_unchanged };
+        let request =
+            Request { conditions, ops, skip_unchanged: commit.skip_unchanged, handover: None };
         Some(Pending { request: Some(request), reply, weight })
     }
 

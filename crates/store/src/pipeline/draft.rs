@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::Pipeline;
 use super::encoded::{Asked, Encoded};
+use crate::catalog::Handover;
 use crate::catalog::RuleChanges;
 use crate::format::Digest;
 use crate::format::batch::{Batch, ClientCommits, Identified, Part, Summary};
@@ -25,6 +26,7 @@ pub(super) struct Draft {
     unshown: Vec<Option<u32>>,
     op_shards: Vec<u8>,
     clients: Vec<ClientCommits>,
+    pub handovers: Vec<Handover>,
     rules: RuleChanges,
 }
 
@@ -147,6 +149,7 @@ impl Draft {
             time,
             rules: std::mem::take(&mut self.rules),
             clients: std::mem::take(&mut self.clients),
+            handovers: std::mem::take(&mut self.handovers),
             op_shards: std::mem::take(&mut self.op_shards).into(),
             ..Summary::default()
         };

@@ -5,6 +5,7 @@ use std::io::Write;
 
 use super::encoded::{Asked, Encoded};
 use super::own_writes::OwnWrites;
+use crate::catalog::Handover;
 use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
 use crate::deed::check_tenure;
 use crate::format::entry::LoggedOp;
@@ -19,6 +20,8 @@ pub(super) struct Request {
     pub conditions: Vec<Condition>,
     pub ops: Encoded,
     pub skip_unchanged: bool,
+    /// With its size.
+    pub handover: Option<Box<(Handover, u64)>>,
 }
 
 /// The state that all earlier commits leave.

@@ -11,11 +11,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
-use super::receipts::Receipts;
+use super::receipts::{Entry, Receipts};
 use super::traces::{Trace, Traces};
 use crate::format::batch::Summary;
 use crate::format::{Digest, checksum};
-use crate::{Identity, Receipt, Seq};
+use crate::{Identity, Receipt, Scope, Seq};
 
 const PAGES: usize = 256;
 /// Twice the commits that a store holds in flight, so a client that settles never loses one.
@@ -49,6 +49,8 @@ pub struct Client {
     pub highest: u64,
     /// Its latest commit.
     pub last_seq: Seq,
+    /// The commit that last [handed it over](super::Handover), or 0. No receipt counts as older.
+    pub arrived: Seq,
     /// Every saved number from here up is in `receipts`.
     pub floor: u64,
     /// The answers that a retry may still need.
@@ -125,15 +127,7 @@ impl Clients {
             let page = Arc::make_mut(self.pages[page_of(&saved.name)].get_or_insert_default());
             let client = Arc::make_mut(page.entry(saved.name.clone()).or_insert_with(|| {
                 self.counts[usize::from(saved.transient)] += 1;
-                let transient = saved.transient;
-                Arc::new(Client {
-                    transient,
-                    first,
-                    highest,
-                    last_seq: 0,
-                    floor: 0,
-                    receipts: Receipts::default(),
-                })
+                Arc::new(Client::new(saved.transient, first))
             }));
             // Once a client has left `since` out, it is protected as one that never sends it.
             if client.transient && !saved.transient {
@@ -149,6 +143,7 @@ impl Clients {
             client.drop_receipts(dropped);
             self.receipts = self.receipts + saved.commits.len() - dropped;
         }
+        summary.handovers.iter().for_each(|piece| self.take_over(piece, summary.head.seq));
         for (kind, most) in CLIENTS.into_iter().enumerate() {
             if self.counts[kind] > most {
                 self.shed_clients(kind, forgotten);
@@ -166,29 +161,29 @@ impl Clients {
         let mut by_age = Vec::from_iter(of_kind.map(|(name, it)| (it.last_seq, name.clone())));
         by_age.sort_unstable();
         by_age.truncate(self.counts[kind] - CLIENTS[kind] / 8 * 7);
-        let mut traces = Vec::new();
+        let mut traces = BTreeMap::<_, Vec<_>>::new();
         for (last_seq, name) in by_age {
-            let client = self.page_mut(&name).remove(&name).expect("it was just listed");
-            self.receipts -= client.receipts.len();
-            self.counts[kind] -= 1;
+            let client = self.remove(&name).expect("it was just listed");
             if client.transient {
                 forgotten.last_seq = forgotten.last_seq.max(last_seq);
             } else {
-                traces.push(Trace::new(&name, client.highest));
+                let (copy, name) = Scope::split(&name);
+                traces.entry(copy).or_default().push(Trace::new(name, client.highest));
             }
         }
-        self.traces.add(traces);
+        traces.into_iter().for_each(|(copy, traces)| self.traces.add(copy, traces));
     }
 
     /// Frees an eighth of the receipts' limit, the oldest first. Each client keeps its last, so that
     /// busy ones cannot push out a quiet one's.
     fn shed_receipts(&mut self) {
         let earlier = |client: &Client| client.receipts.len().saturating_sub(1);
-        let spare = self.all().flat_map(|(_, client)| client.receipts.iter().take(earlier(client)));
-        let mut seqs = Vec::from_iter(spare.map(|(_, receipt, _)| receipt.seq));
+        let mut seqs = Vec::from_iter(self.all().flat_map(|(_, client)| {
+            client.receipts.iter().take(earlier(client)).map(|entry| client.arrival(entry))
+        }));
         let (_, &mut last, _) = seqs.select_nth_unstable(self.receipts - ALL_RECEIPTS / 8 * 7 - 1);
         let shed = |(name, client): (&Bytes, &Arc<Client>)| {
-            let old = client.receipts.partition_point(|(_, receipt, _)| receipt.seq <= last);
+            let old = client.receipts.partition_point(|entry| client.arrival(entry) <= last);
             Some((name.clone(), old.min(earlier(client)))).filter(|&(_, count)| count > 0)
         };
         for (name, count) in Vec::from_iter(self.all().filter_map(shed)) {
@@ -196,6 +191,20 @@ impl Clients {
             Arc::make_mut(client).drop_receipts(count);
             self.receipts -= count;
         }
+    }
+
+    pub(super) fn remove(&mut self, name: &[u8]) -> Option<Arc<Client>> {
+        let client = self.page_mut(name).remove(name)?;
+        self.receipts -= client.receipts.len();
+        self.counts[usize::from(client.transient)] -= 1;
+        Some(client)
+    }
+
+    pub(super) fn insert(&mut self, name: Bytes, client: Client) {
+        self.receipts += client.receipts.len();
+        self.counts[usize::from(client.transient)] += 1;
+        let replaced = self.page_mut(&name).insert(name, Arc::new(client));
+        assert!(replaced.is_none(), "a client is counted once");
     }
 
     fn all(&self) -> impl Iterator<Item = (&Bytes, &Arc<Client>)> {
@@ -206,12 +215,22 @@ impl Clients {
         Arc::make_mut(self.pages[page_of(name)].get_or_insert_default())
     }
 
-    fn get(&self, name: &[u8]) -> Option<&Client> {
+    pub(super) fn get(&self, name: &[u8]) -> Option<&Client> {
         self.pages[page_of(name)].as_ref()?.get(name).map(Arc::as_ref)
     }
 }
 
 impl Client {
+    pub(super) fn new(transient: bool, first: u64) -> Self {
+        let receipts = Receipts::default();
+        Self { transient, first, highest: first, last_seq: 0, arrived: 0, floor: 0, receipts }
+    }
+
+    /// When this store got one of its receipts.
+    fn arrival(&self, (_, receipt, _): &Entry) -> Seq {
+        receipt.seq.max(self.arrived)
+    }
+
     fn drop_receipts(&mut self, count: usize) {
         if let Some((number, ..)) = count.checked_sub(1).and_then(|at| self.receipts.get(at)) {
             self.floor = number.saturating_add(1);

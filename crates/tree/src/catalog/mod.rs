@@ -6,6 +6,7 @@
 
 mod ages;
 mod clients;
+mod handover;
 mod lines;
 mod page;
 mod points;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
+pub use handover::Handover;
 pub use lines::{Lineage, Lines};
 pub use page::ShardPage;
 pub use points::Points;
@@ -33,7 +35,7 @@ pub use stalls::Stalls;
 pub use stopwatch::Stopwatch;
 pub use timeline::PATIENCE_MICROS;
 pub use timeline::Timeline;
-pub use traces::Trace;
+pub use traces::{Trace, TracePage};
 
 use self::page::PAGE_SHARDS;
 use crate::format::record::{Position, Record};

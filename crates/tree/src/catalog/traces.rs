@@ -11,16 +11,26 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Pages;
+use crate::Scope;
 
 /// A page takes new traces until it has this many. Larger pages mean fewer to search for each new
 /// name, and more to write at each checkpoint.
 const PAGE_TRACES: usize = 1 << 19;
 
-/// The traces of all dropped names. No hash is in two pages.
+/// The traces of all dropped names. No name is in two pages.
 #[derive(Clone, Default)]
 pub struct Traces {
-    /// Each is sorted. Only the last one grows, so the others are seldom written again.
-    pub pages: Pages<Vec<Trace>>,
+    /// Only a copy's last one grows, so the others are seldom written again.
+    pub pages: Pages<TracePage>,
+}
+
+/// Some traces of one copy's clients.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TracePage {
+    /// `None` for the clients that have no [`Scope`].
+    pub(crate) copy: Option<u32>,
+    /// Sorted.
+    pub(crate) traces: Vec<Trace>,
 }
 
 /// One dropped name.
@@ -40,19 +50,28 @@ impl Trace {
 impl Traces {
     /// Whether a dropped client may have saved `number` under `name`.
     pub(super) fn covers(&self, name: &[u8], number: u64) -> bool {
+        let (copy, name) = Scope::split(name);
         let hash = xxh3_64(name);
-        let mut pages = self.pages.iter().flatten();
-        pages.any(|page| find(page, hash).is_some_and(|at| number <= page[at].highest))
+        self.of(copy).any(|page| find(page, hash).is_some_and(|at| number <= page[at].highest))
     }
 
-    pub(super) fn add(&mut self, mut new: Vec<Trace>) {
+    pub(super) fn of(&self, copy: Option<u32>) -> impl Iterator<Item = &[Trace]> {
+        self.pages.iter().flatten().filter(move |page| page.copy == copy).map(|it| &it.traces[..])
+    }
+
+    /// Other pages keep their places, so that none is written again.
+    pub(super) fn forget(&mut self, copy: u32) {
+        self.pages.iter_mut().for_each(|page| drop(page.take_if(|it| it.copy == Some(copy))));
+    }
+
+    pub(super) fn add(&mut self, copy: Option<u32>, mut new: Vec<Trace>) {
         new.sort_unstable_by(|left, right| right.cmp(left));
         new.dedup_by_key(|trace| trace.hash);
         // A name that came back keeps its place, so that only new names take more memory.
-        for page in self.pages.iter_mut().flatten() {
+        for page in self.pages.iter_mut().flatten().filter(|page| page.copy == copy) {
             new.retain(|trace| {
-                let Some(at) = find(page, trace.hash) else { return true };
-                let old = &mut Arc::make_mut(page)[at];
+                let Some(at) = find(&page.traces, trace.hash) else { return true };
+                let old = &mut Arc::make_mut(page).traces[at];
                 old.highest = old.highest.max(trace.highest);
                 false
             });
@@ -60,11 +79,16 @@ impl Traces {
         if new.is_empty() {
             return;
         }
-        let open = self.pages.pop_if(|last| last.as_ref().is_none_or(|it| it.len() < PAGE_TRACES));
-        let mut page = [&open.flatten().unwrap_or_default()[..], &new].concat();
+        let is_open = |page: &TracePage| page.copy == copy && page.traces.len() < PAGE_TRACES;
+        let open = self.pages.iter().rposition(|page| page.as_deref().is_some_and(is_open));
+        let place = match open.or_else(|| self.pages.iter().position(Option::is_none)) {
+            Some(at) => &mut self.pages[at],
+            None => self.pages.push_mut(None),
+        };
+        let mut traces = [place.as_ref().map_or(&[][..], |page| &page.traces), &new].concat();
         // This sort finds the two ordered halves, and merges them.
-        page.sort();
-        self.pages.push(Some(Arc::new(page)));
+        traces.sort();
+        *place = Some(Arc::new(TracePage { copy, traces }));
     }
 }
 
@@ -83,14 +107,14 @@ mod tests {
     #[test]
     fn full_pages_are_searched_and_stay_shared_until_one_of_their_names_returns() {
         let mut traces = Traces::default();
-        traces.add(names(0..PAGE_TRACES, 3));
+        traces.add(None, names(0..PAGE_TRACES, 3));
         let before = traces.clone();
-        traces.add(names(PAGE_TRACES..PAGE_TRACES + 10, 3));
+        traces.add(None, names(PAGE_TRACES..PAGE_TRACES + 10, 3));
         let first = |traces: &Traces| traces.pages[0].clone().unwrap();
         assert!(Arc::ptr_eq(&first(&traces), &first(&before)));
 
-        traces.add(names(PAGE_TRACES - 5..PAGE_TRACES + 20, 7));
-        let sizes: Vec<_> = traces.pages.iter().flatten().map(|page| page.len()).collect();
+        traces.add(None, names(PAGE_TRACES - 5..PAGE_TRACES + 20, 7));
+        let sizes: Vec<_> = traces.of(None).map(<[_]>::len).collect();
         assert_eq!(sizes, [PAGE_TRACES, 20]);
         for (name, highest) in [(0, 3), (PAGE_TRACES - 1, 7), (PAGE_TRACES + 19, 7)] {
             let covers = |number| traces.covers(&name.to_le_bytes(), number);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::{self, put_varint, take_varint};
 use super::{Digest, UNNAMED, VERSION, Versioned};
+use crate::catalog::Handover;
 use crate::catalog::RuleChanges;
 use crate::{Head, Receipt, Seq, ShardId};
 
@@ -36,6 +37,8 @@ pub struct Summary {
     pub rules: RuleChanges,
     /// The identities of its commits.
     pub clients: Vec<ClientCommits>,
+    /// What its commits took over of the clients of other stores. These apply after `clients`.
+    pub handovers: Vec<Handover>,
     /// Varints: for each commit its count of operations, then each one's shard. The shard logs
     /// alone do not say how a commit's operations were interleaved.
     pub op_shards: Bytes,

@@ -15,8 +15,12 @@ impl Digest {
     /// Stands for a commit that was saved in format 1, which had no digests.
     pub const UNKNOWN: Digest = Digest([0; 8]);
 
-    /// Covers all of `commit` but its identity and tenures. Digests are stored, so this may never change.
+    /// Covers all of `commit` but its identity and tenures, unless a scope gives it. Digests are
+    /// stored, so this may never change.
     pub fn of(commit: &Commit) -> Digest {
+        if let Some(scope) = commit.id.as_ref().and_then(|id| id.scope) {
+            return Digest(u64::from_le_bytes(scope.digest).max(1).to_le_bytes());
+        }
         let mut chain = Chain(commit.skip_unchanged.into());
         for condition in &commit.conditions {
             let (shard, key) = (condition.shard, &condition.key);

@@ -26,7 +26,7 @@ pub use unsynced::{LogId, Unsynced};
 
 use super::record::Position;
 use super::{Name, VERSION, Versioned};
-use crate::catalog::{Catalog, Clients, Overview, Pages, Trace};
+use crate::catalog::{Catalog, Clients, Overview, Pages, TracePage};
 use crate::disk::{Files, Handle};
 use crate::{Result, Root, limits};
 
@@ -199,7 +199,7 @@ impl Manifest {
 
     fn traces<'a>(
         (manifest, catalog): (&'a Manifest, &'a Catalog),
-    ) -> (&'a [Option<PageRef>], &'a Pages<Vec<Trace>>) {
+    ) -> (&'a [Option<PageRef>], &'a Pages<TracePage>) {
         (&manifest.trace_pages, &catalog.clients.traces.pages)
     }
 

@@ -15,6 +15,7 @@ mod flipped_bits;
 mod forwarding;
 mod full_disk;
 mod garbled;
+mod handovers;
 mod health;
 mod hung_reads;
 mod identities;

@@ -266,6 +266,7 @@ impl Pipeline {
             let (disks, saved) = ((state.durable_index, state.peers.clone()), state.saved_index);
             state.warmed = false;
             drop(state);
+            sequencer.used.forget_saved(saved);
             ordered.verdicts = Round::new(self, sequencer, fence, disks).run(queued);
             if !sequencer.draft.is_empty() {
                 let mut batch = sequencer.draft.finish(self.shared.env.clock.wall_micros());
@@ -273,7 +274,6 @@ impl Pipeline {
                 sequencer.date.apply(&self.shared, &mut batch.summary);
                 ordered.flight = Some(sequencer.flight(term, None, batch, true));
             }
-            sequencer.used.forget_saved(saved);
         }
         Ok(ordered)
     }

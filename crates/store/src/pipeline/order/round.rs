@@ -9,7 +9,6 @@ use bytes::Bytes;
 use super::gate::{Limits, Peers};
 use super::reads::{CommitReads, TreeReader};
 use super::{BATCH, Decided, Sequencer};
-use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
@@ -159,7 +158,7 @@ impl<'a> Round<'a> {
             pending.reply.turn_away(Cause::Fenced, &message);
             return None;
         }
-        if pending.reply.lane_is_broken() {
+        if pending.reply.lane_is_broken() || id.is_some_and(|id| self.is_arriving(id)) {
             pending.reply.turn_away(Cause::Fenced, UNSETTLED);
             return None;
         }
@@ -210,6 +209,12 @@ impl<'a> Round<'a> {
         None
     }
 
+    /// Whether clients of `id`'s copy are taken over in a batch that is not saved yet.
+    fn is_arriving(&self, id: &Identity) -> bool {
+        let last = self.sequencer.used.last_arrival(id);
+        last.is_some_and(|index| index > self.pipeline.shared.ledger.lock().saved().index)
+    }
+
     fn check_tenures(&mut self, request: Option<&Request>, reach: Reach) -> Result<(), Stop> {
         let Some(request) = request.filter(|it| !it.conditions.is_empty()) else { return Ok(()) };
         request.check_tenures(&mut CommitReads::new(self.pipeline, self.sequencer, reach))
@@ -234,11 +239,7 @@ impl<'a> Round<'a> {
         let ledger = self.pipeline.shared.ledger.lock();
         match ledger.highest(&id.client) {
             Some(highest) => (id.number <= highest).then_some(Verdict::Retry),
-            None => {
-                let Catalog { clients, overview, .. } = &ledger.catalog;
-                let is_new = clients.would_remember(id, &overview.forgotten);
-                (!is_new).then(|| Verdict::Failed(ledger::forgotten(id)))
-            }
+            None => (!ledger.would_remember(id)).then(|| Verdict::Failed(ledger::forgotten(id))),
         }
     }
 
@@ -288,6 +289,12 @@ impl<'a> Round<'a> {
             sequencer.load_room.renew(&pipeline.shared, reach)?;
         }
         let encoded = request.resolve(seq, &mut CommitReads::new(pipeline, sequencer, reach))?;
+        if let Some((piece, _)) = request.handover.as_deref()
+            && (encoded.is_empty() || piece.last_seq() >= seq)
+        {
+            let why = "a commit that takes over clients must put a key at their source's seq";
+            return Err(Stop::Failed(CommitError::Invalid(why.into())));
+        }
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
@@ -326,6 +333,9 @@ impl<'a> Round<'a> {
             let (durable, peers) = std::mem::take(&mut self.disks);
             sequencer.gate.limits(&pipeline.shared, sequencer.index + 1, durable, peers)
         });
+        if request.handover.as_deref().is_some_and(|&(_, bytes)| !limits.take(bytes)) {
+            return refuse(Cause::DiskFull, "there is no room for the clients that it takes over");
+        }
         let is_expiry = reply.expiry.is_some();
         if let Err(stop) = sequencer.gate.admit(&pipeline.shared, limits, &encoded, is_expiry) {
             request.take_back(encoded);
@@ -352,6 +362,9 @@ impl<'a> Round<'a> {
                 let Asked::Logged(op) = op else { unreachable!("it was resolved") };
                 sequencer.keys.apply(shard, op, seq);
             }
+        }
+        if let Some(handover) = request.handover.take() {
+            sequencer.take_over(handover.0);
         }
         Ok(Verdict::Applied(sequencer.draft.add(encoded)))
     }

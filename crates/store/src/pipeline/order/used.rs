@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use super::{FAILED_KEPT, Sequencer};
-use crate::Identity;
+use crate::catalog::Handover;
 use crate::format::batch::ClientCommits;
 use crate::pipeline::Pipeline;
+use crate::{Identity, Scope};
 
 /// So many clients can wait for a record. Pruning spares them, and must still free enough.
 const MOST_OWED: usize = FAILED_KEPT / 2;
@@ -27,6 +28,8 @@ pub(super) struct Used {
     owed: BTreeMap<Bytes, bool>,
     /// What each unsaved batch lists. It is owed again if the batch is rolled back.
     listed: VecDeque<(u64, Bytes, bool)>,
+    /// Each unsaved batch that takes over clients, and their copy. Their numbers are not known yet.
+    arriving: Vec<(u64, u32)>,
 }
 
 impl Used {
@@ -34,12 +37,19 @@ impl Used {
         self.owed.contains_key(name)
     }
 
+    pub fn last_arrival(&self, id: &Identity) -> Option<u64> {
+        let copy = id.scope?.copy;
+        self.arriving.iter().rfind(|it| it.1 == copy).map(|&(batch, _)| batch)
+    }
+
     pub fn forget_saved(&mut self, saved_index: u64) {
+        self.arriving.retain(|&(batch, _)| batch > saved_index);
         while self.listed.pop_front_if(|listed| listed.0 <= saved_index).is_some() {}
     }
 
     /// Takes back what the batches after `index` have listed.
     pub fn rewind(&mut self, index: u64) {
+        self.arriving.retain(|&(batch, _)| batch <= index);
         while let Some((_, name, transient)) = self.listed.pop_back_if(|listed| listed.0 > index) {
             self.owed.entry(name).or_insert(transient);
         }
@@ -55,9 +65,16 @@ impl Sequencer {
         }
     }
 
+    /// Puts `piece` in the draft. What was decided here of its clients must not hide what it says.
+    pub(super) fn take_over(&mut self, piece: Handover) {
+        self.clients.retain(|name, _| Scope::split(name).0 != Some(piece.copy()));
+        self.used.arriving.push((self.index + 1, piece.copy()));
+        self.draft.handovers.push(piece);
+    }
+
     /// What the next batch should say of those, as far as `pay` finds room for its bytes.
     pub(super) fn list_used(&mut self, mut pay: impl FnMut(u64) -> bool) -> Vec<ClientCommits> {
-        let Self { used: Used { owed, listed }, clients, index, .. } = self;
+        let Self { used: Used { owed, listed, .. }, clients, index, .. } = self;
         let is_paid = |name: &Bytes, _: &mut bool| pay(name.len() as u64 + LISTING_BYTES);
         let list = |(name, transient): (Bytes, bool)| {
             // A client may have used a later number since, which then stands for both.

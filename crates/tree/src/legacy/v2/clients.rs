@@ -31,7 +31,15 @@ impl Upgrade<Arc<catalog::Client>> for Client {
     fn upgrade(self) -> Arc<catalog::Client> {
         let Self { transient, first, highest, last_seq, floor, receipts } = self;
         let receipts = receipts.into();
-        Arc::new(catalog::Client { transient, first, highest, last_seq, floor, receipts })
+        Arc::new(catalog::Client {
+            transient,
+            first,
+            highest,
+            last_seq,
+            arrived: 0,
+            floor,
+            receipts,
+        })
     }
 }
 
@@ -57,9 +65,15 @@ pub struct Trace {
 }
 
 /// A page of traces.
-impl Versioned for Vec<catalog::Trace> {
+impl Versioned for catalog::TracePage {
     type V1 = Absent;
     type V2 = Vec<Trace>;
+}
+
+impl Upgrade<catalog::TracePage> for Vec<Trace> {
+    fn upgrade(self) -> catalog::TracePage {
+        catalog::TracePage { copy: None, traces: self.upgrade() }
+    }
 }
 
 impl Upgrade<catalog::Trace> for Trace {

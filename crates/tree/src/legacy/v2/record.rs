@@ -71,6 +71,7 @@ impl Upgrade<batch::Summary> for Summary {
             rising_after: None,
             rules: RuleChanges::unknown_through(self.head.seq),
             clients: self.clients.upgrade(),
+            handovers: Vec::new(),
             op_shards,
         }
     }

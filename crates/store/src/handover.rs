@@ -1,0 +1,35 @@
+//! Hands the clients of a range over to the store that the range moves to.
+
+use futures_channel::oneshot;
+
+use crate::catalog::Handover;
+use crate::pipeline::Callback;
+use crate::store::outcome;
+use crate::{Commit, Outcome, Seq, Store};
+
+impl Store {
+    /// What it remembers of the clients of copy `from`, for copy `to` in the same or another store,
+    /// and the saved `seq` that this holds at. Give 0 as `after`, or the `seq` of an earlier call
+    /// whose pieces were all saved there, to get only what has changed since. See [`Scope`](crate::Scope).
+    pub fn hand_over(&self, from: u32, to: u32, after: Seq) -> (Seq, Vec<Handover>) {
+        let ledger = self.core.shared.ledger.lock();
+        let (seq, clients) = (ledger.saved().head.seq, ledger.saved_clients());
+        drop(ledger);
+        (seq, clients.hand_over(from, to, after))
+    }
+
+    /// As [`commit_async`](Self::commit_async), and saves `piece` with the commit, which must
+    /// [put a key at](Commit::put_at) the `seq` that came with the piece. Save the pieces in order, and
+    /// the last no later than the copy's deed. Retries get those receipts once this root or a later
+    /// one has been returned.
+    pub fn take_over(
+        &self,
+        mut commit: Commit,
+        piece: Handover,
+    ) -> impl Future<Output = Outcome> + use<> {
+        let (pipeline, (sender, receiver)) = (&self.core.pipeline, oneshot::channel());
+        let callback = Callback::Call(Box::new(|outcome| sender.send(outcome).is_ok()));
+        pipeline.admit(pipeline.prepare(&mut commit, None, callback).map(|it| it.carrying(piece)));
+        outcome(receiver)
+    }
+}
