@@ -20,8 +20,11 @@ and cannot be removed. Such a log takes no more appends. It cannot be replaced e
 
 **Under a running store.** In the simulator, a log's inode went bad under a running lone store. Checkpoints failed from then on, and in the end puts to another shard were refused too. They could not cut a refused commit off that log,
 nor sync its carried parts. Such a cut now stays owed and holds up no manifest, and a checkpoint that meets an unreadable log has its shard flushed from memory.
-`unreadable::a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard` was the expected failure. It was not run on a real file system. A log that is not yet in memory cannot be flushed, which is bug 435.
+`unreadable::a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard` was the expected failure. It was not run on a real file system.
 
-Known issue: a node in which a file other than a shard's, such as a manifest, has a bad inode, so that it cannot be opened, stays closed and names the file. A shard's log with a bad inode may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
+**Manifests and segments.** A manifest or a file of pages with a bad inode is now read from [its twin](../twins.md), and left when its generation goes. A segment with one is damage,
+which a replica repairs and `salvage` passes. Three tests named `*bad_inode*` fail without that. None was run on a real file system.
 
-Expected to fail: testing/cluster-sim/tests/cluster/unreadable.rs::a_manifest_with_a_bad_inode_is_repaired
+Known issue: a bad inode on an old segment of the commit log keeps later history from expiring. A shard's log with one may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
+
+Expected to fail: testing/sim/tests/store/unreadable.rs::history_expires_past_a_segment_with_a_bad_inode

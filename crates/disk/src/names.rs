@@ -52,6 +52,8 @@ pub enum Name {
     Gap(u64),
     /// The shard files in which damage was found, one path a line. The next open checks them again.
     Suspects,
+    /// A shard's carried parts up to this `seq`, which its log could not take.
+    Aside(ShardId, Seq),
     /// A list that release 0.3.0 kept for observers. The upgrade removes it.
     Runs,
     /// The manifest of a generation.
@@ -130,7 +132,7 @@ impl Name {
             | Name::Label
             | Name::Purged(_) => Dir::Top,
             Name::Draft(dir) => dir,
-            Name::Suspects | Name::Runs => Dir::Top,
+            Name::Suspects | Name::Aside(..) | Name::Runs => Dir::Top,
             Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
             Name::ManifestTwin(_) | Name::PagesTwin(_) | Name::DraftTwin => Dir::Manifests,
@@ -188,6 +190,7 @@ impl Name {
             Name::Gap(number) => format!("{number:010}.gap"),
             Name::Runs => "runs".into(),
             Name::Suspects => "suspects".into(),
+            Name::Aside(shard, seq) => format!("{shard:05}-{seq}.aside"),
             Name::Manifest(generation) => format!("{generation:010}.manifest"),
             Name::Pages(generation) => format!("{generation:010}.pages"),
             Name::ManifestTwin(generation) => format!("{generation:010}.manifest-twin"),
@@ -238,6 +241,7 @@ impl Name {
                     "commits" => Name::Segment { number: first.parse().ok()?, size: second },
                     "log" => Name::Log { shard: first.parse().ok()?, first_seq: second },
                     "table" => Name::Table { shard: first.parse().ok()?, id: second },
+                    "aside" => Name::Aside(first.parse().ok()?, second),
                     "partial" => Name::Partial(first.parse().ok()?, second),
                     "staged" => Name::Staged(first.parse().ok()?, second),
                     _ => return None,

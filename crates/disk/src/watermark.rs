@@ -49,7 +49,12 @@ pub struct Mark {
 /// Asks the node. `None` if no node is live.
 pub fn read(files: &Files) -> Result<Option<Mark>> {
     // By path each time: a starting node replaces the file.
-    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(None) };
+    let file = match files.try_open(Name::Watermark, Mode::Read) {
+        Ok(Some(file)) => file,
+        Err(error) if !error.is_unreadable() => return Err(error),
+        // No node can start on a bad inode, and the store must still be read and backed up.
+        _ => return Ok(None),
+    };
     let Some(run) = file.exclusive_lock_start(RUNS)? else { return Ok(None) };
     // The time first. Read second, it could vouch for a later `seq` than the one that was seen.
     let micros =

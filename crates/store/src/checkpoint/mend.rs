@@ -1,10 +1,12 @@
 //! Makes carried parts durable in their shards' logs, so that their copies are no longer needed.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use super::aside::set_aside;
 use crate::catalog::{Catalog, LogFile};
-use crate::disk::{Handle, STEP_BYTES};
+use crate::disk::STEP_BYTES;
 use crate::format::manifest::LogId;
 use crate::format::record::Position;
 use crate::format::{entry, sectors};
@@ -25,6 +27,7 @@ pub(super) struct Mender {
     last: Position,
     /// Found only if some file needs them, which takes an error, an eviction or a restart.
     copies: OnceLock<Result<Copies>>,
+    pub has_set_aside: AtomicBool,
 }
 
 /// How much of one of those files has been sent to the disk.
@@ -42,7 +45,13 @@ impl Mender {
             (shard, *log, synced..log.carried_end)
         };
         let files = due.into_iter().map(file).collect();
-        Self { shared, files, last: *catalog.position(), copies: OnceLock::new() }
+        Self {
+            shared,
+            files,
+            last: *catalog.position(),
+            copies: OnceLock::new(),
+            has_set_aside: false.into(),
+        }
     }
 
     /// Where each file starts.
@@ -67,7 +76,7 @@ impl Mender {
             let size = file.size()?;
             // Up to the present end, since the sync will also write what was appended since.
             if range.start < trusted_from {
-                self.rewrite(file, shard, log, trusted_from)?;
+                self.rewrite(shard, log, trusted_from, |run, offset| file.write(&run, offset))?;
                 let steps = range.start / STEP_BYTES..size / STEP_BYTES;
                 steps
                     .map(|at| at * STEP_BYTES)
@@ -82,20 +91,39 @@ impl Mender {
             file.sync().map(|()| None)
         });
         // An open that may make the file does not tell a bad inode from other errors.
-        stepped.map_err(|error| {
-            let size = self.shared.files.size(saved.extent(shard).file);
-            size.err().filter(Error::is_unreadable).unwrap_or(error)
+        stepped.or_else(|error| {
+            let files = &self.shared.files;
+            let size = files.size(saved.extent(shard).file);
+            let error = size.err().filter(Error::is_unreadable).unwrap_or(error);
+            // If the log can be had in memory, a flush does better: it mends the shard.
+            let load = || self.shared.tree(shard).load(&self.shared.forest);
+            if error.is_disk_full() || !load().is_err_and(|it| it.is_unreadable()) {
+                return Err(error);
+            }
+            let mut runs = Vec::new();
+            self.rewrite(shard, log, saved.len, |run, offset| {
+                runs.push((offset, run));
+                Ok(())
+            })?;
+            self.has_set_aside.store(true, Ordering::SeqCst);
+            set_aside(files, shard, [log, saved.last_seq], &runs).map(|()| None)
         })
     }
 
-    /// Writes the carried parts below `end` again, from their copies.
-    fn rewrite(&self, file: &Handle, shard: ShardId, log: Seq, end: u64) -> Result<()> {
+    /// Gives `write` the carried parts below `end` from their copies, in runs with their offsets.
+    fn rewrite(
+        &self,
+        shard: ShardId,
+        log: Seq,
+        end: u64,
+        mut write: impl FnMut(Vec<u8>, u64) -> Result<()>,
+    ) -> Result<()> {
         let copies =
             self.copies.get_or_init(|| self.find_copies()).as_ref().map_err(Clone::clone)?;
         let (mut start, mut run) = (0, Vec::new());
         for copy in copies.of(shard).filter(|copy| copy.log == log && copy.offset < end) {
             if copy.offset != start + run.len() as u64 || run.len() > WRITE_BYTES {
-                file.write(&run, start)?;
+                write(run, start)?;
                 (start, run) = (copy.offset, Vec::new());
             }
             let bytes = sectors::read(&self.shared.files, copy.source)?;
@@ -103,7 +131,7 @@ impl Mender {
                 .map_err(|_| copy.source.file.damaged("a carried copy fails its checks"))?;
             run.extend(bytes);
         }
-        file.write(&run, start)
+        write(run, start)
     }
 
     fn find_copies(&self) -> Result<Copies> {

@@ -1,6 +1,7 @@
 //! Checkpoints: sync the shard logs that changed, then publish a manifest, so that the commit log
 //! before it is needed only as history. This file decides when one is due, and `run` carries it out.
 
+mod aside;
 mod dirty;
 mod mend;
 mod run;
@@ -9,6 +10,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+
+pub(crate) use aside::put_back;
 
 use self::run::Run;
 use crate::env::Pool;
@@ -63,6 +66,8 @@ struct Schedule {
     last_reclaim: Duration,
     /// The last checkpoint could not read a file.
     obstacle: Option<Error>,
+    /// It is known that no carried parts are [set aside](aside).
+    has_none_aside: bool,
 }
 
 impl Part for Checkpointer {

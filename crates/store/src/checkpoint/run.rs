@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::mend::{Mender, Progress};
-use super::{Checkpointer, Done};
+use super::{Checkpointer, Done, aside};
 use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::format::manifest::{Manifest, Unsynced, remove_twins};
@@ -163,6 +163,8 @@ impl Run {
     fn end(mut self, result: Result<Option<Manifest>>) {
         let (checkpointer, hurry) = (self.checkpointer.clone(), self.deadline.is_none());
         let (shared, reclaimer) = (&checkpointer.shared, &checkpointer.reclaimer);
+        checkpointer.schedule.lock().has_none_aside &=
+            !self.mender.has_set_aside.load(Ordering::SeqCst);
         let failure = match result {
             Ok(None) => None,
             Ok(Some(manifest)) => {
@@ -223,6 +225,10 @@ impl Checkpointer {
             if let Name::Log { shard, first_seq } = file.name {
                 file.is_only_cached = self.shared.logs.retire(shard, first_seq);
             }
+        }
+        if !self.schedule.lock().has_none_aside {
+            let are_left = aside::remove_flushed(&self.shared.files, &published.catalog);
+            self.schedule.lock().has_none_aside = matches!(are_left, Ok(false));
         }
         self.reclaimer.publish(published, retired);
         self.shared.space.mend_reserve();

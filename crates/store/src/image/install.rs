@@ -19,7 +19,7 @@ use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::format::{self, Dir, Name};
 use crate::layout::Layout;
-use crate::log::{create_segments, mark_gap};
+use crate::log::{create_segments, list_segments, mark_gap};
 use crate::space::SpaceGuard;
 use crate::{Error, Result, Root, ShardId};
 
@@ -62,7 +62,15 @@ impl Destination {
         let files = &self.files;
         SpaceGuard::new(files.clone())?.restore_reserve()?;
         // To the old store, the new log's segments are only more spares.
-        let segment = highest(files, Dir::Commits, |name| name.segment_number())? + 1;
+        let next_segment =
+            || Ok::<_, Error>(highest(files, Dir::Commits, Name::segment_number)? + 1);
+        // The gap is made by removing the last old one, which a bad inode would not allow.
+        if let Some(last) = list_segments(files)?.pop()
+            && files.removable_size(last)?.is_none()
+        {
+            create_segments(files, next_segment()?, u64::MAX)?;
+        }
+        let segment = next_segment()?;
         create_segments(files, segment, u64::MAX)?;
         catalog.overview.position.end = Place { segment, offset: 0 };
 
@@ -149,7 +157,11 @@ pub fn start_epoch(env: &Env) -> Result<()> {
 /// As [`start_epoch`], for a store that is to fill blank replicas of the epoch `lost`. They take
 /// only a later one.
 pub fn start_epoch_after(env: &Env, lost: u64) -> Result<()> {
-    start_in(env, || lost.saturating_add(1 + ((env.random)() >> 32)))
+    start_in(env, || epoch_after(env, lost))
+}
+
+pub(super) fn epoch_after(env: &Env, epoch: u64) -> u64 {
+    epoch.saturating_add(1 + ((env.random)() >> 32))
 }
 
 fn start_in(env: &Env, epoch: impl FnOnce() -> u64) -> Result<()> {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use super::install::{Destination, next_table};
+use super::install::{Destination, epoch_after, next_table};
 use crate::catalog::Catalog;
 use crate::disk::{Files, Mode};
 use crate::env::Env;
@@ -52,8 +52,7 @@ impl Salvage {
             let header = unless_damaged(reader.header(place))?;
             highest_seen = highest_seen.max(header.map_or(0, |header| header.seq));
         }
-        // Random, so that salvages of two copies differ.
-        kept.overview.info.epoch += 1 + ((env.random)() >> 32);
+        kept.overview.info.epoch = epoch_after(env, kept.overview.info.epoch);
         Ok(Self { destination, manifest, checkpointed, kept, copies, reader, highest_seen })
     }
 

@@ -217,7 +217,8 @@ impl Snapshot {
     pub fn ages(&self) -> Result<KeyAges> {
         let state = self.catalog().shard(RULES_SHARD);
         let (mut expiry, mut root) = (state.tables.expiry.clone(), state.flushed_root);
-        for log in &state.logs {
+        let last_load = self.catalog().overview.rules.last_load();
+        for log in state.logs.iter().take_while(|log| log.first_seq <= last_load) {
             let bytes = self.pinned.view.read_log(RULES_SHARD, log, LogPlace { offset: 0, root });
             let bytes = match self.checked(bytes) {
                 // No other copy can answer, and a dump is how the other shards are saved.

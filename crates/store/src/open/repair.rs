@@ -11,6 +11,7 @@ use super::Recovery;
 use super::cuts::{Cut, Cutter};
 use super::resume::Tail;
 use crate::catalog::{Catalog, ShardState};
+use crate::checkpoint::put_back;
 use crate::disk::{Files, Mode};
 use crate::env::Env;
 use crate::format::manifest::Manifest;
@@ -51,6 +52,7 @@ pub(super) fn repair(
     votes_alone: Option<VotesAlone>,
 ) -> Result<Repaired> {
     let mut remains = layout.read_to_end()?;
+    put_back(files)?;
     let mut may_be_unsaved = votes_alone.is_some();
     if let Some(votes_alone) = votes_alone
         && let Some((at, damage)) = first_unreadable(files, layout)?

@@ -304,7 +304,8 @@ impl Tree {
         Ok(self.view(forest, Access::Once)?.expect("it may use the disk"))
     }
 
-    fn load(&self, forest: &Forest) -> Result<()> {
+    /// Reads its log into memory, unless it is there.
+    pub fn load(&self, forest: &Forest) -> Result<()> {
         let _loading = self.loading.lock();
         let (cold, after) = {
             let state = self.state.read();

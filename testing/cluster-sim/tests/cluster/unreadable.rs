@@ -234,6 +234,20 @@ fn a_manifest_with_a_bad_inode_is_read_from_its_twin() {
     cluster.finish();
 }
 
+#[test]
+fn a_segment_with_a_bad_inode_is_repaired() {
+    let (mut cluster, node) = at_rest();
+    cluster.stop(node);
+    let last =
+        cluster.nodes[node].machine.disk().names().into_iter().max_by_key(|it| it.segment_number());
+    cluster.start_with_hook(
+        node,
+        move |call| if call.name() == last { Fault::Fail } else { Fault::None },
+    );
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+    cluster.finish();
+}
+
 /// Nothing is written, so no write can fail. An error on a file system that lives may pass.
 #[test]
 fn a_leader_whose_read_meets_a_dead_file_system_gives_way() {

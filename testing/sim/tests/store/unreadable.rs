@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use shardroot_sim::{CallKind, Fault, Process, Survival, World};
 use shardroot_store::disk::{Files, Mode};
 use shardroot_store::format::{Dir, Name, purge_mark};
-use shardroot_store::image::WORKSHOP;
+use shardroot_store::image::{Salvage, WORKSHOP};
 use shardroot_store::observer::Observer;
-use shardroot_store::{Commit, Error, Options, Scan};
+use shardroot_store::{Commit, Error, Op, Options, Scan, audit};
 
 use super::node::{MINUTE, Node};
 use super::{Context, put_in, roomy_options};
@@ -206,17 +206,23 @@ fn a_log_whose_end_cannot_be_read_after_a_crash_stops_no_other_shard() {
 }
 
 #[test]
-fn wrong_bytes_in_shard_0_leave_the_other_shards_their_ages_and_a_read_error_fails() {
-    let node = Node::new(roomy_options(2, 0));
-    node.store.commit(put_in([0, 1])).unwrap();
-    node.store.close().unwrap();
-    let (log, process) = (first_in(&node, Dir::Logs), node.machine.process());
-    let ages = || Observer::open_in(process.env(), Default::default())?.snapshot()?.ages();
-    fail_reads_of(&process, log);
-    assert!(ages().is_err_and(|error| error.is_unreadable()));
-    process.clear_hook();
-    node.machine.disk().flip_bit(log.path(), 20, 0);
-    assert!(ages().is_ok());
+fn damage_in_shard_0_leaves_the_other_shards_their_ages_unless_a_read_error_hides_a_load() {
+    for has_load in [false, true] {
+        let node = Node::new(roomy_options(2, 0));
+        let mut commit = put_in([0, 1]);
+        let load =
+            Op::Backdate { of_shard: 1, first: "key".into(), last: "key".into(), age: MINUTE };
+        commit.ops.extend(has_load.then_some(load));
+        node.store.commit(commit).unwrap();
+        node.store.close().unwrap();
+        let (log, process) = (first_in(&node, Dir::Logs), node.machine.process());
+        let ages = || Observer::open_in(process.env(), Default::default())?.snapshot()?.ages();
+        fail_reads_of(&process, log);
+        assert_eq!(ages().err().map(|error| error.is_unreadable()), has_load.then_some(true));
+        process.clear_hook();
+        node.machine.disk().flip_bit(log.path(), 20, 0);
+        assert!(ages().is_ok());
+    }
 }
 
 #[test]
@@ -241,7 +247,7 @@ fn crash_with_a_bad_inode(node: &mut Node, file: Name, options: Options) {
     node.store = opened.expect("the store does not open");
 }
 
-fn checkpoint_past_a_bad_log(was_synced: bool) {
+fn checkpoint_past_a_bad_log(was_synced: bool) -> Node {
     let mut node = Node::new(roomy_options(2, 1 << 20));
     node.store.commit(put_in([0, 1])).unwrap();
     if was_synced {
@@ -253,6 +259,7 @@ fn checkpoint_past_a_bad_log(was_synced: bool) {
     node.store.commit(put_in([1])).unwrap();
     node.world.run_for(MINUTE / 20);
     node.store.checkpoint().expect("checkpoints fail");
+    node
 }
 
 #[test]
@@ -261,9 +268,69 @@ fn a_log_with_a_bad_inode_is_flushed_from_its_copies_and_stops_no_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "checkpoints fail")]
 fn a_log_with_a_bad_inode_and_only_some_copies_stops_no_checkpoint() {
-    checkpoint_past_a_bad_log(true);
+    for restarts in [true, false] {
+        let mut node = checkpoint_past_a_bad_log(true);
+        if restarts {
+            node.machine.power_loss(Survival::Nothing);
+            node.reopen();
+        } else {
+            node.process.clear_hook();
+            node.store.purge(None).unwrap();
+        }
+        assert_eq!(node.store.scan(Scan::all(0)).unwrap().entries[0].version, 2);
+        assert!(!node.machine.disk().names().iter().any(|name| matches!(name, Name::Aside(..))));
+    }
+}
+
+#[test]
+fn a_store_is_read_though_its_watermark_has_a_bad_inode() {
+    let node = Node::new(roomy_options(1, 0));
+    node.store.commit(put_in([0])).unwrap();
+    node.store.close().unwrap();
+    fail_inode_of(&node.process, Name::Watermark);
+    let observer = Observer::open_in(node.process.env(), Default::default()).unwrap();
+    assert!(observer.get(0, b"key").unwrap().value.is_some());
+}
+
+#[test]
+#[should_panic(expected = "history does not expire")]
+fn history_expires_past_a_segment_with_a_bad_inode() {
+    let options = Options { segment_bytes: 16 << 10, ..roomy_options(1, 0) };
+    let mut node = Node::new(Options { history: Some(1 << 30), ..options.clone() });
+    (0..20).for_each(|_| _ = node.store.commit(put_in([0])).unwrap());
+    node.store.close().unwrap();
+    let oldest = first_in(&node, Dir::Commits);
+    crash_with_a_bad_inode(&mut node, oldest, options);
+    node.store.commit(put_in([0])).unwrap();
+    node.world.run_for(MINUTE);
+    assert!(
+        node.machine.disk().names().iter().all(|it| it.segment_number() != 2),
+        "history does not expire"
+    );
+}
+
+#[test]
+fn a_store_is_salvaged_though_any_segment_has_a_bad_inode() {
+    for number in 1..=3 {
+        let mut node = Node::new(roomy_options(1, 0));
+        node.store.commit(put_in([0])).unwrap();
+        node.store.close().unwrap();
+        let segment = Name::Segment { number, size: first_in(&node, Dir::Commits).segment_size() };
+        fail_inode_of(&node.process, segment);
+        Salvage::begin(&node.process.env()).unwrap().accept_loss().unwrap();
+        crash_with_a_bad_inode(&mut node, segment, roomy_options(1, 0));
+        assert_eq!(node.store.commit(put_in([0])).unwrap().seq, 2);
+        node.world.run_for(MINUTE);
+        let old = node
+            .machine
+            .disk()
+            .names()
+            .into_iter()
+            .filter(|it| (1..=3).contains(&it.segment_number()));
+        assert_eq!(Vec::from_iter(old), [segment]);
+        assert_eq!(audit::verify(&node.observer().snapshot().unwrap(), drop).unwrap().damage, []);
+    }
 }
 
 #[test]

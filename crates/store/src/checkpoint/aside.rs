@@ -1,0 +1,56 @@
+//! Carried parts that a checkpoint has set aside, since their log can be neither read nor flushed.
+//!
+//! Their copies must leave the commit log, or one shard would hold up the checkpoints of all. But a
+//! read error may pass, so they are kept until an open can put them in their log, or that is flushed.
+
+use crate::catalog::Catalog;
+use crate::disk::{Files, Mode};
+use crate::format::{Dir, Name, seal, unseal};
+use crate::{Result, Seq, ShardId};
+
+/// Bytes of a log, each run with its offset.
+pub(super) type Runs = Vec<(u64, Vec<u8>)>;
+
+/// Makes `runs` durable, which are of the log that holds `shard`'s commits from `first` to `last`.
+pub(super) fn set_aside(
+    files: &Files,
+    shard: ShardId,
+    [first, last]: [Seq; 2],
+    runs: &Runs,
+) -> Result<()> {
+    files.write_whole(Name::Aside(shard, last), &seal(&(first, runs)))?;
+    files.sync_dir(Dir::Top)
+}
+
+/// Removes those that `checkpointed` has in tables, and says whether any are left.
+pub(super) fn remove_flushed(files: &Files, checkpointed: &Catalog) -> Result<bool> {
+    let is_flushed =
+        |&(shard, last): &(ShardId, Seq)| last <= checkpointed.shard(shard).flushed_seq;
+    let (flushed, left): (Vec<_>, _) = list(files)?.partition(is_flushed);
+    flushed.into_iter().try_for_each(|(shard, last)| files.remove(Name::Aside(shard, last)))?;
+    Ok(!left.is_empty())
+}
+
+/// Moves them to each log that takes them. The others go on showing as damaged.
+pub(crate) fn put_back(files: &Files) -> Result<()> {
+    let put_back = |shard, name: Name| {
+        let bytes = files.open(name, Mode::Read)?.read_all()?;
+        let (first_seq, runs): (Seq, Runs) =
+            unseal(&bytes).ok_or_else(|| name.damaged("it is not whole"))?;
+        let log = files.open(Name::Log { shard, first_seq }, Mode::Write)?;
+        runs.iter().try_for_each(|(offset, run)| log.write(run, *offset))?;
+        log.sync()?;
+        files.remove(name)
+    };
+    for (shard, last) in list(files)? {
+        if let Err(error) = put_back(shard, Name::Aside(shard, last)) {
+            tracing::warn!(shard, %error, "some commits stay set aside from their log");
+        }
+    }
+    Ok(())
+}
+
+fn list(files: &Files) -> Result<impl Iterator<Item = (ShardId, Seq)>> {
+    let key = |name| if let Name::Aside(shard, last) = name { Some((shard, last)) } else { None };
+    Ok(files.list(Dir::Top)?.into_iter().filter_map(key))
+}
