@@ -58,3 +58,5 @@ Its commits have dates and no ages. Believing the dates kept the first release's
 back had re-dated all before it. Counting them all as new is safe, but the customer's 2 TB would then stop expiring for two and a half days,
 and fill the disk. So the upgrade adds up the gaps between dates, and leaves out any that is wider than a store in use would have. A clock that
 was put right leaves such a gap. So does an idle spell, whose commits then expire late. A jump hides only within 10 s, or 3% of its age.
+
+That too was a guess, and is gone: see bugs [45](bugs/045-small-clock-jumps-of-0-1-0.md), [516](bugs/516-bare-date-deletes-early.md) and [517](bugs/517-clones-uptime-ages-a-copy.md).

@@ -9,7 +9,7 @@ old.
 **Cause.** The node had only the date, and believed it.
 
 **Fix.** Both clients send the date's age by their own clock too, which an error of that clock does not change. The node answers
-by the earlier of the two. A date with no age is invalid if it is over a minute ahead of the node.
+by the earlier of the two. A date with no age is bug 516.
 
 **Test.** `clocks::a_date_from_a_clock_that_is_ahead_reaches_no_young_commit` uses the new call. With the age and the check of the date
 taken out of that, it fails with `seq` 9 for 5. `lose/future-date-deletes-today` showed the fault on the old code, and holds. Script in CI: lose/future-date-deletes-today

@@ -1,6 +1,6 @@
 # 37. `watch --since` skipped commits once dates had gone back
 
-Status: partly fixed
+Status: fixed
 Found by: the review of 5e87bd0
 Last fix tried by: the tester of the store's fixes, who reran its script
 
@@ -22,7 +22,7 @@ The second read two minutes of records for the first commit dated after T. That 
 **Cost.** Up to 8 bytes in a record while a clock is behind. An open searches history for its last record, which reads up to one segment's
 headers. Neither was measured. A leader of an earlier release still lets dates go back.
 
-## The limit that remains
+## Where dates were given up
 
 *Where dates go back, no start both follows the stated rule and skips nothing.* Let commit a come before commit b, with a dated after T and b
 not. The rule starts after b, and so skips a. Both hold for every T only if dates never go back.
@@ -31,12 +31,14 @@ They cannot be kept from that for good. One commit under a clock that is a year 
 `too_old` for all that time. So dates over two minutes ahead are given up once the timeline has found them wrong. The search then ends at
 a commit dated up to T whose successor is not, and there may be two of those.
 
-The timeline knows where such a stretch ended. So if it says that a later commit was reached by T, and that commit's record agrees, the search goes on from there.
-`a_search_starts_after_the_last_commit_dated_by_then_also_where_dates_were_given_up` was an expected failure, and now passes. But an observer has the timeline of the manifest at which it met the node's
-run, and that is thinned with age. Reading the newest manifest for each search was not tried: it would mend only the first, and an early start gives more commits and skips none.
+The timeline knows where such a stretch ended, and the search first took hints from it. But an observer's timeline is old and thinned, and the answer was still a guess: a clock that was
+an hour ahead and one that has fallen an hour behind leave the same records, and need opposite starts. Two tests asked for one each, so one had to fail.
 
-Known issue: after a leader's clock was over two minutes ahead and was set right, `watch --since` may start before that stretch, and so give more commits than asked, or after it, and skip its wrongly dated ones. It may also skip commits that a leader of an earlier release dated back. Resume by cursor.
+**The last fix.** Each record names the last commit after which dates went back. The search walks that chain, and bisects each stretch. If the first commit dated after T follows the last one dated up to T,
+that is the answer. Otherwise T is refused, with both cursors for `--from`. The refusal ends when the wrong dates leave history. The hints are deleted. A node used to answer any failure of this search from its timeline,
+and now passes this one on.
 
-Expected to fail: testing/sim/tests/store/dates.rs::also_for_an_observer_that_is_older_than_those_dates
+Records of earlier releases name no such commit, so an observer reads those that history still has, once. Not timed: on a busy node that is gigabytes, for an hour after the upgrade.
 
-Expected to fail: testing/sim/tests/store/dates.rs::a_search_by_date_skips_no_commit_after_the_clock_went_back_an_hour
+**Test.** `dates_that_were_far_ahead_are_given_up_and_only_times_that_they_overlap_are_refused` compares every date with a linear search, for a new observer and an old one. It replaces two tests that accepted a guess, and an expected failure.
+`wrong/since-guesses-where-dates-went-back` shows the fault on 0.3.0 and holds, also on records of 0.2.0.

@@ -10,8 +10,7 @@ Last fix tried by: the tester of the store's fixes, who ran it in part
 
 **Fix.** No pause counts from the reading in a peer's image, whatever its boot. The leader's ages make up for that, as between any two machines.
 
-A directory that is copied, or a backup that is restored, from one such clone to another is the very bytes that the second could have written itself, that long ago. No store can tell those apart,
-so the manual lists it among the assumptions.
+A directory that is copied, or a backup that is restored, from one such clone to another is bug 517.
 
 **Test.** `fetching::the_uptime_of_a_clone_does_not_age_the_commits_that_it_fetches` in `crates/store/tests/image` fails without the fix.
 
