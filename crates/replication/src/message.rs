@@ -79,7 +79,7 @@ pub(crate) enum Body {
         round: Round,
         granted: bool,
         blank: bool,
-        /// The write of its term has hung, so a restart may forget this vote.
+        /// The write of its term has hung or failed, so a restart may forget this vote.
         unwritten: bool,
     },
     /// The leader asks this follower to take over at once.
@@ -93,8 +93,10 @@ pub(crate) struct Fitness {
     pub received: u64,
     /// What its disk can still take.
     pub room: Headroom,
-    /// Its disk hangs a read, or fails reads or background work.
-    pub is_hung: bool,
+    /// Its disk hangs or fails, or some of its data is damaged.
+    pub has_a_bad_disk: bool,
+    /// That rests on the [trial](Beat::trial) for this round, unless it is 0.
+    pub tried: u64,
     /// The shards whose damaged logs have used up their memory.
     pub overfull: BTreeSet<ShardId>,
 }
@@ -148,6 +150,8 @@ pub(crate) struct Beat {
     /// The follower is trusted once it holds the leader's log up to this index.
     pub vouch: Option<u64>,
     pub verdict: Verdict,
+    /// The last round for which every disk is to be tried, or 0.
+    pub trial: u64,
     /// The answer to an ask that came in an echo.
     pub answer: Option<Answer>,
 }

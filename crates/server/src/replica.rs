@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use shardroot_store::Store;
 use shardroot_wire::pb;
 use tonic::service::RoutesBuilder;
 
-use crate::hang::Hang;
+use crate::hang;
 
 /// A node's copy of the store, and its place in a partition.
 #[tonic::async_trait]
@@ -79,12 +78,12 @@ impl Standing {
 }
 
 /// The only copy of a store: it always leads.
-pub struct Lone(Store, Mutex<Hang>);
+pub struct Lone(Store);
 
 impl Lone {
     /// Serves `store` as partition 0.
     pub fn new(store: Store) -> Self {
-        Self(store, Mutex::default())
+        Self(store)
     }
 }
 
@@ -95,7 +94,7 @@ impl Replica for Lone {
     }
 
     fn standing(&self) -> Standing {
-        let stall = self.1.lock().of_reads(&self.0);
+        let stall = hang::stall_of(&self.0);
         Standing { role: pb::Role::Leader, stall, ..Standing::default() }
     }
 

@@ -217,6 +217,12 @@ impl Store {
         core.health.found.load().max(core.governor.failed_work(now)).max(hang)
     }
 
+    /// Its files, for tests of which calls it watches for hangs.
+    #[doc(hidden)]
+    pub fn files(&self) -> &Files {
+        &self.core.files
+    }
+
     /// Starts to write, sync and remove a small file in each of its folders. A disk that has had
     /// nothing to write may fail that, though it looks sound.
     pub fn try_disk(&self) -> Trial {

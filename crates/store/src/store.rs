@@ -265,28 +265,6 @@ impl Store {
         self.core.stats()
     }
 
-    /// Whether every read of its files has returned that began before this last said so. A read
-    /// hangs if this stays false.
-    pub fn have_reads_returned(&self) -> bool {
-        self.core.shared.files.reads.have_returned()
-    }
-
-    /// The same for the calls that change or sync its files.
-    pub fn have_writes_returned(&self) -> bool {
-        self.core.shared.files.writes.have_returned()
-    }
-
-    /// `flushes` or `checkpoints`, while the disk fails those, and not for lack of room. They are tried
-    /// again, and unless they succeed commits stop sooner or later.
-    pub fn failing_work(&self) -> Option<&'static str> {
-        match self.disk_health() {
-            crate::DiskHealth::FailsCheckpoints => Some("checkpoints"),
-            crate::DiskHealth::FailsFlushes => Some("flushes"),
-            crate::DiskHealth::FailsCommits | crate::DiskHealth::Dead => Some("commits"),
-            _ => None,
-        }
-    }
-
     /// The account of the memory that peers, readers and watchers make this process hold.
     pub fn memory(&self) -> &crate::Memory {
         &self.core.governor.memory

@@ -61,7 +61,7 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
         } else if let Some(why) = member.and_then(doubt) {
             found.push((Severity::Degraded, format!("{} {why}", report.host.addr)));
         }
-        found.extend(report.answer.iter().flat_map(disk_problems));
+        found.extend(report.answer.iter().flat_map(|it| disk_problems(it, reports.len() == 1)));
     }
     // No commit waits for the catalogue.
     let worst =
@@ -91,7 +91,7 @@ fn disagreement(reports: &[Report]) -> Option<String> {
     })
 }
 
-fn disk_problems(node: &Description) -> Vec<(Severity, String)> {
+fn disk_problems(node: &Description, is_only_copy: bool) -> Vec<(Severity, String)> {
     let addr = &node.addr;
     let damage = node.damage.iter().map(|it| (Severity::Degraded, format!("{addr}: {it}")));
     let low = (node.disk_free_bytes < node.disk_bytes / 100 * LOW_DISK_PERCENT).then(|| {
@@ -102,9 +102,9 @@ fn disk_problems(node: &Description) -> Vec<(Severity, String)> {
     let slow = (sync_ms > SLOW_SYNC_MS).then(|| {
         (Severity::Warning, format!("{addr} has a slow disk: its latest syncs took {sync_ms} ms"))
     });
-    let failing = (!node.failing_work.is_empty()).then(|| {
-        let work = &node.failing_work;
-        (Severity::Degraded, format!("the disk of {addr} fails its {work}: its log says why"))
+    let failing = (!node.disk_fault.is_empty()).then(|| {
+        let severity = if is_only_copy { Severity::Critical } else { Severity::Degraded };
+        (severity, format!("the disk of {addr} {}", node.disk_fault))
     });
     damage.chain(failing).chain(low).chain(slow).collect()
 }

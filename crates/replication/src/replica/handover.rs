@@ -113,7 +113,8 @@ impl Replica {
     pub(super) fn is_damaged(&self, id: NodeId) -> bool {
         let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
         tracked.is_some_and(|it| {
-            it.damaged_since.is_some() || it.flow.fitness.as_ref().is_some_and(|it| it.is_hung)
+            it.damaged_since.is_some()
+                || it.flow.fitness.as_ref().is_some_and(|it| it.has_a_bad_disk)
         })
     }
 

@@ -27,6 +27,7 @@ impl Replica {
         match body {
             Body::Hello(_) => unreachable!("handled above"),
             Body::Vote { round, last } => self.receive_vote(&envelope, round, last),
+            _ if self.only_votes() => {}
             Body::Voted { round, granted, blank, unwritten } => {
                 self.receive_voted(&envelope, round, granted, blank, unwritten);
             }
@@ -56,6 +57,7 @@ impl Replica {
             }
             (Body::Beat(beat, dating), false) => {
                 self.take_leaders_ages(&dating);
+                self.try_disk_for(beat.trial);
                 self.receive_beat(from, &beat);
             }
             (Body::Append { previous, commit, entries }, false) => {
@@ -157,7 +159,7 @@ impl Replica {
         let Some(peer) = self.peers.get(to) else { return };
         let is_hello = matches!(body, Body::Hello(_));
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
-        // A hung disk must not hold up an election that needs every voter. Its vote may be forgotten,
+        // A bad disk must not hold up an election that needs every voter. Its vote may be forgotten,
         // so it counts only there, where the others' disks record the term.
         let is_unwritten_vote = matches!(body, Body::Voted { unwritten: true, .. });
         let trusted = self.trusted && !is_unwritten_vote;
@@ -185,7 +187,7 @@ impl Replica {
             round,
             granted: !reject,
             blank: self.is_blank(),
-            unwritten: self.has_a_hung_promise(),
+            unwritten: self.has_a_hung_promise() || self.only_votes(),
         };
         let body = match message.msg_type {
             MessageType::MsgAppend => {

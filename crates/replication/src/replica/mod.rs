@@ -6,6 +6,7 @@
 mod ages;
 mod allowance;
 mod damage;
+mod disk;
 mod doubt;
 mod election;
 mod epoch;
@@ -42,6 +43,7 @@ pub use self::gear::{FIRST_GEAR, TOP_GEAR};
 
 use self::ages::Ages;
 use self::damage::Damage;
+use self::disk::Disk;
 use self::election::Election;
 use self::follower::Follower;
 use self::handover::DiskWatch;
@@ -64,9 +66,6 @@ use crate::{Config, Input, Internal, NodeId, Output, Refusal, Status};
 /// Stands for a vote that an earlier start may have cast.
 const FORGOTTEN_VOTE: NodeId = NodeId::MAX;
 
-/// How long a failed replica stays closed, so that a full or broken disk does not spin.
-const RESTART_DELAY: Duration = Duration::from_secs(1);
-
 /// One copy of a partition.
 ///
 /// Give it every [`Input`] that is waiting, [`poll`](Self::poll) it, carry out what that returns,
@@ -88,10 +87,11 @@ pub struct Replica {
     membership_index: u64,
 
     // How this node stands.
-    /// Whether it has caught up since this start.
+    /// Whether it has caught up since this start, and has not failed.
     trusted: bool,
     removed: bool,
     damage: Damage,
+    disk: Disk,
     /// Why it has stopped.
     failure: Option<String>,
 
@@ -173,6 +173,7 @@ impl Replica {
             damage: Damage::new(stand_in),
             failure: None,
             peers: Peers::default(),
+            disk: Disk::default(),
             leader: None,
             follower: Follower::default(),
             election: Election::default(),
@@ -207,6 +208,7 @@ impl Replica {
             Input::Read(reply) => self.read(reply),
             Input::Request(request, reply) => self.request(request, reply),
             Input::Fetching(address, reply) => reply(self.admit_fetch(&address)),
+            Input::Message(message) if self.only_votes() => self.receive(message),
             _ if self.failure.is_some() => {}
             Input::Message(message) => self.receive(message),
             Input::Unseated(id) => self.peers.note_unseated(id, self.now),
@@ -229,6 +231,7 @@ impl Replica {
         self.retry_own_store();
         if self.failure.is_none() {
             self.follow_the_disk();
+            self.heed_the_disk();
             self.watch_for_hangs();
             self.advance_requests();
             self.campaign_if_due();
@@ -242,6 +245,8 @@ impl Replica {
             self.greet_the_silent();
             self.log().commit(self.raft.raft_log.committed);
             self.release_messages();
+        } else {
+            self.restart_if_possible();
         }
         self.announce();
         self.wake_at = self.next_wake();
@@ -358,7 +363,7 @@ impl Replica {
         self.release_messages();
         self.stand_down(self.raft.term);
         self.refuse_everything(&reason);
-        self.outbox.push(Output::Restart { reason, after: RESTART_DELAY });
+        self.await_the_disk();
     }
 
     fn refuse_everything(&mut self, reason: &str) {

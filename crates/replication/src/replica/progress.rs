@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use shardroot_store::DiskHealth;
+
 use super::Replica;
 use crate::log::Position;
 use crate::message::{Echo, Fitness, Verdict};
@@ -20,15 +22,10 @@ const MOST_DOUBLINGS: u32 = 6;
 /// After this long, a leader that has given way is given the benefit of no more doubt than at first.
 const FORGOTTEN: Duration = Duration::from_secs(3600);
 
-/// A read of the disk, or a write, has hung when it takes this long.
-const HUNG: Duration = Duration::from_secs(5);
-
 /// How this node itself fares.
 #[derive(Default)]
 pub(super) struct Vitals {
     received: u64,
-    /// Since when some read of the disk has been under way.
-    reading_since: Option<Duration>,
     /// Since when its term has been waiting for the disk.
     promising_since: Option<Duration>,
     /// How much of the log is on the disk, and since when more has been waiting.
@@ -74,15 +71,17 @@ impl Replica {
             received: self.vitals.received,
             room: self.room_to_report(),
             overfull: self.log().overfull(),
-            is_hung: self.has_a_bad_disk(),
+            has_a_bad_disk: self.has_a_bad_disk(),
+            tried: self.tried_round(),
         }
     }
 
-    /// Whether its disk hangs a read, or fails reads or background work.
-    pub(super) fn has_a_bad_disk(&self) -> bool {
-        self.has_a_hung_read() || self.damage.fails_reads() || self.store.failing_work().is_some()
+    /// What came with the last echo of a follower.
+    pub(super) fn fitness_of(&self, id: NodeId) -> Option<&Fitness> {
+        self.leader.as_ref()?.followers.get(&id)?.flow.fitness.as_ref()
     }
 
+    /// Times the term and the log on their way to the disk, which may also wait for memory or room.
     pub(super) fn watch_for_hangs(&mut self) {
         let (persisted, last) = (self.raft.raft_log.persisted, self.raft.raft_log.last_index());
         let waiting = self.vitals.appending_since.filter(|&(index, _)| index == persisted);
@@ -91,28 +90,21 @@ impl Replica {
         let since = self.vitals.promising_since.unwrap_or(self.now);
         let is_unwritten = self.promise.durable().term < self.raft.term;
         self.vitals.promising_since = is_unwritten.then_some(since);
-        let since = self.vitals.reading_since.unwrap_or(self.now);
-        self.vitals.reading_since = (!self.log().have_reads_returned()).then_some(since);
-    }
-
-    pub(super) fn has_a_hung_read(&self) -> bool {
-        self.vitals.reading_since.is_some_and(|since| self.now >= since + HUNG)
     }
 
     pub(super) fn has_a_hung_promise(&self) -> bool {
-        self.vitals.promising_since.is_some_and(|since| self.now >= since + HUNG)
+        self.vitals.promising_since.is_some_and(|since| self.now >= since + DiskHealth::HUNG)
     }
 
     /// Where the log would end after a power loss, or its commits, if the rest has hung on its way
     /// to the disk. No leader has counted this node's copy of that rest.
     pub(super) fn end_before_a_hang(&self) -> Option<Position> {
-        self.vitals.appending_since.filter(|&(_, since)| self.now >= since + HUNG)?;
+        self.vitals.appending_since.filter(|&(_, since)| self.now >= since + DiskHealth::HUNG)?;
         self.position(self.raft.raft_log.persisted.max(self.raft.raft_log.committed))
     }
 
-    /// This node was not running, which says nothing about its disk or its followers.
+    /// This node was not running, which says nothing about its followers.
     pub(super) fn forgive_stall(&mut self) {
-        self.vitals.reading_since = self.vitals.reading_since.filter(|_| self.has_a_hung_read());
         let followers = self.leader.iter_mut().flat_map(|leader| leader.followers.values_mut());
         followers.for_each(|tracked| tracked.flow.reached = self.now);
     }

@@ -125,6 +125,9 @@ impl Replica {
             (Role::Removed, ..) => {
                 "this node has been replaced: stop it and delete its directory".into()
             }
+            (_, Some(failure), _) if self.only_votes() => {
+                format!("its disk takes no writes ({failure}): mend it, or replace this node")
+            }
             (_, Some(failure), _) => format!("restarting after a failure: {failure}"),
             (_, _, Some(leader)) if leader.id == self.me() => self.waiting_to_serve(),
             (_, _, Some(leader)) => self.waiting_on(&leader),
@@ -195,8 +198,8 @@ impl Replica {
             )
         } else if let Some(objection) = self.objection(false) {
             self.waiting_in_doubt(&objection, "this node has restarted as the only voter")
-        } else if let Some(work) = self.end_before_a_hang().and(self.store.failing_work()) {
-            format!("its disk fails its {work}, so it takes no entries. Start the other nodes")
+        } else if let Some(fails) = self.end_before_a_hang().and(self.failing_work()) {
+            format!("its disk {fails}, so it takes no entries. Start the other nodes")
         } else if self.has_a_hung_promise() || self.end_before_a_hang().is_some() {
             "a write to its disk has not returned for seconds. If no leader comes, restart its machine"
                 .into()

@@ -190,9 +190,15 @@ impl Replica {
         }
         // Such a voter keeps up only until its logs are full.
         let is_bad = |it| if it == self.me() { self.has_a_bad_disk() } else { self.is_damaged(it) };
-        let mut others = self.membership.seats.iter().filter(|it| it.votes() && it.id() != id);
-        let bad = &others.find(|it| self.membership.votes(id) && is_bad(it.id()))?.member;
-        Some(format!("commits could stop without node {id}: {bad} is damaged, or its disk fails"))
+        let is_needed = |it: &&Seat| self.membership.votes(id) && it.votes() && it.id() != id;
+        self.membership.seats.iter().filter(is_needed).find_map(|seat| {
+            let why = match seat.id() {
+                it if is_bad(it) => "is damaged, or its disk fails",
+                it if self.is_the_only_full_voter(it) => "has a full disk",
+                _ => return None,
+            };
+            Some(format!("commits could stop without node {id}: {} {why}", seat.member))
+        })
     }
 
     /// Refuses, once the members have had the time to show that they are healthy.

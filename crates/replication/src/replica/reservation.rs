@@ -28,7 +28,9 @@ impl Replica {
         self.must_be_member(node)?;
         let held = self.membership.reservation;
         let mut others = self.membership.seats.iter().filter(|it| it.votes() && it.id() != node);
-        let unproven = others.find(|it| self.matched(it.id()) < self.membership_index);
+        let is_proven =
+            |id| self.matched(id) >= self.membership_index && self.has_tried_disk(id, round);
+        let unproven = others.find(|it| !is_proven(it.id()));
         let is_writing = unproven.is_some() || !self.can_change_members();
         if held.is_some_and(|held| (held.node, held.token) == (node, token)) {
             return done_if(self.are_members_settled());
@@ -43,6 +45,7 @@ impl Replica {
         } else if !*is_on_trial {
             // A voter that has had nothing to write looks healthy even if its disk has failed.
             *is_on_trial = true;
+            self.try_disk_for(round);
             self.propose_members(&self.membership.clone());
         } else if let Some(seat) = unproven {
             let why = format!("commits would stop without node {node}: {} is slow", seat.member);

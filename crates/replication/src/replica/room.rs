@@ -63,6 +63,15 @@ impl Replica {
         reports.flat_map(|it| &it.overfull).copied().collect()
     }
 
+    /// Whether puts are taken now, and would be refused if they needed `id`.
+    pub(super) fn is_the_only_full_voter(&self, id: NodeId) -> bool {
+        let is_full = |&voter: &NodeId| match self.fitness_of(voter) {
+            Some(fitness) => !fitness.room.takes_puts(),
+            None => voter == self.me() && !self.log().headroom().takes_puts(),
+        };
+        self.membership.voters().filter(is_full).eq([id])
+    }
+
     /// Whether the other voters could take commits without this node that it refuses. If not, an
     /// election would gain nothing, and could use up the last room that any of them has.
     pub(super) fn have_others_more_room(&self) -> bool {

@@ -255,6 +255,8 @@ impl Replica {
         let answer = tracked.answer.take();
         let (commit, returned) = (self.committed(), self.log().returned());
         let dating = self.dating_for(to).unwrap_or_default();
-        self.send(to, Body::Beat(Beat { round, commit, returned, vouch, verdict, answer }, dating));
+        let trial = self.trial_round();
+        let beat = Beat { round, commit, returned, vouch, verdict, trial, answer };
+        self.send(to, Body::Beat(beat, dating));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_replication::{self as replication, MemberStatus, Refusal};
-use shardroot_store::{Options, Store};
+use shardroot_store::{DiskHealth, Options, Store};
 use shardroot_wire::pb::cluster_server::Cluster;
 use shardroot_wire::pb::{self, ClusterMap, Description, Done, Seat};
 use shardroot_wire::{Malformed, status_of};
@@ -198,7 +198,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     let detail = (unreadable.as_ref()).map_or(detail, |why| {
         format!("it has no seat, and cannot read the store in its directory: {why}")
     });
-    let open = store.clone();
+    let (open, disk) = (store.clone(), store.as_ref().map(Store::disk_health).unwrap_or_default());
     let (damage, sync_latency) = blocking(move || {
         let damage = open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect();
         (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
@@ -232,7 +232,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         stall: standing.stall.as_deref().unwrap_or_default().into(),
         last_term,
         restoring,
-        failing_work: store.as_ref().and_then(Store::failing_work).unwrap_or_default().into(),
+        disk_fault: if disk == DiskHealth::Sound { String::new() } else { disk.to_string() },
         last_head: head.and(last_head.or(head)).map(Into::into),
     }
 }

@@ -17,7 +17,7 @@ use super::control::refusal_status;
 use super::driver::member;
 use super::{Shared, View, blocking, catalogue, founding, gossip, map, seat};
 use crate::Standing;
-use crate::hang::{self, Hang};
+use crate::hang;
 
 pub const STOPPING: &str = "it is stopping";
 
@@ -72,12 +72,11 @@ pub async fn note_stop(shared: &Shared, head: Head) {
 
 /// Reports a read that hangs, for as long as no replica does.
 pub async fn watch_reads(shared: &Shared) -> Infallible {
-    let mut hang = Hang::default();
     loop {
         tokio::time::sleep(hang::POLL).await;
         shared.view.send_if_modified(|view| {
             let Some(store) = view.store.as_ref().filter(|_| view.is_alone()) else { return false };
-            let stall = hang.of_reads(store);
+            let stall = hang::stall_of(store);
             std::mem::replace(&mut view.standing.stall, stall) != view.standing.stall
         });
     }

@@ -9,6 +9,7 @@ use shardroot_store::env::Env;
 use shardroot_store::{Commit, Options};
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tempfile::TempDir;
+use tokio::time::Instant;
 
 use super::*;
 use crate::cluster::{Member, Settings};
@@ -20,6 +21,20 @@ use crate::{Lone, Replica};
 struct Gate {
     is_shut: AtomicBool,
     has_held: AtomicBool,
+}
+
+/// Has the store go by the test's paused time.
+struct PausedClock(tokio::runtime::Handle, Instant);
+
+impl shardroot_store::env::Clock for PausedClock {
+    fn monotonic(&self) -> Duration {
+        let _runtime = self.0.enter();
+        self.1.elapsed()
+    }
+
+    fn wall_micros(&self) -> u64 {
+        self.monotonic().as_micros() as u64
+    }
 }
 
 impl Gate {
@@ -92,7 +107,9 @@ impl Hanging {
         let (dir, gate) = (tempfile::tempdir().unwrap(), Arc::<Gate>::default());
         let open = || {
             let env = Env::os_with(Arc::new(Gated(OsDisk::new(dir.path()), gate.clone())));
-            Store::open_in(env, Options { shards: Some(1), ..Options::creating() }).unwrap()
+            let clock = Arc::new(PausedClock(tokio::runtime::Handle::current(), Instant::now()));
+            Store::open_in(Env { clock, ..env }, Options { shards: Some(1), ..Options::creating() })
+                .unwrap()
         };
         let mut store = open();
         store.commit(Commit::new().put(0, "k", "v")).unwrap();
@@ -143,7 +160,9 @@ async fn a_node_with_no_replica_has_stalled_while_a_read_hangs() {
             Arc::new(Lone::new(store.clone()))
         };
         let read = std::thread::spawn(move || store.get(0, "k"));
-        assert!(hanging.time_until(|| replica.standing().stall.is_some()).await >= HUNG_READ);
+        assert!(
+            hanging.time_until(|| replica.standing().stall.is_some()).await >= DiskHealth::HUNG
+        );
         hanging.gate.is_shut.store(false, SeqCst);
         read.join().unwrap().unwrap();
         hanging.time_until(|| replica.standing().stall.is_none()).await;
@@ -157,6 +176,6 @@ async fn a_purge_ends_once_a_write_has_hung_though_nothing_else_is_written() {
     let mut rpc = StoreClient::new(Service::new(replica, None, Options::default().memory).routes());
     let request = pb::CompactRequest { purge: true, ..Default::default() };
     let purge = tokio::spawn(async move { rpc.compact(request).await });
-    assert!(hanging.time_until(|| purge.is_finished()).await > 4 * HUNG_READ);
+    assert!(hanging.time_until(|| purge.is_finished()).await > 4 * DiskHealth::HUNG);
     assert_eq!(purge.await.unwrap().unwrap_err().code(), tonic::Code::Unavailable);
 }

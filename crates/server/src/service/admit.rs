@@ -13,14 +13,14 @@ use tonic::metadata::MetadataValue;
 use super::Service;
 use crate::Standing;
 use crate::cluster::map::CATALOGUE;
-use crate::hang::{self, Hang};
+use crate::hang;
 
 /// How long one read barrier vouches for the node.
 const KEPT_UP_FOR: Duration = Duration::from_secs(1);
 /// A stalled node still serves the reads that return within this.
 const LONG_READ: Duration = Duration::from_secs(2);
 /// A compaction loads the disk itself, so its caller sits out a stall of this long.
-const HUNG_COMPACTION: Duration = Duration::from_secs(30);
+const HUNG_COMPACTION: Duration = Duration::from_secs(25);
 
 impl Service {
     /// The replica's standing, which is down once the node is stopping or has lost its directory.
@@ -78,16 +78,19 @@ impl Service {
         store: &Store,
         compaction: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
-        let (mut compaction, mut hang) = (pin!(compaction), Hang::default());
+        let (mut compaction, mut stalled) = (pin!(compaction), Duration::ZERO);
         loop {
             if let Ok(done) = timeout(hang::POLL, &mut compaction).await {
                 return done;
             }
-            let checked = self.check_stall().and_then(|()| match store.have_writes_returned() {
-                true => Ok(()),
-                false => Err(Status::unavailable("a write to this node's disk does not return")),
+            let checked = self.check_stall().and_then(|()| match store.disk_health() {
+                health if health.hangs() => {
+                    Err(Status::unavailable(format!("this node's disk {health}")))
+                }
+                _ => Ok(()),
             });
-            if hang.has_lasted(checked.is_err(), HUNG_COMPACTION) {
+            stalled = if checked.is_ok() { Duration::ZERO } else { stalled + hang::POLL };
+            if stalled >= HUNG_COMPACTION {
                 checked?;
             }
         }

@@ -127,11 +127,6 @@ impl ReplicaLog {
         (state.queued() > 0 && !state.awaits_room) || state.ordered_index > state.recent.last_index
     }
 
-    /// Whether every read of the store's files has returned that began before this last said so.
-    pub fn have_reads_returned(&self) -> bool {
-        self.0.shared.files.reads.have_returned()
-    }
-
     /// An entry's term. It is 0 at index 0, and `None` past the end or too long ago.
     pub fn term(&self, index: u64) -> Option<u64> {
         let recent = &self.0.state.lock().recent;

@@ -3,6 +3,7 @@
 use shardroot_cluster_sim::{Cluster, SHARDS, ms};
 use shardroot_replication::{Input, Request};
 use shardroot_sim::{CallKind, Fault};
+use shardroot_store::DiskHealth::{FailsCheckpoints, FailsFlushes, Sound};
 use shardroot_store::format::Name;
 use shardroot_store::{Cause, Commit, CommitError, Outcome, ShardId};
 
@@ -10,8 +11,8 @@ use crate::room::decide;
 use crate::{await_commit, id, loaded, votes};
 
 fn fail_flushes(cluster: &Cluster, node: usize) {
-    cluster.nodes[node].process.set_hook(|call| match (call.kind, call.name()) {
-        (CallKind::Write, Some(Name::Table { .. })) => Fault::Fail,
+    cluster.nodes[node].process.set_hook(|call| match call.kind {
+        CallKind::Write if call.path.starts_with("tables") => Fault::Fail,
         _ => Fault::None,
     });
 }
@@ -27,7 +28,7 @@ fn assert_within_budget(cluster: &Cluster, node: usize) {
 }
 
 /// A healthy partition with no load, with its leader first.
-fn quiet(seed: u64) -> (Cluster, [usize; 3]) {
+pub fn quiet(seed: u64) -> (Cluster, [usize; 3]) {
     let mut cluster = Cluster::created(seed);
     let leader = cluster.await_health();
     (cluster, [leader, (leader + 1) % 3, (leader + 2) % 3])
@@ -76,19 +77,19 @@ fn beside_a_dead_node_it_stops_commits_and_no_reads_until_that_is_back() {
 
 #[test]
 fn only_the_node_whose_flushes_or_checkpoints_fail_can_be_drained() {
-    for (seed, work) in (0..4).zip(["flushes", "checkpoints"].repeat(2)) {
+    for (seed, work) in (0..4).zip([FailsFlushes, FailsCheckpoints].repeat(2)) {
         let (mut cluster, [leader, follower, other]) = quiet(seed);
         let failing = if seed < 2 { follower } else { leader };
         cluster.nodes[failing].process.set_hook(move |call| {
-            let dir = if work == "flushes" { "tables" } else { "manifests" };
+            let dir = if work == FailsFlushes { "tables" } else { "manifests" };
             let fails = call.kind == CallKind::Write && call.path.starts_with(dir);
             if fails { Fault::Fail } else { Fault::None }
         });
-        let failing_work = |it: &Cluster| it.nodes[failing].store().unwrap().failing_work();
+        let health = |it: &Cluster| it.nodes[failing].store().unwrap().disk_health();
         // Far less than would fill its logs.
         (0..40).for_each(|number| _ = put(&mut cluster, 1, number).unwrap());
         cluster.run_for(ms(2000));
-        assert_eq!(failing_work(&cluster), Some(work));
+        assert_eq!(health(&cluster), work);
         let reserve = |it: &mut Cluster, node| {
             let leader = it.await_health();
             it.request(leader, Request::Reserve { node: id(node), token: 1 })?;
@@ -98,13 +99,12 @@ fn only_the_node_whose_flushes_or_checkpoints_fail_can_be_drained() {
         assert!(why.contains(&format!("({failing}) is damaged, or its disk fails")), "{why}");
         assert_eq!(reserve(&mut cluster, failing), Ok(()));
         cluster.nodes[failing].process.clear_hook();
-        cluster.wait_for("the next try", |it| failing_work(it).is_none());
+        cluster.wait_for("the next try", |it| health(it) == Sound);
         assert_eq!(reserve(&mut cluster, other), Ok(()));
     }
 }
 
 #[test]
-#[should_panic(expected = "the drain has passed")]
 fn no_other_node_is_drained_beside_one_that_has_yet_to_try_a_flush() {
     let (mut cluster, [leader, failing, other]) = quiet(1);
     fail_flushes(&cluster, failing);

@@ -22,17 +22,17 @@ fn the_reads_of_a_nodes_own_observer_are_watched() {
     let observer = Observer::of_saved(&store, Default::default()).unwrap();
 
     let was_noticed = Arc::new(AtomicBool::new(false));
-    let (noticed, watch) = (was_noticed.clone(), log.clone());
+    let (noticed, watch) = (was_noticed.clone(), store.clone());
     rig.process.set_hook(move |call| {
         if call.kind == CallKind::Read {
-            noticed.fetch_or((0..2).any(|_| !watch.have_reads_returned()), Relaxed);
+            noticed.fetch_or((0..2).any(|_| !watch.files().reads.have_returned()), Relaxed);
         }
         Fault::None
     });
     assert_eq!(observer.feed(Cursor::after(0), &[]).unwrap().next(1).unwrap().len(), 1);
     rig.process.clear_hook();
     assert!(was_noticed.load(Relaxed));
-    assert!((0..2).all(|_| log.have_reads_returned()));
+    assert!((0..2).all(|_| store.files().reads.have_returned()));
 }
 
 #[test]
@@ -44,12 +44,12 @@ fn every_call_of_a_purge_that_changes_the_disk_is_watched() {
     let counted = changes.clone();
     node.process.set_hook(move |call| {
         if !matches!(call.kind, Open | List | Size | Space | Read | Lock | QueryLock) {
-            assert!((0..2).any(|_| !store.have_writes_returned()), "{:?}", call.kind);
+            assert!((0..2).any(|_| !store.files().writes.have_returned()), "{:?}", call.kind);
             counted.fetch_add(1, Relaxed);
         }
         Fault::None
     });
     node.store.purge(None).unwrap();
     node.process.clear_hook();
-    assert!(changes.load(Relaxed) > 0 && (0..2).all(|_| node.store.have_writes_returned()));
+    assert!(changes.load(Relaxed) > 0 && (0..2).all(|_| node.store.files().writes.have_returned()));
 }
