@@ -21,6 +21,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [identities](identities.md) | Remembering commits for retries, in bounded space |
 | [append](append.md) | Appending after keys that were put |
 | [returned](returned.md) | When a root counts as returned |
+| [unreturned](unreturned.md) | Checkpoints that pass the last returned root |
 
 ## Storage and background work
 

@@ -15,3 +15,5 @@ double. This replaces the exception for a put after an expiry.
 never resumed. `stuck/full-disk-then-crash` holds.
 
 **Cost.** A full disk may take a put now and then. None in speed.
+
+**Replaced.** [A checkpoint now passes a root that was not returned](../unreturned.md), so no commit is refused or let through on that account any more.

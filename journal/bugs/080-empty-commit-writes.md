@@ -1,6 +1,6 @@
 # 80. An empty commit can set off a checkpoint
 
-Status: open
+Status: fixed
 Found by: the review of 5e87bd0
 
 **How it showed.** 40 s after a caller hung up, an empty commit was followed by writes on all three copies.
@@ -8,15 +8,10 @@ Found by: the review of 5e87bd0
 **Cause.** The writes belong to the earlier commit. Its checkpoint waits for its root to be returned, since observers must be able
 to read the last returned one, and the empty commit returns it.
 
-**Fix.** None is possible without breaking another promise. Say that the earlier commit deleted keys. Until a commit returns its root, observers must be able to read the
-root before it, so the files with those keys must stay. After that, their space must come back by itself, which removes files. If the commit that returns the root is an empty one, and
-no other follows, then either the disk changes after it or the space never comes back. Checkpointing earlier would move some of the writes and not these. It also needs a new format, since released
-observers take a manifest as proof of a return.
+**Fix.** [A checkpoint now passes a root that was not returned](../unreturned.md), so that work no longer waits. The older root's files go with history, whether or not a later root is returned.
 
-**Test.** `promise/empty-commit-writes` still shows it.
+**Test.** `unreturned::kept::nothing_is_written_after_the_empty_commit_that_returns_a_root` fails without the fix. `promise/empty-commit-writes` holds.
 
-**Cost.** None.
+**What failed.** This was first judged impossible. That argument took the older root to be readable until the next return, and its space to be owed at once after it.
 
-Known issue: an empty commit that is the first to return a root, after an expiry, a crash or a hang-up, is followed by the checkpoint and merges that the earlier commit owed. The commit itself writes nothing.
-
-Expected to fail: promise/empty-commit-writes
+**Cost.** That space can stay until history's age, or the next checkpoint after a return.

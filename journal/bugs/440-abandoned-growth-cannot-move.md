@@ -1,6 +1,6 @@
 # 440. A node whose growth was abandoned cannot be moved as a lone node is
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the operator's tools
 Last fix tried by: the tester of replication's fixes, who ran it
 
@@ -15,11 +15,7 @@ seed that is at that root. Any other replica's directory is refused as before, s
 **Test.** `fleet::recreation::a_node_whose_growth_was_abandoned_moves_as_a_lone_one_does`: without the fix the seed was refused. The script holds with `clean`,
 which is the first case.
 
-**What failed.** After a crash with no commit since, the seed is still refused. No checkpoint covers a root that was not returned, and only a replica can
-replay the rest of that log. The error says to send an empty commit first, and with that the script holds. By reading, an expiry does the same.
+**What failed.** After a crash with no commit since, that fix still refused the seed, since its close left the last root out.
+[A checkpoint now passes a root that was not returned](../unreturned.md), and the script holds with the crash too.
 
 **Cost.** One small file at such a node's stop.
-
-Known issue: After `add-replicas --abandon`, a copy of the node's directory is refused as the seed of `--recreate` if the node has crashed, or expired keys, since a client's last commit. Send it an empty commit before you stop it.
-
-Expected to fail: promise/abandoned-growth-cannot-move (race)

@@ -62,6 +62,7 @@ impl Core {
             return self.env.spawn_after(POLL, Pool::Checkpoint, move || core.close_when_quiet());
         }
 
+        self.ledger.lock().absorb_all();
         // The next open of a cleanly closed store does not look for booked space.
         while self.logs.cancel_a_booking() {}
         self.checkpointer.renew_if_damaged();

@@ -16,7 +16,7 @@ use crate::format::manifest::Manifest;
 use crate::format::record::{Header, Placed, Position, Record};
 use crate::format::{Dir, Extent, Name, sectors};
 use crate::log::{Reader, Remains};
-use crate::{Error, Map, Result, Seq, ShardId};
+use crate::{Error, Head, Map, Result, Seq, ShardId};
 
 /// A manifest, and the records after it that have been read so far.
 pub struct Layout {
@@ -24,9 +24,11 @@ pub struct Layout {
     pub manifest: Manifest,
     /// That manifest's catalog.
     pub checkpointed: Catalog,
-    /// The state at the last record that is known to have been returned.
+    /// The state at the last record that is known to be saved. It names the last returned root.
     pub catalog: Catalog,
-    /// The records read after that one, each with its carried copies.
+    /// The catalog's roots after that one. A later record may say that one of them was returned.
+    waiting: VecDeque<Head>,
+    /// The records read after the catalog's, each with its carried copies.
     pub unreturned: VecDeque<(Record, Bytes)>,
     /// The records that [`read_to_end`](Self::read_to_end) read and that no later one vouches for.
     /// On a follower they can include returned ones, which the leader saved without this disk.
@@ -187,6 +189,7 @@ impl Layout {
             reader: Reader::new(files.clone(), &manifest.overview),
             manifest,
             checkpointed: catalog.clone(),
+            waiting: VecDeque::from([catalog.position().head]),
             catalog,
             unreturned: VecDeque::new(),
             unvouched: VecDeque::new(),
@@ -206,18 +209,25 @@ impl Layout {
         Ok(next.map(|next| self.unreturned.push_back(next)).is_some())
     }
 
-    /// Moves the records that have been read into the catalog, until it is at `seq`.
-    pub fn absorb_through(&mut self, seq: Seq) {
-        while self.catalog.position().head.seq < seq
-            && let Some((record, _)) = self.unreturned.pop_front()
-        {
+    /// Moves the records that have been read into the catalog, up to the one at `saved_index` and
+    /// the root that ends at `returned`.
+    pub(crate) fn absorb(&mut self, saved_index: u64, returned: Seq) {
+        while let Some((record, _)) = self.unreturned.pop_front_if(|(record, _)| {
+            record.header.index <= saved_index || record.summary.base_seq() < returned
+        }) {
             self.catalog.apply(&record);
+            self.waiting.push_back(self.catalog.position().head);
             self.copies.add(&record);
             self.bytes_read += record.extent.len;
         }
+        while let Some(head) = self.waiting.pop_front_if(|head| head.seq <= returned) {
+            if head.seq == returned {
+                self.catalog.overview.note_returned(head);
+            }
+        }
     }
 
-    /// Reads every record, absorbs those that the log proves were returned, and checks that what
+    /// Reads every record, absorbs those that the log proves were saved, and checks that what
     /// follows the last is a torn tail and not damage.
     pub fn read_to_end(&mut self) -> Result<Remains> {
         self.read_rest().map_err(|error| self.with_way_out(error))
@@ -250,7 +260,7 @@ impl Layout {
         self.unvouched.retain(|(record, _)| record.header.index > vouched);
         self.unvouched.push_back(next.clone());
         self.unreturned.push_back(next);
-        self.absorb_through(returned_seq);
+        self.absorb(vouched, returned_seq);
     }
 
     /// The last record that is known to have been synced and saved.

@@ -23,14 +23,20 @@ const RELEASES_KEPT: usize = 64;
 /// A saved root that is not returned within this probably has no caller left.
 pub(crate) const RETURN_TIME: Duration = Duration::from_millis(100);
 
+/// A root that is not returned within this enters the catalog all the same. Observers are stale by
+/// then, so a fresh one never needs an older manifest than the one in force.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
 pub(crate) struct Ledger {
-    /// The state at the last returned record. Checkpoints and flushes cover no more than this, so
-    /// the last returned root stays readable to observers.
+    /// The state at the last record that was returned, or has waited for that long enough.
+    /// Checkpoints and flushes cover no more than this.
     pub catalog: Catalog,
     /// The saved records after that one.
     unreturned: VecDeque<Record>,
-    /// For each of those: when it was saved, and a running total of their bytes.
-    arrivals: VecDeque<(Duration, u64)>,
+    /// For each of those: when it was saved, and where the next record starts.
+    arrivals: VecDeque<(Duration, Place)>,
+    /// When the oldest root was saved that the catalog took in unreturned, until it has none.
+    ahead_since: Option<Duration>,
     /// The last returned root's `seq`.
     returned: Seq,
     /// Roots up to here were made by an earlier run or another leader, which may have returned them.
@@ -53,9 +59,10 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(catalog: Catalog, inherited: Seq, log_bytes: u64) -> Self {
+    pub fn new(catalog: Catalog, inherited: Seq, log_bytes: u64, now: Duration) -> Self {
         Self {
-            returned: catalog.position().head.seq,
+            returned: catalog.overview.returned().seq,
+            ahead_since: catalog.overview.last_returned.map(|_| now),
             catalog,
             unreturned: VecDeque::new(),
             arrivals: VecDeque::new(),
@@ -73,7 +80,10 @@ impl Ledger {
 
     /// The last saved record.
     pub fn saved(&self) -> Position {
-        self.unreturned.back().map_or(*self.catalog.position(), Record::position)
+        match self.unreturned.back().zip(self.arrivals.back()) {
+            Some((record, &(_, end))) => Position { end, ..record.position() },
+            None => *self.catalog.position(),
+        }
     }
 
     /// The last saved record that is not past `index`, or the catalog's if that is later.
@@ -90,30 +100,32 @@ impl Ledger {
         self.returned >= self.inherited
     }
 
+    /// Whether the catalog has every saved record, and says that its root was returned.
     pub fn all_returned(&self) -> bool {
+        self.all_absorbed() && self.ahead_since.is_none()
+    }
+
+    pub fn all_absorbed(&self) -> bool {
         self.unreturned.is_empty()
     }
 
     /// Takes in a record that was saved at the time `at`.
     pub fn save(&mut self, record: Record, at: Duration) {
         self.returned = self.returned.max(record.summary.returned_seq);
-        let uncarried = record.parts.iter().filter(|part| !part.carried);
-        let bytes = record.extent.len + uncarried.map(|part| u64::from(part.len)).sum::<u64>();
-        self.arrivals.push_back((at, self.arrivals.back().map_or(0, |last| last.1) + bytes));
+        self.arrivals.push_back((at, record.position().end));
         self.unreturned.push_back(record);
     }
 
     /// When the oldest root was saved that has yet to be returned, if there is one.
     pub fn waiting_since(&self) -> Option<Duration> {
-        self.arrivals.get(self.count_through(self.returned)).map(|&(at, _)| at)
+        let is_ahead = self.returned < self.catalog.position().head.seq;
+        let next = || self.arrivals.get(self.count_through(self.returned)).map(|&(at, _)| at);
+        if is_ahead { self.ahead_since } else { next() }
     }
 
-    /// Bytes of the batches that have waited for [`RETURN_TIME`], which nothing can flush or
-    /// checkpoint. What one crash or one lost caller leaves does not count.
-    pub fn stranded_bytes(&self, now: Duration) -> u64 {
-        let first = self.count_through(self.returned.max(self.inherited));
-        let late = self.arrivals.partition_point(|&(at, _)| at + RETURN_TIME <= now);
-        if late > first { self.arrivals[late - 1].1 - self.arrivals[first].1 } else { 0 }
+    /// Whether a record has waited so long that the catalog should take it in.
+    pub fn has_overdue(&self, now: Duration) -> bool {
+        self.arrivals.front().is_some_and(|&(at, _)| at + LONGEST_WAIT <= now)
     }
 
     /// Each change of a shard that the catalog lacks, with its batch's last `seq`, oldest first.
@@ -177,22 +189,44 @@ impl Ledger {
         self.releases.clear();
     }
 
-    /// Moves the returned records into the catalog.
-    pub fn absorb(&mut self) {
-        while let Some(record) =
-            self.unreturned.pop_front_if(|record| record.header.seq <= self.returned)
-        {
-            self.arrivals.pop_front();
+    /// Moves the records that are returned or overdue into the catalog. A caller's root is looked up
+    /// [by its record](Self::saved_at), so no wait takes the catalog past the `unanswered` one.
+    pub fn absorb(&mut self, now: Duration, unanswered: u64) {
+        loop {
+            let head = self.catalog.position().head;
+            if head.seq == self.returned {
+                self.catalog.overview.note_returned(head);
+                self.ahead_since = None;
+            }
+            let is_overdue = self.has_overdue(now);
+            let Some(record) = self.unreturned.pop_front_if(|Record { header, .. }| {
+                header.seq <= self.returned.max(head.seq)
+                    || (is_overdue && header.index <= unanswered)
+            }) else {
+                return;
+            };
+            let (at, end) = self.arrivals.pop_front().expect("each record has one");
+            self.ahead_since.get_or_insert(at);
             self.catalog.apply(&record);
+            self.catalog.overview.position.end = end;
             self.log_bytes += record.extent.len;
             self.version += 1;
         }
     }
 
-    /// Says that the record after the catalog's will start at `place`.
+    /// Moves every record into the catalog. No caller may be waiting.
+    pub fn absorb_all(&mut self) {
+        self.absorb(Duration::MAX, u64::MAX);
+    }
+
+    /// Says that the record after the last saved one will start at `place`.
     pub fn move_end(&mut self, place: Place) {
-        self.catalog.overview.position.end = place;
-        self.version += 1;
+        if let Some((_, end)) = self.arrivals.back_mut() {
+            *end = place;
+        } else {
+            self.catalog.overview.position.end = place;
+            self.version += 1;
+        }
     }
 
     /// A shard's root as of the last saved record.
@@ -278,7 +312,7 @@ impl Ledger {
 
     /// Takes in listings of used numbers that no record has. They are later than all that do.
     pub fn add_used(&mut self, clients: Vec<ClientCommits>) {
-        assert!(self.all_returned(), "the catalog has every record");
+        assert!(self.all_absorbed(), "the catalog has every record");
         self.version += u64::from(!clients.is_empty());
         let Catalog { clients: table, overview, .. } = &mut self.catalog;
         let summary = Summary { head: overview.position.head, clients, ..Summary::default() };
@@ -373,7 +407,8 @@ mod tests {
         let mut catalog = Catalog::new(Overview::default());
         catalog.clients.apply(&summary, &mut catalog.overview.forgotten);
         let id = Identity { since, ..Identity::new(client, 1) };
-        let outcome = Ledger::new(catalog, 0, 0).outcome_of(&id, Digest::of(&Commit::new()));
+        let outcome =
+            Ledger::new(catalog, 0, 0, Duration::ZERO).outcome_of(&id, Digest::of(&Commit::new()));
         assert!(matches!(outcome, Ok(_) | Err(CommitError::Unknown(Cause::Forgotten, _))));
         outcome.ok().map(|receipt| receipt.seq)
     }

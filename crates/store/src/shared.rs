@@ -199,7 +199,7 @@ impl Shared {
     }
 
     /// The `seq` up to which the shard's closed log files can become a table, or 0 if it has
-    /// none. `None` if one still has a batch that is not returned.
+    /// none. `None` if one still has a batch that the catalog lacks.
     pub fn flushable(&self, shard: ShardId) -> Option<Seq> {
         let seq = self.ledger.lock().catalog.position().head.seq;
         let below = self.logs.closed_below(shard, seq)?;

@@ -1,8 +1,5 @@
 //! `shardroot compact`
 
-use std::convert::Infallible;
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
@@ -13,8 +10,6 @@ use shardroot_store::{Commit, Compacted, Seq, ShardId, Store};
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
-
-const RETURN_GAP: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(mut_arg("create", |create| create.hide(true)))]
@@ -50,7 +45,7 @@ struct Line {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let lines: Vec<Line> = args.writer.with(|writer| {
         let _spinner = progress::spinner("compacting");
-        // Only what has been returned can be compacted, and this command is the commit's caller.
+        // Only a commit gives a root to print. Observers then go on to it, and lose nothing that they read.
         let receipt = runtime::block_on(writer.commit(Commit::new()))?;
         let (seq, root) = (receipt.root_seq, receipt.root.to_string());
         Ok(match writer {
@@ -66,12 +61,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                     let (addr, root) = (Some(addr), root.clone());
                     Line { addr, seq, root, shards, bytes_before, bytes_after, held_by }
                 };
-                let reports = runtime::block_on(async {
-                    tokio::select! {
-                        reports = compact_copies(client, &args) => reports,
-                        never = keep_returning(client) => match never {},
-                    }
-                });
+                let reports = runtime::block_on(compact_copies(client, &args));
                 reports?.into_iter().map(line).collect()
             }
         })
@@ -96,14 +86,6 @@ async fn compact_copies(client: &Client, args: &Args) -> Result<Vec<(String, Com
     };
     let reports = client.purge(args.shard).await?.into_iter();
     Ok(reports.map(|(addr, report)| (addr, report.unwrap_or_else(unpurged))).collect())
-}
-
-/// Retention's commits return no root, and a compaction would wait for one that does.
-async fn keep_returning(client: &Client) -> Infallible {
-    loop {
-        tokio::time::sleep(RETURN_GAP).await;
-        client.commit(Commit::new()).await.ok();
-    }
 }
 
 impl Line {

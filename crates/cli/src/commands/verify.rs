@@ -79,12 +79,15 @@ fn until_held<T>(mut check: impl FnMut() -> Result<T, Error>) -> Result<T, Error
 /// Checks the latest root. If the commit log is damaged, the last checkpoint can still be checked.
 fn check(dir: &Path, damage: &mut Vec<Damage>) -> Result<audit::Report, Error> {
     let snapshot =
-        Observer::open(dir).and_then(|observer| observer.snapshot()).or_else(|error| {
+        Observer::open(dir).and_then(|observer| observer.files_in_force()).or_else(|error| {
             damage.push(Damage::try_from(error)?);
             Snapshot::checkpointed(Env::os(dir), ObserverOptions::default())
         })?;
     let bar = progress::bytes("verifying", audit::bytes_to_verify(&snapshot)?);
-    audit::verify(&snapshot, move |bytes| bar.inc(bytes))
+    let mut report = audit::verify(&snapshot, move |bytes| bar.inc(bytes))?;
+    // It checks all that is saved, but like any observer it names only a root that was returned.
+    report.status.head = snapshot.catalog().overview.returned();
+    Ok(report)
 }
 
 #[cfg(test)]

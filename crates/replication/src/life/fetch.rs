@@ -133,7 +133,7 @@ impl Fetcher {
         let Offer { pin, is_replicated, image, image_bytes } = Offer::decode(&answer)?;
         let image = read_image(host, &mut first, image.to_vec(), image_bytes).await?;
         if past.is_some_and(|index| image.index() <= index) {
-            let why = "it has returned no later root than this node's: any commit will return one";
+            let why = "its image is not yet past this node's log";
             return Err(Failure::Stuck(why.into()));
         }
         self.pace.lock().begin(source.id, &image, started);

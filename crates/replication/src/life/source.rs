@@ -123,6 +123,7 @@ fn next_page(pages: &mut Bytes) -> Bytes {
 }
 
 fn pin(env: Env, mended: bool) -> Result<Source> {
-    let source = Source::new(Observer::open_in(env, Default::default())?.snapshot()?.in_turns()?);
+    let source =
+        Source::new(Observer::open_in(env, Default::default())?.files_in_force()?.in_turns()?);
     Ok(if mended { source } else { source.trusting_logs() })
 }

@@ -26,9 +26,6 @@ impl Replica {
 
     /// Records in a lone `store` that `me` is to lead it, and `new` are to copy it. It blocks for
     /// a checkpoint, and commits go on.
-    ///
-    /// The copies need an image of all that the store made alone, and an image ends at the last
-    /// returned root. So if a crash has hidden a later one, they wait for the next commit.
     pub fn enrol(store: &Store, me: Member, new: &[Member]) -> Result<()> {
         let membership = Membership::sole(me).growing(new).map_err(Error::Invalid)?;
         store.mark_replicated(membership.encode())

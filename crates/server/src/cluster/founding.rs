@@ -8,17 +8,13 @@ use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label, Name};
 use shardroot_store::observer::{Observer, Snapshot};
-use shardroot_store::{Commit, Error, Head, Info, Options, Result, Store, image};
+use shardroot_store::{Error, Head, Info, Options, Result, Store, image};
 use shardroot_wire::pb::{self, Expected, Seed};
 
 use super::{files, seat};
 
 /// The root at which a partition's only node last stopped in order, though its store could not note that.
 const STOPPED: &str = "stopped";
-
-/// Why a replica's close may leave commits outside its checkpoint.
-const UNRETURNED: &str = "the old node stopped at a root that it had not returned, as after a crash \
-                          or an expiry: start it, send it an empty commit, stop it and copy it again";
 
 /// A store in a blank node's directory, such as a restored backup.
 pub(super) struct Found {
@@ -75,10 +71,7 @@ fn leave_partition(env: &Env) -> Result<Option<u64>> {
     let epoch = durable.catalog().overview.replicated.then_some(durable.info().epoch);
     drop(durable);
     if epoch.is_some() {
-        image::start_epoch(env).map_err(|error| match error {
-            Error::Invalid(_) => Error::Invalid(UNRETURNED.into()),
-            error => error,
-        })?;
+        image::start_epoch(env)?;
     }
     // A lone store beside this file would be opened as a replica. An earlier try may have left it.
     let files = Files::new(env.disk.clone(), 1);
@@ -123,8 +116,6 @@ pub(super) fn first_store(
     }
     let open_and_close = || {
         let store = Store::open_in(env.clone(), options.clone())?;
-        // This returns a root that a crash left hidden, so that the close covers it.
-        store.commit(Commit::new()).ok();
         store.close().map(|()| store.info())
     };
     let left = if recreated { leave_partition(env)? } else { None };

@@ -8,7 +8,7 @@ use shardroot_store::observer::Observer;
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tonic::transport::{Channel, Endpoint};
 
-use crate::support::{Rig, assert_says, eventually, numbered, request};
+use crate::support::{Rig, eventually, numbered, request};
 
 /// A connection whose flow control lets the node send only `window` bytes of each reply.
 fn stalled(rig: &Rig, window: u32) -> StoreClient<Channel> {
@@ -78,11 +78,10 @@ async fn only_a_commit_returns_a_hidden_root() {
     let watch = pb::WatchRequest { cursor: "0".into(), ..Default::default() };
     let mut feed = rig.rpc().watch(watch).await.unwrap().into_inner();
     assert_eq!(feed.message().await.unwrap().unwrap().changes.len(), 2);
-    assert_says(client.compact(None).await.unwrap_err(), "make a commit");
+    client.compact(None).await.unwrap();
     let status = Observer::open(rig.dir.path()).unwrap().poll().unwrap();
     assert_eq!((status.head.seq, status.stale.is_some()), (1, true));
 
     client.commit(Commit::new()).await.unwrap();
-    client.compact(None).await.unwrap();
     assert_reaches(&rig, 2).await;
 }

@@ -38,7 +38,7 @@ pub(super) struct Run {
 }
 
 impl Run {
-    /// Checkpoints all that has been returned, and then answers `requests`. It syncs its share of
+    /// Checkpoints the ledger's catalog, and then answers `requests`. It syncs its share of
     /// the logs, if they have that many `turns`.
     pub fn start(
         checkpointer: Arc<Checkpointer>,
@@ -147,6 +147,7 @@ impl Run {
         let shared_with = shares_pages.then_some((&base.manifest, &base.catalog));
         let (mut manifest, pages) = Manifest::of(&self.catalog, generation, shared_with, spent);
         manifest.closed = self.closed || (unchanged && base.manifest.closed);
+        manifest.kept = self.checkpointer.reclaimer.kept_for(&manifest, &base.manifest);
         manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);
         manifest.next_table = shared.next_table.load(Ordering::SeqCst);

@@ -14,7 +14,7 @@ use crate::roots::HashTree;
 use crate::table::TableMeta;
 use crate::{Error, Head, Result, Root, Seq, ShardId, limits, watermark};
 
-/// A store's state at one returned record, without the bytes of its tables and logs.
+/// A store's state at one saved record, without the bytes of its tables and logs.
 #[derive(Clone)]
 pub struct Image {
     pub(super) catalog: Catalog,

@@ -179,6 +179,8 @@ fn start_in(env: &Env, epoch: impl FnOnce() -> u64) -> Result<()> {
     overview.info.epoch = epoch();
     (overview.replicated, overview.note, overview.position.term) = (false, None, 0);
     overview.terms.clear();
+    // This is a new store, and its first root is the one that it was made at.
+    overview.last_returned = None;
     destination.install(catalog, next_table, true)
 }
 

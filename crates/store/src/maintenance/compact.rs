@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -14,10 +13,10 @@ use crate::env::Pool;
 use crate::shared::{Part, Shared};
 use crate::{Error, Result, Seq, ShardId, Store};
 
-/// How long replies that are on their way get to reach their callers, and the word of that to reach
-/// a follower.
-const RETURN_WAIT: Duration = Duration::from_secs(2);
-const RETURN_POLL: Duration = Duration::from_millis(2);
+/// How long saved commits get to reach the catalog. They take about a second at most, unless they
+/// wait for their answers behind a leader that cannot confirm itself.
+const CATALOG_WAIT: Duration = Duration::from_secs(10);
+const CATALOG_POLL: Duration = Duration::from_millis(2);
 
 /// What [`Store::compact`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -59,19 +58,17 @@ impl Store {
     ///
     /// The store gives space back by itself. This is for when a value must be gone by a known time.
     ///
-    /// Observers must be able to read the last root that was returned. So this fails if no caller
-    /// has had a later one than the last change, as after a crash. Any commit, even an empty one,
-    /// returns it.
+    /// If the last root was not returned, as after a crash or an expiry, observers can no longer
+    /// read the one before it.
     pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
         crate::store::may_wait()?;
         let (core, maintenance) = (&self.core, &self.core.maintenance);
         if let Some(shard) = shard {
             crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
         }
-        // An expiry returns no root, and would keep its shards' logs from being flushed.
-        let _hold = core.expirer.hold();
-        core.poll(RETURN_WAIT, RETURN_POLL, || Ok(core.expirer.is_at_rest()))?;
-        maintenance.wait_until_returned(self.head().seq)?;
+        let seq = self.head().seq;
+        maintenance.wait_for_catalog(seq)?;
+        core.reclaimer.keep_no_root_below(seq);
         let before = maintenance.sizes(shard);
         let (done, finished) = oneshot::channel();
         maintenance.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
@@ -134,24 +131,17 @@ impl Shared {
 }
 
 impl Maintenance {
-    fn wait_until_returned(&self, seq: Seq) -> Result<()> {
-        let is_returned = || Ok(self.shared.returned.load(Ordering::SeqCst) >= seq);
-        if !self.shared.poll(RETURN_WAIT, RETURN_POLL, is_returned)? {
-            return Err(Error::Unavailable(format!(
-                "no commit is known to have returned seq {seq}, so observers still need what \
-                 it replaced: make a commit, even an empty one, and compact again"
-            )));
+    fn wait_for_catalog(&self, seq: Seq) -> Result<()> {
+        let has_it = || Ok(self.shared.ledger.lock().catalog.position().head.seq >= seq);
+        if !self.shared.poll(CATALOG_WAIT, CATALOG_POLL, has_it)? {
+            return Err(Error::Unavailable(format!("seq {seq} is not confirmed yet; try again")));
         }
         Ok(())
     }
 
     /// Each written shard that `only` allows, with the `seq` of its last change and its size.
     fn sizes(&self, only: Option<ShardId>) -> Vec<(ShardId, Seq, u64)> {
-        let catalog = {
-            let mut ledger = self.shared.ledger.lock();
-            ledger.absorb();
-            ledger.catalog.clone()
-        };
+        let catalog = self.shared.ledger.lock().catalog.clone();
         let size = |(shard, state): (ShardId, &ShardState)| {
             let last = state.logs.last().map_or(state.flushed_seq, |log| log.last_seq);
             (shard, last, state.tables.bytes() + state.logs.iter().map(|log| log.len).sum::<u64>())

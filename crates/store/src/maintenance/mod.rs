@@ -227,7 +227,7 @@ impl Maintenance {
         if level.is_short() && (!may_make_room || planner.is_long_short(now)) {
             self.shared.space.note_exhausted();
         }
-        if level.is_short() && !may_make_room && self.shared.ledger.lock().all_returned() {
+        if level.is_short() && !may_make_room && self.shared.ledger.lock().all_absorbed() {
             self.shared.space.note_rest();
         }
         if may_make_room { level.pressure() } else { 0.0 }
@@ -255,7 +255,7 @@ impl Maintenance {
         }
     }
 
-    /// Moves chosen logs on to their flush, once all their commits have been returned.
+    /// Moves chosen logs on to their flush, once the catalog has all their commits.
     fn close_logs(&self, planner: &mut Planner, now: Duration) {
         for mut log in std::mem::take(&mut planner.closing) {
             if !std::mem::replace(&mut log.is_closed, true) {

@@ -15,7 +15,7 @@ use crate::space::{Booking, Level, NoRoom, Room, SpaceGuard};
 use crate::tree::{Merge, Status, TableSet, Unreviewed};
 use crate::{Error, Seq, ShardId};
 
-/// A log whose commits are not returned within this gives up its turn.
+/// A log whose commits do not reach the catalog within this gives up its turn.
 const LONGEST_CLOSING: Duration = Duration::from_secs(10);
 
 /// Merges get one more worker for each such time that the next of them has waited.

@@ -36,7 +36,7 @@ impl Maintenance {
         }
         logs.sort_unstable_by_key(|&log| Reverse(log));
         shared.governor.report(Backlog::Logs, Behind { lag: 1.0, pressure: 0.0 });
-        let returned = shared.ledger.lock().catalog.position().head.seq;
+        let saved = shared.ledger.lock().catalog.position().head.seq;
         // A checkpoint on a low disk calls for the planner, which must wait.
         self.is_poked.store(true, Ordering::SeqCst);
         let mut is_tight = false;
@@ -46,8 +46,8 @@ impl Maintenance {
             while let Some((weight, shard)) = logs.next_if(|(weight, _)| {
                 bytes == 0 || bytes + weight <= budget.redone_logs().min(total - budget.cold_logs())
             }) {
-                // A file with a batch that is not returned must stay, but those before it can go.
-                if durable.shard(shard).last_seq() <= returned {
+                // A file with a batch that is not saved must stay, but those before it can go.
+                if durable.shard(shard).last_seq() <= saved {
                     shared.close_log(shard);
                 }
                 shards.push(shard);

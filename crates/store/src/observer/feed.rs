@@ -190,8 +190,9 @@ impl Feed {
         let lag_is_over = self.upstream.now() > self.opened + FRESH_FOR;
         self.upstream.clone().look_again(|| {
             let (source, tip) = self.sight()?;
+            let head = self.status.head.seq;
             if lag_is_over && self.status.stale.is_none() {
-                self.cursor.check_reached(tip.head.seq)?;
+                self.cursor.check_reached(head)?;
             }
             let kept = self.track.take().filter(|track| Arc::ptr_eq(&track.source, &source));
             let mut track = kept.unwrap_or_else(|| Track {
@@ -203,7 +204,7 @@ impl Feed {
             if track.at.is_none() && tip.head.seq == self.cursor.seq {
                 track.at = Some(tip);
             }
-            let (found, cursor) = read(&mut track, self.cursor.seq, tip.head.seq, &self.shards)?;
+            let (found, cursor) = read(&mut track, self.cursor.seq, head, &self.shards)?;
             if cursor != self.cursor.seq {
                 // This fails if the records may have come from a directory that was swapped in.
                 self.sight()?;

@@ -27,7 +27,7 @@ pub(super) struct Sight {
     pub head: Head,
     /// Everything returned before this time is in `head`.
     pub as_of: Result<Duration, Stale>,
-    /// Where to read `head`, and its place in that log; or why it cannot be read.
+    /// Where to read `head`, and its place in that log or a later one; or why it cannot be read.
     source: Result<(Arc<Source>, Position)>,
 }
 
@@ -52,10 +52,12 @@ struct Trail {
     keeper: Keeper,
     source: Arc<Source>,
     reader: Reader,
-    /// A root that is known to have been returned.
+    /// A record that is known to be saved.
     at: Position,
     /// That root's line.
     line: u64,
+    /// The last root up to there that is known to have been returned, and its line.
+    returned: (Head, u64),
     tie: Tie,
     /// Only when there is no node.
     end: Option<End>,
@@ -136,8 +138,9 @@ impl Follower {
         if let (Tie::Holds, Some(mark)) = (trail.tie, mark) {
             trail.advance(mark.seq)?;
         }
+        let (head, line) = trail.returned;
         // The word and the records must have come from the same directory.
-        if (is_new || (trail.tie == Tie::Holds && Some(trail.at.head) != shown))
+        if (is_new || (trail.tie == Tie::Holds && Some(head) != shown))
             && self.keeper()?.0 != keeper
         {
             return Err(moved_on());
@@ -145,9 +148,10 @@ impl Follower {
 
         let overview = &trail.source.overview;
         let sight = if trail.tie == Tie::Holds {
-            (self.shown, self.line) = (Some((overview.info, trail.at.head)), trail.line);
+            assert!(shown.is_none_or(|it| it.seq <= head.seq), "an observer never goes backward");
+            (self.shown, self.line) = (Some((overview.info, head)), line);
             let as_of = trail.as_of(mark, asked, self.context.env.clock.monotonic());
-            Sight { head: trail.at.head, as_of, source: Ok((trail.source.clone(), trail.at)) }
+            Sight { head, as_of, source: Ok((trail.source.clone(), trail.at)) }
         } else {
             self.blind(Stale::Replaced)
         };
@@ -175,31 +179,34 @@ impl Follower {
 
     fn start_trail(&self, keeper: Keeper, mark: Option<Mark>) -> Result<Trail> {
         let files = &self.context.files;
-        let (mut manifest, at, line, end, epoch) = if mark.is_some() {
+        let (mut manifest, known, end, epoch) = if mark.is_some() {
             let manifest = Manifest::read(files, Layout::newest_generation(files)?)?;
-            let at = manifest.overview.position;
-            let line = manifest.overview.lines.of(at.head.seq);
-            (manifest, at, line, None, watermark::epoch(files)?)
+            let known = manifest.overview.clone();
+            (manifest, known, None, watermark::epoch(files)?)
         } else {
             let mut layout = Layout::open(files)?;
             layout.read_to_end()?;
             let record =
                 layout.unreturned.back().map(|(record, _)| (record.start(), record.header));
             let end = End { last: layout.last(), record, is_final: is_final(&layout) };
-            let overview = layout.catalog.overview;
-            let line = overview.lines.of(overview.position.head.seq);
-            (layout.manifest, overview.position, line, Some(end), overview.info.epoch)
+            let epoch = layout.catalog.overview.info.epoch;
+            (layout.manifest, layout.catalog.overview, Some(end), epoch)
         };
         // A forced recovery may have come since the checkpoint.
         manifest.overview.info.epoch = manifest.overview.info.epoch.max(epoch);
         let source = Source::new(self.context.clone(), manifest.overview);
         let (reader, tie) = (source.reader(), Tie::Holds);
-        let mut trail = Trail { keeper, reader, source, at, line, tie, end };
+        let (at, head) = (known.position, known.returned());
+        let (line, returned) = (known.lines.of(at.head.seq), (head, known.lines.of(head.seq)));
+        let mut trail = Trail { keeper, reader, source, at, line, returned, tie, end };
         if let Some((info, shown)) = self.shown {
-            let returned = at.head.seq.max(mark.map_or(0, |mark| mark.seq));
-            let is_short = returned < shown.seq;
+            let saved = at.head.seq.max(mark.map_or(0, |mark| mark.seq));
+            let is_short = saved < shown.seq;
             let holds = trail.source.overview.info == info
                 && if is_short { trail.walk_to(shown)? } else { trail.reach(shown, self.line)? };
+            if holds && shown.seq > head.seq {
+                trail.returned = (shown, self.line);
+            }
             trail.tie = match holds {
                 true => Tie::Holds,
                 false if is_short => Tie::Short,
@@ -247,10 +254,9 @@ impl Trail {
     /// Looks for `shown` in the history that this directory has returned, and moves up to it.
     fn reach(&mut self, shown: Head, line: u64) -> Result<bool> {
         let checkpointed = self.source.overview.position;
-        if let Some(known) =
-            [self.at, checkpointed].iter().find(|known| known.head.seq == shown.seq)
-        {
-            return Ok(known.head == shown);
+        let known = [self.returned.0, self.at.head, checkpointed.head];
+        if let Some(&known) = known.iter().find(|known| known.seq == shown.seq) {
+            return Ok(known == shown);
         }
         if shown.seq == 0 {
             return Ok(true);
@@ -270,9 +276,22 @@ impl Trail {
 
     /// Moves to the root that ends at `seq`, which the node says was returned.
     fn advance(&mut self, seq: Seq) -> Result<()> {
-        if seq <= self.at.head.seq {
-            return Ok(());
+        if seq > self.at.head.seq {
+            self.go_on_to(seq)?;
         }
+        if seq == self.at.head.seq {
+            self.returned = (self.at.head, self.line);
+        } else if seq > self.returned.0.seq
+            // It was returned late, as by a retry. If history has passed it, it stays hidden.
+            && let Some((record, _)) = self.reader.find(|header| header.seq >= seq)?
+            && record.header.seq == seq
+        {
+            self.returned = (record.summary.head, record.summary.line);
+        }
+        Ok(())
+    }
+
+    fn go_on_to(&mut self, seq: Seq) -> Result<()> {
         let found = if seq - self.at.head.seq < FAR {
             self.reader.skip_to(&self.at, seq)?
         } else {
@@ -288,14 +307,14 @@ impl Trail {
         (self.at, self.line) = (record.position(), record.summary.line);
     }
 
-    /// Until when `at` is known to be current, by a word that was read between `asked` and `now`.
+    /// Until when `returned` is known to be current, by a word that was read between `asked` and `now`.
     fn as_of(&self, mark: Option<Mark>, asked: Duration, now: Duration) -> Result<Duration, Stale> {
         let Some(mark) = mark else {
             return self.end.filter(|end| end.is_final).map(|_| asked).ok_or(Stale::NoNode);
         };
         let as_of = mark.as_of.ok_or(Stale::Unreturned)?;
         let was_recent = is_recent(as_of, asked) || (asked..=now).contains(&as_of);
-        if was_recent { Ok(as_of) } else { Err(Stale::Silent) }
+        if was_recent && self.returned.0.seq >= mark.seq { Ok(as_of) } else { Err(Stale::Silent) }
     }
 }
 

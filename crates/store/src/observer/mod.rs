@@ -86,6 +86,13 @@ struct Shared {
     follower: Mutex<Follower>,
 }
 
+/// Which root to pin, if the last checkpoint is past the last one returned.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Returned,
+    InForce,
+}
+
 impl Observer {
     /// Opens the store in `dir`.
     pub fn open(dir: impl Into<PathBuf>) -> Result<Self> {
@@ -150,9 +157,23 @@ impl Observer {
     }
 
     /// Pins the latest root.
+    ///
+    /// Like any read, it fails with [`Error::Unavailable`] if the store has saved later commits that
+    /// were never returned, and has since given up what they replaced.
     pub fn snapshot(&self) -> Result<Snapshot> {
         let Observed { value: mut snapshot, status } = self.with_snapshot(Ok)?;
         snapshot.status = status;
+        Ok(snapshot)
+    }
+
+    /// Pins the files that the store relies on, to check them or to copy them to a peer. That is the
+    /// latest root, or the last checkpoint's if that is later. So it may never have been returned.
+    pub fn files_in_force(&self) -> Result<Snapshot> {
+        let pinned = self.fresh_if_possible(|| self.look_again(|| self.pin(Reach::InForce)))?;
+        let Observed { value: mut snapshot, status } = pinned;
+        if snapshot.head() == status.head {
+            snapshot.status = status;
+        }
         Ok(snapshot)
     }
 
@@ -219,7 +240,9 @@ impl Observer {
 
     fn with_snapshot<T>(&self, read: impl Fn(Snapshot) -> Result<T>) -> Result<Observed<T>> {
         self.fresh_if_possible(|| {
-            self.look_again(|| self.pin_latest().and_then(|(it, sight)| Ok((read(it)?, sight))))
+            self.look_again(|| {
+                self.pin(Reach::Returned).and_then(|(it, sight)| Ok((read(it)?, sight)))
+            })
         })
     }
 
@@ -235,27 +258,40 @@ impl Observer {
         })
     }
 
-    /// The pin comes first, so that the root is at or after the pinned manifest.
-    fn pin_latest(&self) -> Result<(Snapshot, Sight)> {
+    /// The pin comes first, so that the root is at or after the last that its manifest calls returned.
+    fn pin(&self, reach: Reach) -> Result<(Snapshot, Sight)> {
         let mut kept = self.0.view.lock();
-        let pin = Pin::newest(self.files())?;
+        let mut pin = Pin::newest(self.files())?;
         let sight = self.sight()?;
-        let (source, _) = sight.source()?;
+        let ((source, _), status) = (sight.source()?, self.judge(&sight));
         let old = kept.take().filter(|view| Arc::ptr_eq(&view.source, source));
-        let mut view = match old {
-            Some(view) if view.base.fingerprint == pin.fingerprint => view,
-            old => Arc::new(View::new(source.clone(), &pin, pin.manifest()?, old.as_deref())?),
+        let mut view = loop {
+            if old.as_ref().is_some_and(|view| view.base.fingerprint == pin.fingerprint) {
+                break old.expect("it has just been looked at");
+            }
+            let manifest = pin.manifest()?;
+            let head = manifest.overview.position.head;
+            if manifest.overview.returned().seq > sight.head.seq {
+                // The manifest is ahead of the node's word, and itself proves a later return.
+                self.0.follower.lock().forget_trail();
+                return Err(moved_on());
+            } else if head.seq <= sight.head.seq {
+                break Arc::new(View::new(source.clone(), &pin, manifest, old.as_deref())?);
+            } else if reach == Reach::InForce {
+                let view = Arc::new(View::new(source.clone(), &pin, manifest, None)?);
+                let stale = status.stale.or(Some(Stale::Silent));
+                return Ok((Snapshot::new(pin, view, Status { head, stale })?, sight));
+            }
+            pin = Pin::kept_by(self.files(), &manifest)?;
         };
-        if view.head().seq > sight.head.seq {
-            // The manifest is ahead of the node's word, and itself proves that its root was returned.
-            self.0.follower.lock().forget_trail();
-            return Err(moved_on());
-        }
         if view.head() != sight.head {
             Arc::make_mut(&mut view).advance(sight.head)?;
         }
+        if view.catalog.overview.last_returned.is_some() && self.0.context.own().is_none() {
+            Arc::make_mut(&mut view).catalog.overview.note_returned(sight.head);
+        }
         *kept = Some(view.clone());
-        Ok((Snapshot::new(pin, view, self.judge(&sight))?, sight))
+        Ok((Snapshot::new(pin, view, status)?, sight))
     }
 }
 

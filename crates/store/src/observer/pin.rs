@@ -53,11 +53,31 @@ impl Pin {
     /// Pins the manifest in force.
     pub fn newest(files: &Arc<Files>) -> Result<Self> {
         let generation = Layout::newest_generation(files)?;
+        Self::lock(files, generation, generation)
+    }
+
+    /// Pins the manifest that leads to the last returned root, which the one `in_force` has passed.
+    pub fn kept_by(files: &Arc<Files>, in_force: &Manifest) -> Result<Self> {
+        if let Some(generation) = in_force.kept.filter(|&kept| kept < in_force.generation) {
+            let pin = Self::lock(files, generation, in_force.generation);
+            // Asked afterward, since the node may remove it at any time before the lock.
+            if Manifest::generations(files)?.contains(&generation) {
+                return pin;
+            }
+        }
+        Err(Error::Unavailable(
+            "the last root that a commit returned is no longer kept: later commits had no caller, \
+             as with an expiry or a crash, and history has passed them. Read from the node itself, \
+             or use `backup --durable` if it is down"
+                .into(),
+        ))
+    }
+
+    fn lock(files: &Arc<Files>, generation: u64, in_force: u64) -> Result<Self> {
         let (file, fingerprint) = open_manifest(files, generation)?;
-        // The node looks for pins only once a manifest is no longer in force. So if this one still
-        // is, the node has removed nothing that follows it, and will find the lock.
-        if !file.try_lock(Lock::Shared, 0..END)? || Layout::newest_generation(files)? != generation
-        {
+        // The node narrows a manifest to its pins only once the one in force neither is it nor names
+        // it. Until then it has removed nothing that follows it, and will find the lock.
+        if !file.try_lock(Lock::Shared, 0..END)? || Layout::newest_generation(files)? != in_force {
             return Err(moved_on());
         }
         Ok(Self { files: files.clone(), file, fingerprint })

@@ -72,12 +72,11 @@ impl fmt::Display for Stale {
                 "no node is running here, and the store crashed or has other copies; start the node"
             }
             Stale::Unreturned => {
-                "the node has returned no root since it started; any commit, even an empty one, \
-                 does that"
+                "the node has returned no root since it started; read from the node itself"
             }
             Stale::Silent => {
                 "the node is paused, overloaded or cut off from its partition, or no caller has had \
-                 its last root, as after an expiry; any commit, even an empty one, returns that"
+                 its last root, as after an expiry; read from the node itself"
             }
             Stale::Behind => "this reader took too long; try again",
             Stale::Unreadable => "the directory is damaged or half removed; `verify` says how",

@@ -47,6 +47,7 @@ impl View {
         manifest: Manifest,
         old: Option<&View>,
     ) -> Result<Self> {
+        let old = old.filter(|old| old.base.manifest.generation <= manifest.generation);
         let published = source.context.own().map(|store| store.published());
         let shared = published.as_ref().map(|it| (&it.manifest, &it.catalog));
         let shared = shared.or(old.map(|old| (&old.base.manifest, &old.base.catalog)));

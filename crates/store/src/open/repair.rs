@@ -77,6 +77,7 @@ pub(super) fn repair(
             .try_for_each(|dir| files.sync_dir(dir))?;
     }
 
+    let tail = Tail::replay(files, layout, may_be_unsaved)?;
     let (start, last) = (layout.checkpointed.position(), layout.last());
     let mut recovery = Recovery {
         replayed_records: last.index - start.index,
@@ -84,7 +85,6 @@ pub(super) fn repair(
         dropped_records: remains.records,
         ..Recovery::default()
     };
-    let tail = Tail::replay(files, layout, may_be_unsaved)?;
     let Leftovers { cuts, orphans, next_table } = survey(files, layout, &tail, &mut recovery)?;
     let cutter = Cutter { env, files, width: sync_width };
     let (cuts, padded) = cutter.set_padding_apart(cuts, &mut recovery)?;

@@ -2,9 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
-
-use bytes::Bytes;
 
 use crate::catalog::{Catalog, LogFile};
 use crate::disk::Files;
@@ -12,7 +9,6 @@ use crate::format::batch::Batch;
 use crate::format::manifest::Manifest;
 use crate::format::record::Record;
 use crate::layout::{Copies, Layout};
-use crate::ledger::Ledger;
 use crate::log::{ShardLogs, ShardTail, batch_of};
 use crate::pipeline::Flight;
 use crate::reclaim::Relocations;
@@ -32,39 +28,19 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    /// Applies the records that `layout` has read and not absorbed, and takes its copies.
+    /// Has `layout` absorb all the saved records that it has read, and takes its copies.
     pub fn replay(files: &Files, layout: &mut Layout, replicated: bool) -> Result<Self> {
         // A lone store has saved all that is durable. A replica waits for a leader's word on the rest.
         let saved_index = if replicated { layout.vouched() } else { u64::MAX };
-        let (mut saved, mut copies) = (layout.catalog.clone(), std::mem::take(&mut layout.copies));
+        layout.absorb(saved_index, 0);
+        let (saved, copies) = (layout.catalog.clone(), std::mem::take(&mut layout.copies));
         let mut unsaved = Vec::new();
         for (record, carried) in &layout.unreturned {
-            if record.header.index > saved_index {
-                unsaved.push((batch_of(files, record, carried)?, record.clone()));
-            } else {
-                saved.apply(record);
-                copies.add(record);
-            }
+            unsaved.push((batch_of(files, record, carried)?, record.clone()));
         }
         let mut durable = saved.clone();
         unsaved.iter().for_each(|(_, record)| durable.apply(record));
         Ok(Self { saved, copies: Arc::new(copies), unsaved, durable })
-    }
-
-    /// A ledger that goes on from `returned` with the saved ones among `records`.
-    pub fn ledger(
-        &self,
-        returned: Catalog,
-        records: impl IntoIterator<Item = (Record, Bytes)>,
-        replayed_bytes: u64,
-        now: Duration,
-    ) -> Ledger {
-        let mut ledger = Ledger::new(returned, self.durable.position().head.seq, replayed_bytes);
-        let records = records.into_iter().map(|(record, _)| record);
-        let saved = records.take_while(|record| record.header.index <= self.saved.position().index);
-        saved.for_each(|record| ledger.save(record, now));
-        ledger.absorb();
-        ledger
     }
 
     /// The unsaved batches, as the pipeline holds them.
@@ -115,7 +91,7 @@ impl Tail {
             });
             let last_closed = state.logs.iter().rev().nth(usize::from(tail.is_some()));
             let closed_through = last_closed.map_or(0, |log| log.last_seq);
-            // The shard's own last batch, so that only a shard with an unreturned one waits to flush.
+            // The shard's own last batch, so that only a shard with an unsaved one waits to flush.
             logs.reset(shard, tail, closed_through, state.last_seq());
         }
     }

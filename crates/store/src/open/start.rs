@@ -14,6 +14,7 @@ use crate::format::Name;
 use crate::format::record::Place;
 use crate::governor::Governor;
 use crate::layout::Layout;
+use crate::ledger::Ledger;
 use crate::log::{Segments, ShardLogs, Writer};
 use crate::maintenance::Maintenance;
 use crate::pipeline::{Background, Pipeline, Role, State};
@@ -39,9 +40,9 @@ impl Opening {
 
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
         let random = (env.random)();
-        let Layout { manifest, checkpointed, catalog, unreturned, .. } = layout;
+        let Layout { manifest, checkpointed, catalog, .. } = layout;
         let info = tail.saved.overview.info;
-        let ledger = tail.ledger(catalog, unreturned, recovery.replayed_bytes, started);
+        let ledger = Ledger::new(catalog, last.head.seq, recovery.replayed_bytes, started);
         let governor = Governor::new(options.memory, env.scheduler.cores(), started);
         let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
         tail.resume_logs(&logs, &manifest, &checkpointed, &recovery.damaged);

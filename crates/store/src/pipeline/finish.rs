@@ -132,8 +132,9 @@ impl Pipeline {
         if count > 0 {
             self.shared.emit(Event::Saved { index });
         }
+        let unanswered = state.replies.front().map_or(u64::MAX, |replies| replies.index);
         drop(state);
-        self.shared.ledger.lock().absorb();
+        self.shared.ledger.lock().absorb(now, unanswered);
         if count > 0 {
             self.after_batches();
         }

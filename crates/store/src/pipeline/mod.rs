@@ -192,10 +192,13 @@ impl Pipeline {
     /// Tries again a rollback that the disk would not allow, and ends a release's wait for a batch.
     pub fn tick(self: &Arc<Self>) {
         let is_disturbed = self.fail_if_disturbed();
+        let is_overdue = self.shared.ledger.lock().has_overdue(self.shared.now());
         let mut state = self.state.lock();
         if !is_disturbed {
             state.retry_rollback();
         }
+        // Only the finish stage absorbs records, and a release of nothing runs it.
+        state.released = state.released.or(is_overdue.then_some(0));
         state.is_release_due = state.released.is_some();
         self.wake(state);
     }

@@ -102,8 +102,7 @@ impl Reclaimer {
         let is_over = kept_bytes + logs > allowed.bytes || allowed.is_past(current.head.seq);
         let cannot_wait = self.shared.is_idle() || self.shared.space.level().is_low();
         // Once it has ended it waits for a checkpoint, and ending more would only take room.
-        let is_open =
-            self.shared.ledger.lock().catalog.position().end.segment == current.end.segment;
+        let is_open = self.shared.ledger.lock().saved().end.segment == current.end.segment;
         if kept.is_empty()
             && is_open
             && logs > 0
@@ -155,7 +154,7 @@ impl Reclaimer {
     /// checkpoint. It does nothing while a batch is on its way.
     pub fn end_segment(self: &Arc<Self>) -> Result<()> {
         let mut writer = self.shared.writer.lock();
-        let index = self.shared.ledger.lock().catalog.position().index;
+        let index = self.shared.ledger.lock().saved().index;
         let end = writer.last().end;
         if let Some(place) = writer.end_segment(index)? {
             self.shared.ledger.lock().move_end(place);
@@ -172,7 +171,7 @@ impl Reclaimer {
         age: Duration,
     ) -> Result<()> {
         let segment = manifest.overview.position.end.segment;
-        if self.shared.ledger.lock().catalog.position().end.segment == segment
+        if self.shared.ledger.lock().saved().end.segment == segment
             && let Some(start) = self.start_of(retained, manifest, segment)?
             && start.seq <= self.shared.seq_older_than(age)
         {

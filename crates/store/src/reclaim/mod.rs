@@ -1,6 +1,7 @@
 //! Gives back the space that nothing needs: old manifests, expired history and replaced files.
 
 mod history;
+mod last_returned;
 mod purge;
 mod relocation;
 mod removals;
@@ -84,7 +85,7 @@ impl Reclaimer {
         let synced = published.manifest.synced();
         // Held to the end, so that no segment expires while a tree still points into it.
         let mut retained = self.retained.lock();
-        retained.published(published.manifest.generation, retired);
+        retained.published(&published.manifest, retired);
         *self.shared.published.lock() = Arc::new(published);
         self.relocations.lock().advance(&self.shared, &synced);
     }
@@ -173,6 +174,9 @@ impl Reclaimer {
                 hurry || self.shared.space.level().is_low(),
             ),
         };
+        if let Some(age) = self.shared.options.history_age() {
+            retained.own_pin.end_below(self.shared.seq_older_than(age));
+        }
         let mut force = false;
         loop {
             let manifest_bytes = retained.remove_manifests(&self.shared.files, force)?;
@@ -183,7 +187,9 @@ impl Reclaimer {
             dead.extend(strays.into_iter().map(|table| Garbage::new(table, 0, 0)));
             dead.iter().for_each(|file| self.stretches.lock().forget(file.name));
             self.remove(dead, hurry)?;
-            held.pins = retained.manifests.range(..retained.current).count();
+            let own = retained.own_pin.held();
+            let old = retained.manifests.range(..retained.current);
+            held.pins = old.filter(|&(&generation, _)| Some(generation) != own).count();
             let pinned = retained.garbage.iter().filter(|file| retained.is_pinned(file));
             // Only what the end of the pins would free.
             let beyond_history =
@@ -191,8 +197,19 @@ impl Reclaimer {
             held.pinned_bytes += manifest_bytes
                 + pinned.filter(|file| !file.is_guess).map(beyond_history).sum::<u64>();
             self.shared.counters.hold(held);
+            // It ends long before it could cost a reader its pin.
+            if own.is_some() && held.pinned_bytes > history_cap.min(pin_cap / 2) {
+                retained.own_pin.end();
+                continue;
+            }
             force = held.pins > 0 && held.pinned_bytes > pin_cap;
             if !force {
+                if retained.own_pin.ended().is_some_and(|it| retained.manifests.contains_key(&it)) {
+                    // A reader has it still. A manifest that no longer names it keeps new ones out.
+                    let (in_force, mut ledger) =
+                        (self.shared.published(), self.shared.ledger.lock());
+                    ledger.version = ledger.version.max(in_force.version + 1);
+                }
                 let is_free =
                     Vec::from_iter(retained.garbage.iter().map(|it| !retained.is_pinned(it)));
                 let files = retained.garbage.iter_mut().zip(is_free);

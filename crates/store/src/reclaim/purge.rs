@@ -49,7 +49,7 @@ impl Store {
     /// Feeds that are behind get `too_old`, and so does the next backup's history. Backups that
     /// were made keep what they have.
     pub fn purge(&self, shard: Option<ShardId>) -> Result<Compacted> {
-        let (core, _hold) = (&self.core, self.core.expirer.hold());
+        let core = &self.core;
         let _purging = Purging::begin(&core.reclaimer);
         let compacted = self.compact(shard)?;
         self.forget_deleted_loads(shard)?;
@@ -58,7 +58,7 @@ impl Store {
         let open = || core.reclaimer.enter().ok_or_else(Error::closed);
         let first_clean = open()?.blank_ahead()?;
         if !core.poll(ROLL_WAIT, ROLL_POLL, || open()?.reach_segment(first_clean))? {
-            let why = "the commit log's last root was not returned: make a commit, and purge again";
+            let why = "the commit log has neither paused nor filled its segment: purge again";
             return Err(Error::Unavailable(why.into()));
         }
         self.checkpoint()?;

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::history::Start;
+use super::last_returned::OwnPin;
 use crate::disk::{Files, Mode};
 use crate::format::manifest::{Manifest, remove_twins};
 use crate::format::{Dir, Name};
@@ -52,6 +53,7 @@ pub(crate) struct Retained {
     /// The generation in force.
     pub(super) current: u64,
     pub(super) manifests: BTreeMap<u64, Kept>,
+    pub(super) own_pin: OwnPin,
     page_files: BTreeSet<u64>,
     pub(super) garbage: Vec<Garbage>,
     /// Where history would start in each segment that has been looked at.
@@ -120,7 +122,7 @@ impl Retained {
             }
         }
         orphans.iter_mut().for_each(|file| file.is_guess = matches!(file.name, Name::Log { .. }));
-        reclaimer.published(current.generation, orphans);
+        reclaimer.published(current, orphans);
         Ok(reclaimer)
     }
 
@@ -138,8 +140,10 @@ impl Retained {
         );
     }
 
-    /// `generation` is durable, and names none of `retired`.
-    pub fn published(&mut self, generation: u64, retired: Vec<Garbage>) {
+    /// `manifest` is durable, and names none of `retired`.
+    pub fn published(&mut self, manifest: &Manifest, retired: Vec<Garbage>) {
+        let generation = manifest.generation;
+        self.own_pin.follow(manifest);
         self.current = generation;
         self.garbage
             .extend(retired.into_iter().map(|file| Garbage { retired: generation, ..file }));
@@ -183,6 +187,10 @@ impl Retained {
             self.manifests.range(..self.current).map(|(&generation, _)| generation).collect();
         for (at, generation) in old.into_iter().enumerate() {
             let name = Name::Manifest(generation);
+            if self.own_pin.held() == Some(generation) {
+                kept_bytes += size_of_twins(files, name)?;
+                continue;
+            }
             let (mut locked, mut pinned) = (Vec::new(), None);
             for twin in name.twins() {
                 let file = match files.try_open(twin, Mode::Write) {
@@ -194,6 +202,8 @@ impl Retained {
             }
             if let Some(through) = pinned {
                 if !(force_oldest && at == 0) {
+                    // New readers can still come to a manifest that the one in force names.
+                    let through = if self.own_pin.names(generation) { Seq::MAX } else { through };
                     self.manifests
                         .entry(generation)
                         .and_modify(|kept| kept.through = kept.through.min(through));

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use super::Retention;
 use super::load_passes::LoadPasses;
 use super::loads::Loads;
-use super::notices::{Basis, Hold, Notices};
+use super::notices::{Basis, Notices};
 use super::pass::{Passes, Saved};
 use crate::env::Pool;
 use crate::pipeline::{Callback, Pipeline, Role};
@@ -100,16 +100,6 @@ impl Expirer {
         })
     }
 
-    /// Whether it has no commit on its way.
-    pub fn is_at_rest(&self) -> bool {
-        !self.is_busy.load(SeqCst)
-    }
-
-    /// Holds retention back, once it is at rest.
-    pub fn hold(&self) -> Hold {
-        self.notices.hold()
-    }
-
     /// Starts a slice, if the rules must be read or one of them has work.
     pub fn tick(self: &Arc<Self>) {
         if self.is_busy.load(SeqCst) {
@@ -133,11 +123,11 @@ impl Expirer {
         }
     }
 
-    /// `None` unless this copy takes commits, and nothing holds retention back.
+    /// `None` unless this copy takes commits.
     fn fence(&self) -> Option<u64> {
         let state = self.pipeline.state.lock();
         let leads = state.role != Role::Following && !state.is_catching_up();
-        (leads && !self.notices.is_held()).then_some(state.fence)
+        leads.then_some(state.fence)
     }
 
     fn must_read(&self, work: &Work, fence: u64) -> bool {
@@ -148,9 +138,7 @@ impl Expirer {
 
     fn run_slice(self: &Arc<Self>, fence: u64) {
         let mut work = self.work.lock();
-        // Asked again now that it is busy, so that whoever holds it either stops it or waits for it.
-        let found = if self.notices.is_held() { Ok(None) } else { self.find_due(&mut work, fence) };
-        let found = found.unwrap_or_else(|error| {
+        let found = self.find_due(&mut work, fence).unwrap_or_else(|error| {
             self.shared.report(&error);
             (work.read_at, work.not_before) = (None, Some(self.shared.now() + PAUSE));
             None

@@ -11,8 +11,6 @@ use crate::{Commit, Op, Seq};
 pub(crate) struct Notices {
     /// The last commit that was ordered with a change of the rules. It may never be saved.
     pub(super) rules_seq: AtomicU64,
-    /// Each [`Hold`] has a clone.
-    holds: Arc<()>,
     /// A load has had its answer since the loads were last read.
     pub(super) has_new_loads: Arc<AtomicBool>,
 }
@@ -34,11 +32,6 @@ impl Drop for LoadNotice {
     }
 }
 
-/// While one exists, retention begins no slice.
-pub(crate) struct Hold {
-    _counted: Arc<()>,
-}
-
 impl Notices {
     /// Says that commit `seq`, which has just been ordered, changes the rules.
     pub fn note_rule_change(&self, seq: Seq) {
@@ -49,13 +42,5 @@ impl Notices {
     pub fn note_load(&self, commit: &Commit) -> Option<LoadNotice> {
         let is_load = commit.ops.iter().any(|op| matches!(op, Op::Backdate { .. }));
         is_load.then(|| LoadNotice(self.has_new_loads.clone()))
-    }
-
-    pub(super) fn hold(&self) -> Hold {
-        Hold { _counted: self.holds.clone() }
-    }
-
-    pub(super) fn is_held(&self) -> bool {
-        Arc::strong_count(&self.holds) > 1
     }
 }

@@ -161,7 +161,7 @@ impl Core {
     fn recheck(&self) -> Result<()> {
         let files = self.damage.unchecked.lock().clone();
         let observer = Observer::open_in(self.env.clone(), ObserverOptions { memory: 1 << 20 })?;
-        let snapshot = observer.snapshot()?;
+        let snapshot = observer.files_in_force()?;
         for file in files {
             if self.is_closing() {
                 return Ok(());

@@ -9,14 +9,10 @@ use super::Room;
 pub(crate) enum Purpose {
     /// It adds data.
     Put,
-    /// Retention's, while an earlier root waits to be returned. Until then it frees nothing.
-    FurtherExpiry,
-    /// Retention's otherwise.
+    /// Retention's.
     Expiry,
     /// A caller's that adds no data.
     Delete,
-    /// A small one that is taken only so that a root is returned.
-    Loan,
 }
 
 /// The room that one copy of a store had left for commits, at some point in its log.
@@ -25,7 +21,7 @@ pub struct Headroom {
     /// The entries up to this one had been written, so they need none of it.
     pub index: u64,
     /// By [`Purpose`].
-    pub(super) rooms: [Room; 5],
+    pub(super) rooms: [Room; 3],
     /// It is short of room, and flushes, merges or checkpoints may be about to give some back.
     pub(crate) is_reclaiming: bool,
 }

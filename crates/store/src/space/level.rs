@@ -13,9 +13,8 @@
 //!
 //! | Quarters | What stops here |
 //! |---|---|
-//! | 3 | Retention. While its roots are not returned, it stops a quarter of the floor sooner still |
+//! | 3 | Retention |
 //! | 2 | Deletes. They count the room that is on its way back |
-//! | 1.5 | A small commit that is taken only so that a root is returned |
 //! | 1 | Flushes and merges |
 //! | 0 | A leader's entries |
 
@@ -137,18 +136,10 @@ impl Level {
     }
 
     /// The room for each [`Purpose`](super::Purpose), if puts are not refused for another reason.
-    pub(super) fn rooms(&self) -> [Room; 5] {
+    pub(super) fn rooms(&self) -> [Room; 3] {
         let (quarter, above) = (self.quarter(), self.above_checkpoint());
-        let loans = above.min(above + self.dead + self.unfinished - quarter * 3 / 2);
-        let expiries = loans - quarter * 3 / 2;
-        let puts = self.own() - self.put_limit();
-        let further = expiries - quarter - self.floor() / 4;
-        [puts, further, expiries, loans - quarter / 2, loans]
-    }
-
-    /// The most bytes of a commit that may take the room of a [`Loan`](super::Purpose::Loan).
-    pub fn small_loan(&self) -> u64 {
-        self.quarter().bytes / 2
+        let counted = above.min(above + self.dead + self.unfinished - quarter * 3 / 2);
+        [self.own() - self.put_limit(), counted - quarter * 3 / 2, counted - quarter / 2]
     }
 
     /// From 0 to 1, as the disk goes from low to short.

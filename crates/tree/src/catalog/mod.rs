@@ -1,4 +1,4 @@
-//! What a store holds as of one returned record: every shard's root and files, and the receipts
+//! What a store holds as of one saved record: every shard's root and files, and the receipts
 //! that retries need. A manifest is a saved catalog.
 //!
 //! A catalog is made of copy-on-write pages. A clone is a snapshot, and the pages that two
@@ -93,6 +93,21 @@ pub struct Overview {
     pub last_returned: Option<Head>,
 }
 
+impl Overview {
+    /// The last root that is known to have been returned.
+    pub fn returned(&self) -> Head {
+        self.last_returned.unwrap_or(self.position.head)
+    }
+
+    /// Notes that `head`, one of the roots up to its own, was returned.
+    pub fn note_returned(&mut self, head: Head) {
+        assert!(head.seq <= self.position.head.seq, "only a saved root is returned");
+        if head.seq > self.returned().seq {
+            self.last_returned = (head.seq < self.position.head.seq).then_some(head);
+        }
+    }
+}
+
 impl Catalog {
     /// A catalog with no shard written and no client.
     pub fn new(overview: Overview) -> Self {
@@ -148,7 +163,8 @@ impl Catalog {
         self.overview.timeline.seq_at(wall_micros, self.position())
     }
 
-    /// Takes in the record that follows [`position`](Self::position).
+    /// Takes in the record that follows [`position`](Self::position). Its root counts as not
+    /// returned, until that is [noted](Overview::note_returned).
     pub fn apply(&mut self, record: &Record) {
         let position = record.position();
         assert_eq!(position.index, self.position().index + 1, "records apply in order");
@@ -174,6 +190,9 @@ impl Catalog {
         if position.term != overview.position.term {
             overview.terms.drain(..overview.terms.len().saturating_sub(TERMS_KEPT - 1));
             overview.terms.push((position.index, position.term));
+        }
+        if position.head.seq > overview.position.head.seq {
+            overview.last_returned = Some(overview.returned());
         }
         overview.position = position;
     }

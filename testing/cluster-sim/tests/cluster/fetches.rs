@@ -138,9 +138,7 @@ fn go_on_after_a_repair(mut cluster: Cluster, repaired: usize) {
     cluster.commit_nothing();
 }
 
-/// A known issue. No checkpoint covers a commit that was never returned, so no image does.
 #[test]
-#[should_panic(expected = "a short image has cost it its trust")]
 fn and_one_that_was_repaired_after_a_commit_that_was_never_returned() {
     let (mut cluster, [old, second, third]) = crate::loaded(0);
     cluster.stop_clients();

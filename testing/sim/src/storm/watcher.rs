@@ -19,11 +19,21 @@ impl Storm {
         let Some(mut watcher) = survivor.or_else(|| self.new_watcher()) else { return };
         self.note("observations");
         let reads = vec![self.rig.load.read(), self.rig.load.read()];
-        let found = watcher.observer.read(&reads).expect("an observer with a healthy disk reads");
-        let head = found.status.head;
+        let found = match watcher.observer.read(&reads) {
+            Err(Error::Unavailable(why)) if why.contains("no longer kept") => None,
+            found => Some(found.expect("an observer with a healthy disk reads")),
+        };
+        let status =
+            found.as_ref().map_or_else(|| watcher.observer.poll().unwrap(), |it| it.status);
+        let (head, is_kept) = (status.head, found.is_some());
+        assert!(is_kept || status.stale.is_some(), "a fresh observer was refused");
         assert!(head.seq >= watcher.seen, "an observer went from {} to {head:?}", watcher.seen);
         watcher.seen = head.seq;
-        self.rig.ledger().observed(reads.clone(), Reads { head, answers: found.value });
+        let (asked, answers) = found.map(|found| (reads.clone(), found.value)).unwrap_or_default();
+        self.rig.ledger().observed(asked, Reads { head, answers });
+        if !is_kept {
+            self.note("observations of a root that was given up");
+        }
 
         match watcher.snapshot.as_ref().map(|snapshot| snapshot.read(&reads)) {
             Some(Ok(found)) => self.rig.ledger().observed(reads, found),
@@ -32,7 +42,8 @@ impl Storm {
             Some(Err(error)) => panic!("a pinned snapshot cannot be read: {error}"),
         }
         if self.rng.u8(..3) == 0 {
-            watcher.snapshot = self.rng.bool().then(|| watcher.observer.snapshot().expect("a pin"));
+            watcher.snapshot =
+                (self.rng.bool() && is_kept).then(|| watcher.observer.snapshot().expect("a pin"));
         }
         self.watcher = Some(watcher);
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, Fault, Model, Survival, Verdict};
-use shardroot_store::observer::{Cursor, Feed, Snapshot};
-use shardroot_store::{Commit, Error, Head, Reads};
+use shardroot_store::observer::{Cursor, Feed, Observed, Snapshot};
+use shardroot_store::{Answer, Commit, Error, Head, Reads};
 
 use crate::stage::{SECOND, SHARDS, Seat, Stage, everything, fresh, keeping_history, tiny};
 
@@ -38,8 +38,19 @@ const DISTURBANCES: [(&str, Disturbance); 5] = [
 ];
 
 /// Reads every shard with no lock on the stage, since the observer's hook takes it.
+/// A store with no history keeps no root that a checkpoint has passed.
+fn unless_given_up<T>(stage: &Shared, read: Result<T, Error>) -> Option<T> {
+    let is_given_up =
+        matches!(&read, Err(Error::Unavailable(why)) if why.contains("no longer kept"));
+    (!is_given_up || stage.lock().options.history != Some(0)).then(|| read.unwrap())
+}
+
 fn read_all(stage: &Shared, seat: &mut Seat) {
     let found = seat.observer.read(&everything()).unwrap();
+    judge_all(stage, seat, found);
+}
+
+fn judge_all(stage: &Shared, seat: &mut Seat, found: Observed<Vec<Answer>>) {
     let stage = stage.lock();
     stage.judge(&mut seat.last, found.status);
     stage.note(everything(), Reads { head: found.status.head, answers: found.value });
@@ -226,7 +237,9 @@ impl Reader {
     fn act(&mut self, stage: &Shared, choice: u8) {
         match choice {
             0 => {
-                let snapshot = self.seat.observer.snapshot().unwrap();
+                let Some(snapshot) = unless_given_up(stage, self.seat.observer.snapshot()) else {
+                    return;
+                };
                 stage.lock().judge(&mut self.seat.last, snapshot.status());
                 self.snapshot = Some(snapshot);
             }
@@ -236,7 +249,10 @@ impl Reader {
                 found.into_iter().for_each(|found| stage.lock().note(everything(), found));
             }
             2 => self.follow_feed(stage),
-            3 => read_all(stage, &mut self.seat),
+            3 => {
+                let found = unless_given_up(stage, self.seat.observer.read(&everything()));
+                found.into_iter().for_each(|found| judge_all(stage, &mut self.seat, found));
+            }
             _ => {
                 let status = self.seat.observer.poll().unwrap();
                 stage.lock().judge(&mut self.seat.last, status);

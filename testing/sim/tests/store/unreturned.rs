@@ -1,11 +1,14 @@
 //! Roots that are saved and that no caller has had: after a crash, an expiry or a caller's timeout.
 
+mod kept;
+mod storms;
+
 use std::time::Duration;
 
 use shardroot_sim::{Rig, Survival};
 use shardroot_store::format::Name;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Cause, Commit, CommitError, Options, Scan, Store};
+use shardroot_store::{Commit, Options, Scan, Store};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -13,23 +16,26 @@ use crate::roomy_options;
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
-fn commits_that_nobody_waits_for_stay_within_the_budget_and_a_caller_who_waits_gets_through() {
-    const MEMORY: u64 = 16 << 20;
-    let node = Node::new(Options { memory: MEMORY, ..roomy_options(8, 1 << 20) });
-    let put = |at: u32| Commit::new().put(at % 8, "key", vec![7; 20_000]);
-    for at in 0..7000 {
-        drop(node.store.commit_async(put(at)));
-        node.world.run_for(SECOND / 100);
-    }
-    assert!(node.store.storage_stats().log_memory < MEMORY / 2);
-
-    let refused = |_: &u32| {
-        node.world.run_for(SECOND);
-        let small = Commit::new().put(0, "key", "small");
-        matches!(node.store.commit(small), Err(CommitError::Refused(Cause::Overloaded, _)))
+fn commits_that_nobody_waits_for_are_all_saved_and_take_no_more_memory_than_others() {
+    let most_memory = |is_awaited: bool| {
+        let node = Node::new(Options { memory: 16 << 20, ..roomy_options(8, 1 << 20) });
+        let mut most = 0;
+        for at in 0..7000 {
+            let put = Commit::new().put(at % 8, "key", vec![7; 20_000]);
+            match is_awaited {
+                true => node.store.submit(put, drop),
+                false => drop(node.store.commit_async(put)),
+            }
+            node.world.run_for(SECOND / 100);
+            most = most.max(node.store.storage_stats().log_memory);
+        }
+        assert_eq!(node.store.commit(Commit::new().put(0, "key", "small")).unwrap().seq, 7001);
+        most
     };
-    assert!((0..100).take_while(refused).count() < 2, "refusals outlast the trouble");
-    (0..100).for_each(|at| _ = node.store.commit(put(at)).unwrap());
+    // A log waits about a second for a caller, in which 2 MB come.
+    let (awaited, dropped) = (most_memory(true), most_memory(false));
+    println!("{dropped} bytes, against {awaited}");
+    assert!(dropped < (awaited + (3 << 20)).min(16 << 20));
 }
 
 #[test]
@@ -50,10 +56,11 @@ fn a_manifest_gives_no_age_to_a_seq_past_its_root() {
     let node = Node::new(roomy_options(3, 1 << 20));
     let returned = node.store.commit(Commit::new().put(0, "returned", "")).unwrap().seq;
     drop(node.store.commit_async(Commit::new().put(0, "only saved", "")));
-    node.world.run_for(MINUTE);
-    assert_eq!(node.store.seq_older_than(SECOND), returned + 1);
+    node.world.run_for(SECOND * 9 / 10);
+    node.store.checkpoint().unwrap();
+    assert_eq!(node.store.seq_older_than(SECOND / 2), returned + 1);
     let snapshot = node.observer().snapshot().unwrap();
-    assert_eq!(snapshot.catalog().overview.ages.seq_older_than(SECOND), returned);
+    assert_eq!(snapshot.catalog().overview.ages.seq_older_than(SECOND / 2), returned);
 }
 
 #[test]
@@ -114,7 +121,6 @@ fn history_expires_after_a_crash_with_no_commit_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "history outlasts its age")]
 fn history_expires_in_the_segment_of_a_root_that_is_not_returned() {
     let options = Options { history_age: Some(MINUTE), ..roomy_options(3, 0) };
     let options = Options { history: Some(1 << 30), ..options };

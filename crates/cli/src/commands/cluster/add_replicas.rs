@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use shardroot_client::{Client, Commit, Config};
 use shardroot_server::cluster::map;
 use shardroot_wire::pb::{
     AbandonGrowthRequest, ClusterId, ClusterMap, GrowRequest, Host, Placement,
@@ -116,11 +115,6 @@ async fn grow(
             create::placement_text(&Placement { hosts, ..placement.clone() })
         );
     }
-
-    // The copies start from a returned root, and a crash may have hidden the last.
-    let config =
-        Config { partition: Some(placement.partition), tls: args.tls.load()?, ..Config::default() };
-    Client::new([&args.addr], config)?.commit(Commit::new()).await?;
 
     let spinner = crate::progress::spinner("copying");
     let all_vote = |reports: &[Report]| {

@@ -273,7 +273,7 @@ fn expiries_that_free_nothing_do_not_let_puts_fill_the_disk() {
         store.commit(Commit::new().put(0, "brief", "").append(0, "lasting/", lasting))
     };
     let taken = (0..200).take_while(|_| put_after_expiry().is_ok()).count();
-    assert!((1..200).contains(&taken), "{taken} puts were taken");
+    assert_eq!(taken, 0);
     tight.check();
 }
 
