@@ -1,6 +1,6 @@
 # 492. `drain` passes beside a follower whose flushes would fail, and commits then stop
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of replication's fixes
 Last fix tried by: the tester of the last fixes, who ran it
 
@@ -9,16 +9,11 @@ while the follower's memory grew.
 
 **Cause.** The drain's trial tries only the commit log. A follower did not tell its leader that its background work failed.
 
-**Fix.** It does, by the flag that it already sets for reads that fail. `drain` refuses while another voter, or the leader, has that flag or is damaged. No handover for a slow or
-full disk goes to such a follower.
+**Fix.** A drain has every voter [try each of its folders](../disk-health.md), and waits for the verdicts. It refuses while another voter's disk fails or hangs, or is the only full one.
+No handover for a slow or full disk goes to a follower whose disk fails.
 
-**Test.** `flushes::only_the_node_whose_flushes_or_checkpoints_fail_can_be_drained`, which fails without the refusal. `stuck/drain-passes-beside-failing-flushes` holds with `tried`.
+**Test.** `dead_disks::a_drain_tries_every_folder_of_every_other_voter` and `only_the_node_whose_disk_is_full_can_be_drained` fail without it. `stuck/drain-passes-beside-failing-flushes` holds.
 
-**What is left.** The tester's own case, which that script still shows. Its 20 MB had called for no flush on any node, so none knew of the fault. The drain would have to make each voter
-write a table, which was not tried.
+**What failed.** The first fix passed on only failures that had happened. The tester's 20 MB had called for no flush, so no node knew of one.
 
-**Cost.** A drain beside a damaged voter is refused until the repair.
-
-Known issue: `drain` does not notice that another node's disk would fail a flush or a checkpoint, if none has been tried since the fault. Commits then stop once that node's logs are full, until the drained one is back. Check `cluster status` under load first, and keep restarts short.
-
-Expected to fail: testing/cluster-sim/tests/cluster/flushes.rs::no_other_node_is_drained_beside_one_that_has_yet_to_try_a_flush
+**Cost.** A drain takes ten more syncs on each node. Beside a damaged voter it is refused until the repair.

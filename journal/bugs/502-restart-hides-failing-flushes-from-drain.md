@@ -1,14 +1,16 @@
 # 502. A restart makes `drain` and `cluster status` forget failing flushes
 
-Status: open
+Status: fixed
 Found by: the tester of the last fixes
 
 **How it showed.** A follower was named for failing flushes, and was then drained and restarted. Status no longer named it, the next drain exited 0, and commits stopped 8 MB after that node did.
 
 **Cause.** The fix of 492 keeps the failure in memory, and the reopened store has no flush due.
 
-**What failed.** No fix was built: it was found after the code was frozen. Left to try: one flush at each start.
+**Fix.** Failed work starts [a trial](../disk-health.md), whose file stays in the top folder until one passes. An open that finds it tries again. A drain also tries every disk afresh.
 
-Known issue: A restart makes a node forget that its flushes or checkpoints fail, until it next tries one. So `drain` of another node passes, and commits can stop until that one is back. Mend or replace such a node before a rolling restart.
+**Test.** `health::a_restart_forgets_no_failing_flush_and_a_mended_disk_leaves_no_trace`, and `stuck/restart-hides-failing-flushes-from-drain`.
 
-Expected to fail: stuck/restart-hides-failing-flushes-from-drain (race)
+**What failed.** A flush or a trial at each start was ruled out: opening and closing a sound store must write nothing.
+
+**Cost.** A trial writes 4 KiB. A disk that takes that and fails larger files is found again only at the next flush.
