@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_store::Info;
 use shardroot_store::catalog::Lineage;
 use shardroot_store::disk::Files;
-use shardroot_store::format::{Label, seal};
+use shardroot_store::format::{Founder, Label, seal};
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
@@ -29,9 +29,6 @@ use crate::{Error, Place, Result, history, lease, mounts};
 const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
 /// The epoch of a store that was never restored or recovered.
 const FIRST_EPOCH: u64 = 1;
-/// What an origin has of each of a volume's three names.
-const MARK_BITS: u32 = 12;
-const MARK_MASK: u64 = (1 << MARK_BITS) - 1;
 
 /// Where a backup was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,15 +62,12 @@ pub struct Directory(pub u64, pub Option<SystemTime>);
 ///
 /// All the partition's nodes carry it, so they can go on with that directory's backups even once it
 /// is lost. A partition that is founded on a copy of the directory has another origin.
-///
-/// It is the directory's hash, with the volume's marks added to its low bits. Releases up to 0.2.0
-/// add none.
-pub fn origin_of(dir: &Path, epoch: u64) -> shardroot_store::Result<u64> {
+pub fn origin_of(dir: &Path, epoch: u64) -> shardroot_store::Result<Founder> {
     Ok(Directory::of(dir)?.origin_on(Volume::of(dir)?, epoch))
 }
 
 /// Whether [`origin_of`] gave `origin` for this very directory, which may have been renamed since.
-pub fn is_origin(origin: u64, dir: &Path, epoch: u64) -> shardroot_store::Result<bool> {
+pub fn is_origin(origin: Founder, dir: &Path, epoch: u64) -> shardroot_store::Result<bool> {
     Ok(Directory::of(dir)?.is_origin(origin, epoch, Some(Volume::of(dir)?)))
 }
 
@@ -84,22 +78,23 @@ impl Directory {
     }
 
     /// The epoch tells the founder's store from one that is restored into its directory later.
-    fn origin(self, epoch: u64) -> u64 {
+    fn hash(self, epoch: u64) -> u64 {
         short_hash(&record::serialized(&(self, epoch)))
     }
 
-    fn origin_on(self, volume: Volume, epoch: u64) -> u64 {
-        let Volume { device, path, disk } = volume.marks();
-        let marks = device | path << MARK_BITS | disk.unwrap_or(0) << (2 * MARK_BITS);
-        self.origin(epoch) ^ marks
+    fn origin_on(self, Volume { device, path, disk }: Volume, epoch: u64) -> Founder {
+        Founder { directory: self.hash(epoch), device, path, disk }
     }
 
-    fn is_origin(self, origin: u64, epoch: u64, volume: Option<Volume>) -> bool {
-        let marks = origin ^ self.origin(epoch);
-        let [device, path, disk] = [0, 1, 2].map(|nth| (marks >> (nth * MARK_BITS)) & MARK_MASK);
-        let founder = Volume { device, path, disk: Some(disk).filter(|&it| it > 0) };
-        let is_elsewhere = marks > 0 && volume.is_some_and(|it| it.marks().is_other_than(founder));
-        marks >> (3 * MARK_BITS) == 0 && !is_elsewhere
+    fn is_origin(self, origin: Founder, epoch: u64, volume: Option<Volume>) -> bool {
+        origin.directory == self.hash(epoch)
+            && !volume.is_some_and(|it| it.is_other_than(origin.into()))
+    }
+}
+
+impl From<Founder> for Volume {
+    fn from(Founder { device, path, disk, .. }: Founder) -> Self {
+        Self { device, path, disk }
     }
 }
 
@@ -110,13 +105,6 @@ impl Volume {
         let own = format!("/sys/dev/block/{}:{}", libc::major(device), libc::minor(device));
         let disk = disk_name(own.as_ref()).or_else(|| disk_name(&mounts::btrfs_device(&path)?));
         Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()), disk })
-    }
-
-    /// The same, on `disk`.
-    /// The same in [`MARK_BITS`] each, none of them 0.
-    fn marks(self) -> Self {
-        let mark = |value: u64| 1 + short_hash(&value.to_le_bytes()) % MARK_MASK;
-        Self { device: mark(self.device), path: mark(self.path), disk: self.disk.map(mark) }
     }
 
     fn is_other_than(self, other: Self) -> bool {
@@ -182,8 +170,8 @@ impl Owner {
         self.directory == other.directory && !is_elsewhere
     }
 
-    fn is_origin(&self, origin: u64, epoch: u64) -> bool {
-        self.directory.is_origin(origin, epoch, self.volume)
+    fn is_origin(&self, origin: Option<Founder>, epoch: u64) -> bool {
+        origin.is_some_and(|origin| self.directory.is_origin(origin, epoch, self.volume))
     }
 
     fn seat(&self) -> Option<Label> {
@@ -194,9 +182,14 @@ impl Owner {
     /// what this one's own partition was. One of the two founders is then a clone of the other.
     fn is_founder_s_twin(&self, epoch: u64, last: &Record) -> bool {
         let stranger = last.owner.filter(|earlier| self.generation_against(earlier).is_none());
-        stranger
-            .and_then(|earlier| earlier.seat())
-            .is_some_and(|Label { origin, .. }| self.is_origin(origin, epoch))
+        stranger.and_then(|earlier| earlier.seat()).is_some_and(|Label { origin, .. }| {
+            let origins = origin.zip(self.seat().and_then(|ours| ours.origin));
+            self.is_origin(origin, epoch)
+                || origins.is_some_and(|(theirs, ours)| {
+                    theirs.directory == ours.directory
+                        && !Volume::from(ours).is_other_than(theirs.into())
+                })
+        })
     }
 
     /// Why this owner, whose store is in `epoch`, may not add a backup after `last`.
@@ -372,7 +365,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "passes for the original")]
     fn no_clone_on_another_disk_founds_a_partition_that_inherits_the_place() {
         let (directory, original) =
             (Directory(2, None), Volume { device: 1, path: 1, disk: Some(0) });

@@ -56,13 +56,13 @@ pub fn scene() -> (Subject, Place) {
 }
 
 pub fn seat(dir: &Path, partition: u32, generation: u64) {
-    seat_with(dir, Label { cluster: 7, partition, generation, origin: 0 });
+    seat_with(dir, Label { cluster: 7, partition, generation, origin: None });
 }
 
 /// Seats `dir` in a partition of `cluster` that was founded on `founder`.
 pub fn seat_from(dir: &Path, cluster: u64, founder: &Path) {
     let epoch = Observer::open(founder).unwrap().snapshot().unwrap().info().epoch;
-    let origin = origin_of(founder, epoch).unwrap();
+    let origin = Some(origin_of(founder, epoch).unwrap());
     seat_with(dir, Label { cluster, partition: 0, generation: 0, origin });
 }
 

@@ -37,7 +37,9 @@ pub(super) fn find(env: &Env) -> Result<Option<Found>> {
     };
     let (info, label) = (durable.info(), Label::read(&Files::new(env.disk.clone(), 0))?);
     let was_open = is_unclosed(env, &durable) && !durable.catalog().overview.replicated;
-    let is_own = |label: Label| is_origin(label.origin, env.disk.location(), info.epoch);
+    let is_own = |label: Label| {
+        label.origin.map_or(Ok(false), |it| is_origin(it, env.disk.location(), info.epoch))
+    };
     let seed = Seed {
         store: Some(seat::store_id(info)),
         partition: label.map(|label| label.partition),

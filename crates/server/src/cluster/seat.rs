@@ -13,9 +13,9 @@ use std::time::Duration;
 use shardroot_backup::origin_of;
 use shardroot_replication::CLUSTER_NAME_BYTES;
 use shardroot_store::disk::{Disk, Files, Mode, OsDisk};
-use shardroot_store::format::{Dir, Label, Name};
+use shardroot_store::format::{Dir, Founder, Label, Name};
 use shardroot_store::{Error, Info, Result, limits};
-use shardroot_wire::pb::{ClusterId, Hello, Seat, StoreId};
+use shardroot_wire::pb::{self, ClusterId, Hello, Seat, StoreId};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
 
@@ -126,6 +126,12 @@ pub(super) async fn keep_label(shared: &Shared) -> Infallible {
 fn label_of(seat: &Seat) -> Label {
     let cluster = seat.cluster.as_ref().map_or(0, |cluster| cluster.nonce);
     let Seat { partition, generation, origin, .. } = *seat;
+    let origin = origin.map(|pb::Founder { directory, device, path, disk }| Founder {
+        directory,
+        device,
+        path,
+        disk,
+    });
     Label { cluster, partition, generation, origin }
 }
 
@@ -151,7 +157,9 @@ pub(super) async fn found_on(
     (info, epoch): (Info, u64),
 ) -> Result<(), Status> {
     let dir = shared.dir().to_owned();
-    let origin = blocking(move || origin_of(&dir, epoch)).await.map_err(status_of)?;
+    let Founder { directory, device, path, disk } =
+        blocking(move || origin_of(&dir, epoch)).await.map_err(status_of)?;
+    let origin = Some(pb::Founder { directory, device, path, disk });
     (seat.founder, seat.store, seat.origin) = (true, Some(store_id(info)), origin);
     Ok(())
 }

@@ -16,9 +16,22 @@ pub struct Label {
     pub partition: u32,
     /// It rises each time that the partition is recreated.
     pub generation: u64,
-    /// Names the directory that the partition was founded on, whose backups it may continue. It is
-    /// 0 if that is not known.
-    pub origin: u64,
+    /// The directory that the partition was founded on, whose backups it may continue. Partitions
+    /// from before format 3 have none.
+    pub origin: Option<Founder>,
+}
+
+/// All that tells a directory from its copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founder {
+    /// A hash of its inode, its time of birth and its store's epoch.
+    pub directory: u64,
+    /// Its device's number.
+    pub device: u64,
+    /// A hash of its path.
+    pub path: u64,
+    /// A hash of its disk's serial number, if that has one.
+    pub disk: Option<u64>,
 }
 
 impl Label {
@@ -72,7 +85,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let files = Files::new(Env::os(dir.path()).disk, 1);
         for generation in [1000, 1] {
-            let label = Label { cluster: 7, partition: 2, generation, origin: 0 };
+            let label = Label { cluster: 7, partition: 2, generation, origin: None };
             assert!(label.mend(&files).unwrap());
             assert_eq!(Label::read(&files).unwrap(), Some(label));
             assert!(!label.mend(&files).unwrap());

@@ -12,7 +12,7 @@ pub mod record;
 pub mod sectors;
 
 pub use digest::Digest;
-pub use label::Label;
+pub use label::{Founder, Label};
 pub use shardroot_disk::names::{Dir, Extent, Name};
 
 pub use crate::legacy::Versioned;

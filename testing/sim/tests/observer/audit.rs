@@ -311,7 +311,7 @@ fn a_gap_that_a_pin_has_left_is_not_damage_at_any_moment() {
 #[test]
 fn a_damaged_label_is_named() {
     let disk = closed_store(150);
-    let label = Label { cluster: 1, partition: 2, generation: 3, origin: 4 };
+    let label = Label { cluster: 1, partition: 2, generation: 3, origin: None };
     disk.write(Name::Label.path(), &seal(&label));
     assert_eq!(damaged_files(&disk), [] as [PathBuf; 0]);
     disk.flip_bit(Name::Label.path(), 1, 0);

@@ -197,8 +197,9 @@ impl Versioned for format::Label {
 
 impl Upgrade<format::Label> for Label {
     fn upgrade(self) -> format::Label {
-        let Self { cluster, partition, generation, origin } = self;
-        format::Label { cluster, partition, generation, origin }
+        // This origin has too little of its volume to tell a clone.
+        let Self { cluster, partition, generation, origin: _origin } = self;
+        format::Label { cluster, partition, generation, origin: None }
     }
 }
 
