@@ -398,6 +398,9 @@ impl Handle {
                 buffer[..len].chunks(ZEROS.len()).zip((start..).step_by(ZEROS.len()))
             {
                 if page != &ZEROS[..page.len()] {
+                    // A record's stamp goes first, or a short write would leave it looking garbled.
+                    let stamp = page.len().saturating_sub(size_of::<u64>());
+                    self.write(&ZEROS[stamp..page.len()], offset + stamp as u64)?;
                     self.write(&ZEROS[..page.len()], offset)?;
                     has_written = true;
                 }

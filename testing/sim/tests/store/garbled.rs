@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -197,5 +198,30 @@ fn a_salvage_keeps_all_before_damage_in_the_middle_of_the_log_and_says_how_far_i
             salvage.accept_loss().unwrap();
             assert_goes_on_from(&rig, &models[kept as usize]);
         }
+    }
+}
+
+/// Zeros are written only where a punch has left the cache as it was.
+#[test]
+fn a_voiding_whose_write_stops_at_any_byte_needs_no_operator() {
+    for end in [1, 4, 7, 8, 9, 100, 508] {
+        let mut rig = Rig::opened(1, roomy_options(6, 0));
+        rig.save(3);
+        rig.disk().pin_cache();
+        let has_failed = AtomicBool::new(false);
+        rig.process.set_hook(move |call| match call.kind {
+            kind if !on_commit_log(call, kind) => Fault::None,
+            CallKind::Sync if !has_failed.swap(true, SeqCst) => Fault::Fail,
+            CallKind::Punch => Fault::Lie,
+            CallKind::Write
+                if has_failed.load(SeqCst) && call.range.end - call.range.start > end =>
+            {
+                Fault::Torn(end as usize)
+            }
+            _ => Fault::None,
+        });
+        assert_eq!(rig.commit(put_in([1])), None, "its outcome is unknown");
+        rig.kill();
+        rig.recover();
     }
 }
