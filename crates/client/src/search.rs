@@ -25,7 +25,7 @@ const PREFER_FOR: Duration = Duration::from_millis(50);
 const POLL: [Duration; 3] =
     [Duration::from_millis(2), Duration::from_millis(16), Duration::from_millis(500)];
 /// How long a member may hold a call while some node serves. Until one does, it is [`LOST_AFTER`].
-const HOLD: Duration = Duration::from_secs(5);
+pub(crate) const HOLD: Duration = Duration::from_secs(5);
 /// How often another partition's node is asked for its map again.
 pub(crate) const MAP_POLL: Duration = Duration::from_secs(1);
 /// How long no node may serve before the search turns to every address that it has heard of.
