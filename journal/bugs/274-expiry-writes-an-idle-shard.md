@@ -17,4 +17,5 @@ that have come of age since, so they read only the runs that can hold them. A ru
 **What was weighed.** Each table's oldest version was the plan, and was not built. Old members and young messages share every large table, so it would rule out almost none.
 The runs' own `seq`s give the bound that matters, with no stored change.
 
-**Cost.** After an open, an election or a new rule, the leader reads the rule's range in each shard that has no due key, as a quiet store always did. A due key that is rare, and lies in old tables, waits for that. Not timed.
+**Cost.** After an open, an election or a new rule, the leader reads the rule's range in each shard that has no due key, as a quiet store always did. A due key that is rare, and lies in old tables, waits for that.
+In one run of a debug build on three shared cores, with 2 million other keys in 64 shards and a caller committing, a new rule of 3 s deleted each of eight new keys after about 4 s. One older key in the last shard went 8.7 s after the rule was set.

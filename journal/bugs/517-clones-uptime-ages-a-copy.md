@@ -10,7 +10,7 @@ Found by: the review of 0.3.0, in what the manual admitted
 **Fix.** A pause counts for no longer than the manifest's file has been unchanged. That one rule covers copies and restores. An image now has the ages of the moment
 when it is taken, so a backup keeps the time that its store was idle. `load` made the same guess from the clock in a dump's first line, and now counts only its own running time.
 
-**Test.** `clocks::the_uptime_of_a_clone_does_not_age_a_store_that_is_copied_or_restored_to_it` in `crates/backup`.
+**Test.** `clocks::the_uptime_of_a_clone_does_not_age_a_store_that_is_copied_or_restored_to_it` in `crates/backup` fails without the fix.
 
 **What failed.** The first plan kept the directory's inode and time of birth in the manifest. Clones share those too, and `rsync` into the clone's directory keeps them.
 

@@ -278,6 +278,7 @@ impl Store {
 
     /// A `seq` whose commits were all made by `wall_micros`, in microseconds since 1970. Their
     /// dates must say so, and so must their ages: see [`seq_older_than`](Self::seq_older_than).
+    /// What release 0.1.0 saved counts as new at the upgrade.
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         self.core.seq_at(wall_micros)
     }
