@@ -1,7 +1,7 @@
 //! What an open store's parts share. It is passive: nothing here calls a part, or starts work.
 
 mod damage;
-
+mod own_reads;
 mod pacer;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};

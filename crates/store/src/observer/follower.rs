@@ -170,7 +170,7 @@ impl Follower {
             Some(mark) => {
                 // A store that is still open after the mark was read is the one that made it.
                 let own = self.context.own();
-                let seq = own.map_or(mark.seq, |core| core.visible.load().seq);
+                let seq = own.map_or(mark.seq, |store| store.saved_seq());
                 (Keeper::Node { run: mark.run }, Some(Mark { seq, ..mark }))
             }
             None => (Keeper::Nobody { manifest: Fingerprint::newest(files)? }, None),

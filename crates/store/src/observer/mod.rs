@@ -30,7 +30,7 @@ mod turns;
 mod view;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,6 +41,7 @@ pub(crate) use pin::{look_again, pinned_through};
 pub use selection::{Selected, Selection};
 pub use shardroot_types::{Cursor, Origin};
 pub use snapshot::Snapshot;
+pub(crate) use source::OpenStore;
 pub use status::{Observed, Stale, Status};
 pub use turns::{TURN_BYTES, give_way};
 
@@ -51,7 +52,7 @@ use self::view::View;
 use crate::catalog::Info;
 use crate::disk::Files;
 use crate::env::Env;
-use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Store, Versioned};
+use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Versioned};
 
 /// A good pause between polls. It adds up to this much lag, and costs well under 1% of a core.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -104,12 +105,16 @@ impl Observer {
         Self::following(Context::new(env, &options))
     }
 
-    /// Long reads for the process that has `store` open. Like the store's own reads, and unlike any
-    /// other observer, it shows all that is saved, whether or not a commit has returned it.
-    pub fn of_saved(store: &Store, options: ObserverOptions) -> Result<Self> {
-        let own = Arc::downgrade(&store.core);
-        let context = Context { own, ..Context::new(store.env().clone(), &options) };
-        Self::following(context.watched_by(&store.core.shared.files))
+    /// Follows all that `store` saves. Its reads count among those of the store's `files`.
+    pub(crate) fn within(
+        store: Weak<dyn OpenStore>,
+        env: Env,
+        files: &Files,
+        options: &ObserverOptions,
+    ) -> Result<Self> {
+        Self::following(
+            Context { own: Some(store), ..Context::new(env, options) }.watched_by(files),
+        )
     }
 
     fn following(context: Context) -> Result<Self> {

@@ -239,7 +239,7 @@ impl Snapshot {
     }
 
     pub(crate) fn commit_ages(&self) -> crate::catalog::Ages {
-        let live = self.source().context.own().map(|store| store.ages());
+        let live = self.source().context.own().map(|store| store.commit_ages());
         live.unwrap_or_else(|| self.pinned.view.base.manifest.ages_now(self.env()))
     }
 

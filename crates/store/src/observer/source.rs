@@ -9,14 +9,29 @@ use super::ObserverOptions;
 use super::batches::Batches;
 use super::by_date::OldDrops;
 use super::trees::Trees;
-use crate::catalog::Overview;
-use crate::core::Core;
+use crate::catalog::{Ages, Catalog, Overview};
 use crate::disk::Files;
 use crate::env::Env;
 use crate::format::Dir;
+use crate::format::manifest::Manifest;
 use crate::format::record::Record;
 use crate::log::Reader;
 use crate::{Error, Result, Seq};
+
+/// All that a node's own observer asks of the store that it has open.
+pub(crate) trait OpenStore: Send + Sync {
+    /// False once it has begun to close.
+    fn is_open(&self) -> bool;
+
+    /// The last saved commit.
+    fn saved_seq(&self) -> Seq;
+
+    /// How old the saved commits are now.
+    fn commit_ages(&self) -> Ages;
+
+    /// Reads the catalog of `manifest`, but for the pages that the store has in memory.
+    fn catalog_of(&self, manifest: &Manifest, files: &Files) -> Result<Catalog>;
+}
 
 /// What every part of one observer shares.
 #[derive(Clone)]
@@ -25,7 +40,7 @@ pub(super) struct Context {
     pub files: Arc<Files>,
     pub memory: u64,
     /// The open store, for a node's own reads. They show what it has saved, returned or not.
-    pub own: Weak<Core>,
+    pub own: Option<Weak<dyn OpenStore>>,
 }
 
 /// The directory as one run of a node keeps it, or as the last one left it. After a restart it may
@@ -44,12 +59,12 @@ impl Context {
         // No file stays open between reads. An open file keeps its space after the node has removed
         // it, so a reader that hung with a cache of them could fill the node's disk.
         let files = Arc::new(Files::new(env.disk.clone(), 0));
-        Self { env, files, memory: options.memory, own: Weak::new() }
+        Self { env, files, memory: options.memory, own: None }
     }
 
     /// The store that these reads are for, while it is open.
-    pub fn own(&self) -> Option<Arc<Core>> {
-        self.own.upgrade().filter(|core| !core.is_closing())
+    pub fn own(&self) -> Option<Arc<dyn OpenStore>> {
+        self.own.as_ref()?.upgrade().filter(|store| store.is_open())
     }
 
     /// Has its reads count among those of `node`, which is no fit leader if they hang.

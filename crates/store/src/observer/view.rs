@@ -48,10 +48,11 @@ impl View {
         old: Option<&View>,
     ) -> Result<Self> {
         let old = old.filter(|old| old.base.manifest.generation <= manifest.generation);
-        let published = source.context.own().map(|store| store.published());
-        let shared = published.as_ref().map(|it| (&it.manifest, &it.catalog));
-        let shared = shared.or(old.map(|old| (&old.base.manifest, &old.base.catalog)));
-        let checkpointed = manifest.catalog(source.files(), shared)?;
+        let shared = old.map(|old| (&old.base.manifest, &old.base.catalog));
+        let checkpointed = match source.context.own() {
+            Some(store) => store.catalog_of(&manifest, source.files())?,
+            None => manifest.catalog(source.files(), shared)?,
+        };
         let later = old.filter(|old| old.catalog.position().index > checkpointed.position().index);
         let mut catalog =
             later.map_or_else(|| checkpointed.clone(), |old| old.with_tables_of(&checkpointed));
