@@ -53,6 +53,8 @@ impl Salvage {
             highest_seen = highest_seen.max(header.map_or(0, |header| header.seq));
         }
         kept.overview.info.epoch = epoch_after(env, kept.overview.info.epoch);
+        // As after a restore, observers of the new epoch start from its first root.
+        kept.overview.last_returned = None;
         Ok(Self { destination, manifest, checkpointed, kept, copies, reader, highest_seen })
     }
 
