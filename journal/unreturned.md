@@ -38,6 +38,11 @@ Three things needed care:
 The loans, the limit, two of the five marks on a full disk, the hold on retention during a compaction, and the empty commits of `add-replicas` and of a
 partition's founding are gone. `shardroot compact` still makes one, since it prints a root.
 
+## What failed
+
+A compaction first gave up only the roots before its start. If an expiry came while it ran, the store kept a manifest from before the compaction,
+with the deleted values. The storms did not see that, since they do not look for leftover bytes. It now ends the pin after its own checkpoint.
+
 ## Cost
 
 In the simulator, 2 MB of commits a second on a budget of 16 MiB took at most 12.7 MB of logs when no caller waited, against 10.5 MB when each did.

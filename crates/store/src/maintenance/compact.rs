@@ -66,9 +66,7 @@ impl Store {
         if let Some(shard) = shard {
             crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
         }
-        let seq = self.head().seq;
-        maintenance.wait_for_catalog(seq)?;
-        core.reclaimer.keep_no_root_below(seq);
+        maintenance.wait_for_catalog(self.head().seq)?;
         let before = maintenance.sizes(shard);
         let (done, finished) = oneshot::channel();
         maintenance.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
@@ -78,6 +76,10 @@ impl Store {
         let open = || core.enter().ok_or_else(Error::closed);
         open()?.reclaimer.end_segment()?;
         self.checkpoint()?;
+        // Only now, since a root may have gone unreturned meanwhile.
+        if core.reclaimer.end_own_pin_before(core.published().manifest.generation) {
+            self.checkpoint()?;
+        }
         // Segments that wait to be reused still have their old records.
         open()?.segments.drop_reusable()?;
         open()?.reclaimer.blank_spares()?;

@@ -56,8 +56,9 @@ impl Reclaimer {
         if leads_there { Some(in_force.generation) } else { pin.held() }
     }
 
-    /// From the next reclaim on, the store keeps no root below `seq` for observers.
-    pub fn keep_no_root_below(&self, seq: Seq) {
-        self.retained.lock().own_pin.end_below(seq);
+    /// Ends the pin if it holds a manifest before `generation`, and says whether it did.
+    pub fn end_own_pin_before(&self, generation: u64) -> bool {
+        let pin = &mut self.retained.lock().own_pin;
+        pin.held().is_some_and(|held| held < generation).then(|| pin.end()).is_some()
     }
 }

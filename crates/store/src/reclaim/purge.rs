@@ -63,6 +63,7 @@ impl Store {
         }
         self.checkpoint()?;
         let generation = core.published().manifest.generation;
+        core.reclaimer.end_own_pin_before(generation);
         let mut held_by = Vec::new();
         core.poll(PIN_WAIT, PIN_POLL, || {
             held_by = open()?.remove_before(first_clean, generation)?;

@@ -1,8 +1,10 @@
 //! What becomes of the last returned root, once a checkpoint has passed it.
 
 use shardroot_sim::Survival;
+use shardroot_store::env::Pool;
+use shardroot_store::format::Name;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Commit, Error, Head, Identity, Options};
+use shardroot_store::{Commit, Error, Head, Identity, Options, Store};
 
 use super::SECOND;
 use crate::node::{MINUTE, Node};
@@ -173,5 +175,20 @@ fn a_retry_shows_observers_its_own_root_and_no_later_one() {
         let found = observer.get(0, b"key").unwrap();
         assert_eq!((found.status.head.root, found.status.stale.is_some()), (receipt.root, true));
         assert_eq!(found.value.unwrap().value, "2");
+    }
+}
+
+#[test]
+fn a_root_that_goes_unreturned_during_a_compaction_keeps_nothing_from_before_it() {
+    for compact in [Store::compact, Store::purge] {
+        let node = Node::new(options());
+        node.store.commit(Commit::new().put(0, "key", SECRET).put(0, "other", "")).unwrap();
+        node.store.checkpoint().unwrap();
+        node.store.commit(Commit::new().delete(0, "key")).unwrap();
+        node.process.set_job_delay(Pool::Background, 20 * SECOND);
+        drop(node.store.commit_async(Commit::new().put(1, "late", "")));
+        let held_by = compact(&node.store, None).unwrap().held_by;
+        assert!(held_by.iter().all(|it| it.contains("past commits")), "{held_by:?}");
+        assert!(!node.machine.disk().names().contains(&Name::Log { shard: 0, first_seq: 1 }));
     }
 }
