@@ -11,7 +11,7 @@ use crate::message::{Body, Verdict};
 /// A commit waits for the leader's disk even when both followers have it. A wait this long is slow.
 const SLOW: Duration = Duration::from_millis(10);
 
-/// The leader gives way when every wait has been slow for this long, and this many in a row.
+/// The leader gives way when a run of slow waits has lasted this long, and has this many.
 const SLOW_FOR: (Duration, u32) = (Duration::from_secs(1), 5);
 
 /// Or when a single wait takes this long.
@@ -68,13 +68,14 @@ impl DiskWatch {
     fn observe(&mut self, now: Duration, committed: u64, durable: u64, idling: bool) -> bool {
         self.stuck = idling.then(|| self.stuck.unwrap_or(now));
         if let Some(since) = self.behind.take_if(|_| durable >= self.seen) {
-            let (start, waits) = self.slow.unwrap_or((since, 0));
-            self.slow = (now - since >= SLOW).then_some((start, waits + 1));
+            self.count_wait(since, now);
         }
         if self.behind.is_none() && committed > self.seen {
             self.seen = committed;
             self.behind = (committed > durable).then_some(now);
-            self.slow = self.slow.filter(|_| committed > durable);
+            if committed <= durable {
+                self.count_wait(now, now);
+            }
         }
         let patient =
             self.gave_way.is_some_and(|(at, times)| now < at + PATIENCE * (1 << times.min(6)));
@@ -84,6 +85,13 @@ impl DiskWatch {
         let stuck = self.stuck.is_some_and(|since| now - since >= STUCK);
         ((self.is_unfit || slow || stuck) && !patient)
             || self.behind.is_some_and(|since| now - since >= STALLED)
+    }
+
+    /// A slow disk has a quick sync now and then, so that only shortens a run of slow ones.
+    fn count_wait(&mut self, since: Duration, now: Duration) {
+        let (start, waits) = self.slow.unwrap_or((since, 0));
+        let waits = if now - since >= SLOW { waits + 1 } else { waits / 2 };
+        self.slow = (waits > 0).then_some((start, waits));
     }
 
     fn give_way(&mut self, now: Duration) {

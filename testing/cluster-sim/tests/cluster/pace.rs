@@ -216,6 +216,17 @@ fn a_leader_with_a_slow_full_or_failing_disk_gives_way() {
     }
 }
 
+/// Its delays are random, so a sync is quick now and then.
+#[test]
+fn a_leader_whose_disk_is_unevenly_slow_gives_way_as_soon() {
+    for seed in 0..40 {
+        let (mut cluster, [leader, ..]) = loaded(seed);
+        cluster.slow_down(leader, ms(30));
+        let has_heir = |it: &Cluster| it.leader().is_some_and(|it| it != leader);
+        assert!(cluster.run_until(ms(3000), has_heir), "seed {seed}");
+    }
+}
+
 /// Another program takes whatever the leader frees, so only a handover helps.
 #[test]
 fn a_leader_whose_disk_stays_under_its_floor_gives_way_within_100_ms() {
