@@ -45,6 +45,7 @@ before its promotion, that it stays until its demotion is saved, that lists are 
   promote. A recovery now reads the list first, and a leader that is outranked stands down.
 - **"A leader knows whether it is listed."** After `add-catalogue --recreate` each still thought so for up to 10 s, and the command returned with an empty catalogue. The test on real processes found that.
 - **"A growth's first leader lists it soon enough."** A power cut in that millisecond left a sole voter with no list. A lone node now lists itself first.
+- **"So does a new partition's."** Two storms in about 3,000 seeds cut the power and damaged a disk before its first list, and needed an operator. A partition now forms until it is listed.
 - **"A partition that is still forming has nothing to lose."** A seed forms for as long as its copy takes, and a snapshot from then is as old a disk as any.
   So it is in doubt too, and the command that creates it counts as the operator's word.
 

@@ -115,6 +115,7 @@ fn a_list_must_be_fenced_and_keep_a_voter_until_its_demotion_is_saved() {
         let mut partition = Partition::new(3, 1, with_catalogue(bounds));
         let take = |state: State, step| partition.next_state(&state, step).unwrap();
         partition.start = steps.concat().into_iter().fold(partition.start.clone(), take);
+        partition.down = !partition.start.listed.0;
         assert_eq!(partition.clone().explore(THREADS).failure, None);
         partition.weakening = Some(weakening);
         assert!(partition.explore(THREADS).failure.is_some(), "{weakening:?} did no harm");

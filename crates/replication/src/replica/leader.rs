@@ -212,6 +212,11 @@ impl Replica {
         }
         // An empty disk may vote in a partition that is forming, so that must end before any commit.
         if self.membership.forming {
+            // From then on, the lack of a list would no longer show that the partition is new.
+            self.list_voters(None);
+            if self.membership.catalogued && !self.is_listed() {
+                return;
+            }
             let formed = Membership { forming: false, ..self.membership.clone() };
             let entry = Entry { context: formed.encode(), ..Entry::default() };
             assert!(self.raft.append_entry(&mut [entry]), "Raft was given no limit");

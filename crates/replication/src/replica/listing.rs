@@ -48,7 +48,7 @@ impl Replica {
         self.membership.catalogued || self.config.process.catalogue().is_some()
     }
 
-    fn is_listed(&self) -> bool {
+    pub(super) fn is_listed(&self) -> bool {
         let Inquiry { offer, catalogue, .. } = &self.inquiry;
         offer.is_some()
             && self.inquiry.list() == offer.as_ref()
@@ -87,9 +87,9 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             // A trial from before a long wait says nothing of the voters' disks now.
             leader.trial.take_if(|_| was_down);
-            // It could never promote a node. This may be all that it hears of a forced recovery.
-            if list.saved.term > self.raft.term {
-                self.stand_down(list.saved.term);
+            // One that is outranked could never promote a node. This may be all that it hears of a forced recovery.
+            if self.inquiry.offer.as_ref() != Some(list) {
+                self.stand_down(list.saved.term.max(self.raft.term));
             }
             return;
         }
@@ -137,7 +137,7 @@ impl Replica {
                 voters: voters.cloned().collect(),
                 removed: self.membership.removed.clone(),
             };
-            assert_eq!(offer.saved.term, self.raft.term, "a leader lists only once it serves");
+            assert_eq!(offer.saved.term, self.raft.term, "its first entry is saved");
             self.inquiry.end();
             (self.inquiry.offer, self.inquiry.catalogue) = (Some(offer), catalogue);
         }

@@ -144,7 +144,9 @@ impl Replica {
         let seats = self.membership.seats.iter().filter(|it| it.votes() && it.id() != self.me());
         let behind = seats.filter(|seat| self.matched(seat.id()) < first_index);
         let behind: Vec<_> = behind.map(|seat| seat.member.to_string()).collect();
-        if self.raft.raft_log.committed >= first_index || behind.is_empty() {
+        if self.membership.forming && self.inquiry.answer.is_some() {
+            return format!("the partition is new and must be listed, but {}", self.why_no_list());
+        } else if self.raft.raft_log.committed >= first_index || behind.is_empty() {
             return "leadership is changing hands".into();
         }
         format!("it has been elected, and waits for {} to catch up", behind.join(" or "))

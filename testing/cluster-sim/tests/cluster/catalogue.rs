@@ -70,6 +70,18 @@ fn a_blank_vote_waits_until_it_is_back() {
 }
 
 #[test]
+fn a_new_partition_is_listed_before_it_serves_and_needs_no_operator_until_then() {
+    let mut cluster = Cluster::new(10);
+    catalogue(&mut cluster).is_down = true;
+    (0..3).for_each(|node| cluster.start(node));
+    let refusal = cluster.request(0, Request::Create(cluster.members())).unwrap_err();
+    assert!(refusal.to_string().contains("the catalogue does not answer"), "{refusal}");
+    lose_power(&mut cluster, Some(0));
+    catalogue(&mut cluster).is_down = false;
+    cluster.finish();
+}
+
+#[test]
 fn with_none_a_blank_vote_waits_to_be_confirmed_each_time() {
     let (mut cluster, _) = without_catalogue(3);
     lose_power(&mut cluster, None);
