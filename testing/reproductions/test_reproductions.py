@@ -21,25 +21,40 @@ class Fault(Exception):
 
 
 def pytest_generate_tests(metafunc):
-    def case(script):
+    def case(script, *args):
         if script not in OPEN:
-            return script
+            return pytest.param(script, args, id="-".join([script, *args]))
         is_sure = script not in BUGS["races"]
         return pytest.param(
-            script, marks=pytest.mark.xfail(reason=OPEN[script], raises=Fault, strict=is_sure)
+            script,
+            args,
+            id=script,
+            marks=pytest.mark.xfail(reason=OPEN[script], raises=Fault, strict=is_sure),
         )
 
     if "script" in metafunc.fixturenames:
         is_every = metafunc.config.getoption("--every-script")
         chosen = [it for it in SCRIPTS if is_every or it in OPEN or it in BUGS["fixed"]]
-        metafunc.parametrize("script", [case(it) for it in chosen])
+        twins = [it for it in chosen if "settle_doubts(" in (HERE / f"{it}.py").read_text()]
+        cases = [case(it) for it in chosen] + [case(it, "no-catalogue") for it in twins]
+        metafunc.parametrize(("script", "args"), cases)
 
 
-def test_script(script):
+def test_script(script, args):
     # A mount that other processes can see stays alive in their copies of the namespace.
     private = ["unshare", "--mount", "--propagation", "private"]
     done = subprocess.run(
-        ["timeout", "-k", "10", "900", *private, sys.executable, "-B", HERE / f"{script}.py"],
+        [
+            "timeout",
+            "-k",
+            "10",
+            "900",
+            *private,
+            sys.executable,
+            "-B",
+            HERE / f"{script}.py",
+            *args,
+        ],
         cwd=REPOSITORY,
         env=os.environ | {"PYTHONPATH": str(HERE)},
         stdin=subprocess.DEVNULL,

@@ -4,16 +4,18 @@ come back by itself.
 
 import time
 
-from rig import Cluster, call, run, verdict
+from rig import Cluster, call, run, settle_doubts, verdict
 
 cluster = Cluster(shards=16).form()
+settle_doubts(cluster.addr)
 run("put", "--addr", cluster.addr, "--shard", 1, "k", "v")
 time.sleep(1)
 cluster.stop(0, 1, 2)
-file = max(cluster.dirs[2].glob("manifests/*.manifest"))
-data = bytearray(file.read_bytes())
-data[20] ^= 1
-file.write_bytes(data)
+newest = max(cluster.dirs[2].glob("manifests/*.manifest"))
+for file in newest.parent.glob(f"{newest.name}*"):  # Its twin too.
+    data = bytearray(file.read_bytes())
+    data[20] ^= 1
+    file.write_bytes(data)
 cluster.start(0, 1, 2)
 began = time.monotonic()
 if call("put", "--addr", cluster.addr, "--timeout", "40s", "--shard", 1, "other", "v").returncode:

@@ -1,4 +1,4 @@
-"""An old disk that led alone for a moment should count as an empty disk in the next election, so
+"""An old disk that has started alone should cast no trusted vote in the next election, so
 that the partition waits for the member that holds its last commits.
 
 A snapshot is taken in a growth, and the first node restarts a few times before that ends. Later B
@@ -16,6 +16,7 @@ import time
 from rig import (
     TMP,
     call,
+    confirm,
     fill,
     free_addrs,
     kill,
@@ -24,6 +25,7 @@ from rig import (
     parse,
     put,
     run,
+    settle_doubts,
     spawn,
     stop,
     system,
@@ -55,6 +57,7 @@ def puts(addr, key):
 )
 a = start(0)
 run("cluster", "init", TMP / "t.toml")
+settle_doubts(addrs[0], "c", operator=False)
 fill(addrs[0], list(range(1000)), 8)
 slow = [start(n, "--fetch-rate", "1MiB") for n in (1, 2)]
 growth = spawn("cluster", "add-replicas", "--addr", addrs[0], f"z1={addrs[1]}", f"z2={addrs[2]}")
@@ -66,10 +69,12 @@ a.send_signal(signal.SIGSTOP)  # a volume's snapshot is of one instant
 time.sleep(0.2)
 system("cp", "-a", dirs[0], TMP / "snapshot")
 a.send_signal(signal.SIGCONT)
-# Each start of a sole voter skips up to 1,023 terms. After one, the fault comes every other time.
+# The true partition comes to have a later term than the snapshot would take.
 for _ in range(5):
     stop(a)
     a = start(0)
+    if "no-catalogue" in sys.argv:
+        confirm(addrs[0])
     need(within(20, lambda: puts(addrs[0], "k").returncode == 0), "A did not lead again")
 b, c = start(1), start(2)
 need(within(60, healthy, 0.3), "it did not grow")

@@ -1,5 +1,4 @@
-"""An old disk that says "sole voter" should listen for its peers before it leads, also if it names
-no learner.
+"""An old disk that says "sole voter" should not lead, also if it names no learner.
 
 A growth is abandoned, the disk is copied, and the node grows for good. The copy is then put back.
 Nothing is cut off or paused. The control copies the disk before the growth is abandoned, while it
@@ -12,7 +11,22 @@ import subprocess
 import sys
 import time
 
-from rig import TMP, call, fill, free_addrs, kill, need, run, spawn, stop, system, verdict, within
+from rig import (
+    TMP,
+    call,
+    confirm,
+    fill,
+    free_addrs,
+    kill,
+    need,
+    run,
+    settle_doubts,
+    spawn,
+    stop,
+    system,
+    verdict,
+    within,
+)
 
 addrs = free_addrs(5)
 dirs = [TMP / f"n{n}" for n in range(5)]
@@ -27,6 +41,7 @@ def start(n):
 )
 first = start(0)
 run("cluster", "init", TMP / "t.toml")
+settle_doubts(addrs[0], "c", operator=False)
 fill(addrs[0], list(range(1500)), 8)
 run("put", "--addr", addrs[0], "--shard", 0, "k", "old")
 slow = [
@@ -52,6 +67,8 @@ if "control" not in sys.argv:
 stop(first)
 system("cp", "-a", dirs[0], TMP / "snapshot")
 first = start(0)
+if "no-catalogue" in sys.argv:
+    confirm(addrs[0])
 run("put", "--addr", addrs[0], "--shard", 0, "k", "new")
 if "control" in sys.argv:
     abandon()

@@ -13,7 +13,20 @@ import struct
 import sys
 import time
 
-from rig import TMP, Cluster, call, lines, need, put, run, spawn, system, verdict, within
+from rig import (
+    TMP,
+    Cluster,
+    call,
+    lines,
+    need,
+    put,
+    run,
+    settle_doubts,
+    spawn,
+    system,
+    verdict,
+    within,
+)
 
 AHEAD = 40 * 86400
 system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
@@ -34,6 +47,7 @@ machine = (
 )
 
 c = Cluster().form()
+settle_doubts(c.addr)
 run("retention", "set", "--addr", c.addr, "--keys", "c/*/m/", "--after", "30d")
 run(
     "apply",

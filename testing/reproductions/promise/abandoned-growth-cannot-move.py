@@ -9,7 +9,7 @@ empty commit since.
 import shutil
 import sys
 
-from rig import TMP, call, free_addrs, kill, need, run, spawn, stop, verdict, within
+from rig import TMP, call, free_addrs, kill, need, run, settle_doubts, spawn, stop, verdict, within
 
 old, other, one, two, new = addrs = free_addrs(5)
 dirs = {addr: TMP / f"n{n}" for n, addr in enumerate(addrs)}
@@ -25,6 +25,7 @@ nodes = {addr: start(addr) for addr in (old, other, one, two)}
     f'[[partition]]\nnodes = ["{old}"]\n[[partition]]\nnodes = ["{other}"]\n'
 )
 run("cluster", "init", TMP / "topology.toml")
+settle_doubts(old)
 run("put", "--addr", old, "--shard", 1, "k", "v")
 if "control" not in sys.argv:
     growth = spawn("cluster", "add-replicas", "--addr", old, f"z1={one}", f"z2={two}")

@@ -12,6 +12,7 @@ import time
 from rig import (
     TMP,
     call,
+    confirm,
     fill,
     free_addrs,
     kill,
@@ -67,7 +68,9 @@ stop(node)
 
 
 def start():
-    return serve(store, "--fsync-delay", "5ms", listen=addr)[0]
+    node = spawn("serve", "--dir", store, "--fsync-delay", "5ms", "--listen", addr)
+    confirm(addr)
+    return node
 
 
 node, unanswered = start(), []

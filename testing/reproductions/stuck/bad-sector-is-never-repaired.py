@@ -9,9 +9,23 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import TMP, Cluster, call, cleanup, fill, kill, need, run, spawn, verdict, within
+from rig import (
+    TMP,
+    Cluster,
+    call,
+    cleanup,
+    fill,
+    kill,
+    need,
+    run,
+    settle_doubts,
+    spawn,
+    verdict,
+    within,
+)
 
 cluster = Cluster("--memory", "16MiB").form()
+settle_doubts(cluster.addr)
 fill(cluster.addr, list(range(400)), 8)
 run("compact", "--addr", cluster.addr)
 need(within(30, cluster.healthy), "not healthy")

@@ -16,11 +16,12 @@ import subprocess
 import sys
 import time
 
-from rig import TMP, Cluster, call, need, parse, spawn, system, verdict, within
+from rig import TMP, Cluster, call, need, parse, settle_doubts, spawn, system, verdict, within
 
 system("ip", "link", "set", "lo", "up")
 GROUP = 4242  # plus its number, marks a node's sockets
 cluster = Cluster().form()
+settle_doubts(cluster.addr)
 addrs = cluster.addrs
 
 

@@ -9,7 +9,7 @@ import sys
 
 from rig import TMP, call, cleanup, free_addrs, kill, need, run, serve, spawn, stop, verdict, within
 
-node, addr = serve(TMP / "n0", "--shards", 4)
+node, addr = serve(TMP / "n0", "--shards", 4, "--fsync-delay", "100ms")
 others = free_addrs(2)
 for n, other in enumerate(others, 1):
     (TMP / f"n{n}").mkdir()

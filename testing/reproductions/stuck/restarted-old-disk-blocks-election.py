@@ -1,8 +1,8 @@
-"""An old disk that led alone for a moment, and saved nothing, should not stop two members that hold
+"""An old disk that has run alone for a while should not stop two members that hold
 every commit, also if its node restarts before they are up.
 
 A snapshot from the middle of a growth is put back while all three machines are off. That machine
-boots first, elects itself, is killed and starts again. Then the others boot. No client writes. In
+boots first, must not lead, is killed and starts again. Then the others boot. No client writes. In
 the control it is not killed.
 """
 
@@ -24,6 +24,7 @@ from rig import (
     parse,
     put,
     run,
+    settle_doubts,
     spawn,
     stop,
     system,
@@ -55,6 +56,7 @@ def start(n, *flags):
 grow = ("cluster", "add-replicas", "--addr", addrs[0], f"z1={addrs[1]}", f"z2={addrs[2]}")
 first = start(0)
 run("cluster", "init", TMP / "t.toml")
+settle_doubts(addrs[0], "c", operator=False)
 fill(addrs[0], list(range(1500)), 8)
 slow = [start(n, "--fetch-rate", "1MiB") for n in (1, 2)]
 growth = spawn(*grow)
@@ -94,11 +96,8 @@ for it in nodes:
 shutil.rmtree(dirs[0])
 system("cp", "-a", TMP / "snapshot", dirs[0])
 old = start(0)
-need(
-    within(20, lambda: '"leader"' in call("status", "--addr", addrs[0], "--timeout", "1s").stdout),
-    "it did not lead",
-)
-time.sleep(float(os.environ.get("LEADS_FOR", 0)))
+if within(20, lambda: '"leader"' in call("status", "--addr", addrs[0], "--timeout", "1s").stdout):
+    verdict(False, "the old disk has elected itself")
 if "control" not in sys.argv:
     (stop if "clean" in sys.argv else kill)(old)
     start(0)

@@ -1,7 +1,8 @@
 """A member that missed a replacement should leave the replaced machine alone (291, 294; P65).
 
 It comes back while the partition's other nodes are paused. The replaced machine is by then a blank
-spare, or with `store` serves a store of its own. With `control` nothing is paused.
+spare, or with `store` serves a store of its own. With `control` nothing is paused. With no
+catalogue such a store is closed, since nothing can show that it is not a member's.
 """
 
 import shutil
@@ -9,9 +10,10 @@ import signal
 import sys
 import time
 
-from rig import TMP, Cluster, call, run, serve, verdict, within
+from rig import TMP, Cluster, call, run, serve, settle_doubts, verdict, within
 
 cluster = Cluster(spares=2).form()
+settle_doubts(cluster.addr, operator=False)
 cluster.kill(2)
 for old, new in ((2, 3), (1, 4)):
     run("cluster", "replace", cluster.addrs[old], cluster.addrs[new], "--addr", cluster.addrs[0])

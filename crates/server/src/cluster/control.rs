@@ -140,8 +140,7 @@ impl Cluster for Service {
     async fn confirm(&self, request: Request<pb::ConfirmRequest>) -> Answer {
         let seat = self.0.seat()?;
         seat::check(seat, &Seat { id: request.get_ref().id, ..seat.clone() })?;
-        if seat.lone && self.0.inbox().is_err() {
-            self.0.confirmed.notify_waiters();
+        if self.0.confirm.lock().take().is_some_and(|lone| lone.send(()).is_ok()) {
             return Ok(Response::new(Done {}));
         }
         self.request(replication::Request::Confirm).await

@@ -33,8 +33,10 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         None => {
             let cleared = async {
                 gossip::make_known(shared, seat, host_of(seat)).await;
+                let (confirm, confirmed) = tokio::sync::oneshot::channel();
+                *shared.confirm.lock() = Some(confirm);
                 tokio::select! {
-                    () = shared.confirmed.notified() => Ok(()),
+                    Ok(()) = confirmed => Ok(()),
                     checked = await_catalogue(shared, seat) => checked,
                 }
             };
@@ -146,6 +148,8 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
     let pb::GrowRequest { cluster, lone, new } = request;
     let pb::Host { id, addr, zone } = lone.ok_or(Malformed("a growth names the lone node"))?;
     let new: Vec<_> = new.into_iter().map(member).collect();
+    // A rerun that saw a node in no cluster would draw another cluster for it.
+    let founding = shared.founding.write().await;
     let seating = shared.seating.lock().await;
     let store = unenrolled_store(&shared);
     if let Some(store) = store.as_ref().filter(|_| !shared.seat.initialized()) {
@@ -154,6 +158,7 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
         seat::found_on(&shared, &mut seat, (store.info(), store.info().epoch)).await?;
         found_cluster(&shared, seat).await?;
     }
+    drop(founding);
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, id, ..seat.clone() })?;
     let Some(store) = store else {
@@ -165,6 +170,8 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
     let me = member(host_of(seat));
     blocking(move || Replica::enrol(&store, me, &new)).await.map_err(status_of)?;
     let _ = shared.enrolled.set(());
+    // A rerun that waits for `seating` must then find the new members.
+    let _ = shared.view.subscribe().wait_for(|view| !view.is_alone()).await;
     Ok(())
 }
 

@@ -50,7 +50,7 @@ use shardroot_wire::Tls;
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
 use shardroot_wire::pb::{self, Hello, Role, Seat};
-use tokio::sync::{Mutex, Notify, RwLock, SetOnce, watch};
+use tokio::sync::{Mutex, RwLock, SetOnce, oneshot, watch};
 use tonic::Status;
 use tonic::service::RoutesBuilder;
 use tonic::transport::Channel;
@@ -96,7 +96,7 @@ struct Shared {
     /// Set once a lone store is ready for a replica to adopt it.
     enrolled: SetOnce<()>,
     /// Wakes a lone node that waits for the catalogue, when an operator answers for it.
-    confirmed: Notify,
+    confirm: parking_lot::Mutex<Option<oneshot::Sender<()>>>,
     /// Why a store in no cluster is no longer served. The process stays, since a supervisor would
     /// start it again, and it would serve until the next call.
     outgrown: SetOnce<String>,
@@ -140,7 +140,7 @@ impl Member {
             seating: Mutex::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
-            confirmed: Notify::new(),
+            confirm: parking_lot::Mutex::default(),
             outgrown: SetOnce::new(),
             process: Process::new((env.random)()),
             restoring: restore::Restoring::default(),

@@ -5,9 +5,10 @@ use std::fs;
 use serde_json::Value;
 use shardroot_server::cluster::seat_of;
 
+use super::backups::{put_and_back_up, scheduled};
 use super::growth::add_replicas;
 use super::rig::{CATALOGUE, Rig, copy_dir, faults, reports};
-use crate::support::{Call, eventually};
+use crate::support::{Call, Cluster, Signal, eventually, shardroot};
 
 /// A restart of all that comes with a lost disk.
 fn lose_power_and_a_disk(rig: &mut Rig, machines: [usize; 3]) {
@@ -181,4 +182,42 @@ fn init_makes_a_catalogue_that_is_no_partition() {
     let status = rig.healthy();
     let count = |field: &str| status[field].as_array().unwrap().len();
     assert_eq!((count("partitions"), count("catalogue")), (2, 3));
+}
+
+#[test]
+fn a_restore_goes_on_with_the_catalogue_or_makes_it_again() {
+    let all = tempfile::tempdir().unwrap();
+    let mut rig = scheduled(3, all.path());
+    rig.init(1, 3).run().success();
+    rig.add_catalogue();
+    for lost in [vec![0, 1, 2], [[0, 1, 2], CATALOGUE].concat()] {
+        put_and_back_up(&rig, 0, 0, "kept", all.path());
+        lost.iter().for_each(|&machine| rig.destroy(machine));
+        rig.start_all(lost);
+        let restore = shardroot(["cluster", "restore", "--take-over", "--from"]).args([all.path()]);
+        assert_eq!(restore.run().success().last()["partition"], "catalogue");
+        rig.healthy();
+        lose_power_and_a_disk(&mut rig, [0, 1, 2]);
+        assert_eq!(rig.get(0, 0), "kept");
+    }
+    assert!(!all.path().join(format!("partition-{}", u32::MAX)).exists());
+}
+
+#[test]
+fn cluster_up_runs_a_catalogue_apart_and_brings_it_back() {
+    for replicas in [1, 3] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut cluster = Cluster::start(&dir, 1, replicas, &["--catalogue", "--shards=8"]);
+        assert_eq!(cluster.nodes.len(), replicas as usize);
+        cluster.call(["put", "--shard=1", "k", "v"]).run().success();
+        assert!(cluster.process.stop(Signal::TERM).success());
+        if replicas == 3 {
+            fs::remove_dir_all(cluster.nodes[0]["dir"].as_str().unwrap()).unwrap();
+        }
+        let again = Cluster::start(&dir, 1, replicas, &[]);
+        assert_eq!(again.call(["get", "--shard=1", "k"]).run().success().last()["value"], "v");
+        assert!(
+            again.call(["cluster", "status"]).run().success().last()["catalogue"][2].is_object()
+        );
+    }
 }
