@@ -8,6 +8,8 @@
 //! `VERSION-lone` has one lone store, both `crashed` and then `closed`, with its `backups`.
 //! `0.2.0-pinned` has a closed `store` whose history has a gap behind a reader's pin.
 //! `archive_release.py` makes these three kinds.
+//! `0.3.0-busy` has a `store` that the release's library wrote on a simulated disk, which lost power.
+//! Its manifest has long lists of tables, and unsynced logs whose bytes are gone.
 //! `0.1.0-clients` has a lone store and its backup, whose requests have identities of the clients' own form.
 //! That release's `apply` knew no `since`, and was given them without it.
 

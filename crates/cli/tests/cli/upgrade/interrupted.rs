@@ -15,12 +15,6 @@ fn options() -> Options {
     Options { history: Some(1 << 30), ..Options::default() }
 }
 
-fn machine_with(world: &World, disk: SimDisk) -> Machine {
-    let machine = world.machine();
-    machine.swap_disk(disk);
-    machine
-}
-
 fn disk_with(archive: &str, store: &str) -> SimDisk {
     let (released, machine) = (Released::unpack(archive), World::new(1).machine());
     let disk = machine.disk();
@@ -47,7 +41,7 @@ fn assert_sound(machine: &Machine, when: &str) {
 
 /// The disk before each call of `run` that may change it, and at the end.
 fn states_during(disk: &SimDisk, run: impl Fn(shardroot_store::env::Env)) -> Vec<SimDisk> {
-    let machine = machine_with(&World::new(2), disk.copy());
+    let machine = World::new(2).machine_with(disk.copy());
     let (process, states) = (machine.process(), Arc::<Mutex<Vec<SimDisk>>>::default());
     let (disk, seen) = (machine.disk(), states.clone());
     process.set_hook(move |call| {
@@ -66,14 +60,15 @@ fn states_during(disk: &SimDisk, run: impl Fn(shardroot_store::env::Env)) -> Vec
 
 #[test]
 fn a_power_loss_at_any_step_of_the_upgrade_loses_nothing() {
-    for release in RELEASES {
-        let (world, disk) = (World::new(3), disk_with(&format!("{release}-lone"), "crashed"));
+    let lone = RELEASES.map(|release| (format!("{release}-lone"), "crashed"));
+    for (ref release, store) in lone.into_iter().chain([("0.3.0-busy".into(), "store")]) {
+        let (world, disk) = (World::new(3), disk_with(release, store));
         let open = |machine: &Machine| Store::open_in(machine.process().env(), options()).unwrap();
-        let whole = open(&machine_with(&world, disk.copy()));
+        let whole = open(&world.machine_with(disk.copy()));
         let expected = (whole.head(), contents(&whole));
         for state in states_during(&disk, |env| drop(Store::open_in(env, options()).unwrap())) {
             for survival in [Survival::Nothing, Survival::Random, Survival::Everything] {
-                let machine = machine_with(&world, state.copy());
+                let machine = world.machine_with(state.copy());
                 machine.disk().power_loss(survival);
                 let store = open(&machine);
                 assert!((store.head(), contents(&store)) == expected);
@@ -85,13 +80,27 @@ fn a_power_loss_at_any_step_of_the_upgrade_loses_nothing() {
 }
 
 #[test]
+fn long_lists_of_tables_and_unsynced_logs_are_read() {
+    let world = World::new(6);
+    let machine = world.machine_with(disk_with("0.3.0-busy", "store"));
+    let store = Store::open_in(machine.process().env(), options()).unwrap();
+    let root = "db68bdbe301ea573795fe9fed2d85449d5636e704aa41463465822aa13b1e15b";
+    assert_eq!(store.head().root.to_string(), root);
+    // Each of its 336 commits put a new key, and added 1 to one of 12 counters.
+    let (counters, keys): (Vec<_>, Vec<_>) =
+        contents(&store).into_iter().partition(|it| it.key == "n");
+    assert_eq!(keys.len(), 336);
+    assert!(counters.iter().map(|it| &it.value).eq(["28"; 12]));
+}
+
+#[test]
 fn a_full_disk_is_upgraded_from_its_reserve_and_takes_deletes() {
     for (release, state) in RELEASES.iter().flat_map(|it| [(it, "crashed"), (it, "closed")]) {
         let (world, disk) = (World::new(4), disk_with(&format!("{release}-lone"), state));
         // The archives leave it out, for their size.
         disk.write("reserve", &vec![1; 2 << 20]);
         disk.set_free(0);
-        let machine = machine_with(&world, disk);
+        let machine = world.machine_with(disk);
         let store = Store::open_in(machine.process().env(), options()).unwrap();
         assert!(store.get(0, "unread").unwrap().is_some());
         store.commit(Commit::new().delete(0, "unread")).unwrap();
@@ -108,6 +117,6 @@ fn a_gap_that_a_release_left_for_a_pin_is_no_damage_at_any_step_of_the_upgrade()
     let replica =
         states_during(&disk, |env| drop(Store::open_replica(env, options(), drop).unwrap()));
     for (step, state) in lone.into_iter().chain(replica).enumerate() {
-        assert_sound(&machine_with(&World::new(5), state), &format!("step {step}"));
+        assert_sound(&World::new(5).machine_with(state), &format!("step {step}"));
     }
 }
