@@ -25,5 +25,8 @@ bytes, and there is one encoder.
 
 - Raising the version alone would have ignored every lease in silence, and stopped reading format 2.
 - The upgrade copied a manifest without its list of unsynced logs, since format 1 had none.
+- On three full disks whose reserves another program had taken, an upgraded partition could not be read, where 0.3.0 could. An election needs a
+  record, and that needed every page written again. Only a run of the real programs showed it. Now the manifest can go first, out of the ballast.
+  Earlier releases have none, so their partitions wait for room.
 
 Bugs 89 and 245 stay. Format 1 never stored what they need, so no conversion can supply it.

@@ -2,7 +2,8 @@
 every commit that was answered, apply each other one once, and be refused by that release.
 
 With `full` the three disks fill first, and must then take a delete. With `full taken` another program
-has also got their reserves, and they must be read. The release is SHARDROOT_RELEASED.
+has also got their reserves, and they must be read, which needs the ballast of 0.3.0. The release
+is SHARDROOT_RELEASED.
 """
 
 import contextlib
@@ -54,7 +55,9 @@ for filler in fillers:
     filler.unlink()
 if is_full:
     everything = [{"op": "delete_range", "shard": n, "start": "", "end": None} for n in range(8)]
-    run("apply", "--addr", cluster.addr, stdin=lines([{"ops": everything}]))
+    apply, delete = ("apply", "--addr", cluster.addr), lines([{"ops": everything}])
+    if not within(30 if fillers else 0, lambda: call(*apply, stdin=delete).returncode == 0, 1):
+        problems.append("a delete is refused")
     put_one = "put", "--addr", cluster.addr, "--shard", 0, "k", "v"
     if not within(120, lambda: call(*put_one).returncode == 0, 1):
         problems.append("commits did not resume")

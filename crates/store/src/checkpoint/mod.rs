@@ -103,8 +103,7 @@ impl Checkpointer {
     pub fn is_needed(&self) -> bool {
         let published = self.shared.published();
         let ledger = self.shared.ledger.lock();
-        !published.is_final(ledger.version, ledger.saved().index)
-            || published.check_upgraded().is_err()
+        !published.is_final(ledger.version, ledger.saved().index) || published.has_old_pages()
     }
 
     /// Commit-log bytes before the manifest in force that hold copies for the logs it left unsynced.

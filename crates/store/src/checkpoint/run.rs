@@ -116,7 +116,7 @@ impl Run {
     fn publish(&self) -> Result<Option<Manifest>> {
         let (shared, base) = (&self.checkpointer.shared, &self.base);
         let unchanged = base.is_final(self.version, self.vouched);
-        let is_upgraded = base.check_upgraded().is_ok();
+        let is_upgraded = !base.has_old_pages();
         if unchanged && if self.closed { base.manifest.closed } else { is_upgraded } {
             return Ok(None);
         }

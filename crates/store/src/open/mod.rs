@@ -91,7 +91,7 @@ pub(crate) fn open(
         replicated.then_some(votes_alone),
     )?;
     let joins = replicated && !layout.catalog.overview.replicated;
-    match upgrade::upgrade(&files, &mut layout) {
+    match upgrade::upgrade(&files, &space, &mut layout) {
         Err(error) if error.is_disk_full() && !joins => {
             tracing::warn!(%error, "commits are refused until there is room to upgrade the format");
         }

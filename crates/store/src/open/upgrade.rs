@@ -2,23 +2,24 @@
 
 use std::io::ErrorKind;
 
-use crate::Result;
 use crate::catalog::{Catalog, RuleChanges};
 use crate::disk::Files;
-use crate::format::manifest::Manifest;
+use crate::format::manifest::{Manifest, remove_twins};
 use crate::format::{Name, VERSION, entry};
 use crate::layout::Layout;
 use crate::log::adopt_gap;
 use crate::retention::RULES_SHARD;
 use crate::shared::Published;
+use crate::space::SpaceGuard;
+use crate::{Error, Result};
 
 /// Publishes the checkpoint in force again, in the current format, if it is in an older one.
 ///
 /// This comes before the first new record. An earlier release would take that record for a torn
 /// tail and drop it, whereas it refuses a newer manifest by name. Records, logs and tables stay as
-/// they are, and a crash leaves either manifest in force. If the disk is too full for this, the first
-/// checkpoint that has room does the same.
-pub(super) fn upgrade(files: &Files, layout: &mut Layout) -> Result<()> {
+/// they are, and a crash leaves either manifest in force. What a full disk leaves undone, the first
+/// checkpoint that has room does.
+pub(super) fn upgrade(files: &Files, space: &SpaceGuard, layout: &mut Layout) -> Result<()> {
     let old = &layout.manifest;
     if old.version == VERSION {
         return Ok(());
@@ -35,7 +36,20 @@ pub(super) fn upgrade(files: &Files, layout: &mut Layout) -> Result<()> {
     let (mut new, pages) = Manifest::first(&layout.checkpointed, old.generation + 1);
     (new.closed, new.vouched, new.next_table) = (old.closed, old.vouched, old.next_table);
     new.unsynced = old.unsynced.clone();
-    new.publish(files, pages)?;
+    let mut published = new.publish(files, pages);
+    // An election writes a record, so a replica is not even read until this is done. The manifest
+    // alone is small, and can keep the old pages.
+    while published.as_ref().is_err_and(Error::is_disk_full)
+        && Layout::newest_generation(files)? == old.generation
+        && (new.page_version == VERSION || space.relieve())
+    {
+        let Manifest { generation, overview, .. } = new;
+        remove_twins(files, Name::Pages(generation))?;
+        new = old.clone();
+        (new.version, new.generation, new.overview) = (VERSION, generation, overview);
+        published = new.publish_alone(files);
+    }
+    published?;
     tracing::info!(from = old.version, to = VERSION, "upgraded the store's format");
     layout.manifest = new;
     Ok(())
@@ -58,6 +72,11 @@ fn logged_rules(files: &Files, catalog: &Catalog) -> Option<RuleChanges> {
 }
 
 impl Published {
+    /// Whether the next checkpoint must write every page again, in the current format.
+    pub fn has_old_pages(&self) -> bool {
+        self.manifest.page_version < VERSION
+    }
+
     /// Fails while the manifest is in an older format, since no record may be written until then.
     pub fn check_upgraded(&self) -> Result<()> {
         let full =

@@ -117,7 +117,7 @@ impl SpaceGuard {
     }
 
     /// Frees some space for a write that has found none, and says whether it could.
-    fn relieve(&self) -> bool {
+    pub fn relieve(&self) -> bool {
         if self.reserve.size() == 0 {
             return self.ballast.as_ref().is_some_and(Ballast::shave);
         }

@@ -33,9 +33,11 @@ use crate::{Result, Root, limits};
 /// One generation of a store's checkpointed state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The format of its file and of all its pages.
+    /// The format of its file.
     #[serde(skip)]
     pub version: u32,
+    /// The format of all its pages. It is older only if an upgrade had no room to write them again.
+    pub page_version: u32,
     /// Counts up with each manifest. The highest in the directory is the one in force.
     pub generation: u64,
     /// The writer closed the store with this manifest, and every root had been returned.
@@ -97,7 +99,7 @@ impl Manifest {
         base: Option<(&Manifest, &Catalog)>,
         spent: BTreeSet<u64>,
     ) -> (Manifest, PageFile) {
-        assert!(base.is_none_or(|(base, _)| base.version == VERSION), "pages have one format");
+        assert!(base.is_none_or(|(base, _)| base.page_version == VERSION), "pages have one format");
         let mut file = PageFile::new(generation, spent);
         let old_shards =
             base.map(|(manifest, catalog)| (&manifest.shard_pages[..], &catalog.shards));
@@ -106,6 +108,7 @@ impl Manifest {
         let old_traces = base.map(Self::traces);
         let manifest = Manifest {
             version: VERSION,
+            page_version: VERSION,
             generation,
             closed: false,
             vouched: catalog.overview.position.index,
@@ -140,10 +143,15 @@ impl Manifest {
 
     /// Makes `pages` durable, and then this manifest. All that it counts as synced must be.
     pub fn publish(&self, files: &Files, pages: PageFile) -> Result<()> {
-        assert_eq!(self.version, VERSION, "only the current format is written");
         if !pages.is_empty() {
             pages.write(files)?;
         }
+        self.publish_alone(files)
+    }
+
+    /// As [`publish`](Self::publish), if it has no new page.
+    pub fn publish_alone(&self, files: &Files) -> Result<()> {
+        assert_eq!(self.version, VERSION, "only the current format is written");
         twins::publish(files, self.generation, &super::seal_versioned(self))
     }
 
@@ -151,8 +159,9 @@ impl Manifest {
     pub fn decode(bytes: &[u8], generation: u64) -> Result<Manifest> {
         let name = Name::Manifest(generation);
         let damaged = || name.damaged("it is not a whole manifest");
-        let (version, manifest) = super::read_sealed(name, bytes)?.ok_or_else(damaged)?;
-        let manifest = Manifest { version, ..manifest };
+        let (version, manifest) = super::read_sealed::<Self>(name, bytes)?.ok_or_else(damaged)?;
+        let page_version = version.min(manifest.page_version);
+        let manifest = Manifest { version, page_version, ..manifest };
         let sound = manifest.generation == generation
             && (1..=limits::SHARDS).contains(&manifest.overview.info.shards);
         sound.then_some(manifest).ok_or_else(damaged)
@@ -160,7 +169,7 @@ impl Manifest {
 
     /// Reads the catalog's pages. Those that `base` has too are shared with it, and not read.
     pub fn catalog(&self, files: &Files, base: Option<(&Manifest, &Catalog)>) -> Result<Catalog> {
-        let base = base.filter(|(base, _)| base.version == self.version);
+        let base = base.filter(|(base, _)| base.page_version == self.page_version);
         let mut catalog = Catalog::new(self.overview.clone());
         if (self.shard_pages.len(), self.client_pages.len())
             != (catalog.shards.len(), catalog.clients.pages().len())
@@ -171,16 +180,20 @@ impl Manifest {
         let old_shards = alike.as_ref().map(|(places, catalog)| (&places[..], &catalog.shards));
         let old_clients =
             base.map(|(manifest, catalog)| (&manifest.client_pages[..], catalog.clients.pages()));
-        catalog.shards = read_pages(files, self.version, &self.shard_pages, old_shards)?;
+        catalog.shards = read_pages(files, self.page_version, &self.shard_pages, old_shards)?;
         lists::read(files, self, base, &mut catalog)?;
         let last = catalog.shards.last().and_then(|page| page.as_ref()?.iter().last());
         if last.is_some_and(|(shard, _)| shard >= self.overview.info.shards) {
             return Err(Name::Manifest(self.generation).damaged("its pages have too many shards"));
         }
-        catalog.clients =
-            Clients::from_pages(read_pages(files, self.version, &self.client_pages, old_clients)?);
+        catalog.clients = Clients::from_pages(read_pages(
+            files,
+            self.page_version,
+            &self.client_pages,
+            old_clients,
+        )?);
         catalog.clients.traces.pages =
-            read_pages(files, self.version, &self.trace_pages, base.map(Self::traces))?;
+            read_pages(files, self.page_version, &self.trace_pages, base.map(Self::traces))?;
         Ok(catalog)
     }
 

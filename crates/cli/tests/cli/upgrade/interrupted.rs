@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use shardroot_sim::{CallKind, Fault, Machine, SimDisk, Survival, World};
-use shardroot_store::format::Dir;
+use shardroot_store::disk::Files;
+use shardroot_store::format::manifest::Manifest;
+use shardroot_store::format::{Dir, Name, VERSION};
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Item, Options, Scan, Store, audit};
 
@@ -106,6 +108,39 @@ fn a_full_disk_is_upgraded_from_its_reserve_and_takes_deletes() {
         store.commit(Commit::new().delete(0, "unread")).unwrap();
         world.run_for(Duration::from_secs(10));
         store.close().unwrap();
+        assert_sound(&machine, release);
+    }
+}
+
+#[test]
+fn with_no_room_for_pages_the_manifest_goes_first_and_records_can_follow() {
+    let lone = RELEASES.map(|release| (format!("{release}-lone"), "closed"));
+    for (ref release, store) in lone.into_iter().chain([("0.3.0-busy".into(), "store")]) {
+        let world = World::new(7);
+        let machine = world.machine_with(disk_with(release, store));
+        let open_cramped = || {
+            let process = machine.process();
+            process.set_hook(|call| match (call.kind, call.name()) {
+                (CallKind::Write, Some(Name::Pages(_))) => Fault::Full,
+                _ => Fault::None,
+            });
+            (Store::open_in(process.env(), options()).unwrap(), process)
+        };
+        let (store, _) = open_cramped();
+        let saved = store.commit(Commit::new().delete(0, "unread")).unwrap();
+        let expected = contents(&store);
+        world.run_for(Duration::from_secs(60));
+        machine.power_loss(Survival::Nothing);
+        assert_sound(&machine, release);
+
+        let (store, process) = open_cramped();
+        assert_eq!(store.commit(Commit::new()).unwrap().root, saved.root);
+        assert!(contents(&store) == expected);
+        process.clear_hook();
+        world.run_for(Duration::from_secs(120));
+        let files = Files::new(process.env().disk, 4);
+        let newest = Manifest::generations(&files).unwrap().pop().unwrap();
+        assert_eq!(Manifest::read(&files, newest).unwrap().page_version, VERSION);
         assert_sound(&machine, release);
     }
 }

@@ -127,7 +127,7 @@ pub(super) fn read(
         let places = match same.and_then(|old| old.places.get()) {
             Some(places) => places.clone(),
             None => {
-                let decode = |bytes: &[u8]| Places::decode_as(manifest.version, bytes);
+                let decode = |bytes: &[u8]| Places::decode_as(manifest.page_version, bytes);
                 Arc::new(directory.place.read(&directory.place.open(files)?, decode)?)
             }
         };
@@ -144,7 +144,7 @@ pub(super) fn read(
         }
     }
 
-    let decode = |bytes: &[u8]| TableSet::decode_as(manifest.version, bytes);
+    let decode = |bytes: &[u8]| TableSet::decode_as(manifest.page_version, bytes);
     unread.sort_by_key(|(place, ..)| (place.generation, place.offset));
     for lists in unread.chunk_by(|left, right| left.0.generation == right.0.generation) {
         let file = lists[0].0.open(files)?;

@@ -119,12 +119,12 @@ impl Manifest {
     /// Reads both twins of the manifest and of each page, and gives an error for each file that
     /// fails. It must have been written, or its [`catalog`](Self::catalog) read.
     pub fn check_twins(&self, files: &Files) -> Vec<Error> {
-        let count = if self.version < SINCE { 1 } else { 2 };
+        let count = |version| if version < SINCE { 1 } else { 2 };
         let read = |name| read_manifest(files, name, self.generation);
         let manifests = DRAFT.twins().into_iter().zip(Name::Manifest(self.generation).twins());
         // The draft first, since a live node may be about to rename it.
         let fault = |(draft, name)| read(draft).or_else(|_| read(name)).err();
-        let mut errors = Vec::from_iter(manifests.take(count).filter_map(fault));
+        let mut errors = Vec::from_iter(manifests.take(count(self.version)).filter_map(fault));
 
         let mut pages = Vec::from_iter(self.pages_and_lists());
         pages.sort_by_key(|page| (page.generation, page.offset));
@@ -133,7 +133,8 @@ impl Manifest {
                 let file = files.open(name, Mode::Read)?;
                 pages.iter().try_for_each(|page| page.read_in(&file, |_| Some(())))
             };
-            let names = Name::Pages(pages[0].generation).twins().into_iter().take(count);
+            let names =
+                Name::Pages(pages[0].generation).twins().into_iter().take(count(self.page_version));
             errors.extend(names.filter_map(|name| check(name).err()));
         }
         errors

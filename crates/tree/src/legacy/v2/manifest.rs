@@ -39,6 +39,7 @@ impl Upgrade<manifest::Manifest> for Manifest {
         let cohorts = self.unsynced.into_iter().map(cohort).collect();
         manifest::Manifest {
             version: 2,
+            page_version: 2,
             generation: self.generation,
             closed: self.closed,
             vouched: self.vouched,
