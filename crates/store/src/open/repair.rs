@@ -71,6 +71,7 @@ pub(super) fn repair(
     // A manifest is removed only after its successor's name is durable.
     let settled = layout.closed_cleanly() && Manifest::generations(files)?.len() == 1;
     if !settled {
+        layout.manifest.finish_publishing(files)?;
         // A killed writer's names may be only in the cache, and this run is about to rely on them.
         [Dir::Top, Dir::Commits, Dir::Manifests]
             .into_iter()

@@ -116,6 +116,19 @@ impl Manifest {
         or_if_damaged(either_twin(Name::Manifest(generation), read), || either_twin(DRAFT, read))
     }
 
+    /// Renames a draft that a crash left standing in for a twin, before a checkpoint writes over it.
+    pub fn finish_publishing(&self, files: &Files) -> Result<()> {
+        for (draft, name) in DRAFT.twins().into_iter().zip(Name::Manifest(self.generation).twins())
+        {
+            if matches!(files.size(name), Ok(None))
+                && read_manifest(files, draft, self.generation).is_ok()
+            {
+                files.rename(draft, name)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Reads both twins of the manifest and of each page, and gives an error for each file that
     /// fails. It must have been written, or its [`catalog`](Self::catalog) read.
     pub fn check_twins(&self, files: &Files) -> Vec<Error> {
