@@ -163,7 +163,9 @@ class Lanternpost:
             # The last key stays, emptied. It may have been moved here with a number above this
             # partition's `seq`, and `append` goes on from it only while it exists.
             last = entries[-1].key
-            client.commit(Commit().delete_range(shard, outbox, last).put(shard, last, ""))
+            clear = Commit().delete_range(shard, outbox, last).put(shard, last, "")
+            with suppress(Conflict):  # Another relay has come further.
+                client.commit(clear.if_present(shard, last))
 
     def deliver(self, source: int, target: int, entry: shardroot.Entry) -> None:
         """Applies an outbox entry once: the same commit moves the inbox mark past it."""

@@ -1,5 +1,7 @@
 # The Python client
 
+It is now a layer over the Rust client: see [One core](#one-core). The sections before that are about the client in pure Python that it replaced.
+
 **One logic, two drivers.** Wrapping asyncio in a thread for the blocking form complicates Ctrl-C and forks, and the reverse
 needs a thread for each call in flight. So each operation is a generator that yields calls and sleeps, and each form has
 a driver of about 20 lines. Only the public signatures stand twice, because their types differ.
@@ -46,3 +48,32 @@ our requests before a commit turns out unknown.
 But building the commit, its future and its task's wake-up stay in Python, and each answer would cross from a Tokio thread to the event
 loop. The wheel would be one for each platform, `pip install` from source would need Rust, and a Tokio runtime does not survive `fork`.
 The pure client also checks that the manual's steps for other languages are enough.
+
+## One core
+
+That estimate of 550 lines was wrong. After a round of fixes, about 1,650 of 2,700 repeated the Rust client under other rules, and some bugs were grpcio's own (156, 547). So the binding was built after all.
+`shardroot_client::hosted` has what any language needs: a thread, commits whose callers may leave, and errors sorted for a caller. `python/native` only converts values.
+
+| How a caller waits | Trouble |
+|---|---|
+| In Rust, without the GIL | Ctrl-C needs polling, and gevent stops |
+| Rust's thread calls into Python, as with `pyo3-async-runtimes` | It needs the GIL for each answer, also while the interpreter exits. Its one runtime does not survive a fork |
+| A pipe for each call | 2,000 greenlets would need 4,000 descriptors |
+| One queue and one pipe for each client, read by the event loop or by one Python thread | Chosen. A blocking call pays one more wake-up |
+
+Only the last was built. A child of a fork shares its parent's `epoll` set, so it leaks the inherited core and starts its own.
+
+| One lone node and the client on the same three cores of a busy machine, two runs each | Pure Python | On the Rust client |
+|---|---|---|
+| `bench.py`: sends a second | 30,300 and 27,800 | 47,500 and 48,800 |
+| Their p99, ms | 27 and 28 | 15 and 14 |
+| One blocking `get`, median µs | 335 and 423 | 325 and 238 |
+| One blocking `commit`, median µs | 1,195 and 1,180 | 768 and 815 |
+
+**A wrong guess.** One ordered stream seemed to give Python's order for nothing. But `Unknown` hands an identity out, and another client can run that commit while an earlier one is still undecided.
+`test_order.py` found it on both of its seeds. So a commit is now first sent only once those that were given up before it began are decided. The lane also takes a new name when it hands an identity out, which keeps that receipt.
+
+**What the old tests found in the Rust client.** It never connected over a round trip of 2 s. It stayed for good on a stream that a proxy had lost. It remembered a denial that was over, and gave up on a garbled answer. While streams kept ending within 25 ms, a timeout of 2 s took a minute. All five are mended.
+
+**What it costs.** A wheel for each platform, Rust to install from source, and no Windows. Commits share a stream, so a slow one holds up those behind it, and a lost stream is left only when a request has run out of time.
+The test of order runs on real processes, with some thousand commits where the model had tens of thousands.

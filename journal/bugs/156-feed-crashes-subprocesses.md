@@ -1,6 +1,6 @@
 # 156. Beside a Python feed, children of `subprocess.run(user=...)` crash
 
-Status: open
+Status: fixed
 Found by: a tester who followed other testers' leads
 
 **How it showed.** With grpcio 1.86.1, 120 to 149 of 500 children died of SIGABRT or SIGSEGV before their `exec`.
@@ -10,16 +10,10 @@ In 15 runs of the scripts of 99 and 100, which fork some thousand times each, th
 **Cause.** gRPC's own fork handlers start its threads in the child. Those that aborted said `ev_epoll1_linux.cc:1121 Check failed: next_worker->state
 == KICKED`, after "Other threads are currently calling into gRPC". No code of the client runs there, and `subprocess` runs no Python hooks.
 
-**Fix.** None. The parent's feed no longer skips commits because of it: see 100.
+**Fix.** The client no longer uses grpcio ([python-client](../python-client.md#one-core)). Nothing of it runs in a child that does not call it.
 
-**Test.** `stuck/feed-crashes-subprocesses` still exits 1.
+**Test.** `stuck/feed-crashes-subprocesses` holds, with 500 of 500 children, and so do the scripts of 99 and 100. `test_processes.py` also has children use and close their parent's client.
 
 **What failed.** gRPC's settings, with 500 children each: `-event_engine_fork` left 95 crashes. `GRPC_POLL_STRATEGY=poll` left 1, and so did turning
 off the event engine's client. `GRPC_ENABLE_FORK_SUPPORT=0` left none, but the finder saw it hang every new client in a forked child, which the manual
-allows, and it would change gRPC for the whole process. What is left is a transport without grpcio, which was not tried.
-
-**Cost.** None.
-
-Known issue: while a Python client has a call or a feed open, a child that its process forks can crash or hang, as with `subprocess` and `user=` or `preexec_fn=`. So can the process itself, rarely. Start such children with plain `subprocess` or `spawn`, or set `GRPC_ENABLE_FORK_SUPPORT=0` if no child makes a client.
-
-Expected to fail: stuck/feed-crashes-subprocesses
+allows, and it would change gRPC for the whole process.

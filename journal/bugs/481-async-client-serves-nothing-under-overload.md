@@ -1,6 +1,6 @@
 # 481. Under a lasting overload `AsyncClient` served nothing, and it is slow to recover from an outage
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the clients and connectors
 Last fix tried by: the tester of the clients' and backups' fixes, who read it and reran its script
 
@@ -18,8 +18,5 @@ second, as its control had.
 the calls that do so run short of time and leave more. To keep 15%, 25% or 50% of the timeout gave 20, 15 and 10 s, in one run each. That was not kept: it refuses commits in shorter
 outages too, which now fail none.
 
-**Cost.** A request that waits for a turn fails a second or more before its timeout.
-
-Known issue: After an outage longer than its `timeout`, an `AsyncClient` that makes about 1,000 commits a second may fail most of them for another half minute. Bound the commits that you have under way.
-
-Expected to fail: stuck/async-client-is-slow-after-an-outage (race)
+**The rest of the fix.** The client now sends through the Rust one ([python-client](../python-client.md#one-core)), which has no turns, and shuts out any number of commits in one stream. The first fix and its test
+are gone with that code. In `stuck/async-client-is-slow-after-an-outage`, 3,999 commits were saved and none failed.

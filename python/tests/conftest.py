@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -13,6 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import grpc
 import pytest
@@ -21,6 +23,10 @@ import shardroot
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 SHARDROOT = os.environ["SHARDROOT"]
+# How soon a client asks for the members again, and reads its certificates.
+ROUTE_SECONDS, RELOAD_SECONDS = 2, 1
+DIRECT = [("grpc.enable_http_proxy", 0), ("grpc.initial_reconnect_backoff_ms", 100)]
+ANY_PINGS = [("grpc.http2.max_ping_strikes", 0)]
 
 
 def eventually(check, seconds=60):
@@ -48,9 +54,9 @@ def free_addr():
 
 def serve_proxy(handler, node, threads):
     """The body of a fixture that serves `handler`, made from a channel to `node`."""
-    with grpc.insecure_channel(node.addr, [("grpc.enable_http_proxy", 0)]) as channel:
+    with grpc.insecure_channel(node.addr, DIRECT) as channel:
         proxy = handler(channel)
-        server = grpc.server(ThreadPoolExecutor(threads), [proxy])
+        server = grpc.server(ThreadPoolExecutor(threads), [proxy], options=ANY_PINGS)
         proxy.addr = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
         server.start()
         yield proxy
@@ -60,21 +66,24 @@ def serve_proxy(handler, node, threads):
 class Processes(ExitStack):
     """Starts processes, and stops them when the test ends."""
 
-    def start(self, argv):
-        process = self.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE, text=True))
+    def start(self, argv, stdin=None):
+        process = self.enter_context(
+            subprocess.Popen(argv, stdin=stdin, stdout=subprocess.PIPE, text=True)
+        )
         self.callback(process.terminate)
         self.callback(process.send_signal, signal.SIGCONT)
         return process
 
 
 class Node:
-    def __init__(self, processes, dir, *flags):
+    def __init__(self, processes, dir, *flags, wrap=()):
+        self.wrap = wrap
         self.processes, self.dir, self.flags, self.addr = processes, dir, flags, "127.0.0.1:0"
         self.start()
 
     def start(self):
         serve = [SHARDROOT, "serve", "--create", "--dir", self.dir, "--listen", self.addr]
-        self.process = self.processes.start([*serve, *self.flags])
+        self.process = self.processes.start([*self.wrap, *serve, *self.flags])
         self.addr = json.loads(self.process.stdout.readline())["addr"]
 
     def stop(self, how=signal.SIGKILL):
@@ -168,6 +177,19 @@ def processes():
 @pytest.fixture
 def node(processes, tmp_path):
     return Node(processes, tmp_path / "store", "--shards", "64")
+
+
+@pytest.fixture
+def clock(tmp_path):
+    """A command's prefix under which its wall clock is off, and a way to say how far."""
+    source, shift = EXAMPLES.parent / "testing/promises/clock.c", tmp_path / "shift"
+    run("cc", "-shared", "-fPIC", "-o", tmp_path / "clock.so", source)
+    with shift.open("wb") as file:
+        file.truncate(8)
+        yield SimpleNamespace(
+            wrap=["env", f"LD_PRELOAD={tmp_path}/clock.so", f"CLOCK_SHIFT={shift}"],
+            shift=lambda seconds: os.pwrite(file.fileno(), struct.pack("q", seconds), 0),
+        )
 
 
 @pytest.fixture(scope="session")

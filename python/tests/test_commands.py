@@ -7,7 +7,7 @@ import grpc
 import pytest
 
 from conftest import SHARDROOT, free_addr, run, serve_proxy
-from meddler import Meddler, with_trailers
+from meddler import Meddler
 
 
 @pytest.fixture
@@ -28,7 +28,7 @@ def test_init_asks_again_if_no_node_names_the_members_of_what_is_said_to_exist(
     names = "--cluster", "one", "--listen", proxy.blank, "--advertise", proxy.addr
     processes.start([SHARDROOT, "serve", "--dir", tmp_path / "store", *names])
     grpc.channel_ready_future(proxy.channel).result(60)
-    proxy.once["Create"] = [has_just_heard_from_a_founder, *[with_trailers] * 100]
+    proxy.once["Create"] = [has_just_heard_from_a_founder, *[lambda forward, _: forward()] * 100]
     (topology := tmp_path / "topology.toml").write_text(
         f'cluster = "one"\nreplicas = 1\nshards = 8\n[zones]\nz = {json.dumps([proxy.addr])}\n'
     )

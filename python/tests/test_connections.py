@@ -3,7 +3,6 @@
 import asyncio
 import base64
 import codecs
-import select
 import shutil
 import signal
 import socket
@@ -12,18 +11,25 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import pairwise
-from types import SimpleNamespace
-from unittest.mock import Mock
 
 import grpc
 import pytest
 
-from conftest import SHARDROOT, Cluster, Node, eventually, free_addr, run, serve_proxy
-from meddler import COUNT, LARGE, Meddler, hang, try_to_count
+from conftest import (
+    RELOAD_SECONDS,
+    ROUTE_SECONDS,
+    SHARDROOT,
+    Cluster,
+    Node,
+    eventually,
+    run,
+    serve_proxy,
+)
+from meddler import COUNT, LARGE, Meddler, hang, lose, try_to_count
 from shardroot import (
     AsyncClient,
     Commit,
+    Denied,
     Error,
     Identity,
     Invalid,
@@ -31,11 +37,6 @@ from shardroot import (
     Unavailable,
     Unknown,
 )
-from shardroot._channels import REDIAL_SECONDS, Channels
-from shardroot._patience import ELECTION_SECONDS
-from shardroot._routing import ROUTE_SECONDS
-from shardroot._tls import RELOAD_SECONDS
-from shardroot._transport import Call
 from shardroot.v1 import node_pb2
 
 
@@ -52,23 +53,17 @@ def test_a_reply_that_is_no_receipt_saves_nothing_and_is_tried_again(proxy, conn
     assert client.get(0, "n").value == b"1"
 
 
-@pytest.mark.parametrize("code", [grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.ABORTED])
+@pytest.mark.parametrize("code", ["INVALID_ARGUMENT", "ABORTED", "UNKNOWN"])
 def test_a_status_without_the_trailer_is_no_verdict(proxy, connect, code):
     client = connect(proxy.addr)
-    proxy.once["Commit"] = [lambda forward, context: forward() and context.abort(code, "not ours")]
-    with pytest.raises(Unknown) as unknown:
-        client.commit(COUNT)
-    assert client.commit(COUNT, unknown.value.identity).seq == 1
-
-
-def test_a_connection_that_garbles_is_replaced(proxy, connect):
-    client = connect(proxy.addr)
-    client.commit(COUNT)
-    time.sleep(1.1)
-    proxy.once["Commit"] = [lambda _, context: context.abort(grpc.StatusCode.UNKNOWN, "no status")]
-    client.commit(COUNT)
-    first, *_, last = [peer for name, peer in proxy.peers if name == "Commit"]
-    assert first != last
+    proxy.once["Commit"] = [
+        lambda forward, context: forward() and context.abort(grpc.StatusCode[code], "not ours")
+    ]
+    try:
+        receipt = client.commit(COUNT)
+    except Unknown as unknown:
+        receipt = client.commit(COUNT, unknown.identity)
+    assert receipt.seq == client.info().head.seq == 1
 
 
 def test_a_feed_skips_nothing_when_a_batch_is_lost(proxy, connect):
@@ -105,7 +100,7 @@ def test_an_overloaded_read_is_tried_again(proxy, connect):
 
 def test_a_commit_that_timed_out_does_not_land_behind_a_later_one(proxy, connect):
     client, delayed = connect(proxy.addr, timeout=2), []
-    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)] * 5
+    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)]
     with pytest.raises(Unknown):
         client.commit(Commit().put(0, "k", "earlier"))
     proxy.once.clear()
@@ -150,20 +145,6 @@ def test_a_rollback_is_noticed_by_all_that_saw_the_commit_and_for_good(node, con
             with pytest.raises(Invalid, match="rolled back"):
                 client.get(0, "n")
         connect(node.addr).commit(COUNT)
-
-
-def test_a_rollback_that_a_node_of_0_2_0_reports_is_kept(proxy, connect):
-    def as_it_did(_, context):
-        context.abort(
-            grpc.StatusCode.FAILED_PRECONDITION,
-            "this store is at seq 1, but the caller has seen 2: it was rolled back and has lost "
-            "saved commits; bring back the newer disk, or restore a backup",
-        )
-
-    client, proxy.once["Read"] = connect(proxy.addr), [as_it_did]
-    for _ in range(2):
-        with pytest.raises(Invalid, match="rolled back"):
-            client.get(0, "n")
 
 
 def test_a_stranger_at_a_retired_address_is_passed_over(processes, connect, tmp_path):
@@ -240,30 +221,28 @@ def test_certificates_that_cannot_connect_do_not_replace_working_ones(processes,
 
 def test_an_answer_that_takes_seconds_is_waited_for(proxy, connect, monkeypatch):
     # A busy machine must not pass for a long link.
-    monkeypatch.setattr("shardroot._patience.FIRST_TRY_TRIPS", 0)
     proxy.once["Read"] = [lambda forward, _: time.sleep(4.5) or forward()] * 9
     assert connect(proxy.addr).get(0, "n") is None
-    assert len(proxy.once["Read"]) == 7
+    assert len(proxy.once["Read"]) == 8
 
 
-def test_other_addresses_are_not_asked_during_an_election(processes, connect, tmp_path):
+def test_silent_addresses_do_not_hold_up_a_failover(processes, connect, tmp_path):
     cluster = Cluster(processes, tmp_path, partitions=1)
-    with socket.create_server(("127.0.0.1", 0)) as silent:
-        client = connect([*cluster.nodes, f"127.0.0.1:{silent.getsockname()[1]}"])
-        cluster.signal(client.info().leader, signal.SIGKILL)
-        started = time.monotonic()
-        client.commit(COUNT)
-        was_asked = bool(select.select([silent], [], [], 0)[0])
-        assert not was_asked or time.monotonic() - started > ELECTION_SECONDS
+    silent = [processes.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(30)]
+    # Asked in turn, they would take longer than the timeout.
+    client = connect([*cluster.nodes, *(f"127.0.0.1:{it.getsockname()[1]}" for it in silent)])
+    cluster.signal(client.info().leader, signal.SIGKILL)
+    assert client.commit(COUNT).seq == 1
 
 
 def test_a_cancelled_commit_is_not_tried_again_behind_a_later_one(proxy, loop):
-    arrived, held = threading.Semaphore(0), []
+    arrived, cancelled, held = threading.Semaphore(0), threading.Event(), []
 
     def hold(forward, context):
         held.append(forward)
         arrived.release()
-        return hang(forward, context)
+        cancelled.wait(60)
+        lose(forward, context)
 
     async def check():
         async with AsyncClient(proxy.addr) as client:
@@ -271,6 +250,7 @@ def test_a_cancelled_commit_is_not_tried_again_behind_a_later_one(proxy, loop):
             old = asyncio.create_task(client.commit(Commit().put(0, "k", "old")))
             await asyncio.to_thread(arrived.acquire, timeout=60)
             old.cancel()
+            cancelled.set()
             await client.commit(Commit().put(0, "k", "new"))
             # Neither the first try, nor the one that was due after it.
             with pytest.raises(grpc.RpcError, match="superseded"):
@@ -313,7 +293,7 @@ def test_a_balancer_that_moves_to_another_partition_is_passed_over(processes, co
 
 def test_a_timed_out_commit_with_an_identity_is_settled_before_a_later_one(proxy, connect):
     client, delayed = connect(proxy.addr, timeout=2), []
-    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)] * 5
+    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)]
     with pytest.raises(Unknown):
         client.commit(earlier := Commit().put(0, "k", "earlier"), Identity("a", 1))
     proxy.once.clear()
@@ -326,7 +306,7 @@ def test_a_timed_out_commit_with_an_identity_is_settled_before_a_later_one(proxy
 @pytest.mark.parametrize("identity", [None, Identity("a", 1)])
 def test_a_mismatch_from_another_node_settles_no_earlier_commit(proxy, connect, identity):
     client, delayed = connect(proxy.addr, timeout=2), []
-    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)] * 5
+    proxy.once["Commit"] = [lambda *call: delayed.append(call[0]) or hang(*call)]
     with pytest.raises(Unknown):
         client.commit(Commit().put(0, "k", "earlier"), identity)
     mismatch = grpc.StatusCode.FAILED_PRECONDITION
@@ -375,27 +355,11 @@ def test_a_large_commit_with_an_identity_is_sent_again_once_and_for_as_long_as_i
     assert client.commit(LARGE, Identity("me", 1)).seq == 1
 
 
-def test_a_connection_that_was_given_up_stays_open_for_its_calls(node, monkeypatch):
-    channels = Channels(grpc, None)
-    with channels.start(
-        Call(node.addr, "Locate", node_pb2.LocateRequest(), node_pb2.NodeInfo, 100)
-    ):
-        pass
-    now = time.monotonic()
-    with monkeypatch.context() as patch:
-        for later, closed in (2, 0), (90, 0), (200, 1):
-            patch.setattr(
-                "shardroot._channels.time", Mock(monotonic=Mock(return_value=now + later))
-            )
-            channels.redial(node.addr)
-            assert len(channels.unused()) == closed
-
-
 @pytest.mark.parametrize("code", ["UNIMPLEMENTED", "UNAUTHENTICATED", "PERMISSION_DENIED"])
 def test_another_service_among_the_addresses_is_passed_over(node, proxy, connect, code):
     proxy.once["Locate"] = [lambda _, context: context.abort(grpc.StatusCode[code], "no")] * 100
     assert connect([proxy.addr, node.addr]).commit(COUNT).seq == 1
-    with pytest.raises(Error, match=r"^no$"):
+    with pytest.raises(Error, match=r"\bno$"):
         connect(proxy.addr).get(0, "n")
 
 
@@ -419,115 +383,27 @@ def test_a_feed_keeps_its_shards_when_it_opens_again(node, connect):
     assert eventually(lambda: next(feed).changes)[0].seq == 2
 
 
-def test_the_only_node_of_an_older_release_is_no_stranger(proxy, connect):
-    def as_of_old(is_open):
-        def answer(forward, _):
-            info = node_pb2.NodeInfo.FromString(forward()) if is_open else node_pb2.NodeInfo()
-            info.addr = proxy.addr
-            info.members.append(proxy.addr)
-            return info.SerializeToString()
-
-        return answer
-
-    client, proxy.once["Locate"] = connect(proxy.addr, timeout=10), [as_of_old(True)] * 100
-    client.commit(COUNT)
-    # It restarts.
-    proxy.once["Locate"][:0] = [as_of_old(False)] * 3
-    proxy.once["Commit"] = [lambda _, context: context.abort(grpc.StatusCode.UNAVAILABLE, "gone")]
-    assert client.commit(COUNT).seq == 2
-
-
 # How an Ed25519 key and an RSA-PSS key begin.
 @pytest.mark.parametrize(
     "start", ["302e020100300506032b657004220420", "308204bc020100300b06092a864886f70d01010a"]
 )
-def test_a_key_that_grpc_cannot_use_is_refused(connect, tmp_path, start):
+def test_a_key_that_cannot_be_used_is_refused(connect, tmp_path, start):
     run(SHARDROOT, "certs", "--dir", tmp_path)
     text = base64.b64encode(bytes.fromhex(start) + bytes(32))
     key = tmp_path / "write.key"
     key.write_bytes(b"-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n" % text)
-    with pytest.raises(ValueError, match="Ed25519"):
+    with pytest.raises(ValueError, match=r"write\.key"):
         connect("127.0.0.1:1", tls=Tls(tmp_path / "ca.pem", tmp_path / "write.pem", key))
 
 
-def fail(channels, call):
-    with suppress(grpc.RpcError), channels.start(call):
-        raise grpc.RpcError
+def test_a_denial_that_is_over_fails_no_later_request(node, proxy, connect):
+    def deny(_, context):
+        context.abort(grpc.StatusCode.PERMISSION_DENIED, "no")
 
-
-def test_a_connection_that_is_slow_to_open_gets_its_time_in_the_end(monkeypatch):
-    clock, dialed = SimpleNamespace(monotonic=lambda: now), []
-    monkeypatch.setattr("shardroot._channels.time", clock)
-    module = SimpleNamespace(insecure_channel=lambda *_: dialed.append(now) or object())
-    channels = Channels(module, None)
-    call = SimpleNamespace(
-        addr="db1:7400", timeout=1, is_apart=False, gives_stream=False, start=lambda _: None
-    )
-    # Every call runs out, as while a name is being looked up.
-    for now in range(40):  # noqa: B007
-        fail(channels, call)
-        channels.redial(call.addr)
-    assert max(later - earlier for earlier, later in pairwise(dialed)) > 10
-
-    # After a good spell, one that fails is replaced as soon as ever.
-    dialed.clear()
-    for now in range(1000, 1004):  # noqa: B007
-        channels.redial(call.addr)
-        fail(channels, call)
-    assert dialed[:2] == [1000, 1001]
-
-
-def test_a_silent_connection_is_kept_until_a_new_one_answers(proxy, connect, monkeypatch):
-    client = connect(proxy.addr.replace("127.0.0.1", "localhost"), timeout=20)
-    client.commit(COUNT)
-    time.sleep(REDIAL_SECONDS)
-    # As without a name server, no new connection gets anywhere.
-    dial, nowhere = Channels._dial, free_addr()
-    monkeypatch.setattr(Channels, "_dial", lambda self, _: dial(self, nowhere))
-    proxy.once["Commit"] = [hang]
-    assert client.commit(COUNT).seq == 2
-
-
-def test_a_connection_that_stays_silent_gets_only_short_tries(proxy, connect, monkeypatch):
-    # A busy machine must not pass for a long link.
-    monkeypatch.setattr("shardroot._patience.FIRST_TRY_TRIPS", 0)
-    monkeypatch.setattr("shardroot._channels.LONGEST_REDIAL_SECONDS", REDIAL_SECONDS)
-
-    def note(forward, context):
-        limits.append(context.time_remaining())
-        return hang(forward, context)
-
-    client, limits = connect(proxy.addr.replace("127.0.0.1", "localhost"), timeout=8), []
-    client.commit(COUNT)
-    time.sleep(REDIAL_SECONDS)
-    dial, nowhere = Channels._dial, free_addr()
-    monkeypatch.setattr(Channels, "_dial", lambda self, _: dial(self, nowhere))
-    proxy.once["Read"], proxy.once["Locate"] = [hang], [note] * 100
-    with pytest.raises(Unavailable):
-        client.get(0, "n")
-    assert max(eventually(lambda: limits)) < 1.5
-
-
-def test_a_feed_that_is_slow_to_open_tries_two_connections_in_turn(proxy, connect, monkeypatch):
-    monkeypatch.setattr("shardroot._routing.REQUEST_GROWTH", 2)
-    client, proxy.once["Watch"] = connect(proxy.addr), [hang] * 2
-    next(client.watch(0))
-    first, second, third, *_ = [peer for name, peer in proxy.peers if name == "Watch"]
-    assert first == third != second
-
-
-def test_after_an_answer_a_connection_that_fails_is_replaced_as_soon_as_ever(monkeypatch):
-    clock, dialed = SimpleNamespace(monotonic=lambda: now), []
-    monkeypatch.setattr("shardroot._channels.time", clock)
-    module = SimpleNamespace(insecure_channel=lambda *_: dialed.append(now) or object())
-    channels = Channels(module, None)
-    call = SimpleNamespace(
-        addr="10.0.0.1:7400", timeout=1, is_apart=False, gives_stream=False, start=lambda _: None
-    )
-    for now in range(24):
-        with suppress(grpc.RpcError), channels.start(call):
-            if now != 20:
-                raise grpc.RpcError
-        if now != 20:
-            channels.redial(call.addr)
-    assert dialed[-1] > 20
+    for other in serve_proxy(Meddler, node, threads=8):
+        other.once["Locate"], proxy.once["Locate"] = [deny] * 1000, [deny] * 1000
+        client = connect([other.addr, proxy.addr], partition=0)
+        with pytest.raises(Denied):
+            client.get(0, "n")
+        proxy.once.clear()
+        assert client.get(0, "n") is None

@@ -7,14 +7,14 @@ import time
 import grpc
 import pytest
 
-from conftest import serve_proxy
+from conftest import Node, serve_proxy
 from shardroot import Commit, Unavailable
 
 
 @pytest.mark.parametrize("outage", ["pause", "restart"])
-def test_a_wait_does_not_make_seq_at_late(node, connect, monkeypatch, outage):
-    real_time = time.time
-    monkeypatch.setattr(time, "time", lambda: real_time() + 3600)
+def test_a_wait_does_not_make_seq_at_late(processes, tmp_path, connect, clock, outage):
+    clock.shift(-3600)
+    node = Node(processes, tmp_path / "store", "--shards", "64", wrap=clock.wrap)
     client = connect(node.addr)
     old = client.commit(Commit().put(1, "old", "")).seq
     date = time.time()

@@ -1,14 +1,13 @@
-"""Commits that tasks make together share a call, and stay independent and exactly-once."""
+"""Commits that tasks make together share a stream, and stay independent and exactly-once."""
 
 import asyncio
 import signal
 import threading
-from unittest.mock import patch
 
 import grpc
 import pytest
 
-from conftest import Cluster, serve_proxy
+from conftest import Cluster, eventually, serve_proxy
 from shardroot import AsyncClient, Client, Commit, Conflict, Invalid, Receipt, Unknown
 from shardroot.v1 import commit_pb2
 
@@ -16,7 +15,7 @@ COUNT = Commit().add(0, "n", 1)
 
 
 class Proxy(grpc.GenericRpcHandler):
-    """Passes calls on. It takes the next of `spoilers` for each stream, to change its answers."""
+    """Passes calls on. The next of `spoilers` changes a stream's first answer, and ends it."""
 
     def __init__(self, channel):
         self.channel, self.spoilers, self.streams = channel, [], 0
@@ -25,9 +24,11 @@ class Proxy(grpc.GenericRpcHandler):
         def forward(requests, _):
             self.streams += 1
             answers = self.channel.stream_stream(details.method)(requests)
-            spoil = self.spoilers.pop(0) if self.spoilers else lambda answer: answer
-            for answer in map(commit_pb2.OutcomeBatch.FromString, answers):
-                yield spoil(answer).SerializeToString()
+            spoil = self.spoilers.pop(0) if self.spoilers else None
+            if spoil is None:
+                yield from answers
+            else:
+                yield spoil(commit_pb2.OutcomeBatch.FromString(next(answers))).SerializeToString()
 
         if details.method.endswith("/CommitStream"):
             return grpc.stream_stream_rpc_method_handler(forward)
@@ -37,7 +38,7 @@ class Proxy(grpc.GenericRpcHandler):
 
 @pytest.fixture
 def proxy(node):
-    yield from serve_proxy(Proxy, node, threads=4)
+    yield from serve_proxy(Proxy, node, threads=16)
 
 
 def together(addr, commits, **options):
@@ -87,29 +88,29 @@ def test_each_unknown_commit_of_a_group_can_be_settled(node, proxy):
         assert client.get(0, "n").value == b"3"
 
 
-def test_a_cancelled_commit_leaves_its_group_alone(node):
+def test_a_commit_that_is_cancelled_before_it_was_sent_never_is(node):
     async def send():
         async with AsyncClient(node.addr) as client:
             first, *rest = [asyncio.create_task(client.commit(COUNT)) for _ in range(3)]
             await asyncio.sleep(0)
             first.cancel()
+            await asyncio.to_thread(node.start)
             return await asyncio.gather(*rest)
 
-    # It had not been sent, and now never is.
+    node.stop()
     assert [receipt.seq for receipt in asyncio.run(send())] == [1, 2]
 
 
-def with_cancelled_groups(proxy, spoil, later):
-    """Holds the answers of two groups of three, cancels the first of each, and makes more."""
-    arrived, go_on = threading.Semaphore(0), threading.Event()
-    proxy.spoilers = [lambda answer: (arrived.release(), go_on.wait(60), spoil(answer))[-1]] * 2
+def with_cancelled_commits(node, proxy, spoil, later):
+    """Holds the answers of six commits, cancels the first and the fourth, and makes more."""
+    go_on = threading.Event()
+    proxy.spoilers = [lambda answer: go_on.wait(60) and spoil(answer)]
 
     async def send():
         async with AsyncClient(proxy.addr, timeout=60) as client:
-            tasks = []
-            for _ in range(2):
-                tasks += [asyncio.create_task(client.commit(COUNT)) for _ in range(3)]
-                await asyncio.to_thread(arrived.acquire)
+            tasks = [asyncio.create_task(client.commit(COUNT)) for _ in range(6)]
+            with Client(node.addr) as direct:
+                await asyncio.to_thread(eventually, lambda: direct.info().head.seq == 6)
             for at in (3, 0):
                 tasks.pop(at).cancel()
             for _ in range(later):
@@ -118,17 +119,17 @@ def with_cancelled_groups(proxy, spoil, later):
             go_on.set()
             return sorted(receipt.seq for receipt in await asyncio.gather(*tasks))
 
-    with patch("shardroot._patience.FIRST_TRY_SECONDS", 60):
-        return asyncio.run(send())
+    return asyncio.run(send())
 
 
-def test_later_commits_send_no_copies_of_a_group_with_a_cancelled_one(proxy):
-    assert with_cancelled_groups(proxy, lambda answer: answer, 20) == [2, 3, 5, *range(6, 27)]
+def test_later_commits_send_no_copies_of_those_beside_a_cancelled_one(node, proxy):
+    assert with_cancelled_commits(node, proxy, lambda it: it, 20) == [2, 3, 5, *range(6, 27)]
+    # The one that was held, and the next.
     assert proxy.streams == 2
 
 
-def test_two_groups_with_cancelled_commits_do_not_wait_for_each_other(proxy):
-    assert with_cancelled_groups(proxy, lose_all, 0) == [2, 3, 5, 6]
+def test_cancelled_commits_whose_answers_are_lost_hold_up_no_others(node, proxy):
+    assert with_cancelled_commits(node, proxy, lose_all, 0) == [2, 3, 5, 6]
 
 
 def test_groups_apply_once_while_leaders_are_killed_and_paused(processes, tmp_path):

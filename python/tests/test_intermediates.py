@@ -1,15 +1,26 @@
 """Intermediates that `ca.pem` lists, and their dates."""
 
+import subprocess
+import sys
 import time
 from types import SimpleNamespace
 
 import pytest
 
-from conftest import SHARDROOT, Node, run
-from shardroot import Tls, Unavailable
-from shardroot._tls import RELOAD_SECONDS
+from conftest import RELOAD_SECONDS, SHARDROOT, Node, run
+from shardroot import Tls
 
 DAY = 86_400
+READER = """
+import sys, shardroot
+client = shardroot.Client(sys.argv[1], tls=shardroot.Tls(*sys.argv[2:]), timeout=5)
+print(client.get(0, "k"))
+input()
+try:
+    client.get(0, "k")
+except shardroot.Unavailable:
+    print("unavailable")
+"""
 
 
 def sign(dir, name, subject, by, extensions, days):
@@ -50,17 +61,14 @@ def test_one_that_has_expired_does_not_hide_its_renewal(site, connect):
 
 
 @pytest.mark.parametrize("is_above", [False, True])
-def test_a_connection_ends_with_one_that_only_the_client_knows(
-    site, connect, monkeypatch, is_above
-):
+def test_a_connection_ends_with_one_that_only_the_client_knows(site, processes, clock, is_above):
     if is_above:
         tls = site.trusting(site.issue(1, "upper"), site.issue(9, by="upper"))
     else:
         tls = site.trusting(site.issue(1))
-    client = connect(site.addr, tls=tls, timeout=5)
-    assert client.get(0, "k") is None
-    later = SimpleNamespace(time=lambda: time.time() + 2 * DAY, monotonic=time.monotonic)
-    monkeypatch.setattr("shardroot._tls.time", later)
+    argv = [*clock.wrap, sys.executable, "-uc", READER, site.addr, *vars(tls).values()]
+    reader = processes.start(argv, stdin=subprocess.PIPE)
+    assert reader.stdout.readline() == "None\n"
+    clock.shift(2 * DAY)
     time.sleep(RELOAD_SECONDS)
-    with pytest.raises(Unavailable):
-        client.get(0, "k")
+    assert reader.communicate("\n")[0] == "unavailable\n"

@@ -1,137 +1,144 @@
-"""The invariant of `_commits.py`, through lost answers, restarts and elections on a model."""
+"""Commits through lost and late messages, cancellations and crashes, judged by the change feed."""
 
+import asyncio
 import os
 import random
+import threading
 from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from itertools import count
 from math import inf
 
+import grpc
 import pytest
 
-from shardroot import Commit, Conflict, Identity, Receipt, Refused, Unknown
-from shardroot._operations import Partition
-from world import ADDR, World
+from conftest import serve_proxy
+from meddler import Meddler, lose, lose_reply
+from shardroot import AsyncClient, Client, Commit, Conflict, Identity, Receipt, Refused, Unknown
 
-SEEDS = int(os.environ.get("ORDER_SEEDS", 1000))
+SEEDS, TIMEOUT = int(os.environ.get("ORDER_SEEDS", 2)), 0.3
 
 
 @dataclass
 class Made:
     """A commit, and what its caller knows."""
 
-    key: bytes
-    commit: Commit
     identity: Identity | None
     began: int
     ended: float = inf
     outcome: object = None
     # Who has sent it again, to find out.
     asked_by: object = None
+    is_void: bool = False
+
+
+class Network:
+    """The proxy's handler of every commit."""
+
+    def __init__(self, rng):
+        self.rng, self.loss, self.late = rng, 0, []
+
+    def __call__(self, forward, context):
+        def deliver():
+            with suppress(grpc.RpcError):
+                forward()
+
+        if self.rng.random() >= self.loss:
+            return forward()
+        if self.rng.random() < 0.2:
+            self.late.append(timer := threading.Timer(self.rng.uniform(0, 5 * TIMEOUT), deliver))
+            timer.start()
+        return self.rng.choice([lose, lose, lose_reply])(forward, context)
 
 
 class Callers:
-    def __init__(self, world):
-        self.world, self.rng, self.made, self.steps = world, world.rng, [], count()
-        self.client, self.other = Partition(ADDR, 0, 2), Partition(ADDR, 0, 2)
+    def __init__(self, rng, addr):
+        self.rng, self.made, self.steps, self.found = rng, {}, count(), Counter()
+        self.client, self.other = (AsyncClient(addr, timeout=TIMEOUT) for _ in range(2))
 
-    def commit(self, named=0.2, cancelled=0.2):
-        rng, name = self.rng, f"own{len(self.made)}"
-        identity = Identity(name, 1) if rng.random() < named else None
-        group, members = self.client.group(identity), []
-        for _ in range(1 if identity else rng.choice([1, 1, 2, 3])):
-            key = b"%d" % len(self.made)
-            commit = Commit(skip_unchanged=rng.random() < 0.4).put(0, key, "")
-            group.add(commit.if_absent(0, "k") if rng.random() < 0.3 else commit)
-            members.append(Made(key, commit, identity, next(self.steps)))
-            self.made.append(members[-1])
+    async def commit(self):
+        rng, key = self.rng, b"%d" % len(self.made)
+        made = self.made[key] = Made(Identity(key, 1) if rng.random() < 0.2 else None, 0)
+        made.began, made.is_void = next(self.steps), rng.random() < 0.3
+        commit = Commit(skip_unchanged=True)
+        commit.delete(0, key) if made.is_void else commit.put(0, key, "").add(0, "n", 1)
+        if rng.random() < 0.3:
+            commit.if_present(0, b"%d" % (len(self.made) + rng.randint(-5, 5)))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(rng.uniform(0, TIMEOUT) if rng.random() < 0.2 else None):
+                made.outcome = await outcome(self.client, commit, made.identity)
+        made.ended = next(self.steps)
+        while isinstance(made.outcome, Unknown) and rng.random() < 0.8:
+            await asyncio.sleep(rng.uniform(0, 3 * TIMEOUT))
+            made.asked_by = made.asked_by or rng.choice([self.client, self.other])
+            made.outcome = await outcome(made.asked_by, commit, made.outcome.identity)
+            self.found[type(made.outcome)] += 1
 
-        def finish(outcomes):
-            for made, outcome in zip(members, outcomes, strict=True):
-                self.hear(made, outcome) if made.ended == inf else None
-
-        def cancel(at):
-            if members[at].ended == inf:
-                group.withdraw(at)
-                members[at].ended = next(self.steps)
-                operation.close() if identity else None
-
-        self.world.drive(operation := group.run(), finish)
-        if rng.random() < cancelled:
-            self.world.after(rng.uniform(0, 1.5), partial(cancel, rng.randrange(len(members))))
-
-    def hear(self, made, outcome):
-        made.outcome, made.ended = outcome, min(made.ended, next(self.steps))
-        if isinstance(outcome, Unknown) and self.rng.random() < 0.8:
-            self.world.after(self.rng.uniform(0, 15), partial(self.find_out, made))
-
-    def find_out(self, made):
-        made.asked_by = made.asked_by or self.rng.choice([self.client, self.other])
-        group = made.asked_by.group(made.outcome.identity)
-        group.add(made.commit)
-        self.world.drive(group.run(), lambda outcomes: self.hear(made, *outcomes))
+    def may_pass(self, earlier, later):
+        """The exceptions that the manual makes."""
+        if earlier.identity and earlier.asked_by:
+            return True
+        # It may be the other client's call that ran it, and that client knows of no earlier commit.
+        return later.asked_by is self.other and (later.identity or earlier.asked_by is self.other)
 
 
-def spread_out(world, callers, rng):
-    for _ in range(12):
-        world.after(rng.uniform(0, 30), callers.commit)
-    for _ in range(5):
-        world.after(rng.uniform(0, 40), partial(world.store.restart, rng.random() < 0.5))
-    for at in range(0, 40, 4):
-        world.after(at, partial(setattr, world, "loss", rng.choice([0, 0, 0.3, 0.8])))
+async def outcome(client, commit, identity):
+    try:
+        return await client.commit(commit, identity)
+    except (Conflict, Refused, Unknown) as error:
+        return error
 
 
-def around_restarts(world, callers, rng):
-    """Several calls look for the leader at once, and hear of it from before and after a restart."""
-    world.locate_seconds, world.loss = 0.4, 0.4
-    for at in 1, 21:
-        world.after(at, partial(world.store.restart, rng.random() < 0.5))
-        for _ in range(5):
-            world.after(at + rng.uniform(-0.6, 0.6), partial(callers.commit, 0.9, 0.9))
-        for _ in range(3):
-            world.after(at + rng.uniform(0.5, 4), callers.commit)
+@pytest.fixture
+def proxy(node):
+    yield from serve_proxy(Meddler, node, threads=16)
 
 
-def play(plan, seed, monkeypatch):
-    world = World(rng := random.Random(seed))
-    monkeypatch.setattr("shardroot._commits.random", rng)
-    monkeypatch.setattr("shardroot._patience.random", rng)
-    for module in "cluster", "commits", "patience", "routing":
-        monkeypatch.setattr(f"shardroot._{module}.time", world)
-    plan(world, callers := Callers(world), rng)
-    world.after(40, partial(setattr, world, "loss", 0))
-    world.run()
-    return callers
-
-
-def may_pass(earlier, later, callers):
-    """The exceptions that the manual makes."""
-    if earlier.identity and earlier.asked_by:
-        return True
-    # It may be the other client's call that ran it, and that client knows of no earlier commit.
-    return later.asked_by is callers.other and (later.identity or earlier.asked_by is callers.other)
-
-
-@pytest.mark.parametrize("plan", [spread_out, around_restarts])
+@pytest.mark.parametrize("seed", range(SEEDS))
 def test_a_commit_applies_once_as_its_caller_is_told_and_never_behind_a_later_one(
-    plan, monkeypatch
+    node, proxy, seed
 ):
-    seen = Counter()
-    for seed in range(SEEDS):
-        callers = play(plan, seed, monkeypatch)
-        by_key, ran = {made.key: made for made in callers.made}, callers.world.store.ran
-        applied = [key for key, changed in ran if changed]
-        assert len(set(applied)) == len(applied), seed
-        for made in callers.made:
-            if isinstance(made.outcome, Receipt) and not made.commit.message.skip_unchanged:
-                assert applied.index(made.key) + 1 == made.outcome.seq, seed
-            elif isinstance(made.outcome, Conflict | Refused):
-                assert made.key not in applied, seed
-            seen[type(made.outcome), bool(made.asked_by)] += 1
-        for at, (key, _) in filter(lambda it: it[1][1], enumerate(ran)):
-            for later in (by_key[key] for key, _ in ran[:at]):
-                is_in_order = by_key[key].ended > later.began
-                assert is_in_order or may_pass(by_key[key], later, callers), (seed, key)
-    # Finding out has had each of its results.
-    assert all(seen[kind, True] for kind in (Receipt, Conflict, Refused, Unknown))
+    rng = random.Random(seed)
+    callers, network, tasks = Callers(rng, proxy.addr), Network(rng), []
+    proxy.once["Commit"] = [network] * 100_000
+
+    async def call():
+        while not await asyncio.sleep(rng.uniform(0, 0.03)):
+            tasks.append(asyncio.create_task(callers.commit()))
+
+    async def play():
+        calling = asyncio.create_task(call())
+        # Until finding out has had each of its four results.
+        for spell in count():
+            if spell >= 30 and len(callers.found) == 4:
+                break
+            assert spell < 600, callers.found
+            network.loss = rng.choice([0, 0, 0.3, 0.8, 1])
+            if rng.random() < 0.15:
+                await asyncio.to_thread(lambda: node.stop() or node.start())
+            await asyncio.sleep(rng.uniform(0, 3 * TIMEOUT))
+        network.loss = 0
+        calling.cancel()
+        await asyncio.gather(*tasks)
+
+    asyncio.run(play())
+    for timer in network.late:
+        timer.join()
+    with Client(node.addr) as client:
+        head, feed, applied = client.commit(Commit()).seq, client.watch(0), []
+        while len(applied) < head:
+            applied += [change.ops[0].key for change in next(feed).changes]
+    seqs = {key: seq for seq, key in enumerate(applied, 1)}
+    assert len(seqs) == len(applied) > 0
+
+    ran = [(seq, callers.made[key]) for key, seq in seqs.items()]
+    for key, made in callers.made.items():
+        if isinstance(made.outcome, Receipt) and made.is_void:
+            ran.append((made.outcome.seq, made))
+        elif isinstance(made.outcome, Receipt | Conflict | Refused):
+            assert seqs.get(key) == getattr(made.outcome, "seq", None), made
+    for key, seq in seqs.items():
+        earlier = callers.made[key]
+        for later in (it for at, it in ran if at < seq and earlier.ended < it.began):
+            assert callers.may_pass(earlier, later), (earlier, later)

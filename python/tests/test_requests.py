@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import SHARDROOT, Cluster, Node, run
+from conftest import RELOAD_SECONDS, SHARDROOT, Cluster, Node, run
 from shardroot import (
     Commit,
     Conflict,
@@ -26,7 +26,6 @@ from shardroot import (
     Versioned,
     appended_key,
 )
-from shardroot._tls import RELOAD_SECONDS
 
 
 def keys(page):

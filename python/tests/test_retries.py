@@ -9,57 +9,28 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 
-from conftest import Cluster, eventually, serve_proxy
+from conftest import ROUTE_SECONDS, Cluster, eventually, serve_proxy
+from meddler import COUNT, Meddler, hang, lose_reply
 from shardroot import Client, Commit, Error, Identity, Invalid, Unavailable, Unknown
-from shardroot._routing import ROUTE_SECONDS
-from shardroot._transport import Call
 from shardroot.v1 import node_pb2
-
-COUNT = Commit().add(0, "n", 1)
-
-
-class LossyProxy(grpc.GenericRpcHandler):
-    """Passes calls on to a node, and loses the replies of the next `losses` commits.
-
-    With `stalls`, it answers no commit after those.
-    """
-
-    def __init__(self, channel):
-        self.channel, self.losses, self.stalls = channel, 0, False
-
-    def service(self, details):
-        def forward(request, context):
-            try:
-                reply = self.channel.unary_unary(details.method)(request)
-            except grpc.RpcError as error:
-                context.set_trailing_metadata(error.trailing_metadata())
-                context.abort(error.code(), error.details())
-            if details.method.endswith("/Commit") and self.losses > 0:
-                self.losses -= 1
-                context.abort(grpc.StatusCode.UNAVAILABLE, "the reply was lost")
-            if details.method.endswith("/Commit") and self.stalls:
-                eventually(lambda: not context.is_active())
-            return reply
-
-        return grpc.unary_unary_rpc_method_handler(forward)
 
 
 @pytest.fixture
 def proxy(node):
-    yield from serve_proxy(LossyProxy, node, threads=2)
+    yield from serve_proxy(Meddler, node, threads=8)
 
 
 def test_a_commit_whose_replies_are_lost_applies_once(proxy, connect):
-    client, proxy.losses = connect(proxy.addr), 3
+    client, proxy.once["Commit"] = connect(proxy.addr), [lose_reply] * 3
     assert client.commit(Commit().if_absent(0, "n").add(0, "n", 1)).seq == 1
-    assert (proxy.losses, client.get(0, "n").value) == (0, b"1")
+    assert (proxy.once["Commit"], client.get(0, "n").value) == ([], b"1")
 
 
 def test_an_unknown_commit_can_be_settled_by_another_client(node, proxy, connect):
-    impatient, proxy.losses = connect(proxy.addr, timeout=1), 10_000
+    impatient, proxy.once["Commit"] = connect(proxy.addr, timeout=1), [lose_reply] * 10_000
     with pytest.raises(Unknown, match="the reply was lost") as unknown:
         impatient.commit(COUNT)
-    proxy.losses = 0
+    proxy.once.clear()
     assert impatient.commit(COUNT).seq == 2
     node.stop()
     node.start()
@@ -69,7 +40,7 @@ def test_an_unknown_commit_can_be_settled_by_another_client(node, proxy, connect
 
 
 def test_a_last_try_that_runs_out_of_time_does_not_hide_the_cause(proxy, connect):
-    proxy.losses, proxy.stalls = 1, True
+    proxy.once["Commit"] = [lose_reply, *[hang] * 100]
     with pytest.raises(Unknown, match="the reply was lost"):
         connect(proxy.addr, timeout=1).commit(COUNT)
 
@@ -181,17 +152,20 @@ def test_a_node_that_was_replaced_long_ago_still_leads_to_its_partition(processe
     retired = [*others, cluster.replace(first, tmp_path)]
     members = {cluster.replace(old, tmp_path) for old in retired}
     with grpc.insecure_channel(first) as channel:
-        ask = Call(first, "Map", node_pb2.MapRequest(), node_pb2.PartitionMap, 10)
-        eventually(lambda: members <= {it.addr for it in ask.start(channel).partitions[0].members})
+        ask = channel.unary_unary("/shardroot.v1.Store/Map", None, node_pb2.PartitionMap.FromString)
+        eventually(lambda: members <= {it.addr for it in ask(b"").partitions[0].members})
     for old in retired:
         cluster.signal(old, signal.SIGKILL)
     with Client(first, timeout=10) as client:
         assert client.commit(COUNT).seq == 1
 
 
-def test_a_client_that_knows_of_a_recreation_is_not_answered_by_the_old_node(node):
-    with Client(node.addr, timeout=0.5) as client:
-        client.commit(COUNT)
-        client._partition._router.cluster.learn(0, 1, [])
-        with pytest.raises(Unavailable, match="left over"):
-            client.get(0, "n")
+def test_a_client_that_knows_of_a_recreation_is_not_answered_by_the_old_node(proxy):
+    def recreated(forward, _):
+        info = node_pb2.NodeInfo.FromString(forward())
+        info.generation = 1
+        return info.SerializeToString()
+
+    proxy.once["Locate"] = [recreated]
+    with Client(proxy.addr, timeout=2) as client, pytest.raises(Unavailable, match="left over"):
+        client.get(0, "n")

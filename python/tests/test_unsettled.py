@@ -9,10 +9,8 @@ import grpc
 import pytest
 
 from conftest import eventually, serve_proxy
-from meddler import LARGE, Meddler, hang, try_to_count, with_trailers
+from meddler import LARGE, Meddler, hang, lose, try_to_count
 from shardroot import AsyncClient, Commit, Conflict, Identity, Refused, Unavailable, Unknown
-from shardroot._routing import Route
-from shardroot._transport import Failure
 from shardroot.v1 import node_pb2
 
 
@@ -54,38 +52,23 @@ def test_large_commits_are_sent_again_one_at_a_time_and_once_for_each_identity(
     under_way = len(eventually(lambda: uploads))
     arrive.set()
     eventually(partial(try_to_count, client))
-    assert (under_way, len(uploads)) == (1, len(set(numbers)))
-
-
-def test_an_upload_on_a_dead_connection_starts_again_with_more_time(proxy, connect, monkeypatch):
-    monkeypatch.setattr("shardroot._commits.FIRST_UPLOAD_SECONDS", 2, raising=False)
-    client, limits = connect(proxy.addr, timeout=1), []
-    eventually(partial(try_to_count, client))
-    give_up(client, proxy, [Identity("me", 1)])
-
-    def note(handle, forward, context):
-        limits.append(context.time_remaining())
-        return handle(forward, context)
-
-    proxy.once["Commit"] = [partial(note, hang), partial(note, lambda forward, _: forward())]
-    eventually(partial(try_to_count, client), 30)
-    assert limits[0] < 3 < limits[1]
+    # The later two were never sent.
+    assert (under_way, len(uploads)) == (1, 1)
 
 
 @pytest.mark.parametrize("later", [None, Identity("b", 1)])
 @pytest.mark.parametrize("earlier", [None, Identity("a", 1)])
 def test_a_commit_is_settled_first_from_the_moment_that_its_task_is_cancelled(
-    proxy, loop, monkeypatch, earlier, later
+    proxy, loop, earlier, later
 ):
-    # Nothing that the later commit waits for must give the cancelled task a turn.
-    monkeypatch.setattr("shardroot._routing.ROUTE_SECONDS", 60)
-    arrived, held = threading.Event(), []
+    arrived, cancelled, held = threading.Event(), threading.Event(), []
 
     def hold(forward, context):
         held.append(forward.func.future)
         held.append(forward.args[0])
         arrived.set()
-        return hang(forward, context)
+        cancelled.wait(60)
+        lose(forward, context)
 
     async def check():
         async with AsyncClient(proxy.addr) as client:
@@ -93,6 +76,7 @@ def test_a_commit_is_settled_first_from_the_moment_that_its_task_is_cancelled(
             old = asyncio.create_task(client.commit(Commit().put(0, "k", "old"), earlier))
             await asyncio.to_thread(arrived.wait, 60)
             old.cancel()
+            cancelled.set()
             await client.commit(Commit().put(0, "k", "new"), later)
             send, request = held
             await asyncio.to_thread(send(request).exception)
@@ -118,13 +102,15 @@ def test_finding_out_applies_no_commit_behind_a_later_one(node, proxy, connect, 
     proxy.once["Commit"] = [hang] * 100
     with pytest.raises(Unknown) as unknown:
         client.commit(earlier)
-    proxy.once["Commit"] = [with_trailers] * 1000
+    proxy.once["Commit"] = []
 
-    def disk_error(_, context):
-        context.set_trailing_metadata(
-            [("shardroot-error", "refused"), ("shardroot-cause", "disk_error")]
+    def disk_error(*_):
+        error, said = (
+            grpc.RpcError(),
+            {"shardroot-error": "refused", "shardroot-cause": "disk_error"},
         )
-        context.abort(grpc.StatusCode.FAILED_PRECONDITION, "a batch before it failed")
+        error.trailing_metadata, error.details = said.items, lambda: "a batch before it failed"
+        raise error
 
     def is_decided(commit):
         with suppress(Refused, Unknown):
@@ -169,7 +155,7 @@ def test_a_try_at_a_deposed_leader_fences_off_no_earlier_one(proxy, connect):
 
     client, held, proxy.once["Locate"] = connect(proxy.addr, timeout=3), [], in_term(5)
     eventually(partial(try_to_count, client))
-    proxy.once["Commit"] = [hold, *[with_trailers] * 1000]
+    proxy.once["Commit"] = [hold]
     with pytest.raises(Unknown):
         client.commit(Commit().put(0, "k", "earlier"), Identity("a", 1))
     proxy.once["Locate"] = in_term(5)
@@ -179,30 +165,17 @@ def test_a_try_at_a_deposed_leader_fences_off_no_earlier_one(proxy, connect):
     assert client.get(0, "k").value == b"later"
 
 
-def test_an_answer_that_was_asked_for_earlier_fences_nothing_off():
-    def route(fence, asked_at, answered_at):
-        return Route("db1:7400", node_pb2.NodeInfo(fence=fence), asked_at, answered_at)
-
-    sent = route(2, 10, 11)
-    assert route(3, 12, 13).fences_off(sent)
-    assert not route(1, 9, 13).fences_off(sent)
-
-
-def test_finding_out_about_one_commit_of_a_group_frees_no_other(node, monkeypatch):
+def test_finding_out_about_one_commit_of_a_group_frees_no_other(node, proxy):
     earlier, check = Commit().put(0, "k", "earlier"), Commit().if_present(1, "absent")
 
-    def lose(self, *_):
-        yield from ()
-        raise Failure("it was lost", grpc.StatusCode.UNAVAILABLE, {})
-
     async def run():
-        async with AsyncClient(node.addr, timeout=3) as client:
+        async with AsyncClient(proxy.addr, timeout=3) as client:
             await client.info()
-            with monkeypatch.context() as patch:
-                patch.setattr("shardroot._commits.Saving._send_many", lose)
-                commits = map(client.commit, (earlier, check))
-                first, second = await asyncio.gather(*commits, return_exceptions=True)
-            with pytest.raises(Conflict):
+            proxy.once["Commit"] = [lose] * 10_000
+            commits = map(client.commit, (earlier, check))
+            first, second = await asyncio.gather(*commits, return_exceptions=True)
+            proxy.once.clear()
+            with pytest.raises(Refused):
                 await client.commit(check, second.identity)
             node.stop()
             node.start()
@@ -216,10 +189,10 @@ def test_finding_out_about_one_commit_of_a_group_frees_no_other(node, monkeypatc
 def test_finding_out_undoes_no_later_commit_that_changed_nothing(node, proxy, connect):
     client, earlier = connect(proxy.addr, timeout=3), Commit().put(0, "k", "earlier")
     eventually(partial(try_to_count, client))
-    proxy.once["Commit"] = [hang] * 100
+    proxy.once["Commit"] = [hang]
     with pytest.raises(Unknown) as unknown:
         client.commit(earlier)
-    proxy.once["Commit"] = [with_trailers] * 1000
+    proxy.once["Commit"] = []
     client.commit(Commit(skip_unchanged=True).delete(0, "k"))
     node.stop()
     node.start()
@@ -228,7 +201,7 @@ def test_finding_out_undoes_no_later_commit_that_changed_nothing(node, proxy, co
         with suppress(Unavailable):
             return client.info()
 
-    proxy.once["Locate"], proxy.once["Read"] = [with_trailers] * 1000, [with_trailers] * 1000
+    proxy.once["Locate"], proxy.once["Read"] = [], []
     eventually(is_back)
     with pytest.raises(Refused, match="moved past"):
         client.commit(earlier, unknown.value.identity)

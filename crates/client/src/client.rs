@@ -9,7 +9,7 @@ use shardroot_wire::Malformed;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::commits::Commits;
+use crate::commits::{Commits, Unsaved};
 use crate::fleet::Fleet;
 use crate::lane::Lane;
 use crate::readers::Readers;
@@ -93,7 +93,8 @@ impl Client {
     /// Like [`commit`](Self::commit), with a callback. It must be quick, and must not block.
     /// If it panics, other requests go on.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.commits().submit(commit, self.is_named, contained(done));
+        let done = |outcome: Result<_, Unsaved>| done(outcome.map_err(|it| it.error));
+        self.commits().submit(commit, self.is_named, None, contained(done));
     }
 
     /// Waits until the queue has room for a commit. A full queue turns commits away as overloaded.
@@ -160,7 +161,7 @@ impl Client {
         self.route().retry(want, self.is_named, call).await
     }
 
-    fn commits(&self) -> &Lane<Commits> {
+    pub(crate) fn commits(&self) -> &Lane<Commits> {
         self.session.commits.get_or_init(|| Lane::start(self.route(), Want::LEADER, Commits::new()))
     }
 
@@ -177,6 +178,8 @@ impl Client {
 }
 
 /// A callback runs on the task that all of a lane's callers share, so its panic must end there.
-fn contained<T>(done: impl FnOnce(T) + Send + 'static) -> impl FnOnce(T) + Send + 'static {
+pub(crate) fn contained<T>(
+    done: impl FnOnce(T) + Send + 'static,
+) -> impl FnOnce(T) + Send + 'static {
     |result| drop(catch_unwind(AssertUnwindSafe(|| done(result))))
 }

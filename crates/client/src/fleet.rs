@@ -36,6 +36,8 @@ pub(crate) struct Fleet {
     map_asked: Mutex<Option<Instant>>,
     /// The addresses whose last answer to `Locate` was a lasting error.
     refusing: Mutex<HashSet<String>>,
+    /// Those whose last `Locate` took over half of its usual time. Their links may be long.
+    slow: Mutex<HashSet<String>>,
 }
 
 /// What answered at an address.
@@ -47,17 +49,33 @@ pub(crate) enum Located {
 
 impl Fleet {
     pub fn new(seeds: Vec<String>, config: Config, runtime: Handle) -> Arc<Self> {
-        let (known, unnamed, connections, map_asked, refusing) = Default::default();
-        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked, refusing })
+        Self::knowing(seeds, config, runtime, Default::default())
     }
 
     /// The same cluster, with connections of its own.
     pub fn fork(&self) -> Arc<Self> {
-        let (seeds, config, runtime) =
-            (self.seeds.clone(), self.config.clone(), self.runtime.clone());
-        let (known, unnamed) = (self.known.clone(), self.unnamed.clone());
-        let (connections, map_asked, refusing) = Default::default();
-        Arc::new(Self { seeds, config, runtime, known, unnamed, connections, map_asked, refusing })
+        let shared = (self.known.clone(), self.unnamed.clone());
+        Self::knowing(self.seeds.clone(), self.config.clone(), self.runtime.clone(), shared)
+    }
+
+    fn knowing(
+        seeds: Vec<String>,
+        config: Config,
+        runtime: Handle,
+        (known, unnamed): (Arc<Known>, Arc<Unnamed>),
+    ) -> Arc<Self> {
+        let (connections, map_asked, refusing, slow) = Default::default();
+        Arc::new(Self {
+            seeds,
+            config,
+            runtime,
+            known,
+            unnamed,
+            connections,
+            map_asked,
+            refusing,
+            slow,
+        })
     }
 
     /// Addresses that lead into the cluster, and so to any partition.
@@ -106,13 +124,22 @@ impl Fleet {
 
     /// The same for a caller that has something to say of strangers, or that waits for news.
     pub async fn identify(&self, addr: &str, request: pb::LocateRequest) -> Result<Located> {
-        let limit = ASK_TIMEOUT + Duration::from_millis(request.hold_ms.into());
-        let answer = ask_within(limit, addr, self.rpc(addr)?.locate(request)).await;
+        let (hold, asked) = (Duration::from_millis(request.hold_ms.into()), Instant::now());
+        let answer =
+            ask_within(self.patience(addr) + hold, addr, self.rpc(addr)?.locate(request)).await;
+        match asked.elapsed() > hold + ASK_TIMEOUT / 2 {
+            true => self.slow.lock().insert(addr.to_owned()),
+            false => self.slow.lock().remove(addr),
+        };
         let answer = answer.and_then(|info| {
             shardroot_wire::check_version(info.version)?;
             Ok(info)
         });
         self.vet(addr, self.weigh(addr, answer)?).await
+    }
+
+    fn patience(&self, addr: &str) -> Duration {
+        if self.slow.lock().contains(addr) { 2 * ASK_TIMEOUT } else { ASK_TIMEOUT }
     }
 
     /// An address may pass to another service, with errors of its own. So a lasting error counts
@@ -126,6 +153,8 @@ impl Fleet {
         };
         refusing.insert(addr.to_owned());
         if self.entrances().iter().all(|addr| refusing.contains(addr)) {
+            // A later request asks them all again.
+            refusing.clear();
             return answer;
         }
         Err(Error::Unavailable(error.to_string()).at(addr))
@@ -170,7 +199,7 @@ impl Fleet {
     }
 
     async fn ask_for_map(&self, addr: &str) -> Result<pb::PartitionMap> {
-        ask(addr, self.rpc(addr)?.map(pb::MapRequest {})).await
+        ask_within(self.patience(addr), addr, self.rpc(addr)?.map(pb::MapRequest {})).await
     }
 
     /// Whether the map was not asked for within `span`.

@@ -1,7 +1,7 @@
 //! Requests about a whole store or its nodes.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
@@ -12,7 +12,7 @@ use tonic::Streaming;
 use crate::fleet::{Located, ask, check_name};
 use crate::route::Node;
 use crate::search::Want;
-use crate::{Bytes, Client, Error, Head, Item, Result, Seq, ShardId};
+use crate::{Bytes, Client, Cursor, Error, Head, Item, Result, Seq, ShardId};
 
 /// How long to wait for a serving node before asking one that may be behind.
 const SERVING_WAIT: Duration = Duration::from_millis(300);
@@ -30,6 +30,21 @@ pub struct PartitionStatus {
     pub fence: Option<u64>,
     /// Each of its nodes.
     pub nodes: Vec<NodeStatus>,
+}
+
+/// A partition, as its leader describes it.
+#[derive(Clone, Debug)]
+pub struct Leader {
+    /// Where it answered.
+    pub addr: String,
+    /// A root that holds every commit saved before the call.
+    pub head: Head,
+    /// Where a feed of the later commits starts.
+    pub cursor: Cursor,
+    /// How many shards its store has.
+    pub shards: u32,
+    /// For [`Identity::born`](crate::Identity::born).
+    pub fence: u64,
 }
 
 /// How a node is doing.
@@ -100,6 +115,20 @@ impl Client {
         Ok(status)
     }
 
+    /// Waits for a leader, and asks it about the partition.
+    pub async fn leader(&self) -> Result<Leader> {
+        let route = self.route();
+        let call = |node: Node| async move {
+            let request = pb::ReadRequest { header: route.header(), reads: Vec::new() };
+            let head = parse_head(node.rpc().read(request).await?.into_inner().head.as_ref())?;
+            route.seen.saw(head.seq);
+            let cursor = self.cursor(head.seq).ok_or(Malformed("a store needs an id"))?;
+            let pb::NodeInfo { shards, fence, .. } = node.info;
+            Ok(Leader { addr: node.addr, head, cursor, shards, fence })
+        };
+        self.retry(Want::LEADER, call).await
+    }
+
     /// The store's shard count. It waits for a node that serves, since others may have no store.
     pub async fn shards(&self) -> Result<u32> {
         let count = |node: Node| std::future::ready(Ok(node.info.shards));
@@ -128,27 +157,33 @@ impl Client {
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.
     pub async fn seq_at(&self, time_micros: u64) -> Result<Seq> {
-        self.find_date(time_micros, false).await
+        self.seq_at_by(time_micros, SystemTime::now).await
+    }
+
+    /// The same for a time that is from another `clock` than the system's.
+    pub async fn seq_at_by(&self, time_micros: u64, clock: impl Fn() -> SystemTime) -> Result<Seq> {
+        self.route().in_time(self.find_date(time_micros, false, clock)).await
     }
 
     /// The same for the start of a feed: exact, if history reaches that far. Do not expire by it.
     pub async fn seq_in_history_at(&self, time_micros: u64) -> Result<Seq> {
-        self.find_date(time_micros, true).await
-    }
-
-    async fn find_date(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
-        self.route().in_time(self.find_date_promptly(time_micros, from_history)).await
+        self.route().in_time(self.find_date(time_micros, true, SystemTime::now)).await
     }
 
     /// With the date's age, the node need not believe a clock that is ahead. It counts the age back
     /// from when it answers, so a slow answer may be late, and is asked for again. A delay that
     /// repeats is added to the age.
-    async fn find_date_promptly(&self, time_micros: u64, from_history: bool) -> Result<Seq> {
+    async fn find_date(
+        &self,
+        time_micros: u64,
+        from_history: bool,
+        clock: impl Fn() -> SystemTime,
+    ) -> Result<Seq> {
         let (mut allowed, mut earlier) = (Duration::ZERO, Duration::ZERO);
         loop {
             let request = || {
-                let now = (UNIX_EPOCH.elapsed().unwrap_or_default() + allowed).as_micros() as u64;
-                let time_ago_micros = Some(now.saturating_sub(time_micros));
+                let now = clock().duration_since(UNIX_EPOCH).unwrap_or_default() + allowed;
+                let time_ago_micros = Some((now.as_micros() as u64).saturating_sub(time_micros));
                 pb::SeqAtRequest { time_micros, time_ago_micros, from_history, ..<_>::default() }
             };
             let (seq, took) = self.find_seq(request).await?;

@@ -19,6 +19,7 @@ mod compact;
 mod error;
 mod fleet;
 mod history;
+pub mod hosted;
 mod inspect;
 mod known;
 mod lane;
@@ -44,7 +45,7 @@ pub use shardroot_wire::{Tls, TlsFiles, pb};
 pub use client::Client;
 pub use error::{Error, Result};
 pub use history::Watch;
-pub use inspect::{Dump, NodeStatus, PartitionStatus};
+pub use inspect::{Dump, Leader, NodeStatus, PartitionStatus};
 
 /// A client's settings.
 #[derive(Clone, Debug)]

@@ -12,7 +12,7 @@ use tonic::{Code, Status};
 
 use crate::fleet::{self, Fleet, Rpc};
 use crate::known::Seen;
-use crate::search::{Search, Want, serves};
+use crate::search::{HOLD, Search, Want, serves};
 use crate::spread::REPLICAS;
 use crate::succession::{Vigils, successor};
 use crate::{Error, Result};
@@ -203,11 +203,14 @@ impl Route {
     pub fn timed_out(&self) -> Error {
         let (partition, timeout) = (self.partition, self.fleet.config.timeout);
         let last = match &*self.trouble.lock() {
-            Some((trouble, at)) if at.elapsed() <= timeout => format!(" (last: {trouble})"),
+            Some((trouble, at)) if at.elapsed() <= timeout.saturating_add(HOLD) => {
+                format!(" (last: {trouble})")
+            }
             _ => String::new(),
         };
         Error::Unavailable(format!(
-            "partition {partition} gave no answer in {timeout:?}{last}: check its nodes' status"
+            "partition {partition} gave no answer in {timeout:?}{last}: check its nodes' status, \
+             the addresses and any certificates"
         ))
     }
 

@@ -73,6 +73,17 @@ impl<T> Window<T> {
         self.sent.len()
     }
 
+    /// The cost of all unanswered requests.
+    pub fn cost(&self) -> usize {
+        self.slots.iter().flatten().map(|slot| slot.cost).sum()
+    }
+
+    /// The same of those that the current stream has been given.
+    pub fn cost_in_flight(&self) -> usize {
+        let sent = (self.next_index - self.first_index) as usize;
+        self.slots.range(..sent).flatten().map(|slot| slot.cost).sum()
+    }
+
     /// The overdue requests that the current stream has been given.
     pub fn overdue_in_flight(&self) -> impl Iterator<Item = &Slot<T>> {
         let count = self.overdue_below.min(self.next_index).saturating_sub(self.first_index);
@@ -165,7 +176,11 @@ impl<T> Window<T> {
 
     /// Removes the requests that have run out of time since the last call. One that was sent stays,
     /// as overdue, if `stays` says so.
-    pub fn take_late(&mut self, now: Instant, stays: impl Fn(&mut T) -> bool) -> Vec<Slot<T>> {
+    pub fn take_late(
+        &mut self,
+        now: Instant,
+        mut stays: impl FnMut(&mut T) -> bool,
+    ) -> Vec<Slot<T>> {
         let (mut late, mut index) = (Vec::new(), self.overdue_below.max(self.first_index));
         while let Some(offset) = self.offset(index) {
             match &mut self.slots[offset] {
@@ -179,12 +194,16 @@ impl<T> Window<T> {
             index = self.first_index.max(index + 1);
         }
         // Behind an overdue one, the gaps would pile up for as long as an outage lasts.
-        let has_overdue = self.overdue_below > self.first_index;
-        if let Some(unused) = self.offset(self.unused_index).filter(|_| has_overdue) {
+        if let Some(unused) = self.offset(self.unused_index).filter(|_| self.has_overdue()) {
             let gaps = self.slots.range(unused..).take_while(|slot| slot.is_none()).count();
             self.slots.drain(unused..unused + gaps);
         }
         late
+    }
+
+    /// Whether any request has run out of time, and keeps its place.
+    pub fn has_overdue(&self) -> bool {
+        self.overdue_below > self.first_index
     }
 
     /// Whether any request's caller still waits.

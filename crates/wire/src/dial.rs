@@ -31,8 +31,8 @@ pub const FRAME_BYTES: u32 = 256 << 10;
 /// The same between nodes. Only a whole frame shows that a slow link is moving.
 pub const PEER_FRAME_BYTES: u32 = 16 << 10;
 
-/// How long [`dial`] gives a node to accept a connection, once its name has been looked up, and again
-/// for the handshake of TLS.
+/// How long [`dial`] gives a node to accept a connection, once its name has been looked up. The
+/// handshake of TLS gets as long as a ping.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_AFTER: Duration = Duration::from_secs(1);
 /// How long [`dial`] waits for the answer to a ping.
@@ -136,7 +136,7 @@ impl Line {
             async move {
                 let count = move |bytes: &[u8]| _ = counter.fetch_add(bytes.len() as u64, Relaxed);
                 let socket = InspectReader::new(tcp.oneshot(uri).await?.into_inner(), count);
-                let limit = limit.unwrap_or(Duration::MAX);
+                let limit = limit.map_or(Duration::MAX, |_| PING_TIMEOUT);
                 Ok::<_, StdError>(TokioIo::new(match tls {
                     Some(tls) => Either::Left(timeout(limit, tls.connect(name, socket)).await??),
                     None => Either::Right(socket),

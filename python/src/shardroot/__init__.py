@@ -17,6 +17,7 @@ from shardroot._errors import (
     Unavailable,
     Unknown,
 )
+from shardroot._link import Tls
 from shardroot._requests import Commit, Get, Identity, Scan, appended_key
 from shardroot._results import (
     Backdate,
@@ -35,7 +36,6 @@ from shardroot._results import (
     SetRetention,
     Versioned,
 )
-from shardroot._tls import Tls
 
 __all__ = [
     "AsyncClient",

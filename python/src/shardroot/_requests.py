@@ -1,19 +1,19 @@
 """What a caller asks for. Wherever bytes go, text is taken as UTF-8.
 
-A message takes None for "not set", which a node would read as shard 0 or as the empty key. So
-every required field goes through `index` or `encode`, which refuse it.
-
-The commonest operations are filled in place, which takes half the time. Their fields are checked
-first, so that an error leaves no half of one in the commit.
+Each field is checked as it is given, and kept in the form that `native/src/requests.rs` reads.
 """
 
 from dataclasses import dataclass, replace
 from operator import index
 from typing import Self
 
-from shardroot.v1 import commit_pb2, read_pb2
-
 Data = bytes | str
+# A kind, a shard, a key, and whatever else its kind needs.
+Part = tuple[str, int, bytes, object]
+
+# Thousands of years away in seconds, and long past in milliseconds. Taken as it is, such a time
+# would make an expiry delete everything.
+LATEST_TIME = 1e11
 
 
 def encode(data: Data) -> bytes:
@@ -22,10 +22,26 @@ def encode(data: Data) -> bytes:
     return data.encode() if isinstance(data, str) else data
 
 
-def _shard(shard: int) -> int:
-    if not 0 <= (number := index(shard)) < 1 << 32:
-        raise ValueError(f"there is no shard {number}")
+def unsigned(number: int, what: str, bits: int = 32) -> int:
+    if not 0 <= (number := index(number)) < 1 << bits:
+        raise ValueError(f"there is no {what} {number}")
     return number
+
+
+def _optional(number: int | None, what: str) -> int | None:
+    return None if number is None else unsigned(number, what, 64)
+
+
+def time_micros(time: float) -> int:
+    if time > LATEST_TIME:
+        raise ValueError(f"{time} is not a time: give seconds since 1970, not milliseconds")
+    return round(max(0, time) * 1e6)
+
+
+def age_micros(seconds: float) -> int:
+    if not 0 <= seconds <= LATEST_TIME:
+        raise ValueError(f"{seconds} is not an age: give seconds, from 0 up")
+    return round(seconds * 1e6)
 
 
 def encode_optional(data: Data | None) -> bytes | None:
@@ -60,19 +76,17 @@ class Commit:
     """
 
     def __init__(self, *, skip_unchanged: bool = False) -> None:
-        self.message = commit_pb2.Commit(skip_unchanged=skip_unchanged)
+        self._ops: list[Part] = []
+        self._conditions: list[Part] = []
+        self._skip_unchanged = skip_unchanged
 
     def put(self, shard: int, key: Data, value: Data) -> Self:
         """Sets `key` to `value`."""
-        fields = _shard(shard), encode(key), encode(value)
-        op = self.message.ops.add().put
-        op.shard, op.key, op.value = fields
-        return self
+        return self._op("put", shard, key, encode(value))
 
     def delete(self, shard: int, key: Data) -> Self:
         """Removes `key`."""
-        self.message.ops.add(delete=commit_pb2.Delete(shard=index(shard), key=encode(key)))
-        return self
+        return self._op("delete", shard, key)
 
     def delete_range(
         self, shard: int, start: Data, end: Data | None, *, before_seq: int | None = None
@@ -81,53 +95,46 @@ class Commit:
 
         With `before_seq`, it removes only keys whose version is lower.
         """
-        op = commit_pb2.DeleteRange(
-            shard=index(shard), start=encode(start), end=encode_optional(end), before_seq=before_seq
-        )
-        self.message.ops.add(delete_range=op)
-        return self
+        rest = encode_optional(end), _optional(before_seq, "seq")
+        return self._op("delete_range", shard, start, rest)
 
     def add(self, shard: int, key: Data, by: int) -> Self:
         """Adds to a counter: a signed 64-bit number in decimal text, 0 when absent."""
         if not -(1 << 63) <= index(by) < 1 << 63:
             raise ValueError(f"{by} is not a signed 64-bit number")
-        fields = _shard(shard), encode(key), index(by)
-        op = self.message.ops.add().add
-        op.shard, op.key, op.by = fields
-        return self
+        return self._op("add", shard, key, index(by))
 
     def append(self, shard: int, prefix: Data, value: Data) -> Self:
         """Puts `value` under `prefix` and a number that sorts last there: see `appended_key`."""
-        fields = _shard(shard), encode(prefix), encode(value)
-        op = self.message.ops.add().append
-        op.shard, op.prefix, op.value = fields
-        return self
+        return self._op("append", shard, prefix, encode(value))
 
     def set_retention(self, pattern: Data, seconds: float | None) -> Self:
         """Has the store expire keys that begin with `pattern` at that age. `None` stops that."""
-        after = None if seconds is None else round(seconds * 1e6)
-        rule = commit_pb2.SetRetention(pattern=encode(pattern), after_micros=after)
-        self.message.ops.add(set_retention=rule)
-        return self
+        after = None if seconds is None else age_micros(seconds)
+        return self._op("set_retention", 0, pattern, after)
 
     def if_absent(self, shard: int, key: Data) -> Self:
         """Requires that `key` has no value."""
-        self.message.conditions.add(shard=index(shard), key=encode(key), absent=True)
-        return self
+        return self._if("absent", shard, key)
 
     def if_present(self, shard: int, key: Data) -> Self:
         """Requires that `key` has a value."""
-        self.message.conditions.add(shard=index(shard), key=encode(key), absent=False)
-        return self
+        return self._if("present", shard, key)
 
     def if_version(self, shard: int, key: Data, version: int) -> Self:
         """Requires that `key` has a value, last written by commit `version`."""
-        self.message.conditions.add(shard=index(shard), key=encode(key), version=index(version))
-        return self
+        return self._if("version", shard, key, unsigned(version, "version", 64))
 
     def if_value(self, shard: int, key: Data, value: Data) -> Self:
         """Requires that `key` has this value."""
-        self.message.conditions.add(shard=index(shard), key=encode(key), value=encode(value))
+        return self._if("value", shard, key, encode(value))
+
+    def _op(self, kind: str, shard: int, key: Data, rest: object = None) -> Self:
+        self._ops.append((kind, unsigned(shard, "shard"), encode(key), rest))
+        return self
+
+    def _if(self, kind: str, shard: int, key: Data, rest: object = None) -> Self:
+        self._conditions.append((kind, unsigned(shard, "shard"), encode(key), rest))
         return self
 
 
@@ -165,15 +172,17 @@ class Scan:
         return replace(self, cursor=cursor)
 
 
-def read_message(read: Get | Scan) -> read_pb2.Read:
+def identity_fields(it: Identity | None) -> tuple[object, ...] | None:
+    if it is None:
+        return None
+    number = unsigned(it.number, "number", 64)
+    return encode(it.client), number, _optional(it.since, "seq"), _optional(it.born, "fence")
+
+
+def read_fields(read: Get | Scan) -> tuple[object, ...]:
+    shard = unsigned(read.shard, "shard")
     if isinstance(read, Get):
-        return read_pb2.Read(get=read_pb2.Get(shard=index(read.shard), key=encode(read.key)))
-    scan = read_pb2.Scan(
-        shard=index(read.shard),
-        start=encode(read.start),
-        end=encode_optional(read.end),
-        reverse=read.reverse,
-        limit=read.limit,
-        cursor=read.cursor,
-    )
-    return read_pb2.Read(scan=scan)
+        return shard, encode(read.key)
+    end, cursor = encode_optional(read.end), encode_optional(read.cursor)
+    limit = _optional(read.limit, "limit")
+    return shard, encode(read.start), end, bool(read.reverse), limit, cursor

@@ -2,10 +2,6 @@
 
 from dataclasses import dataclass
 
-from shardroot.v1 import commit_pb2, read_pb2, store_pb2
-
-ROOT_BYTES = 32
-
 
 @dataclass(frozen=True)
 class Head:
@@ -149,47 +145,3 @@ class Changes:
 
     changes: list[Change]
     cursor: str
-
-
-def versioned(value: read_pb2.Value) -> Versioned | None:
-    return Versioned(value.value, value.version) if value.HasField("value") else None
-
-
-def page(message: read_pb2.Page) -> Page:
-    entries = [Entry(entry.key, entry.value, entry.version) for entry in message.entries]
-    return Page(entries, message.cursor if message.HasField("cursor") else None)
-
-
-def changes(batch: store_pb2.ChangeBatch) -> Changes:
-    return Changes([_change(change) for change in batch.changes], batch.cursor)
-
-
-def _change(change: store_pb2.Change) -> Change:
-    ops = [_op(op) for op in change.ops]
-    for placed in change.other_ops:
-        ops.insert(placed.position, _op(placed.op))
-    return Change(change.seq, change.time_micros / 1e6, ops)
-
-
-def _op(op: commit_pb2.Op) -> Op:
-    match op.WhichOneof("kind"):
-        case "put":
-            return Put(op.put.shard, op.put.key, op.put.value)
-        case "delete":
-            return Delete(op.delete.shard, op.delete.key)
-        case "delete_range":
-            span = op.delete_range
-            end = span.end if span.HasField("end") else None
-            before_seq = span.before_seq if span.HasField("before_seq") else None
-            return DeleteRange(span.shard, span.start, end, before_seq)
-        case "expire":
-            return Expire(op.expire.shard, op.expire.pattern, op.expire.before_seq)
-        case "set_retention":
-            rule = op.set_retention
-            after = rule.after_micros if rule.HasField("after_micros") else None
-            return SetRetention(0, rule.pattern, after)
-        case "backdate":
-            load = op.backdate
-            return Backdate(0, load.of_shard, load.first, load.last, load.age_micros)
-        case kind:
-            raise ValueError(f"the feed has an operation of kind {kind}: use a newer client")

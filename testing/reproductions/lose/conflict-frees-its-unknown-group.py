@@ -48,7 +48,7 @@ async def main() -> tuple[str, str]:
         need(all(isinstance(it, Unknown) for it in errors), "the commits got through")
         mended.set()
         if "control" not in sys.argv:
-            with suppress(Conflict):
+            with suppress(Conflict, Refused):
                 await client.commit(second, errors[1].identity)
         kill(node)
         serve(TMP / "store", listen=addr)

@@ -3,8 +3,7 @@ forks workers which do as docs/python.md says: "Make a new one after a fork".
 
 Threads commit and read through one client, and each worker makes a client of its own and reads. At
 the end every receipt is checked against the store. It is a race, so it forks for 12 s in each of up
-to seven processes. It needs the Python client, with the oldest grpcio that python/pyproject.toml
-allows: 1.66.2 and 1.76.0 show it, and 1.86.1 does not. With `control` the workers use no client.
+to seven processes. It needs the Python client. With `control` the workers use no client.
 """
 
 import os
@@ -15,8 +14,6 @@ import threading
 import time
 from contextlib import suppress
 from itertools import count
-
-import grpc
 
 import shardroot
 from rig import TMP, finish, lines, put, run, serve, verdict
@@ -103,5 +100,5 @@ if not wrong and (
     )
 verdict(
     not wrong,
-    f"grpcio {grpc.__version__}, {workers} workers, {next(numbers)} requests; wrong answers: {wrong[:2]}",
+    f"{workers} workers, {next(numbers)} requests; wrong answers: {wrong[:2]}",
 )

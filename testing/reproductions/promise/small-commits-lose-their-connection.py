@@ -16,7 +16,6 @@ from collections.abc import Iterable
 import grpc
 
 from rig import TMP, need, serve, verdict
-from shardroot import Commit
 from shardroot.v1 import commit_pb2
 
 COMMITS, GREETING = 10_000, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + b"\0\0\0\4\0\0\0\0\0"
@@ -32,8 +31,9 @@ def messages() -> Iterable[bytes]:
         if n == 1000:
             node.send_signal(signal.SIGSTOP)
             threading.Timer(1, node.send_signal, [signal.SIGCONT]).start()
-        commit = Commit().put(0, f"k{n}", "x" * (300 if sys.argv[1:] == ["control"] else 2))
-        yield commit_pb2.CommitBatch(commits=[commit.message]).SerializeToString()
+        value = b"x" * (300 if sys.argv[1:] == ["control"] else 2)
+        commit = {"ops": [{"put": {"key": b"k%d" % n, "value": value}}]}
+        yield commit_pb2.CommitBatch(commits=[commit]).SerializeToString()
 
 
 stream = grpc.insecure_channel(addr).stream_stream(

@@ -39,10 +39,11 @@ system(
     "50ms",
 )
 large, identity = Commit().put(0, "large", os.urandom(750_000)), Identity("app", 1)
-for _ in range(1 if "control" in sys.argv else 13):
+for retries in range(1 if "control" in sys.argv else 13):
     try:
         client.commit(large, identity)
-        need(False, "the large commit did not run out of time")
+        need(retries, "the large commit did not run out of time")
+        break
     except Unknown as error:
         identity = error.identity
 

@@ -15,8 +15,6 @@ import threading
 import time
 from contextlib import suppress
 
-import grpc
-
 import shardroot
 from rig import TMP, call, cleanup, kill, need, serve, spawn, verdict_now, within
 
@@ -67,5 +65,5 @@ while not jumps and time.monotonic() < deadline:
     time.sleep(0.005)
 verdict_now(
     not jumps,
-    f"with grpcio {grpc.__version__}, after {workers} workers the feed was at seq {last}; it had made these jumps with no error: {jumps[:5]}",
+    f"after {workers} workers the feed was at seq {last}; it had made these jumps with no error: {jumps[:5]}",
 )

@@ -20,6 +20,8 @@ pub(super) struct Link {
     broke_after: Duration,
     /// An upload was left. On the shared connection it goes on, and more must not pile up there.
     has_left: bool,
+    /// How many streams in a row were left because they seemed stuck.
+    stuck: u32,
 }
 
 impl Link {
@@ -45,6 +47,19 @@ impl Link {
 
     pub fn note_break(&mut self, silence: Duration) {
         self.broke_after = silence;
+    }
+
+    pub fn note_answer(&mut self) {
+        self.stuck = 0;
+    }
+
+    /// Whether to leave a stream on which a request has just run out of time, with `cost` left on it.
+    /// A proxy can lose one stream and still answer pings. Each in a row gets twice as long.
+    pub fn is_stuck(&mut self, cost: usize, silence: Duration, timeout: Duration) -> bool {
+        let upload = Duration::from_secs((cost / SLOWEST_BYTES) as u64);
+        let is_stuck = silence >= upload + timeout / 2 * (1 << self.stuck.min(16));
+        self.stuck += u32::from(is_stuck);
+        is_stuck
     }
 
     /// Whether to leave a stream whose oldest request, of `cost`, nobody wants any more. While

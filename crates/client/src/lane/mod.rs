@@ -108,7 +108,7 @@ pub(crate) trait Traffic: Send + 'static {
 
     /// Whether a request that was sent must keep its place after its time has run out. If so, this
     /// tells its caller.
-    fn outlast(_request: &mut Self::Request, _error: &Error) -> bool {
+    fn outlast(&mut self, _request: &mut Self::Request, _error: &Error) -> bool {
         false
     }
 
@@ -215,8 +215,7 @@ impl<T: Traffic> Pump<T> {
             self.has_failed = false;
             let Some(mut node) = self.find(&route, &mut pause).await else { continue };
             loop {
-                let cost = self.window.waiting_from(0).map(|(_, slot)| slot.cost).sum();
-                let _connection = self.link.connect(&route, &mut node, cost);
+                let _connection = self.link.connect(&route, &mut node, self.window.cost());
                 match self.stream(&route, &node, &mut pause).await {
                     Left::For(rival) => {
                         node = *rival;
@@ -228,6 +227,8 @@ impl<T: Traffic> Pump<T> {
                     }
                     Left::Failed(error) => self.abandon(&error),
                 }
+                // Streams and searches may keep ending before their first tick.
+                self.expire(&route);
                 break;
             }
         }
@@ -298,6 +299,7 @@ impl<T: Traffic> Pump<T> {
                         return Left::Failed(sender.err().unwrap_or_else(|| self.ended(error)));
                     };
                     watch.note_answer();
+                    self.link.note_answer();
                     if T::has_rejection(&answer) {
                         *pause = Backoff::default();
                     }
@@ -320,9 +322,8 @@ impl<T: Traffic> Pump<T> {
                 _ = self.receive(wanted), if self.has_callers => watch.note_request(),
                 alarm = watch.alarm() => match alarm {
                     Alarm::Tick => {
-                        self.expire(route);
-                        let hollow = self.window.oldest().filter(|it| T::is_hollow(&it.request));
-                        if hollow.is_some_and(|it| self.link.leaves(it.cost, watch.silence(), self.timeout)) {
+                        let has_expired = self.expire(route);
+                        if self.should_leave(has_expired, watch.silence()) {
                             break;
                         }
                         if route.has_copies() {
@@ -338,6 +339,13 @@ impl<T: Traffic> Pump<T> {
         Left::Freely
     }
 
+    fn should_leave(&mut self, has_expired: bool, silence: Duration) -> bool {
+        let hollow = self.window.oldest().filter(|it| T::is_hollow(&it.request));
+        hollow.is_some_and(|it| self.link.leaves(it.cost, silence, self.timeout))
+            || has_expired
+                && self.link.is_stuck(self.window.cost_in_flight(), silence, self.timeout)
+    }
+
     fn longest_wait(&self) -> Duration {
         self.window.oldest().map_or(Duration::ZERO, |slot| (slot.deadline - self.timeout).elapsed())
     }
@@ -346,7 +354,9 @@ impl<T: Traffic> Pump<T> {
         let backlog = Backlog { count: self.window.len(), cost: self.load.cost() };
         let longest_wait = self.longest_wait();
         let oldest = self.window.first_index();
+        // An answer that makes no sense says nothing of its request, so that is sent again too.
         let settled = self.traffic.settle(answers, &mut self.window, route);
+        let settled = settled.map_err(|error| Error::Unavailable(error.to_string()));
         if self.window.first_index() > oldest {
             self.advanced = Some(Instant::now());
         }
@@ -385,7 +395,8 @@ impl<T: Traffic> Pump<T> {
         batch
     }
 
-    fn expire(&mut self, route: &Route) {
+    /// Says whether any request has run out of time.
+    fn expire(&mut self, route: &Route) -> bool {
         let error = LazyCell::new(|| route.timed_out());
         // A loader's queue may be longer than its timeout, and it would rather wait while that moves.
         let is_moving = self.advanced.is_some_and(|at| at.elapsed() < self.timeout);
@@ -397,6 +408,7 @@ impl<T: Traffic> Pump<T> {
             self.window.drop_overdue(|_| true);
         }
         self.release();
+        LazyCell::get(&error).is_some()
     }
 
     /// Ends every caller's wait. An error from one node stops no attempt that is on its way to another.
@@ -408,7 +420,7 @@ impl<T: Traffic> Pump<T> {
 
     /// Tells the callers whose deadlines are up to `due` that no answer will come.
     fn give_up<'a>(&mut self, due: Instant, error: impl Fn() -> &'a Error) {
-        let late = self.window.take_late(due, |it| T::outlast(it, error()));
+        let late = self.window.take_late(due, |it| self.traffic.outlast(it, error()));
         late.into_iter().for_each(|slot| T::abandon(slot, error()));
     }
 

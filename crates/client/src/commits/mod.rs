@@ -7,7 +7,15 @@
 //! An attempt may outlast its caller's patience in the network, and then pass a later commit of
 //! another name. So a commit that was sent keeps its place until it is decided or fenced off. If
 //! its number is the lane's own, it is sent hollow and `born` under another fence, which spends it.
+//!
+//! The commits of a [`Hosted`](crate::hosted::Hosted) client are *independent*: those whose callers
+//! wait at the same time have no order among them, and a caller may leave, or be given the identity.
 
+mod caller;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_types::limits;
@@ -15,10 +23,11 @@ use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Streaming};
 
+pub(crate) use self::caller::{Caller, Departures};
 use crate::lane::{Lane, SLOWEST_BYTES, TOO_FAST, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
-use crate::{Bytes, Cause, Commit, CommitError, Error, Op, Outcome, Receipt, Result, Seq};
+use crate::{Bytes, Cause, Commit, CommitError, Error, Identity, Op, Receipt, Result, Seq};
 
 /// Roughly what a commit and each of its parts hold besides keys and values.
 const OVERHEAD: usize = 100;
@@ -34,6 +43,8 @@ pub(crate) struct Commits {
     traceless: Option<(u64, Bytes)>,
     /// The term and the fence of the current stream.
     under: (u64, u64),
+    /// The first so many callers who left have no attempt on its way.
+    settled_departures: u64,
 }
 
 pub(crate) struct Request {
@@ -48,14 +59,50 @@ pub(crate) struct Request {
     is_hollow: bool,
     /// The term and the fence of its last attempt, unless an earlier one went to a later leader.
     sent_under: (u64, u64),
-    done: Box<dyn FnOnce(Outcome) + Send>,
+    /// Only an independent commit has one.
+    caller: Option<Arc<Caller>>,
+    done: Box<dyn FnOnce(Result<Receipt, Unsaved>) + Send>,
+}
+
+/// All that is known of a commit that has no receipt.
+#[derive(Debug)]
+pub(crate) struct Unsaved {
+    pub error: CommitError,
+    /// What to find out under. With none, no attempt can apply anything.
+    pub identity: Option<Identity>,
+    /// What ended its attempts, if no verdict did.
+    pub stopped_by: Option<Error>,
+}
+
+impl Request {
+    fn fail(&mut self, error: CommitError, stopped_by: Option<&Error>) {
+        let identity = self.commit.id.clone().map(|id| Identity {
+            since: id.since,
+            born: if self.foreign { id.born } else { Some(self.sent_under.1) },
+            ..Identity::new(id.client, id.number)
+        });
+        let done = std::mem::replace(&mut self.done, Box::new(drop));
+        done(Err(Unsaved { error, identity, stopped_by: stopped_by.cloned() }));
+    }
+
+    /// Leaves what shuts out its earlier attempts. A caller's own number must stay good for its retry.
+    fn hollow_out(&mut self) {
+        if !self.foreign {
+            let id = self.commit.id.take();
+            (self.commit, self.is_hollow) = (Commit::new().into(), true);
+            self.commit.id = id;
+        }
+    }
+
+    /// Whether an election or a restart, which has led to `term` and `fence`, stops all its attempts.
+    fn is_fenced_off(&self, (term, fence): (u64, u64)) -> bool {
+        self.sent_under.0 <= term && self.sent_under.1 != fence
+    }
 }
 
 impl Commits {
     pub fn new() -> Self {
-        let mut random = [0; 12];
-        getrandom::fill(&mut random).expect("the system gives random bytes");
-        Self { name: hex::encode(random).into(), traceless: None, under: (0, 0) }
+        Self { name: random_name(), traceless: None, under: (0, 0), settled_departures: 0 }
     }
 
     fn client<'a>(&'a self, request: &'a Request) -> &'a Bytes {
@@ -68,7 +115,8 @@ impl Lane<Commits> {
         &self,
         commit: Commit,
         is_named: bool,
-        done: impl FnOnce(Outcome) + Send + 'static,
+        caller: Option<Arc<Caller>>,
+        done: impl FnOnce(Result<Receipt, Unsaved>) + Send + 'static,
     ) {
         let name = commit.id.as_ref().map_or(0, |id| id.client.len());
         let parts = 1 + commit.ops.len() + commit.conditions.len();
@@ -77,11 +125,12 @@ impl Lane<Commits> {
         if cost > limits::VALUE_BYTES
             && let Err(error) = commit.validate(u32::MAX)
         {
-            return done(Err(error));
+            return done(Err(Unsaved { error, identity: None, stopped_by: None }));
         }
         let foreign = commit.id.is_some();
         if !self.has_room() {
-            return done(Err(unsaved(foreign, Cause::Overloaded, TOO_FAST.into())));
+            let error = unsaved(foreign, Cause::Overloaded, TOO_FAST.into());
+            return done(Err(Unsaved { error, identity: commit.id, stopped_by: None }));
         }
         let is_add = |op: &Op| matches!(op, Op::Add { .. });
         let may_be_void = !commit.conditions.is_empty()
@@ -90,7 +139,7 @@ impl Lane<Commits> {
         let (commit, done) = (commit.into(), Box::new(done));
         let (is_hollow, sent_under) = (false, (0, 0));
         let request =
-            Request { commit, is_empty, foreign, may_be_void, is_hollow, sent_under, done };
+            Request { commit, is_empty, foreign, may_be_void, is_hollow, sent_under, caller, done };
         self.push(request, cost, is_named);
     }
 }
@@ -123,17 +172,25 @@ impl Traffic for Commits {
         if request.foreign && ahead.any(|it| it.request.commit.id == request.commit.id) {
             return false;
         }
+        // Once it has been sent, its caller may have it run by another client, outside this stream.
+        // So those that were given up before it began must be decided first.
+        if let Some(caller) = &request.caller
+            && window.peek().is_some_and(|slot| slot.sends == 0)
+        {
+            if window.in_flight() == 0 {
+                self.settled_departures = caller.departures();
+                return true;
+            }
+            return !window.has_overdue() && caller.departures_before <= self.settled_departures;
+        }
         self.traceless.take_if(|(index, _)| *index < window.first_index());
         self.traceless.as_ref().is_none_or(|(_, client)| client == self.client(request))
     }
 
     fn restart(&mut self, node: &Node, window: &mut Window<Request>) {
-        let (term, fence) = (node.info.term, node.info.fence);
-        (self.traceless, self.under) = (None, (term, fence));
-        // After an election or a restart no earlier attempt can run, and nobody wants a new one.
-        window.drop_overdue(|Request { sent_under, .. }| {
-            sent_under.0 <= term && sent_under.1 != fence
-        });
+        (self.traceless, self.under) = (None, (node.info.term, node.info.fence));
+        // Nobody wants a new attempt.
+        window.drop_overdue(|request| request.is_fenced_off(self.under));
     }
 
     fn new_batch(route: &Route, node: &Node) -> EncodedBatch {
@@ -144,11 +201,19 @@ impl Traffic for Commits {
 
     fn add(&mut self, window: &mut Window<Request>, batch: &mut EncodedBatch) {
         let settled_below = window.first_index();
+        let is_first = window.peek().is_some_and(|slot| slot.sends == 0);
         let Some((number, _, request)) = window.advance() else { return };
+        if request.caller.as_ref().is_some_and(|it| it.has_left()) {
+            if is_first || request.is_fenced_off(self.under) {
+                (request.commit, request.is_empty) = (Commit::new().into(), true);
+                request.foreign = false;
+            }
+            request.hollow_out();
+        }
         if self.under.0 >= request.sent_under.0 {
             request.sent_under = self.under;
         }
-        if request.may_be_void {
+        if request.may_be_void && request.caller.is_none() {
             self.traceless = Some((number, self.client(request).clone()));
         }
         let commit = &mut request.commit;
@@ -157,7 +222,10 @@ impl Traffic for Commits {
             let client = || self.name.clone();
             let new = || pb::Identity { client: client(), number, since, ..<_>::default() };
             let (id, fence) = (commit.id.get_or_insert_with(new), self.under.1);
-            id.settled_below = settled_below;
+            // An earlier name keeps its receipts, for those who find out under it.
+            if id.client == self.name {
+                id.settled_below = settled_below;
+            }
             id.born = Some(if request.is_hollow { !fence } else { fence });
         }
         batch.commits.push(commit.clone());
@@ -183,54 +251,62 @@ impl Traffic for Commits {
             let position = unsaved.position;
             let mut error = CommitError::from(unsaved);
             let is_last = window.is_last_sent(position);
-            if let CommitError::Unknown(Cause::Forgotten, why) = &error
-                && let Some(slot) = window.get(position)
-                && (slot.sends, slot.request.foreign) == (1, false)
+            if let Some(Slot { request, sends, .. }) = window.get(position)
+                && !request.foreign
+                && !request.is_hollow
             {
-                // Only its `since` was too old, and its one attempt has not run. A new stream learns
-                // the store's `seq`. It can start afresh there, unless it would pass a later one.
-                result = result.and(Err(Error::Unavailable(why.clone())));
-                if is_last {
-                    slot.request.commit.id = None;
-                    continue;
+                // Only its `since` was too old, and its one attempt has not run.
+                let is_outrun =
+                    *sends == 1 && matches!(error, CommitError::Unknown(Cause::Forgotten, _));
+                // It changed nothing, and that answer was lost with its leader.
+                let is_passed = matches!(error, CommitError::Refused(Cause::Superseded, _));
+                let is_free = request.caller.is_some() && (is_outrun || is_passed);
+                // A new stream learns the store's `seq`. It can start afresh there, unless it must
+                // not pass a later commit.
+                if is_outrun || is_free {
+                    result = result.and(Err(Error::Unavailable(error.to_string())));
+                    if is_free {
+                        self.name = random_name();
+                    }
+                    if is_free || is_last {
+                        request.commit.id = None;
+                        continue;
+                    }
+                    error = CommitError::Refused(Cause::Forgotten, OUTRUN.into());
                 }
-                error = CommitError::Refused(Cause::Forgotten, OUTRUN.into());
             }
             if shardroot_wire::is_undecided(&error) {
                 result = result.and(Err(Error::Unavailable(error.to_string())));
-            } else if let Some(slot) = window.take(position) {
-                (slot.request.done)(Err(error));
+            } else if let Some(mut slot) = window.take(position) {
+                slot.request.fail(error, None);
             }
         }
         result
     }
 
     fn has_rejection(answers: &pb::OutcomeBatch) -> bool {
-        let mut verdicts = answers.unsaved.iter().map(pb::Unsaved::verdict);
-        verdicts.any(|it| matches!(it, pb::Verdict::Conflict | pb::Verdict::Invalid))
+        answers.unsaved.iter().any(|it| !shardroot_wire::is_undecided(&it.clone().into()))
     }
 
-    fn abandon(Slot { request, sends, .. }: Slot<Request>, error: &Error) {
-        (request.done)(Err(match error {
+    fn abandon(Slot { mut request, sends, .. }: Slot<Request>, stopped_by: &Error) {
+        let error = match stopped_by {
             Error::Invalid(why) | Error::Denied(why) if sends == 0 && !request.foreign => {
                 CommitError::Invalid(why.clone())
             }
-            _ => unsaved(request.foreign || sends > 0, Cause::Unreachable, error.to_string()),
-        }));
+            _ => unsaved(request.foreign || sends > 0, Cause::Unreachable, stopped_by.to_string()),
+        };
+        request.fail(error, Some(stopped_by));
     }
 
-    fn outlast(request: &mut Request, error: &Error) -> bool {
+    fn outlast(&mut self, request: &mut Request, error: &Error) -> bool {
         if request.is_empty {
             return false;
         }
-        let done = std::mem::replace(&mut request.done, Box::new(drop));
-        done(Err(unsaved(true, Cause::Unreachable, error.to_string())));
-        // A caller's own number must stay good for its retry.
-        if !request.foreign {
-            let id = request.commit.id.take();
-            (request.commit, request.is_hollow) = (Commit::new().into(), true);
-            request.commit.id = id;
+        if request.caller.is_some() && *self.client(request) == self.name {
+            self.name = random_name();
         }
+        request.fail(unsaved(true, Cause::Unreachable, error.to_string()), Some(error));
+        request.hollow_out();
         true
     }
 
@@ -238,9 +314,15 @@ impl Traffic for Commits {
         request.is_hollow
     }
 
-    fn shed(Slot { request, .. }: Slot<Request>) {
-        (request.done)(Err(unsaved(request.foreign, Cause::Overloaded, TOO_FAST.into())));
+    fn shed(Slot { mut request, .. }: Slot<Request>) {
+        request.fail(unsaved(request.foreign, Cause::Overloaded, TOO_FAST.into()), None);
     }
+}
+
+fn random_name() -> Bytes {
+    let mut random = [0; 12];
+    getrandom::fill(&mut random).expect("the system gives random bytes");
+    hex::encode(random).into()
 }
 
 /// Also answers the retries that have waited for this attempt, whose uploads might run out of time too.
@@ -259,104 +341,5 @@ fn unsaved(may_have_been_sent: bool, cause: Cause, why: String) -> CommitError {
         CommitError::Unknown(cause, why)
     } else {
         CommitError::Refused(cause, why)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use shardroot_wire::Line;
-    use tokio::time::Instant;
-
-    use super::*;
-    use crate::fleet::Fleet;
-
-    fn slot(commit: Commit) -> Slot<Request> {
-        let request = Request {
-            foreign: commit.id.is_some(),
-            commit: commit.into(),
-            is_empty: false,
-            may_be_void: false,
-            is_hollow: false,
-            sent_under: (0, 0),
-            done: Box::new(drop),
-        };
-        Slot { request, cost: 1, deadline: Instant::now(), sends: 0, is_named: true }
-    }
-
-    #[tokio::test]
-    async fn an_attempt_at_a_deposed_leader_fences_off_no_earlier_one() {
-        let (mut commits, mut window) = (Commits::new(), Window::new());
-        window.push(slot(Commit::new().put(0, "k", "v")));
-        let mut is_sent_in = |term| {
-            let info = pb::NodeInfo { term, fence: 100 + term, ..Default::default() };
-            let line = Line::dial("127.0.0.1:1", None).unwrap();
-            window.rewind();
-            commits.restart(&Node { addr: String::new(), line, info }, &mut window);
-            let mut batch = EncodedBatch { head: Default::default(), commits: Vec::new() };
-            commits.add(&mut window, &mut batch);
-            window.take_late(Instant::now(), |_| true);
-            !batch.commits.is_empty()
-        };
-        assert_eq!([5, 4, 5, 6].map(&mut is_sent_in), [true, true, true, false]);
-    }
-
-    #[tokio::test]
-    async fn a_retry_waits_for_the_attempt_that_is_on_its_way() {
-        let (mut commits, mut window) = (Commits::new(), Window::new());
-        let named = |number| slot(Commit::new().put(0, "k", "v").id("me", number));
-        window.push(named(1));
-        assert!(commits.may_send(&named(1).request, &window));
-        window.advance();
-        assert!(!commits.may_send(&named(1).request, &window));
-        assert!(commits.may_send(&named(2).request, &window));
-        window.take(0);
-        assert!(commits.may_send(&named(1).request, &window));
-    }
-
-    #[tokio::test]
-    async fn a_retry_that_has_waited_gets_the_receipt_of_its_attempt() {
-        let runtime = tokio::runtime::Handle::current();
-        let route = Route::new(Fleet::new(Vec::new(), Default::default(), runtime), 0);
-        let (mut window, (sender, outcomes)) = (Window::new(), std::sync::mpsc::channel());
-        for value in ["v", "v", "another"] {
-            let (mut slot, sender) =
-                (slot(Commit::new().put(0, "k", value).id("me", 1)), sender.clone());
-            slot.request.done = Box::new(move |it| sender.send((value, it.unwrap().seq)).unwrap());
-            window.push(slot);
-        }
-        window.advance();
-        let saved =
-            pb::Saved { root: vec![0; 32].into(), root_seq: 7, positions: vec![0], seqs: vec![7] };
-        let answers = pb::OutcomeBatch { saved: vec![saved], ..Default::default() };
-        Commits::new().settle(answers, &mut window, &route).unwrap();
-        assert_eq!(Vec::from_iter(outcomes.try_iter()), [("v", 7), ("v", 7)]);
-        assert_eq!(window.len(), 1, "a different commit is for the node to judge");
-    }
-
-    #[tokio::test]
-    async fn a_large_retry_waits_also_for_an_attempt_that_is_behind_another() {
-        let (mut commits, mut window) = (Commits::new(), Window::new());
-        let named = |number| {
-            let commit = Commit::new().put(0, "k", "v").id("me", number);
-            Slot { cost: 1 << 20, ..slot(commit) }
-        };
-        for number in [1, 2] {
-            window.push(named(number));
-            window.advance();
-        }
-        window.take_late(Instant::now(), |_| true);
-        window.push(named(2));
-        let mut send_all = |window: &mut Window<Request>| {
-            while window.peek().is_some_and(|next| commits.may_send(&next.request, window)) {
-                window.advance();
-            }
-            window.in_flight()
-        };
-        assert_eq!(send_all(&mut window), 2);
-        // On a new stream, neither attempt waits for itself.
-        window.rewind();
-        assert_eq!(send_all(&mut window), 2);
-        window.take(0).and(window.take(1)).unwrap();
-        assert_eq!(send_all(&mut window), 1);
     }
 }

@@ -1,0 +1,135 @@
+//! Answers, as the classes of `_results.py` and `_errors.py`.
+
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyType;
+use shardroot_client::hosted::Fault;
+use shardroot_client::{
+    Answer, Change, Cursor, Head, Identity, Item, Leader, Op, Page, Reads, Receipt, Seq, Versioned,
+    pb,
+};
+
+type Built<'py> = PyResult<Bound<'py, PyAny>>;
+
+pub enum Reply {
+    Receipt(Receipt),
+    Value(Option<Versioned>),
+    Page(Page),
+    Reads(Reads),
+    Seq(Seq),
+    Leader(Leader),
+    Map(pb::PartitionMap),
+    Changes((Vec<Change>, Cursor)),
+}
+
+/// Calls a class of the package.
+macro_rules! new {
+    ($py:expr, $class:ident($($field:expr),*)) => {{
+        static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+        let fields = ($($field,)*);
+        CLASS.import($py, "shardroot", stringify!($class)).and_then(|class| class.call1(fields))
+    }};
+}
+
+impl Reply {
+    pub fn build(self, py: Python) -> Built {
+        match self {
+            Self::Receipt(Receipt { seq, root, root_seq }) => {
+                new!(py, Receipt(seq, &root.0[..], root_seq))
+            }
+            Self::Value(found) => answer(py, &Answer::Value(found)),
+            Self::Page(page) => answer(py, &Answer::Page(page)),
+            Self::Reads(it) => new!(py, Reads(head(py, it.head)?, each(py, &it.answers, answer)?)),
+            Self::Seq(seq) => seq.into_bound_py_any(py),
+            Self::Leader(it) => {
+                let cursor = it.cursor.to_string();
+                let origin = cursor.split_once('@').map(|(_, origin)| origin);
+                new!(py, Info(head(py, it.head)?, it.shards, it.addr, origin, it.fence))
+            }
+            // A lone node's map is empty.
+            Self::Map(map) if map.partitions.is_empty() => [0].into_bound_py_any(py),
+            Self::Map(map) => {
+                Vec::from_iter(map.partitions.iter().map(|it| it.id)).into_bound_py_any(py)
+            }
+            Self::Changes((changes, cursor)) => {
+                new!(py, Changes(each(py, &changes, change)?, cursor.to_string()))
+            }
+        }
+    }
+}
+
+pub fn error(py: Python, fault: Fault) -> PyErr {
+    let built = match fault {
+        Fault::Invalid(why) => new!(py, Invalid(why)),
+        Fault::Denied(why) => new!(py, Denied(why)),
+        Fault::TooOld(why) => new!(py, TooOld(why)),
+        Fault::Unavailable(why) => new!(py, Unavailable(why)),
+        Fault::Failed(why) => new!(py, Error(why)),
+        Fault::Conflict(why) => new!(py, Conflict(why)),
+        Fault::Refused(cause, why) => {
+            new!(py, Refused(format!("{cause}: {why}"), cause.to_string()))
+        }
+        Fault::Unknown(id, why) => identity(py, &id).and_then(|id| new!(py, Unknown(why, id))),
+        Fault::Closed => return PyValueError::new_err("the client is closed"),
+    };
+    built.map_or_else(|error| error, PyErr::from_value)
+}
+
+fn identity<'py>(py: Python<'py>, id: &Identity) -> Built<'py> {
+    let client = match str::from_utf8(&id.client) {
+        Ok(text) => text.into_bound_py_any(py),
+        Err(_) => id.client[..].into_bound_py_any(py),
+    };
+    new!(py, Identity(client?, id.number, id.since, id.born))
+}
+
+fn each<'py, T>(
+    py: Python<'py>,
+    all: &[T],
+    build: fn(Python<'py>, &T) -> Built<'py>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    all.iter().map(|it| build(py, it)).collect()
+}
+
+fn head(py: Python, head: Head) -> Built {
+    new!(py, Head(head.seq, &head.root.0[..]))
+}
+
+fn answer<'py>(py: Python<'py>, answer: &Answer) -> Built<'py> {
+    match answer {
+        Answer::Value(None) => Ok(py.None().into_bound(py)),
+        Answer::Value(Some(it)) => new!(py, Versioned(&it.value[..], it.version)),
+        Answer::Page(it) => new!(py, Page(each(py, &it.entries, entry)?, it.cursor.as_deref())),
+    }
+}
+
+fn entry<'py>(py: Python<'py>, item: &Item) -> Built<'py> {
+    new!(py, Entry(&item.key[..], &item.value[..], item.version))
+}
+
+fn change<'py>(py: Python<'py>, change: &Change) -> Built<'py> {
+    new!(py, Change(change.seq, change.wall_micros as f64 / 1e6, each(py, &change.ops, op)?))
+}
+
+fn op<'py>(py: Python<'py>, op: &Op) -> Built<'py> {
+    let shard = op.shard();
+    match op {
+        Op::Put { key, value, .. } => new!(py, Put(shard, &key[..], &value[..])),
+        Op::Delete { key, .. } => new!(py, Delete(shard, &key[..])),
+        Op::DeleteRange { start, end, before_seq, .. } => {
+            new!(py, DeleteRange(shard, &start[..], end.as_deref(), before_seq))
+        }
+        Op::Expire { pattern, before_seq, .. } => new!(py, Expire(shard, &pattern[..], before_seq)),
+        Op::SetRetention { pattern, after } => {
+            new!(py, SetRetention(shard, &pattern[..], after.map(|it| it.as_micros())))
+        }
+        Op::Backdate { of_shard, first, last, age } => {
+            new!(py, Backdate(shard, of_shard, &first[..], &last[..], age.as_micros()))
+        }
+        Op::Add { .. } | Op::Append { .. } | Op::PutAt { .. } => {
+            Err(error(py, Fault::Failed("the feed has an operation that this client lacks".into())))
+        }
+    }
+}

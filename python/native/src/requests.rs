@@ -1,0 +1,105 @@
+//! Requests, from the checked tuples of `_requests.py`.
+
+use std::time::Duration;
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use shardroot_client::{Bytes, Commit, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId};
+
+/// In a read at one root, a scan ends after this much.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// A copy of some `bytes`, so that the client's thread holds nothing of Python's.
+pub struct Data(pub Bytes);
+
+/// A shard, a start, an end, whether it is reversed, a limit and a cursor.
+#[derive(FromPyObject)]
+pub struct Range(ShardId, Data, Option<Data>, bool, Option<usize>, Option<Data>);
+
+#[derive(FromPyObject)]
+pub enum Asked {
+    Get(ShardId, Data),
+    Scan(Range),
+}
+
+impl FromPyObject<'_, '_> for Data {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<PyAny>) -> PyResult<Self> {
+        Ok(Self(Bytes::copy_from_slice(object.extract()?)))
+    }
+}
+
+impl From<Range> for Scan {
+    fn from(Range(shard, Data(start), end, reverse, limit, cursor): Range) -> Self {
+        let (end, limit) = (end.map(|it| it.0), limit.unwrap_or(usize::MAX));
+        let scan = Self { start, end, reverse, limit, ..Self::all(shard) };
+        cursor.into_iter().fold(scan, |scan, cursor| scan.resume(cursor.0))
+    }
+}
+
+impl From<Asked> for Read {
+    fn from(asked: Asked) -> Self {
+        match asked {
+            Asked::Get(shard, Data(key)) => Self::Get { shard, key },
+            Asked::Scan(range) => Self::Scan(Scan { max_bytes: PAGE_BYTES, ..range.into() }),
+        }
+    }
+}
+
+pub fn commit(commit: &Bound<PyAny>, id: Option<&Bound<PyAny>>) -> PyResult<Commit> {
+    let py = commit.py();
+    Ok(Commit {
+        id: id.map(identity).transpose()?,
+        conditions: parts(&commit.getattr(intern!(py, "_conditions"))?, condition)?,
+        ops: parts(&commit.getattr(intern!(py, "_ops"))?, op)?,
+        skip_unchanged: commit.getattr(intern!(py, "_skip_unchanged"))?.is_truthy()?,
+    })
+}
+
+fn identity(id: &Bound<PyAny>) -> PyResult<Identity> {
+    let (Data(client), number, since, born) = id.extract()?;
+    Ok(Identity { since, born, ..Identity::new(client, number) })
+}
+
+/// Each is a kind, a shard, a key, and whatever else its kind needs.
+fn parts<T>(
+    list: &Bound<PyAny>,
+    build: fn(&str, ShardId, Bytes, &Bound<PyAny>) -> PyResult<T>,
+) -> PyResult<Vec<T>> {
+    let part = |part: PyResult<Bound<PyAny>>| {
+        let part = part?;
+        let (kind, shard, Data(key), rest): (&str, _, _, Bound<PyAny>) = part.extract()?;
+        build(kind, shard, key, &rest)
+    };
+    list.try_iter()?.map(part).collect()
+}
+
+fn op(kind: &str, shard: ShardId, key: Bytes, rest: &Bound<PyAny>) -> PyResult<Op> {
+    Ok(match kind {
+        "put" => Op::Put { shard, key, value: rest.extract::<Data>()?.0 },
+        "delete" => Op::Delete { shard, key },
+        "delete_range" => {
+            let (end, before_seq): (Option<Data>, Option<Seq>) = rest.extract()?;
+            Op::DeleteRange { shard, start: key, end: end.map(|it| it.0), before_seq }
+        }
+        "add" => Op::Add { shard, key, by: rest.extract()? },
+        "append" => Op::Append { shard, prefix: key, value: rest.extract::<Data>()?.0 },
+        "set_retention" => {
+            let micros: Option<u64> = rest.extract()?;
+            Op::SetRetention { pattern: key, after: micros.map(Duration::from_micros) }
+        }
+        _ => unreachable!("`Commit` makes no {kind}"),
+    })
+}
+
+fn condition(kind: &str, shard: ShardId, key: Bytes, rest: &Bound<PyAny>) -> PyResult<Condition> {
+    let expect = match kind {
+        "absent" => Expect::Absent,
+        "present" => Expect::Present,
+        "version" => Expect::Version(rest.extract()?),
+        "value" => Expect::Value(rest.extract::<Data>()?.0),
+        _ => unreachable!("`Commit` makes no {kind}"),
+    };
+    Ok(Condition { shard, key, expect })
+}

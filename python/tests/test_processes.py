@@ -1,0 +1,119 @@
+"""A client beside forks, signals, greenlets and the end of its process. Each runs as a program."""
+
+import sys
+import textwrap
+
+import pytest
+
+from conftest import run
+
+GEVENT = "from gevent import monkey; monkey.patch_all()\n"
+PRELUDE = """
+import asyncio, os, signal, subprocess, sys, threading, time
+from shardroot import AsyncClient, Client, Commit
+ADDR, NODE, COUNT = sys.argv[1], int(sys.argv[2]), Commit().add(0, "n", 1)
+def background(work):
+    (thread := threading.Thread(target=work, daemon=True)).start()
+    return thread
+"""
+
+
+@pytest.fixture
+def program(node):
+    def program(text, first=""):
+        code = first + PRELUDE + textwrap.dedent(text)
+        return run(sys.executable, "-c", code, node.addr, str(node.process.pid)).split()
+
+    return program
+
+
+@pytest.mark.parametrize("first", ["", GEVENT])
+def test_children_may_use_or_close_an_inherited_client_while_their_parent_does(program, first):
+    text = """
+    client, seqs, fed, parent = Client(ADDR), [], [], os.getpid()
+    def count():
+        while len(done) < 40 and os.getpid() == parent:
+            seqs.append(client.commit(COUNT).seq)
+    done, feed = [], client.watch(0)
+    background(lambda: [fed.extend(it.seq for it in batch.changes) for batch in feed])
+    counters = [background(count) for _ in range(4)]
+    for n in range(40):
+        if not (child := os.fork()):
+            if n % 2:
+                client.commit(COUNT)
+            client.close()
+            os._exit(0)
+        done.append(os.waitpid(child, 0)[1])
+        subprocess.run(["true"], preexec_fn=os.getpid, check=True)
+    for counter in counters:
+        counter.join()
+    total = int(client.get(0, "n").value)
+    while len(fed) < total:
+        time.sleep(0.01)
+    print(any(done), total - len(set(seqs)), fed == list(range(1, total + 1)))
+    """
+    assert program(text, first) == ["False", "20", "True"]
+
+
+def test_greenlets_wait_side_by_side(program):
+    text = """
+    import gevent
+    client = Client(ADDR)
+    gevent.spawn(list, client.watch(client.info().cursor))
+    os.kill(NODE, signal.SIGSTOP)
+    commits = [gevent.spawn(client.commit, COUNT) for _ in range(2000)]
+    gevent.spawn(os.kill, NODE, signal.SIGCONT)
+    print(len({it.get().seq for it in commits}), len(os.listdir("/proc/self/fd")) < 50)
+    """
+    assert program(text, GEVENT) == ["2000", "True"]
+
+
+def test_ctrl_c_ends_a_wait_and_its_commit_stays_before_later_ones(program):
+    text = """
+    client = Client(ADDR, timeout=600)
+    client.commit(COUNT)
+    os.kill(NODE, signal.SIGSTOP)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+        while True:
+            client.commit(Commit().put(0, "k", "old"))
+    except KeyboardInterrupt:
+        os.kill(NODE, signal.SIGCONT)
+    client.commit(Commit().put(0, "k", "new"))
+    print(client.get(0, "k").value.decode())
+    """
+    assert program(text) == ["new"]
+
+
+def test_a_process_ends_cleanly_with_requests_under_way(program):
+    text = """
+    client = Client(ADDR)
+    background(lambda: list(client.watch(0)))
+    for _ in range(4):
+        background(lambda: list(iter(lambda: client.commit(COUNT), None)))
+    while client.commit(COUNT).seq < 100:
+        pass
+    print("ends")
+    """
+    assert program(text) == ["ends"]
+
+
+def test_a_client_that_is_closed_or_dropped_leaves_no_thread_or_descriptor(program):
+    text = """
+    def held():
+        return [len(os.listdir(f"/proc/self/{it}")) for it in ("fd", "task")]
+    async def main():
+        before = held()
+        for _ in range(10):
+            Client(ADDR).commit(COUNT)
+            await AsyncClient(ADDR).commit(COUNT)
+            with Client(ADDR) as client:
+                next(client.watch(0))
+        del client
+        while held() != before:
+            await asyncio.sleep(0.01)
+        print("none")
+    asyncio.run(main())
+    """
+    assert program(text) == ["none"]
