@@ -100,6 +100,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | Entry | Decision |
 |---|---|
 | [fault-tests](fault-tests.md) | How the fault tests know the right answer, and what they found |
+| [forged-store](forged-store.md) | Loading a node of 2 TB on a disk of a few gigabytes |
 | [independent-check](independent-check.md) | Checking the promises through the binary alone |
 | [review](review.md) | Reading for the bugs that a simulation cannot see |
 | [load-generator](load-generator.md) | Checking every answer in bounded memory |

@@ -11,6 +11,7 @@ mod local_cluster;
 mod logging;
 pub mod output;
 pub mod progress;
+pub mod remote;
 pub mod runtime;
 mod text;
 mod writer;

@@ -33,7 +33,7 @@ pub struct LoadArgs {
     /// Commits to save before the run [default: 0, or 500000 for reads alone]
     #[arg(long, value_name = "N")]
     pub preload: Option<u64>,
-    /// Reads for each commit [default: 0.01; queue 0.2; customer and history 5; other mixes 2]
+    /// Reads for each commit [default: 0.01; queue 0.2; customer, history and sprawl 5; other mixes 2]
     #[arg(long, value_name = "X", value_parser = not_negative)]
     pub reads: Option<f64>,
     /// The share of reads that are scans [default: 0.1; queue 0.9; history 0.13; crowd and fanout 0.25]

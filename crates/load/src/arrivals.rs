@@ -33,7 +33,7 @@ impl Rhythm {
 }
 
 /// A Poisson process.
-pub(crate) struct Arrivals {
+pub struct Arrivals {
     rng: SmallRng,
     rate: f64,
     rhythm: Rhythm,
@@ -43,7 +43,12 @@ pub(crate) struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(seed: u64, rate: f64, rhythm: Rhythm) -> Self {
+    /// One with a mean of `rate` a second.
+    pub fn steady(seed: u64, rate: f64) -> Self {
+        Self::new(seed, rate, Rhythm::Steady)
+    }
+
+    pub(crate) fn new(seed: u64, rate: f64, rhythm: Rhythm) -> Self {
         let rng = SmallRng::seed_from_u64(seed);
         let mut arrivals = Self { rng, rate, rhythm, steady: 0.0, due: Duration::ZERO };
         arrivals.advance();
@@ -55,6 +60,7 @@ impl Arrivals {
         self.due
     }
 
+    /// Moves on to the next request.
     pub fn advance(&mut self) {
         self.steady += self.rng.sample::<f64, _>(Exp1) / self.rate;
         let seconds = match self.rhythm {

@@ -27,9 +27,11 @@ const WINDOW: usize = 1 << 17;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A source of requests that knows the right answers. Times count from the run's start.
-pub(crate) trait Traffic: Send {
+pub trait Traffic: Send {
+    /// What it keeps of a request, to judge the response by.
     type Ticket;
 
+    /// What to send at `now`, while so many requests have no response.
     fn next(&mut self, now: Duration, in_flight: usize) -> Next<Self::Ticket>;
 
     /// Says what is wrong with a response, if anything is.
@@ -41,13 +43,17 @@ pub(crate) trait Traffic: Send {
     ) -> Option<String>;
 }
 
-pub(crate) enum Next<T> {
+/// What a [`Traffic`] has to send.
+pub enum Next<T> {
     /// A request, and when it was due.
     Send(Duration, Request, T),
     /// Nothing until this time, or until a response.
     Wait(Duration),
-    /// Nothing more. This many requests were due, but the target never had room for them.
-    Done { unsent: u64 },
+    /// Nothing more.
+    Done {
+        /// Requests that were due, though the target never had room for them.
+        unsent: u64,
+    },
 }
 
 /// What the lanes of a run share.

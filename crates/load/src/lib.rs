@@ -21,11 +21,13 @@ mod usage;
 mod workload;
 
 pub use args::LoadArgs;
+pub use arrivals::Arrivals;
 pub use generator::{Generator, Length, Pace, Phase, Plan};
+pub use lane::{Next, Traffic};
 pub use library::Library;
 pub use readers::Readers;
 pub use report::{Report, Second, Waits};
-pub use run::Control;
+pub use run::{Control, run};
 pub use target::{Reply, Request, Response, Session, Target};
 pub use trace::replay;
 pub use usage::Usage;

@@ -25,7 +25,8 @@ pub struct Control<'a> {
     pub each_second: Option<&'a mut dyn FnMut(&Second)>,
 }
 
-pub(crate) fn run(
+/// Sends each of `traffics` from a thread of its own, over so many `connections` in all.
+pub fn run(
     target: &dyn Target,
     traffics: Vec<impl Traffic>,
     connections: usize,

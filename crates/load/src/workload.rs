@@ -35,6 +35,8 @@ pub enum Workload {
     Edits,
     /// The same, with message ids that do not rise with time
     EditsScattered,
+    /// Customer traffic with more counters than a node caches; half the reads are of any key
+    Sprawl,
 }
 
 /// What a workload is made of. The default is the standard load.
@@ -113,6 +115,7 @@ impl Workload {
         let sample = Mix { reads_per_commit: 0.01, recent: 0.9, ..Mix::READS };
         match self {
             Self::Customer => Mix { reads_per_commit: 5.0, ..sample },
+            Self::Sprawl => Mix { reads_per_commit: 5.0, recent: 0.5, ..sample },
             Self::Queue => Mix { reads_per_commit: 0.2, scans: 0.9, ..sample },
             Self::Reads => Mix { scan_limit: 50, ..Mix::READS },
             Self::History => Mix { reads_per_commit: 5.0, scans: 0.13, deep: 0.25, ..sample },
@@ -130,6 +133,8 @@ impl Workload {
             // Few enough that each queue leaves a long trail of deletes, and each scan is full.
             Self::Queue | Self::Reads => 4096,
             Self::History | Self::Edits | Self::EditsScattered => 8192,
+            // Three times the counters that a node on 8 GiB keeps.
+            Self::Sprawl => 1 << 22,
             _ => 65_536,
         }
     }
@@ -147,7 +152,7 @@ impl Workload {
         match self {
             Self::Standard | Self::Reads => standard,
             Self::Even => Traits { even: true, ..standard },
-            Self::Customer => customer,
+            Self::Customer | Self::Sprawl => customer,
             Self::Hot => Traits { hot: 0.9, ..standard },
             Self::Bursts => Traits { rhythm: Rhythm::Bursts, ..standard },
             Self::Wide => Traits { even: true, wide: 1.0, ..standard },

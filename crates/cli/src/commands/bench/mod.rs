@@ -1,7 +1,5 @@
 //! `shardroot bench`
 
-mod remote;
-mod roots;
 mod trace;
 
 use std::num::NonZeroU16;
@@ -14,9 +12,9 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target};
 
-use self::roots::Roots;
 use self::trace::Trace;
 use crate::output::Output;
+use crate::remote::{Remote, Roots};
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
 
@@ -79,9 +77,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 let readers = if args.load.reads_inline() { 0 } else { READERS };
                 Box::new(Library::new(store.clone(), readers))
             }
-            Writer::Client { client, .. } => {
-                Box::new(remote::Remote(client.clone(), roots.clone()))
-            }
+            Writer::Client { client, .. } => Box::new(Remote(client.clone(), roots.clone())),
         };
         let spinner = progress::spinner("bench");
         let mut each_second = |second: &Second| {

@@ -1,4 +1,6 @@
-//! A running cluster, as a target.
+//! A running cluster, as the target of a load.
+
+mod roots;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,10 +9,17 @@ use shardroot_client::Client;
 use shardroot_load::{Reply, Session, Target, Usage};
 use shardroot_store::{Commit, Read};
 
-use super::roots::Roots;
+pub(crate) use self::roots::Roots;
 use crate::runtime;
 
-pub struct Remote(pub Client, pub Arc<Roots>);
+/// A client, and the sample of roots that its commits returned.
+pub struct Remote(pub(crate) Client, pub(crate) Arc<Roots>);
+
+impl From<Client> for Remote {
+    fn from(client: Client) -> Self {
+        Self(client, Arc::new(Roots::new(None)))
+    }
+}
 
 /// For what a run can do without, so that a dead node does not cost a whole timeout for each.
 fn briefly<T>(call: impl Future<Output = T>) -> Option<T> {

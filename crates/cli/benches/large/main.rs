@@ -1,0 +1,131 @@
+//! The customer's load on a forged store of 2 TB, with every answer checked. As root:
+//!
+//!     cargo bench -p shardroot --bench large -- [--copies 3] [--ids counted] [--help]
+//!
+//! The store takes a few gigabytes of disk, since its tables share their blocks.
+//! `docs/development.md` says what that does not prove.
+
+mod forge;
+mod judge;
+mod model;
+mod nodes;
+#[expect(dead_code, reason = "the tests use the rest")]
+#[path = "../../tests/cli/fleet/rig.rs"]
+mod rig;
+#[expect(dead_code, reason = "the tests use the rest")]
+#[path = "../../tests/cli/support.rs"]
+mod support;
+mod template;
+mod traffic;
+mod trial;
+mod volume;
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use serde_json::json;
+use shardroot_cli::args::Size;
+use shardroot_store::tree::TableSet;
+
+use self::forge::Forge;
+use self::judge::Truth;
+use self::model::{Expiry, Ids};
+use self::nodes::{NodeArgs, Nodes};
+use self::trial::Trial;
+use self::volume::Volume;
+
+/// The first line of results begins with this.
+const FORGED: &str = "its tables share a few gigabytes of blocks, the largest shard is mostly \
+    padding, and its roots and ages are invented. It proves nothing of a real disk's latency, of \
+    fragmentation, or of merging the largest shard";
+
+#[derive(Parser)]
+#[command(about = "The customer's load on a forged store, with every answer checked")]
+struct Args {
+    /// How messages are numbered
+    #[arg(long, default_value = "rising")]
+    ids: Ids,
+    /// The bytes of each copy's tables. Shard 0 has a tenth
+    #[arg(long, default_value = "2TB")]
+    size: Size,
+    /// The store's shards
+    #[arg(long, default_value = "4096", value_parser = clap::value_parser!(u32).range(32..))]
+    shards: u32,
+    /// Set no retention rule
+    #[arg(long)]
+    no_expiry: bool,
+    #[command(flatten)]
+    trial: Trial,
+    #[command(flatten)]
+    nodes: NodeArgs,
+    /// Cargo passes this.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+#[expect(unsafe_code, reason = "the volume changes the whole process")]
+fn main() -> Result<()> {
+    if std::env::args().any(|it| it == "--bench") {
+        let args = Args::parse();
+        // SAFETY: no thread has been started.
+        return run(&args, Some(unsafe { Volume::enter() }?));
+    }
+    // Under `cargo test`, a store is small enough to be copied. Arguments there ask for other tests.
+    let tiny = "large --size 64MB --shards 64 --cores 0 --memory 16MiB --rate 300 --warmup 1s \
+                --duration 2s --reads 5 --recent 0.5 --crash";
+    let cases = ["--copies 1 --ids counted", "--copies 3 --ids rising"];
+    cases.iter().filter(|_| std::env::args().len() == 1).try_for_each(|case| {
+        run(&Args::parse_from(tiny.split_whitespace().chain(case.split(' '))), None)
+    })
+}
+
+fn run(args: &Args, volume: Option<Volume>) -> Result<()> {
+    ensure!(
+        args.size.0 >= 1_000_000 * u64::from(args.shards),
+        "--size must be 1 MB a shard at least"
+    );
+    let (started, templates) = (Instant::now(), tempfile::tempdir()?);
+    let mut nodes = Nodes::found(&args.nodes, args.shards)?;
+    eprintln!("Growing the templates, which takes minutes for 2 TB");
+    let forge = Forge::prepare(templates.path(), args.ids, args.shards, args.size.0)?;
+    eprintln!("Forging the store");
+    let expiry = Expiry::over(args.trial.length(), forge.model);
+    let shards = forge.fill(&nodes.dirs(), expiry)?;
+    for store in nodes.dirs() {
+        match &volume {
+            Some(volume) => volume.chill(&store)?,
+            // A store this small can show that every forged hash is true.
+            None => drop(support::shardroot(["verify"]).dir(store).run().success()),
+        }
+    }
+    let truth = Truth {
+        model: forge.model,
+        turns: forge.moments.iter().map(|it| it.turns).collect(),
+        expiry: (!args.no_expiry).then_some(expiry),
+        forged: Instant::now(),
+    };
+    let sizes = Vec::from_iter(shards.iter().map(TableSet::bytes));
+    let sum = |of: fn(&TableSet) -> u64| shards.iter().map(of).sum::<u64>();
+    let line = json!({
+        "forged_store": FORGED,
+        "copies": args.nodes.copies,
+        "ids": format!("{:?}", args.ids).to_lowercase(),
+        "bytes": sum(TableSet::bytes),
+        "keys": sum(|it| it.totals().records),
+        "tables": sum(TableSet::count),
+        "runs": sum(|it| it.depth() as u64),
+        "smallest_shard_bytes": sizes.iter().min(),
+        "largest_shard_bytes": sizes[0],
+        "padding_bytes": sizes[0] - sizes[0] / forge.padding,
+        "real_bytes": volume.as_ref().map(Volume::real_bytes),
+        "forging_s": started.elapsed().as_secs(),
+        "start_s": nodes.start().as_secs_f64(),
+    });
+    println!("{line}");
+    let result = args.trial.run(&truth, &sizes, &mut nodes, volume.as_ref());
+    // To remove the files one by one would take minutes.
+    nodes.kill();
+    drop(volume);
+    result
+}

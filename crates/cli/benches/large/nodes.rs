@@ -1,0 +1,109 @@
+//! One node or three, each on cores of its own.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use rustix::thread::{CpuSet, sched_getaffinity};
+
+use crate::rig::Rig;
+use crate::support::{Signal, program};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Nodes")]
+pub struct NodeArgs {
+    /// A lone node, or a partition whose followers take the reads
+    #[arg(long, default_value = "1")]
+    #[arg(value_parser = PossibleValuesParser::new(["1", "3"]).try_map(|it| it.parse::<usize>()))]
+    pub copies: usize,
+    /// Cores for each node. The load gets the rest. With 0, all share them all
+    #[arg(long, default_value = "4")]
+    cores: usize,
+    /// Each node's --memory
+    #[arg(long, default_value = "8GiB")]
+    memory: String,
+    /// Each node's other flags
+    #[arg(long, allow_hyphen_values = true, value_name = "FLAGS")]
+    #[arg(default_value = "--fsync-delay=1ms --history=1GiB --scrub-rate=0")]
+    serve: String,
+    /// The command that runs a node, such as another build, or one under a cap on its page cache:
+    /// 'systemd-run --scope -p MemoryMax=16G shardroot'
+    #[arg(long, value_name = "COMMAND", default_value = env!("CARGO_BIN_EXE_shardroot"))]
+    server: String,
+}
+
+pub struct Nodes {
+    rig: Rig,
+    copies: usize,
+    load_cores: String,
+}
+
+fn list(cores: &[usize]) -> String {
+    Vec::from_iter(cores.iter().map(usize::to_string)).join(",")
+}
+
+impl Nodes {
+    /// Has them make their empty stores, and stops them.
+    pub fn found(args: &NodeArgs, shards: u32) -> Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        let all = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)));
+        let (&NodeArgs { copies, cores, .. }, server) = (args, args.server.clone());
+        ensure!(all.len() > copies * cores, "no core is left for the load: lower --cores");
+        let mut rig = Rig::blank(0, &["--memory", &args.memory, "--shards", &shards.to_string()]);
+        rig.flags.extend(args.serve.split_whitespace().map(String::from));
+        let load_cores = list(&all[copies * cores..]);
+        rig.binary = Box::new(move |node| {
+            let own = if cores == 0 { &all } else { &all[node * cores..][..cores] };
+            program("taskset").args(["--cpu-list", &list(own)]).args(server.split_whitespace())
+        });
+        let mut nodes = Self { rig, copies, load_cores };
+        (0..copies).for_each(|node| nodes.launch(node));
+        if copies > 1 {
+            nodes.rig.init(1, copies).run().success();
+        }
+        // The leader last, so that no election leaves their logs at different lengths.
+        for node in nodes.leader_first().into_iter().rev() {
+            ensure!(nodes.rig.take(node).stop(Signal::TERM).success(), "a node did not close");
+        }
+        Ok(nodes)
+    }
+
+    pub fn dirs(&self) -> Vec<PathBuf> {
+        (0..self.copies).map(|node| self.rig.path(node)).collect()
+    }
+
+    pub fn addrs(&self) -> Vec<String> {
+        (0..self.copies).map(|node| self.rig.addr(node)).collect()
+    }
+
+    /// Leaves their cores to them, starts them, and says how long it took until all could serve.
+    pub fn start(&mut self) -> Duration {
+        let own = std::process::id().to_string();
+        program("taskset").args(["-acp", &self.load_cores, &own]).run().success();
+        let started = Instant::now();
+        (0..self.copies).for_each(|node| self.launch(node));
+        self.leader_first();
+        started.elapsed()
+    }
+
+    /// Kills the leader, and starts it again.
+    pub fn crash(&mut self) {
+        let leader = self.leader_first()[0];
+        self.rig.kill(leader);
+        self.launch(leader);
+    }
+
+    pub fn kill(&mut self) {
+        (0..self.copies).for_each(|node| self.rig.kill(node));
+    }
+
+    fn launch(&mut self, node: usize) {
+        if self.copies == 1 { self.rig.start_alone(node) } else { self.rig.start(node) }
+    }
+
+    /// It waits until all serve.
+    fn leader_first(&self) -> Vec<usize> {
+        if self.copies == 1 { vec![0] } else { self.rig.roles().into() }
+    }
+}

@@ -1,0 +1,75 @@
+//! A sparse XFS on a loop device, in a mount namespace of its own, so that it goes with the run.
+
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+
+/// A node with 2 TB on a disk of 3 has this much to spare, and merges accordingly.
+const BYTES: u64 = 1 << 40;
+
+pub struct Volume {
+    /// It has no name.
+    image: File,
+    point: TempDir,
+}
+
+fn run(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim().into())
+}
+
+impl Volume {
+    /// Mounts one whose blocks lie in the temporary folder, and makes it the temporary folder.
+    ///
+    /// # Safety
+    ///
+    /// The process must have no other thread.
+    #[expect(unsafe_code, reason = "namespaces and variables are the whole process's")]
+    pub unsafe fn enter() -> Result<Self> {
+        // SAFETY: only the mounts are unshared, and not the descriptors.
+        unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }
+            .context("it takes root to mount the forged store's volume")?;
+        run(Command::new("mount").args(["--make-rprivate", "/"]))?;
+        let (image, point) = (tempfile::NamedTempFile::new()?, TempDir::new()?);
+        image.as_file().set_len(BYTES)?;
+        let layout = ["-qK", "-m", "reflink=1,rmapbt=0", "-l", "size=256m"];
+        run(Command::new("mkfs.xfs").args(layout).arg(image.path()))?;
+        run(Command::new("mount")
+            .arg("-oloop,noatime,discard")
+            .args([image.path(), point.path()]))?;
+        let volume = Self { image: image.into_file(), point };
+        let device = run(Command::new("findmnt").arg("-noSOURCE").arg(volume.point.path()))?;
+        // Otherwise the image's few gigabytes would all be in the page cache.
+        run(Command::new("losetup").args(["--direct-io=on", &device]))?;
+        // SAFETY: there is no other thread.
+        unsafe { std::env::set_var("TMPDIR", volume.point.path()) };
+        Ok(volume)
+    }
+
+    /// What it takes of the real disk.
+    pub fn real_bytes(&self) -> u64 {
+        self.image.metadata().expect("it is open").blocks() * 512
+    }
+
+    /// Leaves none of the tables of `store` in the page cache.
+    pub fn chill(&self, store: &Path) -> Result<()> {
+        rustix::fs::syncfs(File::open(self.point.path())?)?;
+        for table in store.join("tables").read_dir()? {
+            rustix::fs::fadvise(File::open(table?.path())?, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        if let Err(error) = run(Command::new("umount").arg("--lazy").arg(self.point.path())) {
+            eprintln!("{error}");
+        }
+    }
+}
