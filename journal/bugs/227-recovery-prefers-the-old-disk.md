@@ -19,3 +19,5 @@ reproduction holds: the partition heals by itself.
 **What failed.** Nothing was tried before this.
 
 **Cost.** Hellos carry a trailer, which 0.2.0 ignores.
+
+**Since.** An old disk [no longer leads](../catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.

@@ -16,3 +16,5 @@ entry still outranked the true log.
 **What failed.** Nothing was tried before this.
 
 **Cost.** None.
+
+**Since.** An old disk [no longer leads](../catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.

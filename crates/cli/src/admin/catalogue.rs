@@ -16,8 +16,12 @@ use super::topology::{Machine, Topology};
 const SHARDS: Shards = Shards { asked: None, usual: Some(16) };
 
 /// Checks, before anything is created, that any nodes which `topology` has for a catalogue are ready.
-pub async fn check(fleet: &Fleet, topology: &Topology, patience: Patience) -> Result<()> {
-    meet(fleet, &topology.cluster, &topology.catalogue, patience).await.map(drop)
+pub async fn check(
+    fleet: &Fleet,
+    topology: &Topology,
+    patience: Patience,
+) -> Result<Vec<Description>> {
+    meet(fleet, &topology.cluster, &topology.catalogue, patience).await
 }
 
 async fn meet(

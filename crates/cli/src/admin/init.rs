@@ -19,20 +19,22 @@ pub async fn init(
 ) -> Result<ClusterMap> {
     let machines = topology.partitions.concat();
     let nodes = create::meet(fleet, &topology.cluster, &machines, patience.timeout.0).await?;
-    init_as(fleet, topology, &nodes, plan(topology), overrides, patience).await
+    let witnesses = catalogue::check(fleet, topology, patience).await?;
+    init_as(fleet, topology, &nodes, &witnesses, plan(topology), overrides, patience).await
 }
 
 /// The same, from what `nodes` were seen to hold, with the map `planned` unless an earlier run has given out its own.
+/// Only `witnesses` may still know of that.
 pub async fn init_as(
     fleet: &Fleet,
     topology: &Topology,
     nodes: &[Description],
+    witnesses: &[Description],
     planned: ClusterMap,
     overrides: Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
-    catalogue::check(fleet, topology, patience).await?;
-    let earlier = existing(fleet, nodes).await?;
+    let earlier = existing(fleet, &[nodes, witnesses].concat()).await?;
     let mut map = earlier.clone().unwrap_or(planned);
 
     let (mut founders, mut losses) = (Vec::new(), Vec::new());

@@ -101,7 +101,8 @@ impl Restore<'_> {
             let overrides = Overrides { renumber: true, accept_data_loss: true };
             let (fleet, patience) = (self.fleet, self.patience);
             let mut map =
-                init::init_as(fleet, topology, &nodes, self.plan(), overrides, patience).await?;
+                init::init_as(fleet, topology, &nodes, &[], self.plan(), overrides, patience)
+                    .await?;
             let serves = |reports: &[Report]| reports.iter().all(Report::serves);
             let created = map::partitions(&map)
                 .iter()

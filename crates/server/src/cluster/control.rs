@@ -12,7 +12,7 @@ use shardroot_wire::{Malformed, status_of};
 use tonic::{Request, Response, Status};
 
 use super::driver::{host, member};
-use super::{Shared, blocking, founding, lone, map, relay, restore, seat};
+use super::{Shared, blocking, founding, lone, lone_listing, map, relay, restore, seat};
 
 /// How long a node that has just taken its seat may take to open its store.
 const OPENING: Duration = Duration::from_secs(30);
@@ -52,6 +52,7 @@ impl Service {
         let founding = shared.founding.write().await;
         shared.take_seat(seat, prepare).await?;
         drop(founding);
+        let _ = shared.lone_listing.is_new.set(());
         let mut views = shared.view.subscribe();
         let _ = tokio::time::timeout(OPENING, views.wait_for(|view| view.store.is_some())).await;
         Ok(())
@@ -140,7 +141,7 @@ impl Cluster for Service {
     async fn confirm(&self, request: Request<pb::ConfirmRequest>) -> Answer {
         let seat = self.0.seat()?;
         seat::check(seat, &Seat { id: request.get_ref().id, ..seat.clone() })?;
-        if self.0.confirm.lock().take().is_some_and(|lone| lone.send(()).is_ok()) {
+        if lone_listing::confirm(&self.0, seat)? {
             return Ok(Response::new(Done {}));
         }
         self.request(replication::Request::Confirm).await
@@ -205,7 +206,11 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     .await;
     let head = store.as_ref().map(Store::head).or(found.as_ref().map(|it| it.returned));
     let last_head = status.as_ref().map(|it| it.last_head).or(found.as_ref().map(|it| it.last));
-    let unlisted = status.as_ref().and_then(|it| it.unlisted.clone()).unwrap_or_default();
+    let unlisted = status
+        .as_ref()
+        .and_then(|it| it.unlisted.clone())
+        .or_else(|| lone_listing::unlisted(shared))
+        .unwrap_or_default();
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
     Description {

@@ -5,24 +5,20 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use shardroot_replication::{Listing, Replica, Request, VoterList, how_to_confirm};
+use shardroot_replication::{Replica, Request};
 use shardroot_store::{Error, Head, Result, Store};
 use shardroot_wire::pb::{self, ClusterMap, Placement, Role, Seat};
 use shardroot_wire::{Malformed, status_of};
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::control::refusal_status;
 use super::driver::member;
-use super::{Shared, View, blocking, catalogue, founding, gossip, map, seat};
+use super::{Shared, View, blocking, founding, gossip, lone_listing, map, seat};
 use crate::Standing;
 use crate::hang;
 
 pub const STOPPING: &str = "it is stopping";
-
-/// How long to wait for a catalogue that has not answered, before asking it again.
-const RETRY: Duration = Duration::from_millis(250);
 
 /// Serves the store until the node stops, or gives it, still open, once it is enrolled.
 pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
@@ -33,12 +29,7 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         None => {
             let cleared = async {
                 gossip::make_known(shared, seat, host_of(seat)).await;
-                let (confirm, confirmed) = tokio::sync::oneshot::channel();
-                *shared.confirm.lock() = Some(confirm);
-                tokio::select! {
-                    Ok(()) = confirmed => Ok(()),
-                    checked = await_catalogue(shared, seat) => checked,
-                }
+                lone_listing::await_leave(shared, seat).await
             };
             let Some(cleared) = shared.until_stopped(cleared).await else { return Ok(None) };
             cleared.map_err(Error::Invalid)?;
@@ -54,8 +45,16 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         leads: Some(vec![host_of(seat)]),
         is_sole_voter: false,
     });
-    match shared.until_stopped(shared.enrolled.wait()).await {
-        Some(()) => Ok(Some(store)),
+    let enrolled = async {
+        tokio::select! {
+            biased;
+            () = shared.enrolled.wait() => Ok(()),
+            outgrown = lone_listing::keep(shared, seat) => Err(outgrown),
+        }
+    };
+    match shared.until_stopped(enrolled).await {
+        Some(Ok(())) => Ok(Some(store)),
+        Some(Err(outgrown)) => close(shared, &outgrown).await.and(Err(Error::Invalid(outgrown))),
         None => {
             close(shared, STOPPING).await?;
             note_stop(shared, store.head()).await;
@@ -99,43 +98,7 @@ pub fn check_map(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
     Ok(())
 }
 
-/// The same by the catalogue, if there is one, which cannot have missed a growth. It also lists this node.
-async fn check_catalogue(shared: &Arc<Shared>, seat: &Seat) -> Result<(), Status> {
-    let (map, own) = (shared.load_map().await, VoterList::alone(member(host_of(seat))));
-    if catalogue::find(&map, seat).is_none() {
-        return Ok(());
-    }
-    match catalogue::ask(shared, &map, seat, Some(&own)).await {
-        Listing::Listed(list) if list == own => Ok(()),
-        Listing::Unreachable(why) => {
-            Err(Status::unavailable(format!("the catalogue does not answer ({why})")))
-        }
-        _ => Err(Status::failed_precondition(outgrown(seat))),
-    }
-}
-
-/// Makes that check until the catalogue answers.
-async fn await_catalogue(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
-    let mut shown = String::new();
-    loop {
-        let why = match check_catalogue(shared, seat).await {
-            Err(silence) if silence.code() == Code::Unavailable => format!(
-                "this node has restarted as the only copy, and {}. {}",
-                silence.message(),
-                how_to_confirm(&seat.addr)
-            ),
-            checked => return checked.map_err(|refusal| refusal.message().into()),
-        };
-        if why != shown {
-            tracing::warn!("{why}");
-            shared.show_closed(why.clone());
-            shown = why;
-        }
-        tokio::time::sleep(RETRY).await;
-    }
-}
-
-fn outgrown(seat: &Seat) -> String {
+pub fn outgrown(seat: &Seat) -> String {
     format!(
         "partition {} has grown since this directory was its only copy, so it must not serve: \
          empty it, and the other nodes will fill it",
@@ -166,7 +129,7 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
         return shared.inbox()?.request(Request::Grow(new)).await.map_err(refusal_status);
     };
     // Its replica may restart before it has listed itself.
-    check_catalogue(&shared, seat).await?;
+    lone_listing::check(&shared, seat, true).await?;
     let me = member(host_of(seat));
     blocking(move || Replica::enrol(&store, me, &new)).await.map_err(status_of)?;
     let _ = shared.enrolled.set(());
@@ -204,6 +167,6 @@ async fn found_cluster(shared: &Arc<Shared>, seat: Seat) -> Result<(), Status> {
     shared.record_seat(seat).await
 }
 
-fn host_of(seat: &Seat) -> pb::Host {
+pub fn host_of(seat: &Seat) -> pb::Host {
     pb::Host { id: seat.id, addr: seat.addr.clone(), zone: seat.zone.clone() }
 }

@@ -12,7 +12,7 @@
 //! | `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
-//! | `catalogue` | Who may vote in each |
+//! | `catalogue`, `lone_listing` | Who may vote in each |
 //! | `control`, `relay`, `claims` | The operator's requests |
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
 
@@ -27,6 +27,7 @@ mod gossip;
 mod life;
 mod link;
 mod lone;
+mod lone_listing;
 pub mod map;
 mod metered;
 mod peer;
@@ -50,7 +51,7 @@ use shardroot_wire::Tls;
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
 use shardroot_wire::pb::{self, Hello, Role, Seat};
-use tokio::sync::{Mutex, RwLock, SetOnce, oneshot, watch};
+use tokio::sync::{Mutex, RwLock, SetOnce, watch};
 use tonic::Status;
 use tonic::service::RoutesBuilder;
 use tonic::transport::Channel;
@@ -95,8 +96,7 @@ struct Shared {
     founding: RwLock<()>,
     /// Set once a lone store is ready for a replica to adopt it.
     enrolled: SetOnce<()>,
-    /// Wakes a lone node that waits for the catalogue, when an operator answers for it.
-    confirm: parking_lot::Mutex<Option<oneshot::Sender<()>>>,
+    lone_listing: lone_listing::LoneListing,
     /// Why a store in no cluster is no longer served. The process stays, since a supervisor would
     /// start it again, and it would serve until the next call.
     outgrown: SetOnce<String>,
@@ -140,7 +140,7 @@ impl Member {
             seating: Mutex::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
-            confirm: parking_lot::Mutex::default(),
+            lone_listing: lone_listing::LoneListing::default(),
             outgrown: SetOnce::new(),
             process: Process::new((env.random)()),
             restoring: restore::Restoring::default(),

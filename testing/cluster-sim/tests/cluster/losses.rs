@@ -63,6 +63,22 @@ fn once_it_has_heard_of_lost_commits_it_waits_says_why_and_can_be_forced() {
     cluster.wait_for("a leader", |cluster| cluster.leader() == Some(follower));
 }
 
+/// No vote is blank, so the catalogue is not asked.
+#[test]
+fn two_old_disks_give_way_to_a_learner_that_has_the_commits() {
+    let (mut cluster, [first, second, third]) = with_a_learner(6);
+    let old = [first, second].map(|node| (node, cluster.nodes[node].machine.disk().copy()));
+    cluster.start(third);
+    cluster.await_health();
+    await_commit(&mut cluster);
+    old.into_iter().for_each(|(node, disk)| cluster.swap_disk(node, disk));
+    [first, third].into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(ms(2000));
+    cluster.kill(third);
+    cluster.start(second);
+    assert_stopped(&mut cluster);
+}
+
 #[test]
 fn a_learner_with_entries_that_were_never_saved_does_not_hold_up_an_election() {
     let (mut cluster, nodes @ [leader, follower, third]) = with_a_learner(7);

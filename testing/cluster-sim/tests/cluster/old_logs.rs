@@ -86,6 +86,24 @@ fn half_a_replay_does_not_elect_a_machine_that_was_replaced() {
 }
 
 #[test]
+fn half_a_replay_does_neither_though_an_operator_confirms_it() {
+    for (seed, age) in [(1, 1), (2, 0)] {
+        let (mut cluster, past) = succeeded_with(seed, Arbiter::Operator);
+        replay_to(&mut cluster, past.ends[age]);
+        cluster.kill(VETERAN);
+        assert_none_leads(&mut cluster, &[VETERAN, DEAD, SPARE], 1000);
+        for node in [VETERAN, DEAD] {
+            assert!(
+                cluster.request(node, Request::Confirm).is_err(),
+                "an old log has been elected"
+            );
+        }
+        cluster.network.heal();
+        cluster.finish();
+    }
+}
+
+#[test]
 fn an_old_disk_of_one_of_two_voters_does_not_recruit_a_spare() {
     let (mut cluster, Past { disks: [_, old], .. }) = succeeded(3);
     MEMBERS.into_iter().for_each(|node| cluster.network.isolate(node));

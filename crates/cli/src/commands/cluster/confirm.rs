@@ -42,6 +42,11 @@ async fn confirm(args: &Args) -> Result<(u32, (String, u64))> {
     match (fleet::leader(&reports), report) {
         (None, Some(report)) => {
             let node = report.answer.as_ref().map_err(|_| anyhow!("{report}. Start it first"))?;
+            // It may show the node that its partition has grown, or was created again.
+            fleet
+                .share(&host.addr, &map)
+                .await
+                .map_err(|it| anyhow!("{report}: {}", it.message()))?;
             tell(&fleet, placement, host, node).await?;
         }
         _ => tracing::warn!("nothing was confirmed, since {} has a leader", map::name(partition)),

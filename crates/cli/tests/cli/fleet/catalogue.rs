@@ -25,6 +25,14 @@ fn await_doubt(rig: &Rig, why: &str) -> Value {
     rig.status_when(why, |it| reports(it, why) && reports(it, "`cluster confirm 127."))
 }
 
+/// `cluster init` of one partition and a catalogue.
+fn init(rig: &Rig) -> Call {
+    let (init, file) = (rig.init(1, 3), rig.path("topology.toml"));
+    let addrs = CATALOGUE.map(|machine| rig.addr(machine));
+    let text = format!("catalogue = {addrs:?}\n{}", fs::read_to_string(&file).unwrap());
+    fs::write(file, text).map(|()| init).unwrap()
+}
+
 /// Puts a copy of a directory in the place of a stopped machine's.
 fn put_back(rig: &mut Rig, copy: &str, machine: usize) {
     fs::remove_dir_all(rig.path(machine)).unwrap();
@@ -143,7 +151,7 @@ fn a_lone_node_asks_the_catalogue_whether_it_has_grown() {
     rig.add_catalogue();
     rig.put(0, 0, "old").run().success();
     [0].into_iter().chain(CATALOGUE).for_each(|machine| rig.kill(machine));
-    copy_dir(&rig.path(0), &rig.path("old"));
+    ["old", "older"].into_iter().for_each(|copy| copy_dir(&rig.path(0), &rig.path(copy)));
     rig.start(0);
     await_doubt(&rig, "the catalogue does not answer");
     confirm(&rig, 0).run().success();
@@ -155,17 +163,29 @@ fn a_lone_node_asks_the_catalogue_whether_it_has_grown() {
     add_replicas(&rig, 0, [1, 2]).run().success();
     (0..3).for_each(|machine| rig.kill(machine));
     rig.serve(0).dir(rig.path("old")).args(["--cluster", "test"]).run().fails_with("has grown");
+
+    // A new catalogue cannot know that.
+    CATALOGUE.into_iter().for_each(|machine| rig.destroy(machine));
+    put_back(&mut rig, "older", 0);
+    rig.start_all([0].into_iter().chain(CATALOGUE));
+    rig.catalogue_on(CATALOGUE).args(["--recreate"]).run().success();
+    await_doubt(&rig, "the catalogue has no list");
+}
+
+#[test]
+fn a_rerun_of_init_founds_no_partition_that_only_the_catalogue_remembers() {
+    let mut rig = Rig::blank(3, &[]);
+    rig.start_all(CATALOGUE);
+    init(&rig).run().success();
+    (0..3).for_each(|machine| rig.destroy(machine));
+    rig.start_all(0..3);
+    init(&rig).run().fails_with("was created before");
+    assert_eq!(seat_of(&rig.path(0)), None);
 }
 
 #[test]
 fn init_makes_a_catalogue_that_is_no_partition() {
     let mut rig = Rig::blank(7, &[]);
-    let init = |rig: &Rig| {
-        let (init, file) = (rig.init(1, 3), rig.path("topology.toml"));
-        let addrs = CATALOGUE.map(|machine| rig.addr(machine));
-        let text = format!("catalogue = {addrs:?}\n{}", fs::read_to_string(&file).unwrap());
-        fs::write(file, text).map(|()| init).unwrap()
-    };
     init(&rig).args(["--timeout=1s"]).run().fails_with("nothing was changed");
     assert_eq!(seat_of(&rig.path(0)), None);
     rig.start_all(CATALOGUE);

@@ -1,0 +1,121 @@
+//! A lone node's dealings with the catalogue.
+//!
+//! Its disk may be from before it grew. So it lists itself while it serves, and starts only if that list
+//! still stands. A catalogue with no list proves nothing, since it may have been made again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardroot_replication::{Listing, VoterList, how_to_confirm};
+use shardroot_wire::pb::Seat;
+use tokio::sync::{SetOnce, oneshot};
+use tokio::time::timeout;
+use tonic::Status;
+
+use super::driver::member;
+use super::{Shared, catalogue, lone, map};
+
+/// How long to wait before asking again, after no answer and after a list was taken.
+const RETRY: Duration = Duration::from_millis(250);
+const REFRESH: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct LoneListing {
+    /// Set once an operator has asked this process to create the partition.
+    pub is_new: SetOnce<()>,
+    /// Ends the wait at its start.
+    confirm: Mutex<Option<oneshot::Sender<()>>>,
+    /// The generation of the last catalogue that had its list.
+    listed_in: Mutex<Option<u64>>,
+}
+
+/// Why the node is not known to be its partition's only copy.
+pub enum Doubt {
+    Outgrown(String),
+    NoList(String),
+}
+
+impl From<Doubt> for Status {
+    fn from(doubt: Doubt) -> Self {
+        match doubt {
+            Doubt::Outgrown(why) => Self::failed_precondition(why),
+            Doubt::NoList(why) => Self::unavailable(why),
+        }
+    }
+}
+
+/// Asks any catalogue. Only a node that `is_sure` of being alone offers its list.
+pub async fn check(shared: &Arc<Shared>, seat: &Seat, is_sure: bool) -> Result<(), Doubt> {
+    let (map, own) = (shared.load_map().await, VoterList::alone(member(lone::host_of(seat))));
+    let Some(catalogue) = catalogue::find(&map, seat) else { return Ok(()) };
+    match catalogue::ask(shared, &map, seat, is_sure.then_some(&own)).await {
+        Listing::Listed(list) if list == own => {
+            *shared.lone_listing.listed_in.lock() = Some(catalogue.generation);
+            Ok(())
+        }
+        Listing::Listed(_) => Err(Doubt::Outgrown(lone::outgrown(seat))),
+        Listing::Unlisted => {
+            Err(Doubt::NoList("the catalogue has no list of its partition".into()))
+        }
+        Listing::Unreachable(why) => {
+            Err(Doubt::NoList(format!("the catalogue does not answer ({why})")))
+        }
+    }
+}
+
+/// Waits until the catalogue or an operator lets the node start.
+pub async fn await_leave(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
+    let (confirm, mut confirmed) = oneshot::channel();
+    *shared.lone_listing.confirm.lock() = Some(confirm);
+    let mut shown = String::new();
+    loop {
+        match check(shared, seat, shared.lone_listing.is_new.initialized()).await {
+            Ok(()) => return Ok(()),
+            Err(Doubt::Outgrown(why)) => return Err(why),
+            Err(Doubt::NoList(why)) if why != shown => {
+                let way_out = how_to_confirm(&seat.addr);
+                let detail =
+                    format!("this node has restarted as the only copy, and {why}. {way_out}");
+                tracing::warn!("{detail}");
+                shared.show_closed(detail);
+                shown = why;
+            }
+            Err(Doubt::NoList(_)) => {}
+        }
+        if timeout(RETRY, &mut confirmed).await.is_ok() {
+            return Ok(());
+        }
+    }
+}
+
+/// Ends that wait, unless the map shows a growth. False if the node is not in it.
+pub fn confirm(shared: &Shared, seat: &Seat) -> Result<bool, Doubt> {
+    let mut waiting = shared.lone_listing.confirm.lock();
+    if waiting.as_ref().is_some_and(|wait| !wait.is_closed()) {
+        lone::check_map(seat, map::placement(&shared.map.load(), seat.partition))
+            .map_err(Doubt::Outgrown)?;
+    }
+    Ok(waiting.take().is_some_and(|wait| wait.send(()).is_ok()))
+}
+
+/// Keeps a node that serves listed. It ends, with the reason, only if the partition has grown without it.
+pub async fn keep(shared: &Arc<Shared>, seat: &Seat) -> String {
+    let mut digests = shared.map.digest.subscribe();
+    loop {
+        let pause = match check(shared, seat, true).await {
+            Ok(()) => REFRESH,
+            Err(Doubt::NoList(_)) => RETRY * 4,
+            Err(Doubt::Outgrown(why)) => return why,
+        };
+        timeout(pause, digests.changed()).await.ok();
+    }
+}
+
+/// On a lone node that serves: why the catalogue is not known to have its list.
+pub fn unlisted(shared: &Shared) -> Option<String> {
+    let seat = shared.lone_store().and(shared.seat.get())?;
+    let generation = catalogue::find(&shared.map.load(), seat)?.generation;
+    let is_listed = *shared.lone_listing.listed_in.lock() == Some(generation);
+    (!is_listed).then(|| "the catalogue has not answered".into())
+}
