@@ -42,6 +42,9 @@ pub(crate) struct SpaceGuard {
     level: Arc<Mutex<Level>>,
     /// Reclaiming has not made a short disk good, so puts need not wait for it.
     is_exhausted: AtomicBool,
+    /// Work has had the last room since the disk was last above the floor. Puts must leave that room
+    /// to it, and can wait for what it frees.
+    is_digging: AtomicBool,
     /// The disk shows room and denied it to the reserve, as under a quota. It then counts as full.
     is_capped: AtomicBool,
     /// When the reserve was last allowed a try, and whether that is still to be made.
@@ -100,6 +103,7 @@ impl SpaceGuard {
             ballast: None,
             level,
             is_exhausted: true.into(),
+            is_digging: false.into(),
             is_capped,
             next_try,
         })
@@ -146,6 +150,7 @@ impl SpaceGuard {
         level.at_rest = level.at_rest.map(|before| before.max(above));
         if !level.is_short() {
             self.is_exhausted.store(false, Ordering::Relaxed);
+            self.is_digging.store(false, Ordering::Relaxed);
         }
         *level
     }
@@ -189,7 +194,7 @@ impl SpaceGuard {
             Err(NoRoom::AtAll) if self.level().is_short() => {}
             answer => return answer,
         }
-        self.note_exhausted();
+        self.is_digging.store(true, Ordering::Relaxed);
         if self.reserve.size() > 0 {
             self.give_up_reserve();
         }
@@ -274,7 +279,8 @@ impl SpaceGuard {
     }
 
     fn shows_full(&self, level: Level) -> bool {
-        let is_spent = self.is_exhausted() || level.is_overdrawn();
+        let is_spent =
+            self.is_exhausted() || self.is_digging.load(Ordering::Relaxed) || level.is_overdrawn();
         (level.is_short() && is_spent) || level.is_at_put_limit()
     }
 
