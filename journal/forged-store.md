@@ -49,4 +49,4 @@ A key may be absent only once it is due. The run also fails if nothing has expir
 
 Retention fell far behind. With rising ids, after 80 s the oldest message had gone from only 247 and 191 of the 4,096 shards. That was not traced.
 
-No run was long enough to flush a log, so flushes and merges of the full-sized store are untried.
+No run at 2 TB was long enough to flush a log. A forged store of 30 GB on 128 MiB flushed 154 MB and merged 144 in 50 s, with no wrong answer.
