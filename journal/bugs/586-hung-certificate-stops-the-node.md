@@ -12,3 +12,5 @@ Found by: a review, and a tester of failures at peak
 **Not chosen.** Starting a reading only when a connection asks would keep an idle process quiet, but its first connection would then trust files of any age.
 
 Tests: `tls::a_file_that_hangs_stops_neither_a_node_nor_a_client`, stuck/hung-certificate-stops-the-node
+
+**Python.** Its client hung in the same way until it came to run on the Rust one. `stuck/python-hangs-on-its-certificate` holds.

@@ -53,7 +53,9 @@ def test_a_reply_that_is_no_receipt_saves_nothing_and_is_tried_again(proxy, conn
     assert client.get(0, "n").value == b"1"
 
 
-@pytest.mark.parametrize("code", ["INVALID_ARGUMENT", "ABORTED", "UNKNOWN"])
+@pytest.mark.parametrize(
+    "code", ["INVALID_ARGUMENT", "ABORTED", "UNKNOWN", "FAILED_PRECONDITION", "UNAUTHENTICATED"]
+)
 def test_a_status_without_the_trailer_is_no_verdict(proxy, connect, code):
     client = connect(proxy.addr)
     proxy.once["Commit"] = [

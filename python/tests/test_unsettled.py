@@ -205,3 +205,21 @@ def test_finding_out_undoes_no_later_commit_that_changed_nothing(node, proxy, co
     eventually(is_back)
     with pytest.raises(Refused, match="moved past"):
         client.commit(earlier, unknown.value.identity)
+
+
+def test_a_try_that_is_denied_under_a_new_fence_frees_no_unknown_commit(node, proxy, connect):
+    def restart(*call):
+        node.stop()
+        node.start()
+        lose(*call)
+
+    def deny(_, context):
+        context.abort(grpc.StatusCode.PERMISSION_DENIED, "no")
+
+    client, earlier = connect(proxy.addr), Commit().put(0, "k", "earlier")
+    proxy.once["Commit"] = [restart, deny]
+    with pytest.raises(Unknown) as unknown:
+        client.commit(earlier)
+    client.commit(Commit().put(0, "k", "later"))
+    with pytest.raises(Refused, match="moved past"):
+        connect(node.addr).commit(earlier, unknown.value.identity)

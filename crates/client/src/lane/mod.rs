@@ -19,10 +19,11 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{Fuse, FusedFuture};
+use shardroot_wire::trailers;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Response, Streaming};
+use tonic::{Code, Response, Status, Streaming};
 
 use self::call::Call;
 use self::inbox::Inbox;
@@ -295,8 +296,10 @@ impl<T: Traffic> Pump<T> {
                     let Some(Ok(answer)) = answer else {
                         self.link.note_break(watch.silence());
                         let status = answer.and_then(Result::err);
+                        let is_from_node = status.as_ref().is_some_and(is_from_node);
                         let error = status.map(|status| route.failure_at(node, status));
-                        return Left::Failed(sender.err().unwrap_or_else(|| self.ended(error)));
+                        let ended = || self.ended(error, is_from_node);
+                        return Left::Failed(sender.err().unwrap_or_else(ended));
                     };
                     watch.note_answer();
                     self.link.note_answer();
@@ -369,9 +372,9 @@ impl<T: Traffic> Pump<T> {
     }
 
     /// Why a stream ended. A node that turns one down has run none of its unanswered requests.
-    fn ended(&mut self, error: Option<Error>) -> Error {
+    fn ended(&mut self, error: Option<Error>, is_from_node: bool) -> Error {
         let error = error.unwrap_or(Error::Unavailable("the stream ended".into()));
-        if matches!(error, Error::Denied(_) | Error::Failed(_)) {
+        if is_from_node && matches!(error, Error::Denied(_) | Error::Failed(_)) {
             self.window.unsend();
         }
         error
@@ -451,6 +454,11 @@ impl<T: Traffic> Drop for Pump<T> {
 /// Whether the partition is sure to be the one that a request's caller means. If not, a search tells.
 fn is_meant<R>(slot: &Slot<R>, route: &Route) -> bool {
     slot.is_named || route.fleet.unnamed.is_confirmed()
+}
+
+/// A proxy can end a stream with almost any status, also after it has passed requests on.
+fn is_from_node(status: &Status) -> bool {
+    status.metadata().contains_key(trailers::ERROR) || status.code() == Code::PermissionDenied
 }
 
 async fn reserve<B>(sender: Option<mpsc::Sender<B>>) -> Option<mpsc::OwnedPermit<B>> {
