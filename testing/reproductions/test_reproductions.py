@@ -69,9 +69,9 @@ def test_script(script, args):
     assert done.returncode == 0, f"{last}\n{done.stderr[-2000:]}"
 
 
-def test_the_readme_names_the_open_bugs_and_no_other():
-    section = (REPOSITORY / "README.md").read_text().split("\n## Known issues\n")[1]
-    listed = re.findall(r"^- \*\*(\d+)\.\*\* ", section.split("\n## ")[0], re.MULTILINE)
+def test_the_manual_names_the_open_bugs_and_no_other():
+    page = (REPOSITORY / "docs/known-issues.md").read_text()
+    listed = re.findall(r"^- \*\*(\d+)\.\*\* ", page, re.MULTILINE)
     assert sorted(listed) == sorted(BUGS["open"])
 
 
