@@ -41,7 +41,7 @@ pub(super) struct Election {
 struct Grant {
     trusted: bool,
     blank: bool,
-    /// The voter's disk has hung, so a restart would make it forget the term.
+    /// The voter's disk has hung or died, so a restart would make it forget the term.
     unwritten: bool,
 }
 
@@ -151,7 +151,7 @@ impl Replica {
             return;
         }
         let enough = last >= self.bar();
-        // Nor can a node lead whose log has hung on its way to the disk.
+        // Nor can a node lead whose log has hung or failed on its way to the disk.
         let enough = enough || self.end_before_a_hang().is_some_and(|end| last >= end);
         let last = if enough { last.max(self.last()) } else { last };
 
@@ -238,6 +238,10 @@ impl Replica {
                 && self.holder_of_lost_commits().is_none()
                 && self.witness_against(self.last()).is_none()
                 && self.objection(self.has_a_blank_vote()).is_none())
+    }
+
+    pub(super) fn has_an_unwritten_vote_of(&self, id: NodeId) -> bool {
+        self.grant_of(id).is_some_and(|grant| grant.unwritten)
     }
 
     fn has_a_blank_vote(&self) -> bool {

@@ -97,9 +97,11 @@ impl Replica {
     }
 
     /// Where the log would end after a power loss, or its commits, if the rest has hung on its way
-    /// to the disk. No leader has counted this node's copy of that rest.
+    /// to the disk, or the disk is dead. No leader has counted this node's copy of that rest.
     pub(super) fn end_before_a_hang(&self) -> Option<Position> {
-        self.vitals.appending_since.filter(|&(_, since)| self.now >= since + DiskHealth::HUNG)?;
+        if !self.only_votes() {
+            self.vitals.appending_since.filter(|&(_, it)| self.now >= it + DiskHealth::HUNG)?;
+        }
         self.position(self.raft.raft_log.persisted.max(self.raft.raft_log.committed))
     }
 

@@ -266,6 +266,7 @@ impl Replica {
     fn force(&mut self, begun: &mut bool) -> Progress {
         // A survivor may know of a later era, from a recovery that was never finished.
         if *begun && !self.is_left_behind() {
+            self.drop_survivors_that_cannot_write();
             return done_if(self.is_serving());
         } else if let Some(leader) = self.leading_member() {
             return Err(Refusal::Invalid(format!(
@@ -306,12 +307,27 @@ impl Replica {
         let others = members.filter(|it| !self.lacks(it.report.committed)).map(|it| it.member.id);
         let survivors: BTreeSet<NodeId> =
             [self.me()].into_iter().chain(others).take(VOTERS).collect();
-        tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
-        let (epoch, first) = self.draw_epoch();
-        let forced = self.with_own_seat().forced(&survivors, first);
-        self.adopt_charter(Membership { epoch, ..forced }, first.term - 1);
+        self.begin_recovery(&survivors);
         *begun = true;
         done_if(false)
+    }
+
+    fn begin_recovery(&mut self, survivors: &BTreeSet<NodeId>) {
+        tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
+        let (epoch, first) = self.draw_epoch();
+        let forced = self.with_own_seat().forced(survivors, first);
+        self.adopt_charter(Membership { epoch, ..forced }, first.term - 1);
+    }
+
+    /// Such a node would never take the recovery's entry. Only its vote shows it for sure, since
+    /// the recovery's term may be the first write that its disk fails.
+    fn drop_survivors_that_cannot_write(&mut self) {
+        let voters = self.election.charter.iter().flat_map(Membership::voters);
+        let (dropped, survivors): (BTreeSet<_>, _) =
+            voters.partition(|&id| self.has_an_unwritten_vote_of(id));
+        if !dropped.is_empty() {
+            self.begin_recovery(&survivors);
+        }
     }
 
     /// The membership, with this node in it. A replacement's log may end before the entry that says

@@ -25,6 +25,18 @@ fn put(cluster: &mut Cluster, key: &'static str) {
     decide(cluster, &Commit::new().put(0, key, "v")).unwrap();
 }
 
+/// Gives `leader` a commit that may never be saved.
+fn submit(cluster: &mut Cluster, leader: usize) {
+    cluster.nodes[leader].store().unwrap().submit(Commit::new().put(0, "k", "v"), drop);
+    cluster.run_for(ms(2000));
+}
+
+fn goes_on_with(cluster: &mut Cluster, key: &str) {
+    put(cluster, "after");
+    let store = cluster.nodes[cluster.leader().unwrap()].store().unwrap();
+    assert!(store.get(0, key).unwrap().is_some());
+}
+
 fn drain(cluster: &mut Cluster, leader: usize, node: usize) -> Result<(), Refusal> {
     cluster.request(leader, Request::Reserve { node: id(node), token: 1 })?;
     cluster.request(leader, Request::CancelReservation(id(node)))
@@ -65,12 +77,9 @@ fn a_restart_heals_even_if_its_election_is_the_first_to_meet_the_dead_disk() {
         cluster.run_for(ms(5000));
         // A leader that has yet to write may be the one.
         if let Some(leader) = cluster.leader() {
-            cluster.nodes[leader].store().unwrap().submit(Commit::new().put(0, "k", "v"), drop);
-            cluster.run_for(ms(2000));
+            submit(&mut cluster, leader);
         }
-        put(&mut cluster, "after");
-        let store = cluster.nodes[cluster.leader().unwrap()].store().unwrap();
-        assert!(store.get(0, "before").unwrap().is_some());
+        goes_on_with(&mut cluster, "before");
         cluster.nodes[dead].process.clear_hook();
         cluster.await_health();
     }
@@ -97,6 +106,69 @@ fn its_vote_makes_no_quorum_with_one_trusted_node() {
     let has_won =
         |it: &Cluster| it.leader().is_some() || it.nodes[sound].waiting().contains("been elected");
     assert!(!cluster.run_until(ms(30_000), has_won));
+}
+
+#[test]
+fn an_entry_that_it_could_not_sync_bars_no_candidate() {
+    for seed in 0..4 {
+        let (mut cluster, [dead, followers @ ..]) = quiet(seed);
+        put(&mut cluster, "before");
+        cluster.run_for(ms(5000));
+        followers.into_iter().for_each(|node| cluster.kill(node));
+        fail_writes(&cluster, dead, "");
+        submit(&mut cluster, dead);
+        followers.into_iter().for_each(|node| cluster.start(node));
+        goes_on_with(&mut cluster, "before");
+        cluster.nodes[dead].process.clear_hook();
+        cluster.await_health();
+    }
+}
+
+#[test]
+fn an_entry_that_it_synced_counts_though_it_never_heard_that_it_was_saved() {
+    let (mut cluster, [dead, followers @ ..]) = quiet(1);
+    put(&mut cluster, "before");
+    cluster.run_for(ms(5000));
+    followers.into_iter().for_each(|node| cluster.kill(node));
+    submit(&mut cluster, dead);
+    assert!(followers.iter().all(|&node| cluster.durable_end(node) < cluster.durable_end(dead)));
+    cluster.nodes[dead].machine.disk().abort();
+    cluster.wait_for("its failure", |it| it.nodes[dead].waiting().contains("takes no writes"));
+    followers.into_iter().for_each(|node| cluster.start(node));
+    assert!(!cluster.run_until(ms(30_000), |it| it.leader().is_some()));
+    let why = cluster.request(followers[0], Request::ForceRecover).unwrap_err().to_string();
+    assert!(why.contains("stop that node"), "{why}");
+    cluster.power_loss(dead, Survival::Nothing);
+    cluster.start(dead);
+    cluster.await_health();
+    goes_on_with(&mut cluster, "k");
+}
+
+#[test]
+fn a_forced_recovery_goes_on_without_it() {
+    for seed in 0..9 {
+        let (mut cluster, mut nodes) = quiet(seed);
+        nodes.rotate_left(seed as usize % 3);
+        let [survivor, missing, dead] = nodes;
+        put(&mut cluster, "before");
+        cluster.run_for(ms(5000));
+        [missing, survivor].into_iter().for_each(|node| cluster.kill(node));
+        match seed / 3 {
+            0 => cluster.nodes[dead].machine.disk().abort(),
+            // The recovery's own election is the first to meet these failures, or this hang.
+            1 => fail_writes(&cluster, dead, ""),
+            _ => cluster.nodes[dead].process.pause(),
+        }
+        cluster.start(survivor);
+        cluster.run_for(ms(5000));
+        assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+        goes_on_with(&mut cluster, "before");
+        cluster.start(missing);
+        cluster.wait_for("the missing node's vote", |it| votes(it, missing));
+        cluster.power_loss(dead, Survival::Nothing);
+        cluster.start(dead);
+        cluster.await_health();
+    }
 }
 
 #[test]
