@@ -13,4 +13,7 @@ Found by: the tester of the store's fixes, from a lead of the tester of the core
 
 **What failed.** To go on with the rules that can be read could delete keys under a rule whose removal is in the damaged bytes, which is a loss.
 
+The first fix missed a store that was upgraded after a crash, since old records have no such copy. An open that finds none now has shard 0 flushed.
+`upgrade::interrupted::the_rules_of_a_crashed_store_outlive_its_logs_once_it_is_upgraded` fails without that.
+
 **Cost.** Three bytes in each record. Loaded keys whose ages are in the damaged log count from their load, and so expire late.

@@ -15,6 +15,7 @@ use super::policy::Budget;
 use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::governor::{Backlog, Behind};
+use crate::retention::RULES_SHARD;
 use crate::space::{Booking, NoRoom, Room, SpaceGuard};
 use crate::{Error, ShardId};
 
@@ -94,6 +95,15 @@ impl Maintenance {
                 self.planner.lock().flushes.request(*shard);
                 self.poke();
             }
+        }
+    }
+
+    /// Has the rules' shard flushed if its log has commits of an earlier format, whose records
+    /// hold no second copy of the rules.
+    pub fn flush_uncopied_rules(self: &Arc<Self>, durable: &Catalog) {
+        if durable.overview.rules.onto(durable.shard(RULES_SHARD)).is_none() {
+            self.planner.lock().flushes.request(RULES_SHARD);
+            self.poke();
         }
     }
 

@@ -117,6 +117,7 @@ impl Opening {
             core.maintenance.redo_flushes(&tail.durable);
             core.maintenance.flush_unreadable(&core.recovery.damaged);
         }
+        core.maintenance.flush_uncopied_rules(&tail.durable);
         core.recheck_suspects();
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();

@@ -146,6 +146,21 @@ fn with_no_room_for_pages_the_manifest_goes_first_and_records_can_follow() {
 }
 
 #[test]
+fn the_rules_of_a_crashed_store_outlive_its_logs_once_it_is_upgraded() {
+    let world = World::new(8);
+    let machine = world.machine_with(disk_with("0.3.0-lone", "crashed"));
+    let open = || Store::open_in(machine.process().env(), options()).unwrap();
+    let store = open();
+    world.run_for(Duration::from_secs(10));
+    store.commit(Commit::new().put(0, "k", "v")).unwrap();
+    store.close().unwrap();
+    let logs =
+        machine.disk().names().into_iter().filter(|it| matches!(it, Name::Log { shard: 0, .. }));
+    logs.for_each(|log| machine.disk().flip_bit(log.path(), 20, 0));
+    assert_eq!(open().retention().unwrap().len(), 2);
+}
+
+#[test]
 fn a_gap_that_a_release_left_for_a_pin_is_no_damage_at_any_step_of_the_upgrade() {
     let disk = disk_with("0.2.0-pinned", "store");
     let lone = states_during(&disk, |env| drop(Store::open_in(env, options()).unwrap()));
