@@ -52,12 +52,27 @@ pub struct Bucket {
     uploads: Arc<dyn ObjectStore>,
     /// The longest that an upload has taken.
     slowest: Mutex<Duration>,
-    is_probed: Mutex<bool>,
+    probed: Mutex<Probed>,
+}
+
+/// How the server has answered a second write of the probe.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Probed {
+    #[default]
+    NotYet,
+    /// A bucket's policy may deny all overwriting. So may a fault that passes, so each write asks again.
+    Denied,
+    /// It honours `If-None-Match`.
+    Proven,
 }
 
 impl Bucket {
     /// `path` is `BUCKET/PREFIX`. Each `AWS_*` variable overrides the default here.
     pub fn new(path: &str) -> Result<Self> {
+        Self::with(AmazonS3Builder::from_env(), path)
+    }
+
+    fn with(settings: AmazonS3Builder, path: &str) -> Result<Self> {
         // An error means that the program has already chosen a provider, which will do.
         #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs no CMake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
@@ -70,7 +85,7 @@ impl Bucket {
                 (ClientConfigKey::Timeout, Some("10 minutes")),
                 (ClientConfigKey::ReadTimeout, silence),
             ];
-            let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+            let mut builder = settings.clone().with_bucket_name(bucket);
             for (key, value) in defaults {
                 if let Some(value) = value.filter(|_| !is_set(key)) {
                     builder = builder.with_config(AmazonS3ConfigKey::Client(key), value);
@@ -82,7 +97,7 @@ impl Bucket {
             objects: client(Some(&format!("{}s", SILENCE.as_secs())))?,
             uploads: client(None)?,
             slowest: Mutex::default(),
-            is_probed: Mutex::default(),
+            probed: Mutex::default(),
         })
     }
 
@@ -99,20 +114,34 @@ impl Bucket {
     }
 
     fn probe(&self, runtime: &Runtime) -> Result<()> {
-        let mut is_probed = self.is_probed.lock();
-        if *is_probed {
+        let mut probed = self.probed.lock();
+        if *probed == Probed::Proven {
             return Ok(());
         }
         let create = || self.upload(runtime, PROBE, &Bytes::new(), PutMode::Create);
-        match create().and_then(|()| create()) {
-            Ok(()) => {
+        let twice = || match create().and_then(|()| create()) {
+            Err(Error::AlreadyExists { .. }) => Ok(true),
+            answer => answer.map(|()| false),
+        };
+        let was_denied = *probed == Probed::Denied;
+        match if was_denied { twice() } else { fault::confirm(twice) } {
+            Ok(false) => {
                 let why = "the server ignores `If-None-Match: *`, so one backup could replace \
                            another: upgrade it, or use another place";
                 Err(Error::NotSupported { source: why.into() })
             }
-            // A bucket's policy may deny all overwriting.
-            Err(Error::AlreadyExists { .. } | Error::PermissionDenied { .. }) => {
-                *is_probed = true;
+            Ok(true) => {
+                *probed = Probed::Proven;
+                Ok(())
+            }
+            Err(denial @ Error::PermissionDenied { .. }) => {
+                // To deny an object that is not there says nothing of overwriting.
+                let path = PROBE.into();
+                let read = || runtime.block_on(self.objects.get_opts(&path, Default::default()));
+                if !was_denied && fault::outlast(read).is_err() {
+                    return Err(denial);
+                }
+                *probed = Probed::Denied;
                 Ok(())
             }
             Err(error) => Err(error),
@@ -151,4 +180,53 @@ async fn within<T>(limit: Duration, request: impl Future<Output = Result<T>>) ->
         let source = HttpError::new(HttpErrorKind::Timeout, silence).into();
         Err(Error::Generic { store: "S3", source })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// A bucket on loopback, where `status` answers each request by its first line.
+    fn bucket(mut status: impl FnMut(&str) -> u16 + Send + 'static) -> Bucket {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_access_key_id("key")
+            .with_secret_access_key("secret");
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map(|line| line.unwrap());
+                let request = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let headers = "Content-Length: 0\r\nETag: \"1\"\r\nConnection: close\r\n\
+                               Last-Modified: Wed, 01 Jan 2020 00:00:00 GMT";
+                write!(stream, "HTTP/1.1 {} \r\n{headers}\r\n\r\n", status(&request[0])).unwrap();
+            }
+        });
+        Bucket::with(builder, "bucket").unwrap()
+    }
+
+    fn takes_a_record(bucket: &Bucket) -> bool {
+        bucket.put(&Runtime::new().unwrap(), "record", &Bytes::new(), PutMode::Create).is_ok()
+    }
+
+    /// It ignores `If-None-Match`, and denies that many writes of the probe.
+    fn denying(mut denials: u32, has_probe: bool) -> Bucket {
+        bucket(move |request| match request.split_once(" /bucket/probe") {
+            Some(("PUT", _)) if denials > 0 => {
+                denials -= 1;
+                403
+            }
+            Some(("GET", _)) if !has_probe => 404,
+            _ => 200,
+        })
+    }
+
+    #[test]
+    fn only_a_lasting_denial_of_a_probe_that_exists_shows_that_nothing_is_overwritten() {
+        let buckets = [denying(1, true), denying(u32::MAX, false), denying(u32::MAX, true)];
+        assert_eq!(buckets.each_ref().map(takes_a_record), [false, false, true]);
+    }
 }
