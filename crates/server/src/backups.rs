@@ -24,7 +24,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
-use shardroot_backup::{Covered, Damage, Error, Holder, Lease, Place, Result};
+use shardroot_backup::{Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork};
 use shardroot_store::observer::Snapshot;
 use shardroot_wire::pb;
 use tokio::runtime::Handle;
@@ -90,6 +90,10 @@ struct Schedule {
     /// What this node's last backup covers, until the lease says so.
     news: Option<Covered>,
     failures_in_a_row: u32,
+    /// When and why its last backup failed, until any copy has made a later one.
+    failure: Option<(SystemTime, String)>,
+    /// Why a restore would refuse the place, as of the last look at it.
+    fork: Option<String>,
     /// Its last backup left a gap, so to wait for another copy has not helped.
     left_gap: bool,
     /// `state` has been given a time from the store or the place.
@@ -118,6 +122,8 @@ impl Backups {
             running: None,
             news: None,
             failures_in_a_row: 0,
+            failure: None,
+            fork: None,
             left_gap: false,
             is_dated: false,
             rests_until: now,
@@ -142,10 +148,12 @@ impl Schedule {
                 thread::sleep(POLL);
                 continue;
             }
-            if let Err(error) = self.beat() {
+            let beat = self.beat();
+            if let Err(error) = &beat {
                 self.service.metrics.backups.failures.inc();
                 tracing::warn!("cannot back up: {error}");
             }
+            self.report(beat.err());
             if let Err(error) = self.audit() {
                 self.service.metrics.backups.failures.inc();
                 tracing::warn!("cannot read the backups back: {error}");
@@ -154,6 +162,14 @@ impl Schedule {
             let longest = self.cut_off_since.map_or(Duration::MAX, |_| SHORTEST_LAPSE);
             next_beat = now + longest.min(self.settings.period / BEATS);
         }
+    }
+
+    /// Tells `cluster status` what is wrong, given how the last beat failed.
+    fn report(&mut self, of_beat: Option<Error>) {
+        self.failure.take_if(|(time, _)| *time < self.state.since);
+        let lasting = self.fork.as_ref().or(self.failure.as_ref().map(|(_, why)| why));
+        let fault = of_beat.map(|error| error.to_string()).or(lasting.cloned());
+        self.service.replica.note_backup_fault(fault);
     }
 
     fn lapse(&self) -> Duration {
@@ -195,6 +211,7 @@ impl Schedule {
         let Some(round) = self.running.take_if(|round| round.has_ended()) else { return false };
         match round.result() {
             Ok(Done { covered, has_gap, avoided }) => {
+                self.failure = None;
                 self.damaged.retain(|damage| !avoided.contains(damage));
                 (self.news, self.left_gap, self.failures_in_a_row) = (Some(covered), has_gap, 0);
             }
@@ -202,6 +219,8 @@ impl Schedule {
                 tracing::warn!("a backup failed: {error}");
                 self.service.metrics.backups.failures.inc();
                 self.failures_in_a_row += 1;
+                self.failure = Some((SystemTime::now(), error.to_string()));
+                self.report(None);
                 if self.has_peers() && self.failures_in_a_row.is_multiple_of(TRIES) {
                     self.rests_until = Instant::now() + 2 * self.lapse();
                 }
@@ -238,6 +257,7 @@ impl Schedule {
         let place = opening::open(&self.settings.to, standing.partition, &*snapshot.env().disk)?;
         let holder = Holder::admitted(&place, &standing.addr, &snapshot)?;
         let (number, lease) = Lease::read(&place)?;
+        self.fork = expect_no_fork(&place).err().map(|fork| fork.to_string());
         if number != self.seen.0 {
             self.seen = (number, Instant::now());
         }

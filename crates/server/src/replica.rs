@@ -37,6 +37,9 @@ pub trait Replica: Send + Sync + 'static {
         pb::ClusterMap::default()
     }
 
+    /// Takes what is now wrong with its scheduled backups, if anything, to tell operators.
+    fn note_backup_fault(&self, _fault: Option<String>) {}
+
     /// Adds services to the node's port. One named `Peer` needs the peer role, and any other admin.
     fn add_services(&self, _routes: &mut RoutesBuilder) {}
 }

@@ -1,5 +1,7 @@
 //! Judges a partition from what its nodes say.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use shardroot_server::cluster::map::CATALOGUE;
 use shardroot_wire::pb::{Description, HostStatus, Placement, Role};
@@ -63,6 +65,7 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
         }
         found.extend(report.answer.iter().flat_map(|it| disk_problems(it, reports.len() == 1)));
     }
+    found.extend(backup_problems(reports));
     // No commit waits for the catalogue.
     let worst =
         if placement.partition == CATALOGUE { Severity::Degraded } else { Severity::Critical };
@@ -88,6 +91,15 @@ fn disagreement(reports: &[Report]) -> Option<String> {
     heads.iter().find_map(|(one, head)| {
         let (other, _) = heads.iter().find(|(_, it)| it.seq == head.seq && it.root != head.root)?;
         Some(format!("{one} and {other} have different roots at seq {}", head.seq))
+    })
+}
+
+/// Each fault once, since the nodes share their place.
+fn backup_problems(reports: &[Report]) -> impl Iterator<Item = (Severity, String)> {
+    let mut seen = BTreeSet::from([""]);
+    let nodes = reports.iter().flat_map(|it| &it.answer);
+    nodes.filter(move |it| seen.insert(&it.backup_fault)).map(|it| {
+        (Severity::Warning, format!("{} has trouble with backups: {}", it.addr, it.backup_fault))
     })
 }
 
@@ -141,6 +153,15 @@ mod tests {
         reports.iter_mut().for_each(|it| it.answer.as_mut().unwrap().stall = "why".into());
         let found = problems(&Placement::default(), &reports).into_iter();
         assert!(found.map(|it| it.severity).eq([Severity::Critical, Severity::Degraded]));
+    }
+
+    #[test]
+    fn a_fault_of_the_backups_is_named_once() {
+        let mut reports = [node("a", Role::Leader, "x", 500), node("b", Role::Follower, "x", 500)];
+        reports.iter_mut().for_each(|it| it.answer.as_mut().unwrap().backup_fault = "why".into());
+        let found = problems(&Placement::default(), &reports);
+        let messages = Vec::from_iter(found.iter().map(|it| &it.message));
+        assert_eq!(messages, ["a has trouble with backups: why"]);
     }
 
     #[test]

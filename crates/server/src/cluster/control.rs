@@ -237,6 +237,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         last_term,
         restoring,
         disk_fault: if disk == DiskHealth::Sound { String::new() } else { disk.to_string() },
+        backup_fault: shared.backup_fault.lock().clone().unwrap_or_default(),
         last_head: head.and(last_head.or(head)).map(Into::into),
     }
 }

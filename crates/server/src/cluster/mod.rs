@@ -106,6 +106,8 @@ struct Shared {
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
     damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
+    /// See [`Replica::note_backup_fault`].
+    backup_fault: parking_lot::Mutex<Option<String>>,
     /// See [`Metered`].
     received: Arc<AtomicU64>,
     /// The bytes that have come on the connections of this node's own fetches.
@@ -138,6 +140,7 @@ impl Member {
         let shared = Shared {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
+            backup_fault: Default::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
             lone_listing: lone_listing::LoneListing::default(),
@@ -243,6 +246,10 @@ impl Replica for Member {
 
     fn map(&self) -> pb::PartitionMap {
         map::for_clients(self.cluster_map())
+    }
+
+    fn note_backup_fault(&self, fault: Option<String>) {
+        *self.0.backup_fault.lock() = fault;
     }
 
     fn cluster_map(&self) -> pb::ClusterMap {
