@@ -11,6 +11,7 @@ use shardroot_store::{self as store, Seq};
 
 use crate::backup::{newest_readable, unless_damaged, unless_refused};
 use crate::copier::Copier;
+use crate::fork::Dispute;
 use crate::held::{Held, Unfinished};
 use crate::latest::Latest;
 use crate::line::{self, Owner};
@@ -37,8 +38,8 @@ pub enum Ended {
     Behind(Seq),
     /// Another backup took its number.
     Overtaken,
-    /// The store has [forked](crate::fork), as this says.
-    Forked(String),
+    /// The store has [forked](crate::fork), or may have.
+    Forked(Dispute),
 }
 
 /// What one try hands on to the next.
@@ -154,7 +155,7 @@ impl Attempt<'_> {
         snapshot: Snapshot,
         numbers: Numbers,
         last: Option<Record>,
-    ) -> Result<Result<Scene, String>> {
+    ) -> Result<Result<Scene, Dispute>> {
         let (place, owner) = (self.place, Owner::of(&snapshot)?);
         let stock = Stock::list(place)?;
         let newest = last.as_ref().filter(|last| last.number == numbers.newest());

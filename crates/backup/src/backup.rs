@@ -4,7 +4,7 @@ use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
 use crate::attempt::{Attempt, Ended, Progress};
-use crate::fork::{self, Forks};
+use crate::fork::{self, Dispute, Forks};
 use crate::latest::{Latest, Look};
 use crate::pack::{PackId, Stock};
 use crate::record::{Numbers, Record};
@@ -107,14 +107,14 @@ pub fn backup_latest(
             Err(Error::Gap { made, after, why }) => {
                 return settle(&made).and(Err(Error::Gap { made, after, why }));
             }
-            Ok(Ended::Forked(why)) => {
-                let fork = fork::note(place)?;
+            Ok(Ended::Forked(Dispute { why, is_proven })) => {
+                let fork = fork::note(place, is_proven)?;
                 let branch = place.inside(&fork::branch(fork))?;
                 let outcome = match backup_latest(latest, look, &branch, &[], scope, work) {
                     Ok(made) => format!("so its backup is number {} in {branch}", made.number),
                     Err(error) => format!("and its backup to {branch} says: {error}"),
                 };
-                let advice = fork::advice(place, fork);
+                let advice = fork::advice(place, fork, is_proven);
                 return Err(Error::Invalid(format!("{place} {why}, {outcome}. {advice}")));
             }
             // A schedule's backup may be of a root that was saved just now, or was never returned.

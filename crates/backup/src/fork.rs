@@ -7,6 +7,7 @@
 //!
 //! ```text
 //! leases/fork-K         fork K was found
+//! leases/doubt-K        or cannot be ruled out
 //! leases/settled-K-N    and backup N took the place over
 //! fork-K/               its branch
 //! ```
@@ -20,30 +21,54 @@ use bytes::Bytes;
 
 use crate::{Error, Place, Result, lease, pack, record};
 
-/// Each fork of a place by its number, with the backup that settled it. Only the last can be open.
-pub struct Forks(BTreeMap<u64, Option<u64>>);
+/// Each fork of a place by its number. Only the last can be open.
+pub struct Forks(BTreeMap<u64, Fork>);
 
-/// Fails while `place` has the backups of two copies of a store that have parted.
+#[derive(Default)]
+struct Fork {
+    is_proven: bool,
+    /// The backup that took the place over.
+    settled: Option<u64>,
+}
+
+/// Why a copy with a claim to a place cannot add to its backups.
+pub struct Dispute {
+    pub why: String,
+    /// Otherwise the copy may be sound, and only unable to show it.
+    pub is_proven: bool,
+}
+
+/// Fails while `place` has the backups of two copies of a store that have parted, or may have.
 pub fn expect_no_fork(place: &Place) -> Result<()> {
     Forks::list(place)?.expect_settled(place)
 }
 
 /// What to do about `fork`.
-pub fn advice(place: &Place, fork: u64) -> String {
+pub fn advice(place: &Place, fork: u64, is_proven: bool) -> String {
+    let branch = place.name_of(&branch(fork));
+    let way_out = match is_proven {
+        true => format!(
+            "One copy's backups are in {place}, and the other's in {branch}. Stop the wrong copy, \
+             and run `backup` on the right one"
+        ),
+        false => format!(
+            "The earlier backups are in {place}, and the later in {branch}. If the store is the one \
+             to keep, and no stray clone or rollback, run `backup` on it"
+        ),
+    };
     format!(
-        "One copy's backups are in {place}, and the other's in {}. Stop the wrong copy, and run \
-         `backup` on the right one with --take-over once. Until then nothing is pruned, and a \
-         restore must choose: the first by --backup NUMBER, or the second by --from",
-        place.name_of(&branch(fork))
+        "{way_out} with --take-over once. Until then nothing is pruned, and a restore must choose: \
+         the first by --backup NUMBER, or the second by --from"
     )
 }
 
 /// Notes durably that `place` is forked. Gives the fork's number.
-pub fn note(place: &Place) -> Result<u64> {
+pub fn note(place: &Place, is_proven: bool) -> Result<u64> {
     let forks = Forks::list(place)?;
     let fork = forks.open().unwrap_or(forks.0.keys().last().map_or(1, |last| last + 1));
-    if forks.open().is_none() {
-        place.put(&format!("{}/{}", lease::DIR, branch(fork)), Bytes::new())?;
+    if forks.0.get(&fork).is_none_or(|noted| is_proven && !noted.is_proven) {
+        let kind = if is_proven { "fork" } else { "doubt" };
+        place.put(&format!("{}/{kind}-{fork}", lease::DIR), Bytes::new())?;
     }
     Ok(fork)
 }
@@ -61,7 +86,7 @@ pub fn branch(fork: u64) -> String {
 /// Removes the branches of forks that were settled before backup `oldest`.
 pub fn prune(place: &Place, oldest: u64) -> Result<()> {
     let mut forks = Forks::list(place)?.0;
-    forks.retain(|_, settled| settled.is_some_and(|it| it < oldest));
+    forks.retain(|_, fork| fork.settled.is_some_and(|it| it < oldest));
     forks.into_keys().try_for_each(|fork| remove(place, &format!("{}/", branch(fork))))
 }
 
@@ -89,30 +114,43 @@ impl Forks {
     pub fn of(listed: &[(String, u64)]) -> Self {
         let parse =
             |(object, _): &(String, u64)| match object.rsplit_once('/')?.1.split_once('-')? {
-                ("fork", fork) => Some((fork.parse().ok()?, None)),
+                ("fork", fork) => Some((fork.parse().ok()?, true, None)),
+                ("doubt", fork) => Some((fork.parse().ok()?, false, None)),
                 ("settled", rest) => {
                     let (fork, backup) = rest.split_once('-')?;
-                    Some((fork.parse().ok()?, Some(backup.parse().ok()?)))
+                    Some((fork.parse().ok()?, false, Some(backup.parse().ok()?)))
                 }
                 _ => None,
             };
         let mut forks = BTreeMap::new();
-        for (fork, settled) in listed.iter().filter_map(parse) {
-            let known = forks.entry(fork).or_default();
-            *known = settled.max(*known);
+        for (fork, is_proven, settled) in listed.iter().filter_map(parse) {
+            let known: &mut Fork = forks.entry(fork).or_default();
+            known.is_proven |= is_proven;
+            known.settled = settled.max(known.settled);
         }
         Self(forks)
     }
 
     pub fn expect_settled(&self, place: &Place) -> Result<()> {
         self.open().map_or(Ok(()), |fork| {
-            let advice = advice(place, fork);
-            Err(Error::Invalid(format!("two copies of this store seem to have parted. {advice}")))
+            let is_proven = self.0[&fork].is_proven;
+            let cause = match is_proven {
+                true => "two copies of this store seem to have parted",
+                false => {
+                    "it is not known whether this store went on from its earlier backups, since \
+                     its history no longer reaches them"
+                }
+            };
+            Err(Error::Invalid(format!("{cause}. {}", advice(place, fork, is_proven))))
         })
+    }
+
+    pub fn was_settled_by(&self, backup: u64) -> bool {
+        self.0.values().any(|fork| fork.settled == Some(backup))
     }
 
     /// The fork that no take-over has settled.
     pub fn open(&self) -> Option<u64> {
-        self.0.last_key_value().filter(|(_, settled)| settled.is_none()).map(|(&fork, _)| fork)
+        self.0.last_key_value().filter(|(_, it)| it.settled.is_none()).map(|(&fork, _)| fork)
     }
 }

@@ -23,6 +23,7 @@ use shardroot_store::format::{Founder, Label, seal};
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
+use crate::fork::Dispute;
 use crate::record::{self, Record, Start};
 use crate::{Error, Place, Result, history, lease, mounts};
 
@@ -224,18 +225,19 @@ impl Owner {
 
 /// The line that a backup of `snapshot` belongs to, given the place's newest readable record and,
 /// if it is whole, that record's image. `None` if it starts a new one. The inner error says how the
-/// store has forked.
+/// store has forked, or may have.
 pub fn continued(
     place: &Place,
     (last, image): (&Record, Option<&Image>),
     (snapshot, owner): (&Snapshot, &Owner),
     take_over: bool,
-) -> Result<Result<Option<u64>, String>> {
+) -> Result<Result<Option<u64>, Dispute>> {
     let (info, head) = (snapshot.info(), snapshot.head());
     check_store(place, last, info, owner)?;
     let same_epoch = last.info == info;
     let to_owner = owner.objection(info.epoch, last);
     let is_twin = owner.is_founder_s_twin(info.epoch, last);
+    let mut is_proven = true;
     let break_in_history = if !same_epoch {
         None
     } else if head.seq < last.head.seq {
@@ -259,15 +261,25 @@ pub fn continued(
         match lineage(place, (last, image), snapshot, to_owner.is_none())? {
             Lineage::Follows => None,
             Lineage::Parted => Some(format!("has other commits up to seq {seq} than this store")),
-            Lineage::Unknown => Some(format!(
-                "ends at seq {seq}, too long ago for this store to know it as its own"
-            )),
+            Lineage::Unknown => {
+                is_proven = false;
+                let age = match last.writer_line {
+                    0 => "an earlier release made that commit",
+                    _ => "it has had over 1,000 restarts or elections since",
+                };
+                Some(format!(
+                    "ends at seq {seq}, which this store cannot show to be its own: its history no \
+                     longer reaches that far, and {age}"
+                ))
+            }
         }
     };
     let continues = same_epoch && break_in_history.is_none();
     let objection = break_in_history.or(to_owner.map(String::from));
     match objection {
-        Some(why) if !take_over && (to_owner.is_none() || is_twin) => Ok(Err(why)),
+        Some(why) if !take_over && (to_owner.is_none() || is_twin) => {
+            Ok(Err(Dispute { why, is_proven }))
+        }
         Some(why) if !take_over => Err(refusal(place, &why)),
         _ => Ok(Ok(continues.then_some(last.line))),
     }

@@ -1,10 +1,11 @@
 //! Finds the root of a moment in time. It refuses a moment that no backup covers, or at which it is
-//! not known what had been saved.
+//! not known what had been saved, or for which it has only a copy that was rejected.
 
 use std::time::SystemTime;
 
 use shardroot_store::Seq;
 
+use crate::fork::Forks;
 use crate::pack::{Needs, Stock};
 use crate::record::{self, Numbers, Record};
 use crate::{Covered, Error, Place, Result, Target};
@@ -48,9 +49,10 @@ impl Target {
         let Moment { time, in_flight } = moment.into();
         let (numbers, time) = (Numbers::list(place)?, record::micros(time));
         numbers.expect_some(place)?;
-        crate::expect_no_fork(place)?;
+        let forks = Forks::list(place)?;
+        forks.expect_settled(place)?;
         let stock = Stock::list(place)?;
-        let mut search = Search { place, numbers, stock, time, met_doubt: false };
+        let mut search = Search { place, numbers, stock, forks, time, met_doubt: false };
         if let Some(in_flight) = in_flight {
             return search.run(in_flight);
         }
@@ -93,6 +95,7 @@ struct Search<'a> {
     place: &'a Place,
     numbers: Numbers,
     stock: Stock,
+    forks: Forks,
     time: u64,
     /// Some backup had commits in flight at that time.
     met_doubt: bool,
@@ -122,8 +125,58 @@ impl Search<'_> {
     }
 
     fn run(&mut self, in_flight: InFlight) -> Result<Option<Target>> {
+        let records = from_before(self.place, &self.numbers, self.time)?;
+        let target = self.by_the_clock(records.clone(), in_flight)?;
+        let Some(Target { backup: Some(number), seq: Some(seq) }) = target else {
+            return Ok(target);
+        };
+        let mut onward = records.iter().rev().skip_while(|it| it.number < number);
+        let found = onward.next().expect("the target is in one of the records");
+        // A restore or a recovery ends a line. A copy that takes over may have run beside it.
+        for rival in onward.filter(|it| it.line == it.number) {
+            let may_have = rival.info == found.info || self.forks.was_settled_by(rival.number);
+            if may_have && !self.agrees(rival, (found, seq), in_flight)? {
+                return Err(Error::Invalid(format!(
+                    "another copy of the store took the place over with backup {}, and is not known \
+                     to have had the same root at that time: restore that copy by --seq, or the \
+                     one that it displaced by --backup {number} --seq {seq}",
+                    rival.number
+                )));
+            }
+        }
+        Ok(target)
+    }
+
+    /// Whether the store of `rival` was also, at that time, at the root that `found` has for `seq`.
+    fn agrees(
+        &mut self,
+        rival: &Record,
+        (found, seq): (&Record, Seq),
+        in_flight: InFlight,
+    ) -> Result<bool> {
+        if self.seq_in(rival, None, in_flight)? > seq {
+            return Ok(false);
+        }
+        let image = |record: &Record| record.contents(self.place, &self.stock).map(|it| it.image);
+        if image(found)?.leads_to(&image(rival)?) {
+            return Ok(true);
+        }
+        let root = |record: &Record| -> Result<_> {
+            match (Target { backup: Some(record.number), seq: Some(seq) }).find(self.place) {
+                Err(Error::Invalid(_)) => Ok(None),
+                root => Ok(root?.map(|it| it.head)),
+            }
+        };
+        Ok(root(rival)?.zip(root(found)?).is_some_and(|(theirs, ours)| theirs == ours))
+    }
+
+    /// The root of whichever line the place was following at that time. `records` are newest first.
+    fn by_the_clock(
+        &mut self,
+        mut records: Vec<Record>,
+        in_flight: InFlight,
+    ) -> Result<Option<Target>> {
         let Self { place, time, .. } = *self;
-        let mut records = from_before(place, &self.numbers, time)?;
         let (newest, now) = (records[0].info, record::micros(SystemTime::now()));
         // A backup's root may be hours older than its record, so its image decides.
         let (mut before, mut after) = (None::<Record>, None);

@@ -8,6 +8,7 @@ use shardroot_store::Head;
 use shardroot_store::observer::Observer;
 
 use crate::lines::{back_up, copy, end_history, put, roll_back, scene, seat_from};
+use crate::moments::idle_moment;
 use crate::support::{Subject, assert_invalid, keep};
 
 fn head(dir: &Path) -> Head {
@@ -109,4 +110,77 @@ fn a_fork_shows_with_neither_history_nor_the_last_backup_s_image() {
     ["real", "more"].into_iter().for_each(|key| put(&dir, key));
     end_history(&dir);
     assert_invalid(back_up(&dir, &place, false), "other commits up to seq 4");
+}
+
+#[test]
+fn a_time_gives_no_root_of_a_copy_that_was_rejected() {
+    for (is_found, is_lost) in [(true, false), (false, false), (true, true)] {
+        let (subject, place) = scene();
+        let [dir, original, revived] = ["store", "original", "revived"].map(|it| subject.path(it));
+        let together = idle_moment();
+        copy(&dir, &original);
+        put(&original, "real");
+        let clone_idle = idle_moment();
+        put(&dir, "test");
+        let both_written = idle_moment();
+        back_up(&dir, &place, false).unwrap();
+        roll_back(&dir, &original);
+        if is_found {
+            assert_invalid(back_up(&dir, &place, false), "--take-over");
+        }
+        if is_lost {
+            restore(&branch(&subject), Target::default(), &revived, &Work::default()).unwrap();
+        }
+        back_up(if is_lost { &revived } else { &dir }, &place, true).unwrap();
+
+        assert_invalid(Target::at(&place, both_written), "--backup 2 --seq 4");
+        assert_invalid(Target::at(&place, clone_idle), "took the place over");
+        let by_seq = Target { seq: Some(4), backup: None }.find(&place).unwrap().unwrap();
+        assert_eq!(by_seq.head, head(&original));
+        if !is_lost {
+            assert_eq!(Target::at(&place, together).unwrap().seq, Some(3));
+        }
+    }
+}
+
+#[test]
+fn a_line_in_between_does_not_hide_that_a_copy_was_rejected() {
+    let (subject, place) = scene();
+    let [clone, original, between] = ["store", "original", "between"].map(|it| subject.path(it));
+    copy(&clone, &original);
+    put(&clone, "test");
+    let time = idle_moment();
+    back_up(&clone, &place, false).unwrap();
+    restore(&place, Target::default(), &between, &Work::default()).unwrap();
+    back_up(&between, &place, true).unwrap();
+    back_up(&original, &place, true).unwrap();
+    assert_invalid(Target::at(&place, time), "took the place over with backup 4");
+}
+
+/// A sound store that has neither the commits since its last backup, nor that backup's line.
+fn forgetful() -> (Subject, Place) {
+    let (subject, place) = scene();
+    (0..1025).for_each(|_| put(&subject.path("store"), "k"));
+    end_history(&subject.path("store"));
+    (subject, place)
+}
+
+#[test]
+fn a_store_that_cannot_show_its_descent_is_not_said_to_have_parted() {
+    let (subject, place) = forgetful();
+    let dir = subject.path("store");
+    assert_invalid(back_up(&dir, &place, false), "no longer reaches");
+    assert_invalid(restored(&place, None), "it is not known whether");
+    assert_eq!(restored(&branch(&subject), None).unwrap(), head(&dir));
+    back_up(&dir, &place, true).unwrap();
+    assert_eq!(restored(&place, None).unwrap(), head(&dir));
+}
+
+#[test]
+#[should_panic(expected = "it is not known whether")]
+fn a_sound_store_goes_on_in_its_place_whatever_it_has_forgotten() {
+    let (subject, place) = forgetful();
+    // It reports a gap at best.
+    back_up(&subject.path("store"), &place, false).unwrap_err();
+    assert_eq!(restored(&place, None).unwrap(), head(&subject.path("store")));
 }

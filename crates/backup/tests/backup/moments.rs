@@ -17,7 +17,7 @@ use crate::unreadable::Located;
 use crate::upkeep::lease;
 
 /// A time that is well after the last commit, and well before the next backup.
-fn idle_moment() -> SystemTime {
+pub fn idle_moment() -> SystemTime {
     sleep(Duration::from_millis(50));
     let time = SystemTime::now();
     sleep(Duration::from_millis(1100));

@@ -37,6 +37,14 @@ impl Image {
         }
     }
 
+    /// Whether the store of `later` is known to have passed through this root.
+    pub fn leads_to(&self, later: &Image) -> bool {
+        match self.head().seq < later.head().seq {
+            true => self.lineage(&later.catalog) == Lineage::Follows,
+            false => self.head() == later.head(),
+        }
+    }
+
     /// A machine that is put back together with its memory stays in its line, so only its contents
     /// can show that.
     fn is_contradicted_by(&self, later: &Catalog) -> bool {
