@@ -23,6 +23,9 @@ use crate::{Error, Result};
 
 /// Under steady light load, this bounds how long dead files wait.
 const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// A segment can expire, and the next be ended, only once a checkpoint has passed it. If history has
+/// a stated age, that checkpoint starts within one such part of it, and takes at most another.
+const PARTS_OF_AGE: u32 = 8;
 /// Each dirty log costs a sync this often, however little it has. A checkpoint that comes sooner
 /// than this must be forced by the full `checkpoint_bytes`.
 const SHORTEST_EASY_GAP: Duration = Duration::from_secs(15);
@@ -106,6 +109,16 @@ impl Checkpointer {
         !published.is_final(ledger.version, ledger.saved().index) || published.has_old_pages()
     }
 
+    fn part_of_age(&self) -> Duration {
+        self.shared.options.history_age.map_or(Duration::MAX, |age| age / PARTS_OF_AGE)
+    }
+
+    /// Whether the log has left a segment that a restart would still read.
+    fn has_segment_to_pass(&self) -> bool {
+        let first = self.shared.published().manifest.synced().end.segment;
+        first < self.shared.ledger.lock().saved().end.segment
+    }
+
     /// Commit-log bytes before the manifest in force that hold copies for the logs it left unsynced.
     pub fn unsynced_bytes(&self) -> u64 {
         let manifest = &self.shared.published().manifest;
@@ -158,6 +171,7 @@ impl Checkpointer {
             None => {
                 bytes >= enough.max(1)
                     || self.shared.needs_checkpoint_for_room()
+                    || (gap >= self.part_of_age() && self.has_segment_to_pass())
                     || (gap >= idle && quiet >= idle)
                     || gap >= if schedule.has_replayed { AFTER_REPLAY } else { LONGEST_GAP }
             }
@@ -228,7 +242,8 @@ impl Checkpointer {
         schedule.has_replayed = false;
         schedule.was_busy = requests.is_empty() && !self.shared.is_idle();
         // It should end well before the next one is due.
-        let deadline = schedule.was_busy.then(|| now + gap.mul_f64(0.7).min(LONGEST_RUN));
+        let time = gap.mul_f64(0.7).min(LONGEST_RUN).min(self.part_of_age());
+        let deadline = schedule.was_busy.then(|| now + time);
         let turns = if schedule.was_busy { self.turns(gap, now) } else { 1 };
         schedule.defers = turns > 1;
         drop(schedule);
@@ -242,7 +257,8 @@ impl Checkpointer {
         if level.is_low() || shared.governor.quiet(now) >= shared.options.idle_checkpoint {
             return 1;
         }
-        let in_time = SHORTEST_EASY_GAP.div_duration_f64(gap) as u64;
+        let kept_for = shared.options.history_age.map_or(Duration::MAX, |age| age / 2);
+        let in_time = SHORTEST_EASY_GAP.min(kept_for).div_duration_f64(gap) as u64;
         let history = shared.options.history_bytes(level.total().bytes);
         in_time.min(history / shared.checkpoint_bytes()).clamp(1, MOST_TURNS) as usize
     }

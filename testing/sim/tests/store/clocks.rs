@@ -134,3 +134,31 @@ fn a_commit_under_a_clock_that_is_briefly_behind_does_not_count_as_made_earlier(
     // This is what a restore goes by.
     assert_eq!(node.observer().snapshot().unwrap().catalog().seq_at(moment), good);
 }
+
+#[test]
+fn history_ends_soon_after_a_short_age_under_any_steady_load() {
+    const AGE: u64 = 40;
+    // With the large values, segments fill and checkpoints are forced.
+    for (each_second, value_bytes) in [(1, 10), (20, 10), (20, 2_000)] {
+        let node = Node::new(Options {
+            history: Some(1 << 30),
+            history_age: Some(Duration::from_secs(AGE)),
+            idle_checkpoint: Options::default().idle_checkpoint,
+            checkpoint_bytes: if value_bytes > 10 { 128 << 10 } else { 64 << 20 },
+            segment_bytes: 256 << 10,
+            ..roomy_options(8, 1 << 20)
+        });
+        let observer = node.observer();
+        for second in 1..=4 * AGE {
+            for _ in 0..each_second {
+                let shard = node.store.head().seq as u32 % 8;
+                node.store.commit(Commit::new().put(shard, "key", vec![0; value_bytes])).unwrap();
+                node.world.run_for(Duration::from_secs(1) / each_second as u32);
+            }
+            let kept = (node.store.head().seq - observer.history_start().unwrap()) / each_second;
+            // Ages are noted, and history is looked at, once a second: to end a segment, and to drop it.
+            let allowed = second.min(AGE * 9 / 10)..=AGE + AGE / 4 + 4;
+            assert!(allowed.contains(&kept), "{kept} s at {each_second} of {value_bytes} bytes");
+        }
+    }
+}
