@@ -37,12 +37,18 @@ struct Summary {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     give_way();
-    let mut damage = Vec::new();
-    let report = until_held(|| check(&args.dir, &mut damage));
+    let (mut damage, mut kept) = (Vec::new(), Vec::new());
+    let report = until_held(|| check(&args.dir, &mut damage, &mut kept));
     let report = report
         .map(Some)
         .or_else(|error| Damage::try_from(error).map(|more| damage.push(more)).map(|()| None))?;
     damage.extend(report.iter().flat_map(|report| report.damage.clone()));
+    let remedy = if damage.is_empty() {
+        "only observers need that, and any commit, even an empty one, moves them past it"
+    } else {
+        "repair the store from a peer or restore a backup"
+    };
+    damage.append(&mut kept);
     damage.sort_by(|a, b| a.file.cmp(&b.file));
     damage.dedup_by(|a, b| a.file == b.file);
 
@@ -62,7 +68,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     };
     let mut names: Vec<String> = damage.iter().take(NAMED).map(name).collect();
     names.extend((damage.len() > NAMED).then(|| format!("and {} more", damage.len() - NAMED)));
-    bail!("damaged: {}; repair the store from a peer or restore a backup", names.join(", "))
+    bail!("damaged: {}; {remedy}", names.join(", "))
 }
 
 /// Runs `check` again if the node ends its pin. Any root will do, and the next is past what was in the way.
@@ -77,14 +83,24 @@ fn until_held<T>(mut check: impl FnMut() -> Result<T, Error>) -> Result<T, Error
 }
 
 /// Checks the latest root. If the commit log is damaged, the last checkpoint can still be checked.
-fn check(dir: &Path, damage: &mut Vec<Damage>) -> Result<audit::Report, Error> {
-    let snapshot =
-        Observer::open(dir).and_then(|observer| observer.files_in_force()).or_else(|error| {
+/// Damage to what is kept only for observers goes in `kept`.
+fn check(
+    dir: &Path,
+    damage: &mut Vec<Damage>,
+    kept: &mut Vec<Damage>,
+) -> Result<audit::Report, Error> {
+    let mut observer = None;
+    let snapshot = Observer::open(dir)
+        .and_then(|it| observer.insert(it).files_in_force())
+        .or_else(|error| {
             damage.push(Damage::try_from(error)?);
             Snapshot::checkpointed(Env::os(dir), ObserverOptions::default())
         })?;
     let bar = progress::bytes("verifying", audit::bytes_to_verify(&snapshot)?);
     let mut report = audit::verify(&snapshot, move |bytes| bar.inc(bytes))?;
+    if let Some(observer) = observer {
+        *kept = audit::verify_kept(&observer, &snapshot)?;
+    }
     // It checks all that is saved, but like any observer it names only a root that was returned.
     report.status.head = snapshot.catalog().overview.returned();
     Ok(report)

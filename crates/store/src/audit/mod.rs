@@ -6,4 +6,6 @@ mod verify;
 
 pub use shardroot_types::Proof;
 pub(crate) use verify::verify_segment;
-pub use verify::{Damage, Report, bytes_to_verify, files_of, verify, verify_file, verify_shard};
+pub use verify::{
+    Damage, Report, bytes_to_verify, files_of, verify, verify_file, verify_kept, verify_shard,
+};

@@ -4,6 +4,7 @@
 //! attest the tables. The records after the manifest were checked to make the snapshot.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use futures_channel::oneshot;
@@ -16,7 +17,7 @@ use crate::env::Pool;
 use crate::error::Flaw;
 use crate::format::{Label, Name};
 use crate::log::check_gap;
-use crate::observer::{Snapshot, Status, look_again};
+use crate::observer::{Observer, Snapshot, Status, look_again};
 use crate::tree::{TableMeta, verify_table};
 use crate::{Error, Result, ShardId};
 
@@ -115,6 +116,32 @@ pub fn verify(
     damage.sort_by(|a, b| a.file.cmp(&b.file));
     damage.dedup_by(|a, b| a.file == b.file);
     snapshot.checked(Ok(Report { status: snapshot.status(), files: files as u64, bytes, damage }))
+}
+
+/// Checks, on this thread, the files that observers read and that the root `in_force` does not need.
+/// There are some while a checkpoint has passed the last returned root. The node can do without them.
+pub fn verify_kept(observer: &Observer, in_force: &Snapshot) -> Result<Vec<Damage>> {
+    let Some(generation) = in_force.manifest().kept else { return Ok(Vec::new()) };
+    let found = observer.snapshot().and_then(|kept| {
+        let mut damage = Vec::new();
+        if kept.manifest().generation != generation {
+            return Ok(damage);
+        }
+        for error in kept.manifest().check_twins(kept.files()) {
+            damage.push(error.try_into()?);
+        }
+        let shared: HashSet<Name> = all_tasks(in_force)?.iter().map(Task::name).collect();
+        let kept = kept.in_background()?;
+        for task in all_tasks(&kept)?.iter().filter(|task| !shared.contains(&task.name())) {
+            damage.extend(task.run(&kept)?.damage);
+        }
+        kept.checked(Ok(damage))
+    });
+    match found {
+        // The node may give that root up at any time.
+        Err(Error::Unavailable(_)) => Ok(Vec::new()),
+        found => found.or_else(|error| Ok(vec![error.try_into()?])),
+    }
 }
 
 /// Checks one shard's tables and logs, on this thread. `progress` hears of each file's size.

@@ -1,10 +1,12 @@
 //! What becomes of the last returned root, once a checkpoint has passed it.
 
+use std::collections::BTreeSet;
+
 use shardroot_sim::Survival;
 use shardroot_store::env::Pool;
 use shardroot_store::format::Name;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Commit, Error, Head, Identity, Options, Store};
+use shardroot_store::{Commit, Error, Head, Identity, Options, Store, audit};
 
 use super::SECOND;
 use crate::node::{MINUTE, Node};
@@ -15,6 +17,13 @@ const AGE: std::time::Duration = MINUTE.saturating_mul(5);
 
 fn options() -> Options {
     Options { history: Some(1 << 30), history_age: Some(AGE), ..roomy_options(3, 1 << 20) }
+}
+
+/// Its space is worth a merge.
+fn large_secret() -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let noise = std::iter::repeat_with(|| rng.u8(..)).take(100_000);
+    SECRET.iter().copied().chain(noise).collect()
 }
 
 /// For each way that a root goes unreturned: a store whose secret was deleted so a minute ago, and
@@ -32,10 +41,7 @@ fn stores(options: Options) -> impl Iterator<Item = (Node, Head)> {
     ways.into_iter().zip([1000 * MINUTE, 1000 * MINUTE, SECOND]).map(move |(way, life)| {
         let mut node = Node::new(options.clone());
         node.store.commit(Commit::new().set_retention("key", life)).unwrap();
-        let mut rng = fastrand::Rng::with_seed(1);
-        let noise = std::iter::repeat_with(|| rng.u8(..)).take(100_000);
-        let value = Vec::from_iter(SECRET.iter().copied().chain(noise));
-        node.store.commit(Commit::new().put(0, "key", value)).unwrap();
+        node.store.commit(Commit::new().put(0, "key", large_secret())).unwrap();
         let returned = node.store.head();
         way(&mut node);
         node.world.run_for(MINUTE);
@@ -191,4 +197,31 @@ fn a_root_that_goes_unreturned_during_a_compaction_keeps_nothing_from_before_it(
         assert!(held_by.iter().all(|it| it.contains("past commits")), "{held_by:?}");
         assert!(!node.machine.disk().names().contains(&Name::Log { shard: 0, first_seq: 1 }));
     }
+}
+
+#[test]
+fn an_audit_names_damage_to_a_file_that_only_it_needs() {
+    let node = Node::new(options());
+    node.store.commit(Commit::new().put(0, "key", large_secret())).unwrap();
+    node.store.commit(Commit::new().set_retention("key", 10 * SECOND)).unwrap();
+    node.store.compact(None).unwrap();
+    let disk = node.machine.disk();
+    let names = disk.names().into_iter();
+    let names = names.filter(|it| matches!(it, Name::Manifest(_) | Name::Table { .. }));
+    let files = BTreeSet::from_iter(names.map(|it| it.path()));
+    assert_eq!(files.len(), 2);
+    node.world.run_for(2 * MINUTE);
+
+    let damaged = || {
+        let observer = node.observer();
+        let in_force = observer.files_in_force().unwrap();
+        assert_eq!(audit::verify(&in_force, drop).unwrap().damage, []);
+        let damage = audit::verify_kept(&observer, &in_force).unwrap();
+        BTreeSet::from_iter(damage.into_iter().map(|it| it.file))
+    };
+    assert!(damaged().is_empty());
+    files.iter().for_each(|file| disk.flip_bit(file, disk.size(file).unwrap() / 2, 0));
+    assert_eq!(damaged(), files);
+    node.store.commit(Commit::new()).unwrap();
+    assert!(damaged().is_empty());
 }
