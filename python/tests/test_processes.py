@@ -117,3 +117,98 @@ def test_a_client_that_is_closed_or_dropped_leaves_no_thread_or_descriptor(progr
     asyncio.run(main())
     """
     assert program(text) == ["none"]
+
+
+@pytest.mark.parametrize("kind", ["Client", "AsyncClient"])
+def test_an_exception_at_any_bytecode_cancels_the_commit(program, kind):
+    text = """
+    def trace(frame, event, _):
+        frame.f_trace_opcodes = True
+        # These two only lead from an earlier exception to `__exit__`, and no signal raises there.
+        name = dis.opname[frame.f_code.co_code[frame.f_lasti]]
+        is_unwinding = name in ("PUSH_EXC_INFO", "WITH_EXCEPT_START")
+        if event == "opcode" and not is_unwinding and next(steps) == len(kept):
+            raise KeyboardInterrupt
+        return trace if frame.f_globals["__name__"].startswith("shardroot") else None
+    def leave_wait(_, frame):
+        global seen
+        if frame.f_code.co_name == "_run" and seen == (seen := (frame, frame.f_lasti)):
+            raise TimeoutError
+    async def main():
+        global steps
+        # The client cannot find the node, so it sends nothing yet.
+        os.kill(NODE, signal.SIGSTOP)
+        client = globals()[KIND](ADDR, timeout=600)
+        signal.signal(signal.SIGALRM, leave_wait)
+        signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+        while True:
+            steps = itertools.count()
+            sys._getframe().f_trace_opcodes = True
+            sys.settrace(trace)
+            try:
+                (call := client.commit(COUNT)).send(None)
+                sys.settrace(None)
+                call.throw(TimeoutError)
+            except KeyboardInterrupt as error:
+                kept.append(error)
+            except TimeoutError:
+                break
+        sys.settrace(None)
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        os.kill(NODE, signal.SIGCONT)
+        later = client.commit(COUNT)
+        print(len(kept) > 100, (later if KIND == "Client" else await later).seq)
+    kept, seen = [], None
+    asyncio.run(main())
+    """
+    assert program(text, f"import dis, itertools; KIND = {kind!r}") == ["True", "1"]
+
+
+def test_a_daemon_that_drops_an_inherited_client_keeps_its_own_files(program):
+    text = """
+    client = Client(ADDR)
+    if child := os.fork():
+        os._exit(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+    os.closerange(3, 1024)
+    files = [os.open(os.devnull, os.O_WRONLY) for _ in range(30)]
+    del client
+    print(sum(os.path.exists(f"/proc/self/fd/{it}") for it in files))
+    """
+    assert program(text) == ["30"]
+
+
+SESSION = """
+class Session:
+    def __init__(self, client):
+        self.client, self.leave, self.write = client, COUNT, os.write
+        # It ends a program that hangs.
+        signal.alarm(30)
+    def __del__(self):
+        self.write(1, b"%d " % self.client.commit(self.leave).seq)
+"""
+
+
+@pytest.mark.parametrize("first", ["", GEVENT])
+def test_a_finalizer_may_commit_on_the_thread_that_delivers_answers(program, first):
+    text = """
+    import gc
+    sessions = [Session(client := Client(ADDR))]
+    def drop(*_):
+        if threading.current_thread().name == "shardroot":
+            sessions.clear()
+    client.info()
+    gc.callbacks.append(drop)
+    gc.set_threshold(1)
+    while not client.get(0, "n"):
+        client.read([__import__("shardroot").Scan(0)] * 20)
+    gc.callbacks.clear()
+    while not ended:
+        time.sleep(0.01)
+    """
+    ending = "        ended.append(True)\nended = []\n"
+    assert program(text, first + SESSION + ending) == ["1"]
+
+
+@pytest.mark.parametrize("before", ["", "session.client.info()"])
+def test_a_finalizer_may_commit_as_the_interpreter_exits(program, before):
+    assert program(f"session = Session(Client(ADDR))\n{before}", SESSION) == ["1"]

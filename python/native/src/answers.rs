@@ -4,7 +4,6 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::PyType;
 use shardroot_client::hosted::Fault;
 use shardroot_client::{
     Answer, Change, Cursor, Head, Identity, Item, Leader, Op, Page, Reads, Receipt, Seq, Versioned,
@@ -27,10 +26,17 @@ pub enum Reply {
 /// Calls a class of the package.
 macro_rules! new {
     ($py:expr, $class:ident($($field:expr),*)) => {{
-        static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         let fields = ($($field,)*);
-        CLASS.import($py, "shardroot", stringify!($class)).and_then(|class| class.call1(fields))
+        let class = classes($py).and_then(|all| all.get_item(pyo3::intern!($py, stringify!($class))));
+        class.and_then(|class| class.call1(fields))
     }};
+}
+
+/// The package's names. This is a copy, since an interpreter that is exiting imports nothing.
+pub fn classes(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    static CLASSES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let copy = || py.import("shardroot")?.dict().copy().map(|it| it.into_any().unbind());
+    Ok(CLASSES.get_or_try_init(py, copy)?.bind(py))
 }
 
 impl Reply {

@@ -1,7 +1,7 @@
 //! `shardroot._native`: the Rust client's calls, with Python's values. `_native.pyi` has their types.
 //!
-//! No call waits. Each takes a tag, under which its answer comes to the [`Mailbox`]. The client's
-//! thread never touches Python, so it needs no GIL and may outlive the interpreter.
+//! No call waits. Each takes a [`Pending`], under whose tag its answer comes to the [`Mailbox`]. The
+//! client's thread never touches Python, so it needs no GIL and may outlive the interpreter.
 
 mod answers;
 mod mailbox;
@@ -10,7 +10,7 @@ mod requests;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use pyo3::exceptions::{PyOSError, PyValueError};
@@ -35,9 +35,16 @@ struct Core {
     mailbox: Mailbox,
 }
 
-/// A request that is under way.
+/// One request, which is cancelled if an exception ends its `with` block.
+///
+/// A signal can raise between any two bytecodes. So this exists before its request, and no bytecode
+/// runs between making the request and holding it, or in `__exit__`.
 #[pyclass(frozen, generic)]
-struct Pending(hosted::Pending);
+struct Pending {
+    #[pyo3(get)]
+    tag: u64,
+    request: OnceLock<hosted::Pending>,
+}
 
 /// A change feed. Dropping it closes its connection.
 #[pyclass(frozen)]
@@ -89,59 +96,64 @@ impl Core {
 
     fn commit(
         &self,
-        tag: u64,
+        pending: &Pending,
         commit: &Bound<PyAny>,
         identity: Option<&Bound<PyAny>>,
-    ) -> PyResult<Pending> {
+    ) -> PyResult<()> {
         let commit = requests::commit(commit, identity)?;
-        Ok(Pending(self.hosted.commit(commit, self.mailbox.slot(tag, Reply::Receipt))))
+        pending.hold(self.hosted.commit(commit, self.mailbox.slot(pending.tag, Reply::Receipt)));
+        Ok(())
     }
 
-    fn get(&self, tag: u64, shard: ShardId, key: requests::Data) -> Pending {
+    fn get(&self, pending: &Pending, shard: ShardId, key: requests::Data) {
         let get = move |client: Client| {
             let key = key.0.clone();
             async move { client.get(shard, key).await }
         };
-        Pending(self.hosted.read(get, self.mailbox.slot(tag, Reply::Value)))
+        pending.hold(self.hosted.read(get, self.mailbox.slot(pending.tag, Reply::Value)));
     }
 
-    fn read(&self, tag: u64, reads: Vec<requests::Asked>) -> Pending {
+    fn read(&self, pending: &Pending, reads: Vec<requests::Asked>) {
         let reads = Vec::from_iter(reads.into_iter().map(Read::from));
         let read = move |client: Client| {
             let reads = reads.clone();
             async move { client.read(reads).await }
         };
-        Pending(self.hosted.read(read, self.mailbox.slot(tag, Reply::Reads)))
+        pending.hold(self.hosted.read(read, self.mailbox.slot(pending.tag, Reply::Reads)));
     }
 
-    fn scan(&self, tag: u64, range: requests::Range) -> Pending {
+    fn scan(&self, pending: &Pending, range: requests::Range) {
         let scan = Scan::from(range);
         let scan = move |client: Client| {
             let scan = scan.clone();
             async move { client.scan(scan).await }
         };
-        Pending(self.hosted.read(scan, self.mailbox.slot(tag, Reply::Page)))
+        pending.hold(self.hosted.read(scan, self.mailbox.slot(pending.tag, Reply::Page)));
     }
 
     /// `now` is by Python's clock, which a program may have replaced.
-    fn seq_at(&self, tag: u64, micros: u64, now: u64) -> Pending {
+    fn seq_at(&self, pending: &Pending, micros: u64, now: u64) {
         let system = || UNIX_EPOCH.elapsed().unwrap_or_default();
         let (now, then) = (UNIX_EPOCH + Duration::from_micros(now), system());
         let clock = move || now + system() - then;
-        self.run(tag, Reply::Seq, |client| async move { client.seq_at_by(micros, clock).await })
+        self.run(
+            pending,
+            Reply::Seq,
+            |client| async move { client.seq_at_by(micros, clock).await },
+        );
     }
 
-    fn seq_older_than(&self, tag: u64, micros: u64) -> Pending {
+    fn seq_older_than(&self, pending: &Pending, micros: u64) {
         let age = Duration::from_micros(micros);
-        self.run(tag, Reply::Seq, |client| async move { client.seq_older_than(age).await })
+        self.run(pending, Reply::Seq, |client| async move { client.seq_older_than(age).await });
     }
 
-    fn info(&self, tag: u64) -> Pending {
-        self.run(tag, Reply::Leader, |client| async move { client.leader().await })
+    fn info(&self, pending: &Pending) {
+        self.run(pending, Reply::Leader, |client| async move { client.leader().await });
     }
 
-    fn partitions(&self, tag: u64) -> Pending {
-        self.run(tag, Reply::Map, |client| async move { client.map().await })
+    fn partitions(&self, pending: &Pending) {
+        self.run(pending, Reply::Map, |client| async move { client.map().await });
     }
 
     fn watch(&self, py: Python, after: &str, shards: Vec<ShardId>) -> PyResult<Feed> {
@@ -151,9 +163,9 @@ impl Core {
         Ok(Feed(Unforked::new(Arc::new(Mutex::new(watch)))))
     }
 
-    fn next(&self, tag: u64, feed: &Feed) -> Pending {
+    fn next(&self, pending: &Pending, feed: &Feed) {
         let watch = feed.0.get().clone();
-        self.run(tag, Reply::Changes, |_| async move { watch.lock().await.next().await })
+        self.run(pending, Reply::Changes, |_| async move { watch.lock().await.next().await });
     }
 
     fn close(&self, py: Python) {
@@ -164,18 +176,39 @@ impl Core {
 impl Core {
     fn run<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
         &self,
-        tag: u64,
+        pending: &Pending,
         reply: fn(T) -> Reply,
         request: impl FnOnce(Client) -> F,
-    ) -> Pending {
+    ) {
         let request = request(self.hosted.client().clone());
-        Pending(self.hosted.run(request, self.mailbox.slot(tag, reply)))
+        pending.hold(self.hosted.run(request, self.mailbox.slot(pending.tag, reply)));
     }
 }
 
 #[pymethods]
 impl Pending {
+    #[new]
+    fn new(tag: u64) -> Self {
+        Self { tag, request: OnceLock::new() }
+    }
+
     fn cancel(&self) {
-        self.0.cancel();
+        if let Some(request) = self.request.get() {
+            request.cancel();
+        }
+    }
+
+    fn __enter__(&self) {}
+
+    fn __exit__(&self, kind: &Bound<PyAny>, _error: &Bound<PyAny>, _traceback: &Bound<PyAny>) {
+        if !kind.is_none() {
+            self.cancel();
+        }
+    }
+}
+
+impl Pending {
+    fn hold(&self, request: hosted::Pending) {
+        assert!(self.request.set(request).is_ok(), "each request has its own `Pending`");
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use shardroot_client::hosted::Fault;
+use shardroot_client::hosted::{Fault, Unforked};
 
 use crate::answers::{self, Reply};
 
@@ -17,18 +17,20 @@ pub struct Mailbox(Arc<Shared>);
 /// The pipe holds one byte if there are letters, and otherwise none.
 struct Shared {
     letters: Mutex<Vec<(u64, Result<Reply, Fault>)>>,
-    pipe: (PipeReader, PipeWriter),
+    /// A forked child may have closed these descriptors, and opened files under their numbers.
+    pipe: Unforked<(PipeReader, PipeWriter)>,
 }
 
 #[pymethods]
 impl Mailbox {
     #[new]
-    fn new() -> io::Result<Self> {
-        Ok(Self(Arc::new(Shared { letters: Mutex::default(), pipe: io::pipe()? })))
+    fn new(py: Python) -> PyResult<Self> {
+        answers::classes(py)?;
+        Ok(Self(Arc::new(Shared { letters: Mutex::default(), pipe: Unforked::new(io::pipe()?) })))
     }
 
     fn fileno(&self) -> RawFd {
-        self.0.pipe.0.as_raw_fd()
+        self.0.pipe.get().0.as_raw_fd()
     }
 
     /// Each tag that has been answered, with its result or its exception.
@@ -36,7 +38,7 @@ impl Mailbox {
         let letters = {
             let mut letters = self.0.letters.lock();
             if !letters.is_empty() {
-                (&self.0.pipe.0).read_exact(&mut [0])?;
+                (&self.0.pipe.get().0).read_exact(&mut [0])?;
             }
             std::mem::take(&mut *letters)
         };
@@ -74,7 +76,7 @@ impl Shared {
         let mut letters = self.letters.lock();
         letters.push((tag, letter));
         if letters.len() == 1 {
-            (&self.pipe.1).write_all(&[0]).expect("the pipe is open and empty");
+            (&self.pipe.get().1).write_all(&[0]).expect("the pipe is open and empty");
         }
     }
 }

@@ -27,17 +27,13 @@ T = TypeVar("T")
 P = ParamSpec("P")
 
 
-class _Waiter(asyncio.Future[T]):
+class _Waiter(asyncio.Future[T | Exception]):
     """It withdraws its request as it is cancelled, so before its caller can make another."""
 
     pending: Pending[T]
 
     def answer(self, outcome: T | Exception) -> None:
-        if self.done():
-            return
-        if isinstance(outcome, Exception):
-            self.set_exception(outcome)
-        else:
+        if not self.done():
             self.set_result(outcome)
 
     def cancel(self, msg: object = None) -> bool:
@@ -101,9 +97,14 @@ class AsyncClient(Handle):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _run(self, request: Request[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    async def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         link = self._links.current()
         waiter: _Waiter[T] = _Waiter()
         link.deliver_from_loop(waiter.get_loop())
-        waiter.pending = link.send(self._partition, waiter.answer, request, *args, **kwargs)
-        return await waiter
+        waiter.pending = link.prepare()
+        with waiter.pending:
+            link.send(waiter.pending, self._partition, waiter.answer, request, *args, **kwargs)
+            outcome = await waiter
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome

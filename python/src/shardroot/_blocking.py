@@ -86,7 +86,7 @@ class Client(Handle):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _run(self, request: Request[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         # Python's own lock gives way to Ctrl-C, and to other greenlets once gevent has patched it.
         link, answered = self._links.current(), threading.Lock()
         answers: list[T | Exception] = []
@@ -96,13 +96,10 @@ class Client(Handle):
             answered.release()
 
         answered.acquire()
-        link.deliver_from_thread()
-        pending = link.send(self._partition, answer, request, *args, **kwargs)
-        try:
+        with (pending := link.prepare()):
+            link.send(pending, self._partition, answer, request, *args, **kwargs)
+            link.deliver_from_thread(lambda: answers)
             answered.acquire()
-        except BaseException:
-            pending.cancel()
-            raise
         if isinstance(outcome := answers.pop(), Exception):
             raise outcome
         return outcome

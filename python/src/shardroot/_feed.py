@@ -14,10 +14,10 @@ class Following:
         self._cursor, self._shards = str(after), [unsigned(it, "shard") for it in shards]
         self._open: tuple[Core, Feed] | None = None
 
-    def next(self, core: Core, tag: int) -> Pending[Changes]:
+    def next(self, core: Core, pending: Pending[Changes]) -> None:
         if self._open is None or self._open[0] is not core:
             self._open = core, core.watch(self._cursor, self._shards)
-        return core.next(tag, self._open[1])
+        core.next(pending, self._open[1])
 
     def note(self, changes: Changes) -> Changes:
         self._cursor = changes.cursor

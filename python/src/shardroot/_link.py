@@ -8,6 +8,7 @@ import asyncio
 import copy
 import os
 import select
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Sequence
@@ -21,8 +22,8 @@ from shardroot._requests import unsigned
 
 T = TypeVar("T")
 P = ParamSpec("P")
-# A method of `Core`. It takes the tag of its answer first.
-Request = Callable[Concatenate[Core, int, P], Pending[T]]
+# A method of `Core`.
+Request = Callable[Concatenate[Core, Pending[T], P], None]
 
 # No request has it. It comes behind all their answers.
 LAST_TAG = 0
@@ -60,38 +61,42 @@ class Link:
         self._cores = {settings[1]: self._first}
         self._tags = count(1)
         self._waiting: dict[int, Callable[[Any], None]] = {}
-        self._thread: threading.Thread | None = None
-        self._starting = threading.Lock()
+        # The threads that have offered to deliver. Only the first does.
+        self._threads: list[int] = []
         self._loop: asyncio.AbstractEventLoop | None = None
+
+    def prepare(self) -> Pending[Any]:
+        return Pending(next(self._tags))
 
     def send(
         self,
+        pending: Pending[T],
         partition: int | None,
         answer: Callable[[T | Exception], None],
-        request: Request[P, T],
+        request: Request[T, P],
         *args: P.args,
         **kwargs: P.kwargs,
-    ) -> Pending[T]:
+    ) -> None:
+        """Call this, and wait for the answer, inside `with pending`."""
         if partition is not None and partition not in self._cores:
             self._cores[partition] = self._first.partition(partition)
-        self._waiting[tag := next(self._tags)] = answer
+        self._waiting[tag := pending.tag] = answer
         try:
-            pending = request(self._cores[partition], tag, *args, **kwargs)
+            request(self._cores[partition], pending, *args, **kwargs)
         except Exception:
             self._waiting.pop(tag, None)
             raise
         if self._is_closed:
             # It was answered at once, and nobody else may be left to deliver that.
             self._deliver()
-        return pending
 
-    def deliver_from_thread(self) -> None:
-        if self._thread is None:
-            with self._starting:
-                if self._thread is None:
-                    thread = threading.Thread(target=self._serve, name="shardroot", daemon=True)
-                    thread.start()
-                    self._thread = thread
+    def deliver_from_thread(self, is_answered: Callable[[], object]) -> None:
+        """Sees that a thread delivers. It takes no lock, since a finalizer can enter anywhere."""
+        if sys.is_finalizing() or (self._threads and self._threads[0] == threading.get_ident()):
+            # The caller is a finalizer, for which no other thread will deliver.
+            self._deliver_until(is_answered)
+        elif not self._threads:
+            threading.Thread(target=self._serve, name="shardroot", daemon=True).start()
 
     def deliver_from_loop(self, loop: asyncio.AbstractEventLoop) -> None:
         if loop is not self._loop:
@@ -107,11 +112,17 @@ class Link:
         self._mailbox.post_closed(LAST_TAG)
 
     def _serve(self) -> None:
+        self._threads.append(me := threading.get_ident())
+        if self._threads[0] == me:
+            self._deliver_until(lambda: False)
+
+    def _deliver_until(self, is_done: Callable[[], object]) -> None:
         poll = select.poll()
         poll.register(self._mailbox, select.POLLIN)
         # Under gevent this is a greenlet, which a fork copies.
-        while poll.poll() and self._process == _this_process() and self._deliver():
-            pass
+        while not is_done() and poll.poll() and self._process == _this_process():
+            if not self._deliver():
+                break
 
     def _deliver(self) -> bool:
         """Says whether more can come."""
