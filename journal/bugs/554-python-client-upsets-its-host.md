@@ -3,7 +3,7 @@
 Status: open
 Found by: the tester of the Python client on the Rust core
 
-**How it showed.** Four small programs that worked with the client in pure Python now hang or end. None loses data.
+**How it showed.** Five small programs that worked with the client in pure Python now hang or end. None loses data.
 
 | Program | Cause |
 |---|---|
@@ -11,6 +11,7 @@ Found by: the tester of the Python client on the Rust core
 | `late-patch`: gevent patches after a request | A real thread delivers to greenlets |
 | `eventlet` | It removes `select.poll`, so the delivering thread dies |
 | `sigwait`: a signal is blocked after the client is made | The Rust thread has not blocked it, and takes it |
+| `stuck/python-finalizer-takes-a-lock` | The collector runs it on the delivering thread, for which the lock's holder waits |
 
 **A fix.** Not built: each blocking caller would wait for its own answer, and the Rust thread would block all signals.
 
