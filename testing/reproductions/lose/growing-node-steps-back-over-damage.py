@@ -88,6 +88,8 @@ with log.open("r+b") as file:
 
 with (TMP / "serve.log").open("wb") as errors:
     node = spawn("serve", "--dir", store, "--listen", addr, stdout=subprocess.PIPE, stderr=errors)
+# A restarted sole voter waits for this, unless it has refused its store.
+within(15, lambda: call("cluster", "confirm", addr, "--addr", addr).returncode == 0)
 if not (ready := next_line(node, 15)):
     verdict(True, "the node does not serve")
 

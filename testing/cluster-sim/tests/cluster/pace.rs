@@ -249,18 +249,12 @@ fn a_leader_whose_disk_is_all_but_full_refuses_nothing_and_pauses_for_under_100_
         let (mut cluster, [leader, ..]) = loaded(seed);
         let start = cluster.world.now();
         let disk = cluster.nodes[leader].machine.disk();
+        disk.set_free(800 << 10);
+        let at_the_floor = disk.used() - (330 << 10);
         let has_given_way = |it: &Cluster| it.leader().is_some_and(|it| it != leader);
-        // One leader in eight frees all the room that this load needs, and rightly stays.
-        for _ in 0..5 {
-            disk.set_free(800 << 10);
-            let at_the_floor = disk.used() - (330 << 10);
-            let is_relieved = |it: &Cluster| has_given_way(it) || disk.used() < at_the_floor;
-            let took = cluster.wait_for("room, or another leader", is_relieved);
-            assert!(took < ms(100), "seed {seed}: {took:?}");
-            if cluster.run_until(ms(8000), has_given_way) {
-                break;
-            }
-        }
+        let is_relieved = |it: &Cluster| has_given_way(it) || disk.used() < at_the_floor;
+        let took = cluster.wait_for("room, or another leader", is_relieved);
+        assert!(took < ms(100), "seed {seed}: {took:?}");
         cluster.wait_for("another leader", has_given_way);
         await_commit(&mut cluster);
         let pause = cluster.history.longest_gap(start, cluster.world.now());
