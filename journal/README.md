@@ -150,3 +150,4 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [blunted-tests](blunted-tests.md) | Tests that the fixes kept from failing, as the planted bugs showed |
 | [promises](promises.md) | Each promise against a record of requests under faults |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in speed, taken together |
+| [closing-losses](closing-losses.md) | What format 3 and its fixes cost, their records under faults, and the tests that got weaker |
