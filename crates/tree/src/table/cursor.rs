@@ -301,7 +301,7 @@ impl<'a> Cursor<'a> {
         self.data = self.level(block);
         if self.data.block.bytes().len() <= LARGE_BLOCK || self.reader.access == Access::Once {
             self.turn = None;
-        } else if matches!(self.reader.access, Access::Memory | Access::Light) {
+        } else if self.reader.access.is_light() {
             // It was cached, but this read may not wait.
             return Err(Stop::NeedsDisk);
         } else if self.turn.is_none() {

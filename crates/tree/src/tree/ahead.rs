@@ -11,7 +11,7 @@ use super::read::View;
 use super::run::Run;
 use super::{Forest, Lookup, Reach, Tree};
 use crate::commit::{NUMBER_DIGITS, Number, numbered_key, split_number};
-use crate::table::{Access, Cursor, Direction, Edge, Span, Step, Stop, overlapping};
+use crate::table::{Cursor, Direction, Edge, Span, Step, Stop, overlapping};
 use crate::{Result, Scan, Seq};
 
 /// A search that must be quick passes at most this many keys of other forms.
@@ -56,7 +56,7 @@ impl View<'_> {
         for run in self.tables.runs() {
             possible = possible || self.may_hold(run, &scan, seq)?;
         }
-        let mut steps = if self.reader.access == Access::Memory { QUICK_STEPS } else { usize::MAX };
+        let mut steps = if self.reader.access.is_quick() { QUICK_STEPS } else { usize::MAX };
         while possible && let Some(found) = self.page(&scan, at.max(self.flushed))?.entries.pop() {
             match split_number(&found.key) {
                 Some((before, number)) if before == prefix => return Ok(Some(number)),

@@ -163,7 +163,7 @@ pub(super) fn indexed<'a>(
         forest.note_read();
     }
     let mut guard = memtable.write();
-    for _ in 0..if access == Access::Memory { QUICK_SLICES } else { usize::MAX } {
+    for _ in 0..if access.is_quick() { QUICK_SLICES } else { usize::MAX } {
         if guard.catch_up(forest, shard, at, 1) {
             return Ok(RwLockWriteGuard::downgrade(guard));
         }

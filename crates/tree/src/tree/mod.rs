@@ -277,7 +277,7 @@ impl Tree {
 
     /// The tree as it is now, or `None` if the log is cold and `access` forbids reading it.
     fn view<'a>(&self, forest: &'a Forest, access: Access) -> Result<Option<View<'a>>> {
-        if access != Access::Memory {
+        if !access.is_quick() {
             forest.rebalance();
         }
         loop {
@@ -292,7 +292,7 @@ impl Tree {
                 }));
             }
             drop(state);
-            if access == Access::Memory {
+            if access.is_quick() {
                 return Ok(None);
             }
             self.load(forest)?;

@@ -10,7 +10,7 @@ use super::read::View;
 use super::recall::Question;
 use super::run::Run;
 use super::{Forest, Lookup, Reach, Tree};
-use crate::table::{Access, Direction, Edge, Excerpt, Span, Step, Stop};
+use crate::table::{Direction, Edge, Excerpt, Span, Step, Stop};
 use crate::{Item, Page, Result, Scan, Seq};
 
 /// A walk that must be quick gives up at this many deleted keys in a row.
@@ -135,8 +135,7 @@ impl View<'_> {
         let log = vec![self.log_cursor(at, &span, direction, scan.limit)];
         let mut keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
         under.inspect(|excerpt| keys.lay_over(excerpt.cursor(direction)));
-        let is_quick = self.reader.access == Access::Memory;
-        let most = if is_quick { QUICK_DEAD_KEYS } else { u64::MAX };
+        let most = if self.reader.access.is_quick() { QUICK_DEAD_KEYS } else { u64::MAX };
         let dead = DeadKeys { direction, at, most, streak: None, found: Vec::new() };
         take_page(keys, cover, dead, known.as_deref().map_or(&[], Vec::as_slice), scan)
     }
