@@ -59,7 +59,7 @@ That estimate of 550 lines was wrong. After a round of fixes, about 1,650 of 2,7
 | In Rust, without the GIL | Ctrl-C needs polling, and gevent stops |
 | Rust's thread calls into Python, as with `pyo3-async-runtimes` | It needs the GIL for each answer, also while the interpreter exits. Its one runtime does not survive a fork |
 | A pipe for each call | 2,000 greenlets would need 4,000 descriptors |
-| One queue and one pipe for each client, read by the event loop or by one Python thread | Chosen. A blocking call pays one more wake-up |
+| One queue and one pipe for each client, read by the event loop or by one Python thread | Chosen at first. That thread hung five kinds of program, so blocking callers now wait for themselves: see bug 554 |
 
 Only the last was built. A child of a fork shares its parent's `epoll` set, so it leaks the inherited core and starts its own.
 

@@ -8,6 +8,7 @@ import pytest
 from conftest import run
 
 GEVENT = "from gevent import monkey; monkey.patch_all()\n"
+EVENTLET = "import eventlet; eventlet.monkey_patch()\n"
 PRELUDE = """
 import asyncio, os, signal, subprocess, sys, threading, time
 from shardroot import AsyncClient, Client, Commit
@@ -53,6 +54,64 @@ def test_children_may_use_or_close_an_inherited_client_while_their_parent_does(p
     print(any(done), total - len(set(seqs)), fed == list(range(1, total + 1)))
     """
     assert program(text, first) == ["False", "20", "True"]
+
+
+@pytest.mark.parametrize("first", [GEVENT, EVENTLET])
+def test_green_threads_are_woken_at_once_and_leave_nothing_behind(program, first):
+    text = """
+    import shardroot._green
+    shardroot._green.LOOK_SECONDS = 1000
+    client, seqs = Client(ADDR), []
+    client.info()
+    os.kill(NODE, signal.SIGSTOP)
+    count = lambda: seqs.extend(client.commit(COUNT).seq for _ in range(5))
+    counters = [background(count) for _ in range(50)]
+    os.kill(NODE, signal.SIGCONT)
+    for counter in counters:
+        counter.join()
+    while shardroot._green._listeners:
+        time.sleep(0.01)
+    print(len(set(seqs)))
+    """
+    assert program(text, first) == ["250"]
+
+
+BLOCK = "signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM})"
+TAKE = "os.kill(os.getpid(), signal.SIGTERM); client.info(); signal.sigwait({signal.SIGTERM})"
+
+
+@pytest.mark.parametrize(
+    ("first", "steps"),
+    [
+        (GEVENT, "__import__('gevent').get_hub().threadpool.apply(client.info)"),
+        ("", f"client.info()\n{GEVENT}"),
+        ("", f"{BLOCK}; {TAKE}"),
+    ],
+)
+def test_a_program_may_patch_or_block_signals_when_and_where_it_likes(program, first, steps):
+    text = (
+        f"client = Client(ADDR)\n{steps}\nprint([client.commit(COUNT) for _ in range(200)][-1].seq)"
+    )
+    assert program(text, first) == ["200"]
+
+
+def test_an_exception_among_the_answers_of_a_loop_loses_none(program):
+    text = """
+    from shardroot._link import Waiter
+    def interrupted(_):
+        Waiter.wake = wake
+        raise KeyboardInterrupt
+    async def main():
+        client = AsyncClient(ADDR)
+        Waiter.wake = interrupted
+        return len(await asyncio.gather(*(client.commit(COUNT) for _ in range(100))))
+    wake, loop = Waiter.wake, asyncio.new_event_loop()
+    try:
+        loop.run_until_complete(task := loop.create_task(main()))
+    except KeyboardInterrupt:
+        print(loop.run_until_complete(task))
+    """
+    assert program(text) == ["100"]
 
 
 def test_greenlets_wait_side_by_side(program):
@@ -188,13 +247,13 @@ class Session:
 """
 
 
-@pytest.mark.parametrize("first", ["", GEVENT])
-def test_a_finalizer_may_commit_on_the_thread_that_delivers_answers(program, first):
-    text = """
+@pytest.mark.parametrize(("first", "where"), [("", "_run"), (GEVENT, "_listen")])
+def test_a_finalizer_may_commit_where_answers_are_delivered(program, first, where):
+    text = f"""
     import gc
     sessions = [Session(client := Client(ADDR))]
     def drop(*_):
-        if threading.current_thread().name == "shardroot":
+        if sys._getframe(1).f_code.co_name == {where!r}:
             sessions.clear()
     client.info()
     gc.callbacks.append(drop)

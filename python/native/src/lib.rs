@@ -1,49 +1,38 @@
 //! `shardroot._native`: the Rust client's calls, with Python's values. `_native.pyi` has their types.
 //!
-//! No call waits. Each takes a [`Pending`], under whose tag its answer comes to the [`Mailbox`]. The
-//! client's thread never touches Python, so it needs no GIL and may outlive the interpreter.
+//! No call waits. Each takes a [`Pending`], to which its answer comes. The client's thread never
+//! touches Python, so it needs no GIL and may outlive the interpreter.
 
 mod answers;
-mod mailbox;
+mod pending;
 mod requests;
 
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use nix::sys::signal::{SigSet, SigmaskHow};
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
-use shardroot_client::hosted::{self, Fault, Hosted, Unforked};
+use shardroot_client::hosted::{Fault, Hosted, Unforked};
 use shardroot_client::{Client, Config, Cursor, Error, Read, Scan, ShardId, Tls, TlsFiles, Watch};
 use tokio::sync::Mutex;
 
 use crate::answers::Reply;
-use crate::mailbox::Mailbox;
+use crate::pending::{Bell, Pending};
 
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Core, Feed, Mailbox, Pending};
+    use super::{Bell, Core, Feed, Pending};
 }
 
 /// A client of one partition.
 #[pyclass(frozen)]
 struct Core {
     hosted: Hosted,
-    mailbox: Mailbox,
-}
-
-/// One request, which is cancelled if an exception ends its `with` block.
-///
-/// A signal can raise between any two bytecodes. So this exists before its request, and no bytecode
-/// runs between making the request and holding it, or in `__exit__`.
-#[pyclass(frozen, generic)]
-struct Pending {
-    #[pyo3(get)]
-    tag: u64,
-    request: OnceLock<hosted::Pending>,
 }
 
 /// A change feed. Dropping it closes its connection.
@@ -74,24 +63,25 @@ impl Core {
     #[new]
     fn new(
         py: Python,
-        mailbox: &Mailbox,
         addrs: Vec<String>,
         partition: Option<u32>,
         timeout: f64,
         tls: Option<Files>,
     ) -> PyResult<Self> {
-        let tls = tls.map(|files| py.detach(|| files.load()));
+        answers::classes(py)?;
+        let tls = tls.map(|files| py.detach(|| without_signals(|| files.load()))?);
         let timeout = Duration::try_from_secs_f64(timeout.max(0.0)).unwrap_or(Duration::MAX);
         let config = Config { partition, timeout, tls: tls.transpose()?, ..Config::default() };
-        let hosted = Hosted::start(addrs, config).map_err(|error| match error {
-            Error::Invalid(why) => PyValueError::new_err(why),
-            error => PyOSError::new_err(error.to_string()),
-        })?;
-        Ok(Self { hosted, mailbox: mailbox.share() })
+        let hosted =
+            without_signals(|| Hosted::start(addrs, config))?.map_err(|error| match error {
+                Error::Invalid(why) => PyValueError::new_err(why),
+                error => PyOSError::new_err(error.to_string()),
+            })?;
+        Ok(Self { hosted })
     }
 
     fn partition(&self, partition: u32) -> Self {
-        Self { hosted: self.hosted.partition(partition), mailbox: self.mailbox.share() }
+        Self { hosted: self.hosted.partition(partition) }
     }
 
     fn commit(
@@ -101,7 +91,7 @@ impl Core {
         identity: Option<&Bound<PyAny>>,
     ) -> PyResult<()> {
         let commit = requests::commit(commit, identity)?;
-        pending.hold(self.hosted.commit(commit, self.mailbox.slot(pending.tag, Reply::Receipt)));
+        pending.hold(self.hosted.commit(commit, pending.answerer(Reply::Receipt)));
         Ok(())
     }
 
@@ -110,7 +100,7 @@ impl Core {
             let key = key.0.clone();
             async move { client.get(shard, key).await }
         };
-        pending.hold(self.hosted.read(get, self.mailbox.slot(pending.tag, Reply::Value)));
+        pending.hold(self.hosted.read(get, pending.answerer(Reply::Value)));
     }
 
     fn read(&self, pending: &Pending, reads: Vec<requests::Asked>) {
@@ -119,7 +109,7 @@ impl Core {
             let reads = reads.clone();
             async move { client.read(reads).await }
         };
-        pending.hold(self.hosted.read(read, self.mailbox.slot(pending.tag, Reply::Reads)));
+        pending.hold(self.hosted.read(read, pending.answerer(Reply::Reads)));
     }
 
     fn scan(&self, pending: &Pending, range: requests::Range) {
@@ -128,7 +118,7 @@ impl Core {
             let scan = scan.clone();
             async move { client.scan(scan).await }
         };
-        pending.hold(self.hosted.read(scan, self.mailbox.slot(pending.tag, Reply::Page)));
+        pending.hold(self.hosted.read(scan, pending.answerer(Reply::Page)));
     }
 
     /// `now` is by Python's clock, which a program may have replaced.
@@ -181,34 +171,14 @@ impl Core {
         request: impl FnOnce(Client) -> F,
     ) {
         let request = request(self.hosted.client().clone());
-        pending.hold(self.hosted.run(request, self.mailbox.slot(pending.tag, reply)));
+        pending.hold(self.hosted.run(request, pending.answerer(reply)));
     }
 }
 
-#[pymethods]
-impl Pending {
-    #[new]
-    fn new(tag: u64) -> Self {
-        Self { tag, request: OnceLock::new() }
-    }
-
-    fn cancel(&self) {
-        if let Some(request) = self.request.get() {
-            request.cancel();
-        }
-    }
-
-    fn __enter__(&self) {}
-
-    fn __exit__(&self, kind: &Bound<PyAny>, _error: &Bound<PyAny>, _traceback: &Bound<PyAny>) {
-        if !kind.is_none() {
-            self.cancel();
-        }
-    }
-}
-
-impl Pending {
-    fn hold(&self, request: hosted::Pending) {
-        assert!(self.request.set(request).is_ok(), "each request has its own `Pending`");
-    }
+/// Threads that `start` makes never take a signal, which is for the program's own to handle or await.
+fn without_signals<T>(start: impl FnOnce() -> T) -> io::Result<T> {
+    let before = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
+    let started = start();
+    before.thread_set_mask()?;
+    Ok(started)
 }

@@ -1,13 +1,12 @@
 """The asyncio client."""
 
-import asyncio
 import time as clock
 from collections.abc import AsyncGenerator, Sequence
 from typing import ParamSpec, Self, TypeVar
 
 from shardroot._feed import Following
 from shardroot._link import Handle, Request
-from shardroot._native import Core, Pending
+from shardroot._native import Core
 from shardroot._requests import (
     Commit,
     Data,
@@ -25,20 +24,6 @@ from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
 
 T = TypeVar("T")
 P = ParamSpec("P")
-
-
-class _Waiter(asyncio.Future[T | Exception]):
-    """It withdraws its request as it is cancelled, so before its caller can make another."""
-
-    pending: Pending[T]
-
-    def answer(self, outcome: T | Exception) -> None:
-        if not self.done():
-            self.set_result(outcome)
-
-    def cancel(self, msg: object = None) -> bool:
-        self.pending.cancel()
-        return super().cancel(msg)
 
 
 class AsyncClient(Handle):
@@ -99,12 +84,5 @@ class AsyncClient(Handle):
 
     async def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         link = self._links.current()
-        waiter: _Waiter[T] = _Waiter()
-        link.deliver_from_loop(waiter.get_loop())
-        waiter.pending = link.prepare()
-        with waiter.pending:
-            link.send(waiter.pending, self._partition, waiter.answer, request, *args, **kwargs)
-            outcome = await waiter
-        if isinstance(outcome, Exception):
-            raise outcome
-        return outcome
+        core = link.core(self._partition)
+        return await link.wait_for(lambda pending: request(core, pending, *args, **kwargs))

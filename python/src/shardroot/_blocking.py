@@ -1,13 +1,13 @@
 """The blocking client."""
 
-import threading
 import time as clock
 from collections.abc import Generator, Sequence
 from typing import ParamSpec, Self, TypeVar
 
+from shardroot import _green
 from shardroot._feed import Following
 from shardroot._link import Handle, Request
-from shardroot._native import Core
+from shardroot._native import Core, Pending
 from shardroot._requests import (
     Commit,
     Data,
@@ -87,19 +87,12 @@ class Client(Handle):
         self.close()
 
     def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
-        # Python's own lock gives way to Ctrl-C, and to other greenlets once gevent has patched it.
-        link, answered = self._links.current(), threading.Lock()
-        answers: list[T | Exception] = []
-
-        def answer(outcome: T | Exception) -> None:
-            answers.append(outcome)
-            answered.release()
-
-        answered.acquire()
-        with (pending := link.prepare()):
-            link.send(pending, self._partition, answer, request, *args, **kwargs)
-            link.deliver_from_thread(lambda: answers)
-            answered.acquire()
-        if isinstance(outcome := answers.pop(), Exception):
-            raise outcome
-        return outcome
+        core = self._links.current().core(self._partition)
+        if _green.is_green():
+            return _green.wait_for(lambda pending: request(core, pending, *args, **kwargs))
+        pending: Pending[T] = Pending()
+        with pending:
+            request(core, pending, *args, **kwargs)
+            while not pending.park():
+                pass  # Signals' handlers run here.
+        return pending.outcome()

@@ -1,15 +1,7 @@
-"""The way to the Rust client, which does all routing, retries and TLS, and the way back.
-
-Its answers wait in a mailbox, from which a thread or an event loop delivers them. A forked child
-shares its parent's descriptors, so it never touches a `Link` that it did not make.
-"""
+"""The way to the Rust client, which does all routing, retries and TLS."""
 
 import asyncio
 import copy
-import os
-import select
-import sys
-import threading
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -17,7 +9,8 @@ from itertools import count
 from os import PathLike
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from shardroot._native import Core, Mailbox, Pending
+from shardroot._native import Bell, Core, Pending
+from shardroot._process import Process, this_process
 from shardroot._requests import unsigned
 
 T = TypeVar("T")
@@ -25,16 +18,8 @@ P = ParamSpec("P")
 # A method of `Core`.
 Request = Callable[Concatenate[Core, Pending[T], P], None]
 
-# No request has it. It comes behind all their answers.
+# No request has it. It rings behind all their answers.
 LAST_TAG = 0
-
-_forks: list[None] = []
-os.register_at_fork(after_in_child=lambda: _forks.append(None))
-
-
-def _this_process() -> tuple[int, int]:
-    """An ancestor's id can come again, and a fork made in C may run no hook."""
-    return os.getpid(), len(_forks)
 
 
 @dataclass(frozen=True)
@@ -52,94 +37,81 @@ class Tls:
 Settings = tuple[list[str], int | None, float, Tls | None]
 
 
+class Waiter(asyncio.Future[None]):
+    """It withdraws its request as it is cancelled, so before its caller can make another."""
+
+    pending: Pending[Any]
+
+    def wake(self) -> None:
+        if not self.done():
+            self.set_result(None)
+
+    def cancel(self, msg: object = None) -> bool:
+        self.pending.cancel()
+        return super().cancel(msg)
+
+
 class Link:
-    """One process's Rust client, and the callers who wait for it."""
+    """One process's Rust client, and the tasks that wait for it. A forked child makes its own."""
 
     def __init__(self, settings: Settings) -> None:
-        self._process, self._mailbox, self._is_closed = _this_process(), Mailbox(), False
-        self._first = Core(self._mailbox, *settings)
+        self._process, self._bell = this_process(), Bell()
+        self._first = Core(*settings)
         self._cores = {settings[1]: self._first}
-        self._tags = count(1)
-        self._waiting: dict[int, Callable[[Any], None]] = {}
-        # The threads that have offered to deliver. Only the first does.
-        self._threads: list[int] = []
+        self._tags = count(LAST_TAG + 1)
+        self._waiters: dict[int, Waiter] = {}
         self._loop: asyncio.AbstractEventLoop | None = None
 
-    def prepare(self) -> Pending[Any]:
-        return Pending(next(self._tags))
-
-    def send(
-        self,
-        pending: Pending[T],
-        partition: int | None,
-        answer: Callable[[T | Exception], None],
-        request: Request[T, P],
-        *args: P.args,
-        **kwargs: P.kwargs,
-    ) -> None:
-        """Call this, and wait for the answer, inside `with pending`."""
+    def core(self, partition: int | None) -> Core:
         if partition is not None and partition not in self._cores:
             self._cores[partition] = self._first.partition(partition)
-        self._waiting[tag := pending.tag] = answer
+        return self._cores[partition]
+
+    async def wait_for(self, send: Callable[[Pending[T]], None]) -> T:
+        """Sends a request, and lets the loop's other tasks run until it is answered."""
+        waiter, tag = Waiter(), next(self._tags)
+        self._enter_loop(waiter.get_loop())
+        pending: Pending[T] = Pending(self._bell, tag)
+        waiter.pending = pending
         try:
-            request(self._cores[partition], pending, *args, **kwargs)
-        except Exception:
-            self._waiting.pop(tag, None)
-            raise
-        if self._is_closed:
-            # It was answered at once, and nobody else may be left to deliver that.
-            self._deliver()
-
-    def deliver_from_thread(self, is_answered: Callable[[], object]) -> None:
-        """Sees that a thread delivers. It takes no lock, since a finalizer can enter anywhere."""
-        if sys.is_finalizing() or (self._threads and self._threads[0] == threading.get_ident()):
-            # The caller is a finalizer, for which no other thread will deliver.
-            self._deliver_until(is_answered)
-        elif not self._threads:
-            threading.Thread(target=self._serve, name="shardroot", daemon=True).start()
-
-    def deliver_from_loop(self, loop: asyncio.AbstractEventLoop) -> None:
-        if loop is not self._loop:
-            self._leave_loop()
-            loop.add_reader(self._mailbox, self._deliver)
-            self._loop = loop
+            self._waiters[tag] = waiter
+            with pending:
+                send(pending)
+                # A closed client answers at once, and may have left the loop.
+                if not pending.is_answered():
+                    await waiter
+        finally:
+            self._waiters.pop(tag, None)
+        return pending.outcome()
 
     def close(self) -> None:
-        if self._process != _this_process() or self._is_closed:
-            return
-        self._first.close()
-        self._is_closed = True
-        self._mailbox.post_closed(LAST_TAG)
+        if self._process == this_process():
+            self._first.close()
+            self._bell.ring(LAST_TAG)
 
-    def _serve(self) -> None:
-        self._threads.append(me := threading.get_ident())
-        if self._threads[0] == me:
-            self._deliver_until(lambda: False)
+    def _wake(self) -> None:
+        try:
+            for tag in self._bell.take():
+                if waiter := self._waiters.get(tag):
+                    waiter.wake()
+                elif tag == LAST_TAG:
+                    self._leave_loop()
+        except BaseException:
+            # A signal's handler has raised, and the other tags are gone.
+            for tag, waiter in list(self._waiters.items()):
+                if waiter.pending.is_answered():
+                    self._bell.ring(tag)
+            raise
 
-    def _deliver_until(self, is_done: Callable[[], object]) -> None:
-        poll = select.poll()
-        poll.register(self._mailbox, select.POLLIN)
-        # Under gevent this is a greenlet, which a fork copies.
-        while not is_done() and poll.poll() and self._process == _this_process():
-            if not self._deliver():
-                break
-
-    def _deliver(self) -> bool:
-        """Says whether more can come."""
-        is_over = False
-        for tag, outcome in self._mailbox.take():
-            if answer := self._waiting.pop(tag, None):
-                answer(outcome)
-            is_over = is_over or tag == LAST_TAG
-        if is_over:
+    def _enter_loop(self, loop: asyncio.AbstractEventLoop) -> None:
+        if loop is not self._loop:
             self._leave_loop()
-            # For the thread, if this is another.
-            self._mailbox.post_closed(LAST_TAG)
-        return not is_over
+            loop.add_reader(self._bell, self._wake)
+            self._loop = loop
 
     def _leave_loop(self) -> None:
         if self._loop and not self._loop.is_closed():
-            self._loop.remove_reader(self._mailbox)
+            self._loop.remove_reader(self._bell)
 
 
 class Links:
@@ -147,13 +119,13 @@ class Links:
 
     def __init__(self, settings: Settings) -> None:
         self._settings, self._is_closed = settings, False
-        self._by_process: dict[tuple[int, int], Link] = {}
+        self._by_process: dict[Process, Link] = {}
         self.current()
 
     def current(self) -> Link:
         if self._is_closed:
             raise ValueError("the client is closed")
-        if (link := self._by_process.get(process := _this_process())) is None:
+        if (link := self._by_process.get(process := this_process())) is None:
             link = self._by_process.setdefault(process, Link(self._settings))
             # At exit, a daemon thread or a later handler may still be using it.
             weakref.finalize(self, link.close).atexit = False
@@ -161,7 +133,7 @@ class Links:
 
     def close(self) -> None:
         self._is_closed = True
-        if link := self._by_process.get(_this_process()):
+        if link := self._by_process.get(this_process()):
             link.close()
 
 
