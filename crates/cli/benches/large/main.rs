@@ -5,6 +5,7 @@
 //! The store takes a few gigabytes of disk, since its tables share their blocks.
 //! `docs/development.md` says what that does not prove.
 
+mod chores;
 mod forge;
 mod judge;
 mod model;
@@ -68,8 +69,10 @@ struct Args {
 fn main() -> Result<()> {
     if std::env::args().any(|it| it == "--bench") {
         let args = Args::parse();
+        // A node with 2 TB on a disk of 3 has this much to spare, and merges accordingly.
+        let spare = (1 << 40) + if args.trial.may_copy() { args.size.0 } else { 0 };
         // SAFETY: no thread has been started.
-        return run(&args, Some(unsafe { Volume::enter() }?));
+        return run(&args, Some(unsafe { Volume::enter(spare) }?));
     }
     // Under `cargo test`, a store is small enough to be copied. Arguments there ask for other tests.
     let tiny = "large --size 64MB --shards 64 --cores 0 --memory 16MiB --rate 300 --warmup 1s \

@@ -1,11 +1,13 @@
 //! One node or three, each on cores of its own.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rustix::thread::{CpuSet, sched_getaffinity};
+use serde_json::{Value, json};
 
 use crate::rig::Rig;
 use crate::support::{Signal, program};
@@ -37,6 +39,7 @@ pub struct Nodes {
     rig: Rig,
     copies: usize,
     load_cores: String,
+    destroyed: Option<usize>,
 }
 
 fn list(cores: &[usize]) -> String {
@@ -57,7 +60,7 @@ impl Nodes {
             let own = if cores == 0 { &all } else { &all[node * cores..][..cores] };
             program("taskset").args(["--cpu-list", &list(own)]).args(server.split_whitespace())
         });
-        let mut nodes = Self { rig, copies, load_cores };
+        let mut nodes = Self { rig, copies, load_cores, destroyed: None };
         (0..copies).for_each(|node| nodes.launch(node));
         if copies > 1 {
             nodes.rig.init(1, copies).run().success();
@@ -87,15 +90,45 @@ impl Nodes {
         started.elapsed()
     }
 
-    /// Kills the leader, and starts it again.
-    pub fn crash(&mut self) {
-        let leader = self.leader_first()[0];
-        self.rig.kill(leader);
+    /// Stops the leader, starts it again, and says how long each took.
+    pub fn restart(&mut self, with: Signal) -> Value {
+        let (leader, started) = (self.leader_first()[0], Instant::now());
+        self.rig.take(leader).stop(with);
+        let exit = started.elapsed();
         self.launch(leader);
+        json!({"exit_s": exit.as_secs_f64(), "start_s": (started.elapsed() - exit).as_secs_f64()})
+    }
+
+    /// Has a follower start with an empty directory, which `watch` is given, and then destroys it.
+    pub fn while_rebuilding(&mut self, watch: impl FnOnce(&Path) -> Value) -> Value {
+        let follower = self.destroyed.unwrap_or_else(|| {
+            let follower = *self.leader_first().get(1).expect("a rebuild needs --copies 3");
+            self.rig.kill(follower);
+            // To remove its files would keep the shared volume busy for minutes.
+            fs::rename(self.rig.path(follower), self.rig.path("lost")).unwrap();
+            follower
+        });
+        self.launch(follower);
+        let figures = watch(&self.rig.path(follower));
+        self.rig.destroy(follower);
+        self.destroyed = Some(follower);
+        figures
+    }
+
+    /// Runs a backup on the last node's cores, to a new folder which `watch` is given.
+    pub fn while_backing_up(&mut self, watch: impl FnOnce(&Path) -> Value) -> Value {
+        let node = (0..self.copies).rfind(|&it| Some(it) != self.destroyed).expect("one is left");
+        let (place, backup) = (self.rig.path("place"), (self.rig.binary)(node).args(["backup"]));
+        let mut backup = backup.dir(self.rig.path(node)).args(["--to"]).args([&place]).spawn();
+        let figures = watch(&place);
+        backup.stop(Signal::KILL);
+        fs::remove_dir_all(place).unwrap();
+        figures
     }
 
     pub fn kill(&mut self) {
-        (0..self.copies).for_each(|node| self.rig.kill(node));
+        let running = (0..self.copies).filter(|&it| Some(it) != self.destroyed);
+        running.for_each(|node| self.rig.kill(node));
     }
 
     fn launch(&mut self, node: usize) {

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread;
+use std::sync::mpsc::channel;
 use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use rand::distr::weighted::WeightedIndex;
 use serde_json::{Value, json};
 use shardroot_cli::args::{Size, Span};
@@ -15,6 +17,7 @@ use shardroot_client::{Client, Config};
 use shardroot_load::{Control, Report, Second};
 use shardroot_store::Commit;
 
+use crate::chores::Chore;
 use crate::judge::Truth;
 use crate::model::Kind;
 use crate::nodes::Nodes;
@@ -52,6 +55,12 @@ pub struct Trial {
     /// A last phase like the one before, a tenth into which the leader is killed and started again
     #[arg(long)]
     crash: bool,
+    /// More such phases, each with a chore that begins a tenth into it
+    #[arg(long, value_delimiter = ',', value_name = "CHORES")]
+    then: Vec<Chore>,
+    /// Then one for each chore that is named on standard input, so that one store serves many runs
+    #[arg(long)]
+    then_ask: bool,
     /// Threads that make and check requests
     #[arg(long, default_value = "2", value_parser = clap::value_parser!(u64).range(1..=8))]
     lanes: u64,
@@ -73,23 +82,33 @@ fn up_to<const MOST: u32>(text: &str) -> Result<f64> {
 
 impl Trial {
     /// Each with its name.
-    fn phases(&self) -> Vec<(&'static str, Phase)> {
+    fn phases(&self) -> Vec<(String, Chore, Phase)> {
+        let steady = |name: &str, phase| (name.to_owned(), Chore::Steady, phase);
+        let mut all = vec![steady("warmup", self.phase(self.warmup, 0.0))];
+        all.extend(self.reads.iter().map(|&it| steady("steady", self.phase(self.duration, it))));
+        let chores = self.crash.then_some(Chore::Crash).into_iter().chain(self.then.clone());
+        all.extend(chores.map(|chore| self.beside(chore)));
+        all.retain(|(.., phase)| !phase.length.is_zero());
+        all
+    }
+
+    fn beside(&self, chore: Chore) -> (String, Chore, Phase) {
+        let reads = self.reads.last().copied().unwrap_or_default();
+        (format!("{chore:?}").to_lowercase(), chore, self.phase(self.duration, reads))
+    }
+
+    /// Whether a phase may start to copy the whole store.
+    pub fn may_copy(&self) -> bool {
+        self.then_ask || self.then.iter().any(|it| [Chore::Rebuild, Chore::Backup].contains(it))
+    }
+
+    fn phase(&self, length: Span, reads: f64) -> Phase {
         let &Self { rate, scans, recent, .. } = self;
-        let phase = |length: Span, reads| Phase {
-            length: length.0,
-            rate: rate.into(),
-            reads,
-            scans,
-            recent,
-        };
-        let steady = self.reads.iter().map(|&reads| ("steady", phase(self.duration, reads)));
-        let crash = steady.clone().next_back().filter(|_| self.crash).map(|(_, it)| ("crash", it));
-        let all = [("warmup", phase(self.warmup, 0.0))].into_iter().chain(steady).chain(crash);
-        all.filter(|(_, it)| !it.length.is_zero()).collect()
+        Phase { length: length.0, rate: rate.into(), reads, scans, recent }
     }
 
     pub fn length(&self) -> Duration {
-        self.phases().iter().map(|(_, it)| it.length).sum::<Duration>().max(Duration::from_secs(1))
+        self.phases().iter().map(|(.., it)| it.length).sum::<Duration>().max(Duration::from_secs(1))
     }
 
     /// Fails at a wrong answer. A phase that does not hold is only a figure.
@@ -110,10 +129,21 @@ impl Trial {
         let (homes, target) = (WeightedIndex::new(sizes)?, Remote::from(client.clone()));
         let lane = |lane| Chats::new(truth, &homes, lane, self.lanes, self.seed << 8);
         let mut lanes = Vec::from_iter((0..self.lanes).map(lane));
-        for (name, phase) in self.phases() {
+        let lines = self.then_ask.then(|| io::stdin().lines()).into_iter().flatten();
+        let asked = lines.map_while(Result::ok).filter_map(|line| {
+            Chore::from_str(&line, true).inspect_err(|error| eprintln!("{error}")).ok()
+        });
+        for (name, chore, phase) in self.phases().into_iter().chain(asked.map(|it| self.beside(it)))
+        {
+            let (mut is_troubled, mut holds_from) = (false, None);
             let is_full = Arc::<AtomicBool>::default();
             let mut each_second = |second: &Second| {
                 is_full.fetch_or(volume.is_some_and(|it| it.real_bytes() > self.disk.0), Relaxed);
+                if !holds(second.p99_ms, second.read_p99_ms, second.errors) || second.commits == 0 {
+                    is_troubled |= second.second >= (phase.length / 10).as_secs();
+                } else if is_troubled {
+                    holds_from.get_or_insert(second.second);
+                }
                 if self.each_second {
                     println!("{}", json!(second));
                 }
@@ -124,14 +154,15 @@ impl Trial {
                 ..Control::default()
             };
             let traffic = lanes.iter_mut().map(|it| it.paced(phase)).collect();
-            let mut report = thread::scope(|scope| {
-                if name == "crash" {
-                    scope.spawn(|| {
-                        thread::sleep(phase.length / 10);
-                        nodes.crash();
-                    });
-                }
-                shardroot_load::run(&target, traffic, CONNECTIONS, control)
+            let (mut report, of_chore) = thread::scope(|scope| {
+                let ((running, end), nodes) = (channel(), &mut *nodes);
+                let chore = scope.spawn(move || {
+                    thread::sleep(phase.length / 10);
+                    chore.run(nodes, sizes.iter().sum(), &end)
+                });
+                let report = shardroot_load::run(&target, traffic, CONNECTIONS, control);
+                drop(running);
+                (report, chore.join().expect("the chore failed"))
             });
             ensure!(
                 report.wrong == 0,
@@ -140,11 +171,17 @@ impl Trial {
                 report.first_wrong
             );
             ensure!(!is_full.load(Relaxed), "the volume has outgrown --disk");
-            if name == "crash" {
+            if ![Chore::Steady, Chore::Backup].contains(&chore) {
                 // A node's counters start again with it.
                 (report.server_cpu_us_per_commit, report.disk_bytes_per_commit) = (None, None);
             }
-            let mut line = figures(name, phase, &report);
+            let mut line = figures(&name, phase, &report);
+            if chore != Chore::Steady {
+                line["chore"] = of_chore;
+                // To the start of the first whole second that holds, after one that does not.
+                let began = (phase.length / 10).as_secs_f64();
+                line["holds_again_s"] = json!(holds_from.map(|second| second as f64 - began));
+            }
             line["real_bytes"] = json!(volume.map(Volume::real_bytes));
             line["nodes"] = totals_by_node(&client)?;
             println!("{line}");
@@ -159,9 +196,12 @@ impl Trial {
     }
 }
 
+fn holds(p99_ms: f64, read_p99_ms: f64, errors: u64) -> bool {
+    p99_ms <= COMMIT_P99_MS && read_p99_ms <= READ_P99_MS && errors == 0
+}
+
 fn figures(name: &str, phase: Phase, report: &Report) -> Value {
-    let holds =
-        report.p99_ms <= COMMIT_P99_MS && report.read_p99_ms <= READ_P99_MS && report.errors == 0;
+    let holds = holds(report.p99_ms, report.read_p99_ms, report.errors);
     let mut line =
         json!({"store": "forged", "phase": name, "reads_per_commit": phase.reads, "holds": holds});
     for (field, figure) in json!(report).as_object().expect("a report is a struct") {

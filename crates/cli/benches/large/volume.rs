@@ -8,9 +8,6 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
-/// A node with 2 TB on a disk of 3 has this much to spare, and merges accordingly.
-const BYTES: u64 = 1 << 40;
-
 pub struct Volume {
     /// It has no name.
     image: File,
@@ -24,19 +21,19 @@ fn run(command: &mut Command) -> Result<String> {
 }
 
 impl Volume {
-    /// Mounts one whose blocks lie in the temporary folder, and makes it the temporary folder.
+    /// Mounts one of `bytes` whose blocks lie in the temporary folder, and makes it the temporary folder.
     ///
     /// # Safety
     ///
     /// The process must have no other thread.
     #[expect(unsafe_code, reason = "namespaces and variables are the whole process's")]
-    pub unsafe fn enter() -> Result<Self> {
+    pub unsafe fn enter(bytes: u64) -> Result<Self> {
         // SAFETY: only the mounts are unshared, and not the descriptors.
         unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }
             .context("it takes root to mount the forged store's volume")?;
         run(Command::new("mount").args(["--make-rprivate", "/"]))?;
         let (image, point) = (tempfile::NamedTempFile::new()?, TempDir::new()?);
-        image.as_file().set_len(BYTES)?;
+        image.as_file().set_len(bytes)?;
         let layout = ["-qK", "-m", "reflink=1,rmapbt=0", "-l", "size=256m"];
         run(Command::new("mkfs.xfs").args(layout).arg(image.path()))?;
         run(Command::new("mount")
