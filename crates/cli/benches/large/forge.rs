@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use shardroot_store::catalog::Ages;
 use shardroot_store::disk::PAGE;
 use shardroot_store::env::Clock;
@@ -29,13 +30,26 @@ const MOMENTS: u32 = 128;
 const FOOTER: usize = 24;
 const SALT_IN_FOOTER: usize = 8;
 
-/// What a store is forged from.
-pub struct Forge {
+/// The tables of a forged store, from which any number of stores can be made.
+#[derive(Serialize, Deserialize)]
+pub struct Forged {
+    /// The shards and bytes that were asked for.
+    size: (u32, u64),
     pub model: Model,
     /// By shard.
-    pub moments: Vec<Moment>,
-    /// Shard 0's tables are padded to this many times their size.
+    pub turns: Vec<u64>,
+    pub shards: Vec<TableSet>,
     pub padding: u64,
+    next_table: u64,
+}
+
+/// What a store is forged from.
+struct Forge {
+    model: Model,
+    /// By shard.
+    moments: Vec<Moment>,
+    /// Shard 0's tables are padded to this many times their size.
+    padding: u64,
 }
 
 /// A template's table, padded. All but its last pages are shared by the copies.
@@ -50,9 +64,45 @@ struct Original {
     hasher: blake3::Hasher,
 }
 
+impl Forged {
+    /// Those that an earlier run left in `dir`, or else new ones.
+    pub fn in_dir(dir: &Path, ids: Ids, shards: u32, bytes: u64) -> Result<Self> {
+        let list = dir.join("list");
+        let kept = fs::read(&list).ok().and_then(|list| postcard::from_bytes::<Self>(&list).ok());
+        if let Some(kept) = kept.filter(|it| (it.model.ids, it.size) == (ids, (shards, bytes))) {
+            return Ok(kept);
+        }
+        fs::remove_dir_all(dir).ok();
+        fs::create_dir_all(dir.join("tables"))?;
+        eprintln!("Growing the templates, which takes minutes for 2 TB");
+        let templates = tempfile::tempdir()?;
+        let forge = Forge::prepare(templates.path(), ids, shards, bytes)?;
+        eprintln!("Forging the store");
+        let (tables, next_table) = forge.fill(dir)?;
+        let (&Forge { model, padding, .. }, size) = (&forge, (shards, bytes));
+        let turns = forge.moments.iter().map(|it| it.turns).collect();
+        let forged = Self { size, model, turns, shards: tables, padding, next_table };
+        fs::write(list, postcard::to_stdvec(&forged)?)?;
+        Ok(forged)
+    }
+
+    /// Gives the tables in `dir` to the closed `stores`, which are copies with no commit yet. Only
+    /// the first may have hard links, or they would share the page cache.
+    pub fn install(&self, dir: &Path, stores: &[PathBuf], expiry: Expiry) -> Result<()> {
+        self.shards.par_iter().enumerate().try_for_each(|(shard, tables)| {
+            tables.tables().map(|it| it.name(shard as ShardId).path()).try_for_each(|path| {
+                let from = dir.join(&path);
+                fs::hard_link(&from, stores[0].join(&path))?;
+                stores[1..].iter().try_for_each(|to| fs::copy(&from, to.join(&path)).map(drop))
+            })
+        })?;
+        stores.iter().try_for_each(|store| publish(store, &self.shards, self.next_table, expiry))
+    }
+}
+
 impl Forge {
     /// Grows the templates of a store of about `bytes`, in `dir`.
-    pub fn prepare(dir: &Path, ids: Ids, shards: u32, bytes: u64) -> Result<Self> {
+    fn prepare(dir: &Path, ids: Ids, shards: u32, bytes: u64) -> Result<Self> {
         let mean = bytes / 10 * 9 / u64::from(shards - 1);
         let (model, count) = (Model::new(ids, mean), MOMENTS.min(shards - 1));
         let least = mean as f64 * 10f64.ln() / 9.0;
@@ -75,8 +125,8 @@ impl Forge {
         Ok(Self { model, moments: moments.take(shards as usize).collect(), padding })
     }
 
-    /// Fills the closed `stores`, which are copies with no commit yet. Gives each shard's tables.
-    pub fn fill(&self, stores: &[PathBuf], expiry: Expiry) -> Result<Vec<TableSet>> {
+    /// Makes each shard's tables in `dir`. Gives them, and the first number that none has.
+    fn fill(&self, dir: &Path) -> Result<(Vec<TableSet>, u64)> {
         let paddings = [self.padding].into_iter().chain(std::iter::repeat(1));
         let needed: BTreeMap<_, _> = (self.moments.iter().zip(paddings))
             .flat_map(|(it, padding)| {
@@ -96,15 +146,14 @@ impl Forge {
             let mut runs = Vec::new();
             for run in numbered.runs() {
                 let copies = run.tables.iter().zip(&mut sources);
-                let copies = copies.map(|(table, from)| from.copy(table, shard as ShardId, stores));
+                let copies = copies.map(|(table, from)| from.copy(table, shard as ShardId, dir));
                 runs.push(Run::new(run.seq, copies.collect::<Result<_>>()?));
             }
             Ok(TableSet { runs: runs.into(), ..numbered })
         };
         let shards: Vec<_> =
             numbered.into_par_iter().enumerate().map(copy_shard).collect::<Result<_>>()?;
-        stores.iter().try_for_each(|store| publish(store, &shards, ids.start, expiry))?;
-        Ok(shards)
+        Ok((shards, ids.start))
     }
 }
 
@@ -120,17 +169,15 @@ impl Original {
 
     /// The block cache knows a table by its hash, so identical copies would share their cached
     /// blocks. Each gets its shard's number in place of the footer's salt.
-    fn copy(&self, table: &TableMeta, shard: ShardId, stores: &[PathBuf]) -> Result<TableMeta> {
+    fn copy(&self, table: &TableMeta, shard: ShardId, dir: &Path) -> Result<TableMeta> {
         let mut footer = self.footer;
         footer[SALT_IN_FOOTER..][..4].copy_from_slice(&shard.to_le_bytes());
-        let paths = Vec::from_iter(stores.iter().map(|store| store.join(table.name(shard).path())));
-        let mut file = File::create_new(&paths[0])?;
+        let mut file = File::create_new(dir.join(table.name(shard).path()))?;
         // Both ways of copying call `copy_file_range`, which on XFS shares whole blocks.
         io::copy(&mut File::open(&self.path)?.take(self.shared), &mut file)?;
         file.write_all_at(&self.rest, self.shared)?;
         file.set_len(self.size)?;
         file.write_all_at(&footer, self.size - FOOTER as u64)?;
-        paths[1..].iter().try_for_each(|to| fs::copy(&paths[0], to).map(drop))?;
         let hash = Root(self.hasher.clone().update(&footer).finalize().into());
         Ok(TableMeta { size: self.size, hash, ..table.clone() })
     }

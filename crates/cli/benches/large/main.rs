@@ -21,6 +21,7 @@ mod traffic;
 mod trial;
 mod volume;
 
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
@@ -29,7 +30,7 @@ use serde_json::json;
 use shardroot_cli::args::Size;
 use shardroot_store::tree::TableSet;
 
-use self::forge::Forge;
+use self::forge::Forged;
 use self::judge::Truth;
 use self::model::{Expiry, Ids};
 use self::nodes::{NodeArgs, Nodes};
@@ -53,6 +54,9 @@ struct Args {
     /// The store's shards
     #[arg(long, default_value = "4096", value_parser = clap::value_parser!(u32).range(32..))]
     shards: u32,
+    /// Keep the forged tables in this file, so that later runs start from them in seconds
+    #[arg(long, value_name = "FILE")]
+    keep: Option<PathBuf>,
     /// Set no retention rule
     #[arg(long)]
     no_expiry: bool,
@@ -72,7 +76,7 @@ fn main() -> Result<()> {
         // A node with 2 TB on a disk of 3 has this much to spare, and merges accordingly.
         let spare = (1 << 40) + if args.trial.may_copy() { args.size.0 } else { 0 };
         // SAFETY: no thread has been started.
-        return run(&args, Some(unsafe { Volume::enter(spare) }?));
+        return run(&args, Some(unsafe { Volume::enter(spare, args.keep.as_deref()) }?));
     }
     // Under `cargo test`, a store is small enough to be copied. Arguments there ask for other tests.
     let tiny = "large --size 64MB --shards 64 --cores 0 --memory 16MiB --rate 300 --warmup 1s \
@@ -88,13 +92,13 @@ fn run(args: &Args, volume: Option<Volume>) -> Result<()> {
         args.size.0 >= 1_000_000 * u64::from(args.shards),
         "--size must be 1 MB a shard at least"
     );
-    let (started, templates) = (Instant::now(), tempfile::tempdir()?);
+    let (started, scratch) = (Instant::now(), tempfile::tempdir()?);
     let mut nodes = Nodes::found(&args.nodes, args.shards)?;
-    eprintln!("Growing the templates, which takes minutes for 2 TB");
-    let forge = Forge::prepare(templates.path(), args.ids, args.shards, args.size.0)?;
-    eprintln!("Forging the store");
+    let dir = volume.as_ref().map_or(scratch.path().into(), Volume::forged);
+    let forge = Forged::in_dir(&dir, args.ids, args.shards, args.size.0)?;
     let expiry = Expiry::over(args.trial.length(), forge.model);
-    let shards = forge.fill(&nodes.dirs(), expiry)?;
+    forge.install(&dir, &nodes.dirs(), expiry)?;
+    let shards = forge.shards;
     for store in nodes.dirs() {
         match &volume {
             Some(volume) => volume.chill(&store)?,
@@ -104,7 +108,7 @@ fn run(args: &Args, volume: Option<Volume>) -> Result<()> {
     }
     let truth = Truth {
         model: forge.model,
-        turns: forge.moments.iter().map(|it| it.turns).collect(),
+        turns: forge.turns,
         expiry: (!args.no_expiry).then_some(expiry),
         forged: Instant::now(),
     };
@@ -127,8 +131,11 @@ fn run(args: &Args, volume: Option<Volume>) -> Result<()> {
     });
     println!("{line}");
     let result = args.trial.run(&truth, &sizes, &mut nodes, volume.as_ref());
-    // To remove the files one by one would take minutes.
     nodes.kill();
+    // To remove the files one by one can take minutes, so an image that is not kept goes first.
+    if args.keep.is_some() {
+        drop(nodes);
+    }
     drop(volume);
     result
 }

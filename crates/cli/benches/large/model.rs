@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use rand::prelude::*;
+use serde::{Deserialize, Serialize};
 use shardroot_store::{Commit, Seq};
 
 /// The messages of a turn.
@@ -16,7 +17,7 @@ pub const BURST: u64 = 4;
 pub const FORGED_SEQ: Seq = 100_000_000_000;
 
 /// How messages are numbered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Ids {
     /// Across conversations, as `append` does it
     Rising,
@@ -32,7 +33,7 @@ pub enum Kind {
 }
 
 /// The rules by which all shards were filled.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Model {
     pub ids: Ids,
     /// The conversations in a shard, and so the turns in a round. It is a power of two.

@@ -31,6 +31,9 @@ const READ_P99_MS: f64 = 15.0;
 
 const CONNECTIONS: usize = 4;
 
+/// The phase that cold reads are measured against.
+const ALONE: &str = "commits alone";
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Load")]
 pub struct Trial {
@@ -52,6 +55,9 @@ pub struct Trial {
     /// A first phase of commits alone. On 8 GiB, most shards are first flushed after some minutes
     #[arg(long, default_value = "30s")]
     warmup: Span,
+    /// Then what a get and a scan of any key cost, each at half a read a commit, beyond commits alone
+    #[arg(long)]
+    cold: bool,
     /// A last phase like the one before, a tenth into which the leader is killed and started again
     #[arg(long)]
     crash: bool,
@@ -86,6 +92,16 @@ impl Trial {
         let steady = |name: &str, phase| (name.to_owned(), Chore::Steady, phase);
         let mut all = vec![steady("warmup", self.phase(self.warmup, 0.0))];
         all.extend(self.reads.iter().map(|&it| steady("steady", self.phase(self.duration, it))));
+        if self.cold {
+            let cold =
+                |reads, scans| Phase { scans, recent: 0.0, ..self.phase(self.duration, reads) };
+            let phases = [
+                (ALONE, cold(0.0, 0.0)),
+                ("cold gets", cold(0.5, 0.0)),
+                ("cold scans", cold(0.5, 1.0)),
+            ];
+            all.extend(phases.map(|(name, phase)| steady(name, phase)));
+        }
         let chores = self.crash.then_some(Chore::Crash).into_iter().chain(self.then.clone());
         all.extend(chores.map(|chore| self.beside(chore)));
         all.retain(|(.., phase)| !phase.length.is_zero());
@@ -129,6 +145,7 @@ impl Trial {
         let (homes, target) = (WeightedIndex::new(sizes)?, Remote::from(client.clone()));
         let lane = |lane| Chats::new(truth, &homes, lane, self.lanes, self.seed << 8);
         let mut lanes = Vec::from_iter((0..self.lanes).map(lane));
+        let (disk_reads, mut alone) = (|| volume.map_or(Ok(0.0), Volume::reads), [0.0; 2]);
         let lines = self.then_ask.then(|| io::stdin().lines()).into_iter().flatten();
         let asked = lines.map_while(Result::ok).filter_map(|line| {
             Chore::from_str(&line, true).inspect_err(|error| eprintln!("{error}")).ok()
@@ -136,6 +153,7 @@ impl Trial {
         for (name, chore, phase) in self.phases().into_iter().chain(asked.map(|it| self.beside(it)))
         {
             let (mut is_troubled, mut holds_from) = (false, None);
+            let reads_before = disk_reads()?;
             let is_full = Arc::<AtomicBool>::default();
             let mut each_second = |second: &Second| {
                 is_full.fetch_or(volume.is_some_and(|it| it.real_bytes() > self.disk.0), Relaxed);
@@ -176,6 +194,16 @@ impl Trial {
                 (report.server_cpu_us_per_commit, report.disk_bytes_per_commit) = (None, None);
             }
             let mut line = figures(&name, phase, &report);
+            let (commits, reads) = (report.commits as f64, report.reads as f64);
+            let cpu = report.server_cpu_us_per_commit.unwrap_or_default();
+            let costs = [cpu, (disk_reads()? - reads_before) / commits];
+            line["disk_reads_per_commit"] = json!(costs[1]);
+            if name == ALONE {
+                alone = costs;
+            } else if name.starts_with("cold") {
+                let [us, disk_reads] = [0, 1].map(|at| (costs[at] - alone[at]) * commits / reads);
+                line["each_read"] = json!({"cpu_us": us, "disk_reads": disk_reads});
+            }
             if chore != Chore::Steady {
                 line["chore"] = of_chore;
                 // To the start of the first whole second that holds, after one that does not.

@@ -1,16 +1,17 @@
 //! A sparse XFS on a loop device, in a mount namespace of its own, so that it goes with the run.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
 pub struct Volume {
-    /// It has no name.
+    /// It has no name, unless it is kept.
     image: File,
+    device: PathBuf,
     point: TempDir,
 }
 
@@ -21,31 +22,53 @@ fn run(command: &mut Command) -> Result<String> {
 }
 
 impl Volume {
-    /// Mounts one of `bytes` whose blocks lie in the temporary folder, and makes it the temporary folder.
+    /// Mounts one of `bytes` whose blocks lie in the temporary folder, and makes a temporary folder in it.
+    /// If its image is `kept` in a file, later runs find all but that folder.
     ///
     /// # Safety
     ///
     /// The process must have no other thread.
     #[expect(unsafe_code, reason = "namespaces and variables are the whole process's")]
-    pub unsafe fn enter(bytes: u64) -> Result<Self> {
+    pub unsafe fn enter(bytes: u64, kept: Option<&Path>) -> Result<Self> {
         // SAFETY: only the mounts are unshared, and not the descriptors.
         unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }
             .context("it takes root to mount the forged store's volume")?;
         run(Command::new("mount").args(["--make-rprivate", "/"]))?;
-        let (image, point) = (tempfile::NamedTempFile::new()?, TempDir::new()?);
-        image.as_file().set_len(bytes)?;
-        let layout = ["-qK", "-m", "reflink=1,rmapbt=0", "-l", "size=256m"];
-        run(Command::new("mkfs.xfs").args(layout).arg(image.path()))?;
+        let (unnamed, point) = (tempfile::NamedTempFile::new()?, TempDir::new()?);
+        let path = kept.unwrap_or(unnamed.path());
+        let image = File::options().append(true).create(true).open(path)?;
+        image.try_lock().context("another run is using the image")?;
+        if image.metadata()?.len() == 0 {
+            image.set_len(bytes)?;
+            let layout = ["-qK", "-m", "reflink=1,rmapbt=0", "-l", "size=256m"];
+            run(Command::new("mkfs.xfs").args(layout).arg(path))?;
+        }
+        ensure!(image.metadata()?.len() >= bytes, "the image is too small for these chores");
         run(Command::new("mount")
-            .arg("-oloop,noatime,discard")
-            .args([image.path(), point.path()]))?;
-        let volume = Self { image: image.into_file(), point };
-        let device = run(Command::new("findmnt").arg("-noSOURCE").arg(volume.point.path()))?;
+            .args(["-txfs", "-oloop,noatime,discard"])
+            .args([path, point.path()]))?;
+        let device = run(Command::new("findmnt").arg("-noSOURCE").arg(point.path()))?;
+        let volume = Self { image, device: device.clone().into(), point };
+        let scratch = volume.point.path().join("scratch");
+        fs::remove_dir_all(&scratch).ok();
+        fs::create_dir(&scratch)?;
         // Otherwise the image's few gigabytes would all be in the page cache.
         run(Command::new("losetup").args(["--direct-io=on", &device]))?;
         // SAFETY: there is no other thread.
-        unsafe { std::env::set_var("TMPDIR", volume.point.path()) };
+        unsafe { std::env::set_var("TMPDIR", scratch) };
         Ok(volume)
+    }
+
+    /// Where its forged tables belong.
+    pub fn forged(&self) -> PathBuf {
+        self.point.path().join("forged")
+    }
+
+    /// The reads that its device has served.
+    pub fn reads(&self) -> Result<f64> {
+        let name = self.device.file_name().context("a device has a name")?;
+        let counters = fs::read_to_string(Path::new("/sys/block").join(name).join("stat"))?;
+        Ok(counters.split_whitespace().next().unwrap_or_default().parse()?)
     }
 
     /// What it takes of the real disk.
