@@ -3,6 +3,7 @@
 pub mod disk;
 pub mod env;
 pub mod names;
+pub mod ring;
 pub mod unfinished;
 pub mod watermark;
 

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use crate::tree::{Forest, Lookup, Reach, Tree};
 use crate::{Answer, Bytes, Error, Head, Item, Read, Reads, Result, Scan, ShardId, limits};
 
-/// The most that the answers of a [`Reach::Light`] read may hold.
+/// The most that the answers of a read may hold if many like it are under way.
 const LIGHT_BYTES: usize = 256 << 10;
 
 /// What the scans among several reads may hold together. Past it, their pages are empty.
@@ -36,9 +36,13 @@ fn bytes_of(answer: &Answer, reach: Reach) -> usize {
     }
 }
 
+fn is_light(reach: Reach) -> bool {
+    matches!(reach, Reach::Cache | Reach::Ring | Reach::Light)
+}
+
 /// What a page's entry counts for, beyond its key and value.
 fn entry_bytes(reach: Reach) -> usize {
-    if reach == Reach::Light { size_of::<Item>() } else { 0 }
+    if is_light(reach) { size_of::<Item>() } else { 0 }
 }
 
 /// Answers valid `reads` at `head`, from the trees that `tree_of` gives.
@@ -51,7 +55,7 @@ pub fn answer<T: std::ops::Deref<Target = Tree>>(
 ) -> Result<Lookup<Reads>> {
     let mut answers = Vec::with_capacity(reads.len());
     let mut room = match reach {
-        Reach::Light => LIGHT_BYTES,
+        _ if is_light(reach) => LIGHT_BYTES,
         // One scan alone may be as large as its caller asks.
         _ if reads.len() == 1 => usize::MAX,
         _ => limits::READ_BYTES,
@@ -77,7 +81,7 @@ pub fn answer<T: std::ops::Deref<Target = Tree>>(
         }
         room = match room.checked_sub(bytes) {
             Some(room) => room,
-            None if reach == Reach::Light => return Ok(Lookup::NeedsDisk),
+            None if is_light(reach) => return Ok(Lookup::NeedsDisk),
             None => {
                 let limit = limits::READ_BYTES;
                 return Err(Error::Invalid(format!(

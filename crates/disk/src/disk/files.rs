@@ -4,6 +4,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -12,19 +13,23 @@ use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
 use super::calls::CallWatch;
 use super::relief::Relief;
-use super::{Disk, File, Lock, Mode, Space, Watch};
+use super::{Disk, File, Lock, Mode, Space, Watch, Way};
 use crate::names::{Dir, Extent, Name};
+use crate::ring::Kit;
 use crate::{Error, Result, watermark};
 
 const STEP: usize = super::STEP_BYTES as usize;
 const ZEROS: [u8; super::PAGE as usize] = [0; _];
 
-type Readers = Cache<Name, Arc<Handle>, UnitWeighter, foldhash::fast::FixedState>;
+type Readers = Cache<(Name, Way), Arc<Handle>, UnitWeighter, foldhash::fast::FixedState>;
 
 /// The files of one store.
 pub struct Files {
     disk: Arc<dyn Disk>,
-    readers: Readers,
+    pub(super) readers: Readers,
+    /// How often it has been told to drop some of those.
+    pub(super) forgotten: AtomicU64,
+    pub(super) kits: parking_lot::Mutex<Vec<Kit>>,
     pub(super) relief: Arc<Relief>,
     /// The calls that read the disk.
     pub reads: Arc<CallWatch>,
@@ -63,8 +68,9 @@ impl Files {
             hasher,
             DefaultLifecycle::default(),
         );
-        let (relief, reads, writes, watch, disturbance, noting) = Default::default();
-        Self { disk, readers, relief, reads, writes, watch, disturbance, noting }
+        let (relief, reads, writes, watch, disturbance, noting, forgotten, kits) =
+            Default::default();
+        Self { disk, readers, forgotten, kits, relief, reads, writes, watch, disturbance, noting }
     }
 
     /// The disk underneath.
@@ -97,7 +103,7 @@ impl Files {
         }
     }
 
-    fn handle(&self, name: Name, file: Box<dyn File>) -> Handle {
+    pub(super) fn handle(&self, name: Name, file: Box<dyn File>) -> Handle {
         let (relief, reads, writes) =
             (self.relief.clone(), self.reads.clone(), self.writes.clone());
         Handle { name, watch: None, file, relief, reads, writes }
@@ -165,13 +171,14 @@ impl Files {
 
     /// A shared read-only handle, from the cache if it is there.
     pub fn reader(&self, name: Name) -> Result<Arc<Handle>> {
-        self.readers.get_or_insert_with(&name, || self.open(name, Mode::Read).map(Arc::new))
+        let open = || self.open(name, Mode::Read).map(Arc::new);
+        self.readers.get_or_insert_with(&(name, Way::Buffered), open)
     }
 
     /// As [`reader`](Self::reader), if that needs no wait for the device.
     pub fn resident_reader(&self, name: Name) -> Option<Arc<Handle>> {
         // The cache holds the name's place meanwhile, so that a `forget` is not undone.
-        match self.readers.get_value_or_guard(&name, Some(Duration::ZERO)) {
+        match self.readers.get_value_or_guard(&(name, Way::Buffered), Some(Duration::ZERO)) {
             GuardResult::Value(handle) => Some(handle),
             GuardResult::Guard(place) => {
                 let file = self.disk.open_resident(&name.path())?;
@@ -182,13 +189,21 @@ impl Files {
         }
     }
 
+    /// Keeps up to so many files open for reading from now on.
+    pub fn keep_open(&self, descriptors: usize) {
+        self.readers.set_capacity(descriptors as u64);
+    }
+
     /// Drops a cached handle. An open handle keeps a removed file's space in use.
     pub fn forget(&self, name: Name) {
-        self.readers.remove(&name);
+        self.forgotten.fetch_add(1, Ordering::SeqCst);
+        self.readers.remove(&(name, Way::Buffered));
+        self.readers.remove(&(name, Way::Direct));
     }
 
     /// Drops every cached handle.
     pub fn forget_all(&self) {
+        self.forgotten.fetch_add(1, Ordering::SeqCst);
         self.readers.clear();
     }
 
@@ -284,6 +299,10 @@ impl Handle {
     /// The name that it was opened under.
     pub fn name(&self) -> Name {
         self.name
+    }
+
+    pub(crate) fn file(&self) -> &dyn File {
+        &*self.file
     }
 
     /// Reads exactly `len` bytes: a file that ends sooner is [`Error::Damaged`].

@@ -4,6 +4,7 @@
 mod calls;
 mod census;
 mod claim;
+mod fetch;
 mod file_system;
 mod files;
 mod forks;
@@ -18,15 +19,19 @@ mod watch;
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use fetch::Way;
 pub use files::{Files, Handle};
 pub use liveness::sync_all;
 pub use os::OsDisk;
 pub use page_cache::PageCache;
 pub use power_loss::{accept_power_loss, check_outlives_power_loss, is_power_loss_accepted};
+
+use crate::ring::{InTurn, Queue};
 
 /// Background writes go to the disk this many bytes at a time, since a record's sync can queue
 /// behind them.
@@ -44,6 +49,11 @@ pub trait Disk: Send + Sync {
     /// Opens a file for reading, if that can be done without waiting for the device.
     fn open_resident(&self, _path: &Path) -> Option<Box<dyn File>> {
         None
+    }
+    /// A way for the reads of a [ring](crate::ring) to the device. One that `is_bound` must stay on
+    /// the thread that first uses it, and is cheaper.
+    fn queue(&self, _is_bound: bool) -> Box<dyn Queue> {
+        Box::<InTurn>::default()
     }
     /// Makes a directory if it is missing. The store's own directory is durable when this returns;
     /// any other needs a [`sync_dir`](Self::sync_dir) of its parent. A file system that is unfit for
@@ -91,6 +101,10 @@ pub trait Disk: Send + Sync {
     fn page_cache(&self) -> Option<PageCache> {
         None
     }
+    /// The memory that this process and the kernel's cache of its files may take together.
+    fn memory(&self) -> u64 {
+        u64::MAX
+    }
     /// Whether a sync that takes new blocks may also have to commit a journal.
     fn may_have_journal(&self) -> bool {
         true
@@ -126,6 +140,10 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset` and says true, if that needs no wait for the device.
     fn read_resident(&self, _buffer: &mut [u8], _offset: u64) -> bool {
         false
+    }
+    /// The system's descriptor, if reading that is all that [`read_at`](Self::read_at) does.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
     }
     /// Hints that `range` is about to be read, so that the device gets one request for all of it.
     fn prefetch(&self, _range: Range<u64>) {}
@@ -163,7 +181,7 @@ pub trait File: Send + Sync {
     fn uncache(&self);
     /// The same for `range` alone, which takes time in proportion.
     fn uncache_range(&self, _range: Range<u64>) {}
-    /// Hints that writes should go straight to the device. From then on, their offsets, lengths and
+    /// Hints that reads and writes should bypass the cache. From then on, their offsets, lengths and
     /// addresses must be multiples of [`PAGE`].
     fn bypass_cache(&self) {}
     /// Hints that the pages of `range` are in use, so that memory is taken from others first.

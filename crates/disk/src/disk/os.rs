@@ -25,6 +25,7 @@ use super::power_loss::{Doubt, check_outlives_power_loss};
 use super::watch::{Disturbance, OsWatch};
 use super::{Disk, File, Lock, Mode, PAGE, PageCache, Space, Watch, forks, liveness};
 use crate::names::{Dir, Name};
+use crate::ring::{OsQueue, Queue};
 
 /// A directory on a real file system. Until it is [claimed](Disk::claim), each call looks the path
 /// up again, so an observer notices when the directory is swapped.
@@ -174,6 +175,10 @@ impl Disk for OsDisk {
         Some(Box::new(OsFile::new(file.ok()?.into(), self.sync_delay)))
     }
 
+    fn queue(&self, is_bound: bool) -> Box<dyn Queue> {
+        Box::new(OsQueue::new(is_bound))
+    }
+
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         if self.claim.get().is_some() {
             if path.as_os_str().is_empty() {
@@ -288,6 +293,10 @@ impl Disk for OsDisk {
         PageCache::now()
     }
 
+    fn memory(&self) -> u64 {
+        super::page_cache::memory()
+    }
+
     fn may_have_journal(&self) -> bool {
         self.claim.get().is_none_or(|claim| claim.file_system.may_have_journal())
     }
@@ -323,6 +332,10 @@ impl File for OsFile {
     fn read_resident(&self, buffer: &mut [u8], offset: u64) -> bool {
         let whole = Ok(buffer.len());
         preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) == whole
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.file.as_fd())
     }
 
     fn prefetch(&self, range: Range<u64>) {

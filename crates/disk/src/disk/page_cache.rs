@@ -47,6 +47,12 @@ impl PageCache {
     }
 }
 
+/// The machine's memory, or this process's share of it.
+pub(super) fn memory() -> u64 {
+    let system = rustix::system::sysinfo();
+    (system.totalram * u64::from(system.mem_unit)).min(group_limit().unwrap_or(u64::MAX))
+}
+
 /// The lowest limit on the memory of this process's control group and of those above it.
 fn group_limit() -> Option<u64> {
     let groups = fs::read_to_string("/proc/self/cgroup").ok()?;

@@ -41,6 +41,12 @@ impl Descriptors {
             syncs,
         }
     }
+
+    /// Gives tables what the logs cannot use: one for each shard, and some that wait for a sync.
+    pub fn for_shards(self, shards: u32) -> Self {
+        let writers = self.writers.min(2 * shards as usize + SPARE);
+        Self { readers: self.readers + self.writers - writers, writers, ..self }
+    }
 }
 
 #[cfg(test)]
@@ -51,7 +57,8 @@ mod tests {
     fn a_busy_store_and_all_its_connections_fit_in_any_limit() {
         for limit in [256, 1024, 4096, 20_000, 65_536, 1 << 20] {
             let options = Options { descriptors: Some(files_of(limit)), ..Options::default() };
-            let Descriptors { readers, writers, syncs } = Descriptors::of(&options);
+            let Descriptors { readers, writers, syncs } =
+                Descriptors::of(&options).for_shards(4096);
             let used = readers + writers + 2 * syncs + connections_of(limit);
             assert!(used + SPARE <= limit, "{used} of {limit}");
         }

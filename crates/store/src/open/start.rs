@@ -44,6 +44,8 @@ impl Opening {
         let info = tail.saved.overview.info;
         let ledger = Ledger::new(catalog, last.head.seq, recovery.replayed_bytes, started);
         let governor = Governor::new(options.memory, env.scheduler.cores(), started);
+        let descriptors = descriptors.for_shards(info.shards);
+        files.keep_open(descriptors.readers);
         let logs = ShardLogs::new(files.clone(), info.shards, descriptors.writers);
         tail.resume_logs(&logs, &manifest, &checkpointed, &recovery.damaged);
         if !recovery.clean {
@@ -85,6 +87,8 @@ impl Opening {
             options,
             env,
         });
+        let tables = tail.saved.written().map(|(_, state)| state.tables.bytes());
+        shared.forest.count_tables(tables.sum(), 0);
         let reclaimer = Reclaimer::new(shared.clone(), retained, tail.plant_trees(&shared));
         let checkpointer = Checkpointer::new(shared.clone(), reclaimer.clone(), started);
         let maintenance = Maintenance::new(shared.clone(), checkpointer.clone(), started);

@@ -1,7 +1,7 @@
 //! The one cache of blocks, for every table of every shard.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use parking_lot::ReentrantMutex;
@@ -25,6 +25,8 @@ pub struct Cache {
     pub misses: AtomicU64,
     /// Threads that are waiting for a block from a file.
     pub waiting: AtomicU32,
+    /// Whether rings fetch blocks past the kernel's cache.
+    pub(crate) is_direct: AtomicBool,
     /// Held by the one thread whose scan has large blocks.
     pub(super) large_turn: ReentrantMutex<()>,
 }
@@ -69,6 +71,7 @@ impl Cache {
             pins: Allowance::new(capacity / 8),
             misses: 0.into(),
             waiting: 0.into(),
+            is_direct: false.into(),
             large_turn: Default::default(),
         }
     }

@@ -10,10 +10,13 @@ use super::cache::Rank;
 use super::frame::{self, Location};
 use super::parts::Part;
 use super::{Reader, Step, Stop, TableMeta};
-use crate::disk::Handle;
+use crate::disk::{Handle, Way};
 
 /// The largest block that counts as small.
 const SMALL_BLOCK: u64 = 256 << 10;
+
+/// On a ring, at most this much comes with a block on either side.
+const RING_AHEAD: u64 = 32 << 10;
 
 /// Once this many threads wait for the disk, a read that may not wait leaves the files alone. A miss
 /// starts a request, so a line of reads would fill the disk's queue ahead of commits, with pages that
@@ -23,8 +26,12 @@ const CROWD: u32 = 24;
 /// What a read may do for a block that is not cached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
+    /// Give up.
+    Cache,
     /// Read it and cache it if it is small and the kernel has it in memory. Otherwise give up.
     Memory,
+    /// If it is small, be suspended on a ring until it has come, and cache it. Otherwise give up.
+    Ring,
     /// Read it and cache it if it is small. Otherwise give up.
     Light,
     /// Read it, and cache it.
@@ -36,7 +43,7 @@ pub enum Access {
 impl Access {
     /// Whether other work waits for its thread, so that it must give up rather than take long.
     pub fn is_quick(self) -> bool {
-        self == Access::Memory
+        matches!(self, Access::Cache | Access::Memory | Access::Ring)
     }
 
     /// Whether many such reads run at once, so that it must give up rather than hold much memory.
@@ -51,7 +58,7 @@ impl Reader<'_> {
     }
 
     /// If the part must come from the disk, all the bytes that it is `among` come in that request.
-    /// The others wait in the kernel's cache.
+    /// The others wait in the kernel's cache, or on a ring until the read ends.
     pub(super) fn part_among<P: Part>(
         &self,
         table: &TableMeta,
@@ -83,11 +90,17 @@ impl Reader<'_> {
         at: Location,
         among: Range<u64>,
     ) -> Step<Bytes> {
+        match self.access {
+            _ if at.end() > table.size => return Err(self.malformed(table)),
+            Access::Cache => return Err(Stop::NeedsDisk),
+            Access::Ring => return self.fetch_on_ring(table, at, among),
+            _ => {}
+        }
         let waiting = &self.cache.waiting;
         if self.access == Access::Memory && waiting.load(Relaxed) >= CROWD {
             return Err(Stop::NeedsDisk);
         }
-        let file = self.file_with(table, at)?;
+        let file = self.file_of(table)?;
         // Even for one block: a read that finds its pages missing lets the kernel guess at more.
         file.prefetch(among);
         if self.access == Access::Memory {
@@ -102,10 +115,17 @@ impl Reader<'_> {
         Ok(read?.into())
     }
 
-    fn file_with(&self, table: &TableMeta, location: Location) -> Step<Arc<Handle>> {
+    fn fetch_on_ring(&self, table: &TableMeta, at: Location, among: Range<u64>) -> Step<Bytes> {
+        let way = if self.cache.is_direct.load(Relaxed) { Way::Direct } else { Way::Buffered };
+        let start = among.start.max(at.offset.saturating_sub(RING_AHEAD));
+        let among = start..among.end.min(at.end() + RING_AHEAD);
+        let frame = self.files.fetch(table.name(self.shard), at.offset..at.end(), among, way);
+        Ok(frame.ok_or(Stop::NeedsDisk)?.into())
+    }
+
+    fn file_of(&self, table: &TableMeta) -> Step<Arc<Handle>> {
         let name = table.name(self.shard);
         match self.access {
-            _ if location.end() > table.size => Err(self.malformed(table)),
             Access::Memory => self.files.resident_reader(name).ok_or(Stop::NeedsDisk),
             _ => Ok(self.files.reader(name)?),
         }
@@ -117,8 +137,12 @@ impl Reader<'_> {
             return Err(Stop::NeedsDisk);
         }
         let body = frame::open(frame, table.salt, at.offset).ok_or_else(|| {
+            // A table that has yet to be synced may be whole only in the kernel's cache.
+            if self.access == Access::Ring {
+                return Stop::NeedsDisk;
+            }
             let detail = format!("the block at byte {} fails its checksum", at.offset);
-            table.name(self.shard).damaged(detail)
+            table.name(self.shard).damaged(detail).into()
         })?;
         P::parse(body).ok_or_else(|| self.malformed(table))
     }

@@ -12,6 +12,10 @@ use crate::disk::Files;
 use crate::format::Name;
 use crate::table::{Access, Cache, Reader};
 
+/// Rings read past the kernel's cache once the tables are this many times the memory that is left
+/// for it. Filling it then costs more than its hits save.
+const BUFFERED_MULTIPLE: u64 = 8;
+
 /// What all of a store's shards share.
 pub struct Forest {
     files: Arc<Files>,
@@ -20,6 +24,9 @@ pub struct Forest {
     withheld: AtomicU64,
     /// The part that is held elsewhere, and comes out of the cache.
     lent: AtomicU64,
+    /// Bytes in all tables, and how many the kernel's cache would be of use for.
+    tables: AtomicU64,
+    most_buffered: u64,
     cache: Cache,
     recall: Recall,
     /// Bytes in all memtables. The cache has the rest of the budget.
@@ -45,11 +52,14 @@ impl Forest {
     /// Shares `memory` bytes between unflushed logs and cached blocks.
     pub fn new(files: Arc<Files>, memory: u64) -> Arc<Self> {
         let cache = Cache::new(memory);
+        let left = files.disk().memory().saturating_sub(memory);
         Arc::new(Self {
             files,
             memory,
             withheld: 0.into(),
             lent: 0.into(),
+            tables: 0.into(),
+            most_buffered: left.saturating_mul(BUFFERED_MULTIPLE),
             cache,
             recall: Recall::new(memory / 6),
             logs: Arc::default(),
@@ -116,6 +126,13 @@ impl Forest {
     /// Whether there was such a read in the time that the logs took to grow by the whole budget.
     pub(super) fn is_being_read(&self) -> bool {
         self.log_growth() < self.read_until.load(Ordering::Relaxed)
+    }
+
+    /// Notes that tables of so many bytes have come and gone.
+    pub fn count_tables(&self, added: u64, removed: u64) {
+        let change = added.wrapping_sub(removed);
+        let tables = self.tables.fetch_add(change, Ordering::Relaxed).wrapping_add(change);
+        self.cache.is_direct.store(tables > self.most_buffered, Ordering::Relaxed);
     }
 
     /// The store's files.

@@ -63,8 +63,12 @@ use read::View;
 /// How far a read may go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
+    /// As `Memory`, but it touches no file, so that not even a disk which hangs can hold it up.
+    Cache,
     /// It must be quick: it neither waits for the disk nor indexes a long stretch of log.
     Memory,
+    /// As `Memory`, but on a [ring](crate::ring) it is suspended for any small block.
+    Ring,
     /// It may wait for the disk, but not for a large block.
     Light,
     /// It may take as long as it needs.
@@ -243,6 +247,7 @@ impl Tree {
             let rest = state.memtable.write().after(flushed).share(forest, self.shard);
             std::mem::replace(&mut state.memtable, rest)
         });
+        forest.count_tables(tables.bytes(), state.tables.bytes());
         let _old_tables = std::mem::replace(&mut state.tables, tables);
         state.flushed = flushed;
         drop(state);
@@ -256,7 +261,9 @@ impl Tree {
         read: impl Fn(&View<'_>) -> Step<T>,
     ) -> Result<Lookup<T>> {
         let access = match reach {
+            Reach::Cache => Access::Cache,
             Reach::Memory => Access::Memory,
+            Reach::Ring => Access::Ring,
             Reach::Light => Access::Light,
             Reach::Disk => Access::Disk,
         };
@@ -277,7 +284,7 @@ impl Tree {
 
     /// The tree as it is now, or `None` if the log is cold and `access` forbids reading it.
     fn view<'a>(&self, forest: &'a Forest, access: Access) -> Result<Option<View<'a>>> {
-        if !access.is_quick() {
+        if !matches!(access, Access::Cache | Access::Memory) {
             forest.rebalance();
         }
         loop {
