@@ -35,6 +35,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [read-cost](read-cost.md) | Fewer cache misses for a read, excerpts of scans, and overlapping barriers |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
+| [helper-process](helper-process.md) | Mapped logs again, in a process of their own |
 | [fewer-bytes](fewer-bytes.md) | Counting bytes at the device, and logs that are flushed before they are synced |
 | [steady-state](steady-state.md) | The stalls that short runs hid |
 | [dirty-pages](dirty-pages.md) | Keeping the kernel from writing all logs at once |

@@ -25,7 +25,8 @@ pub fn prefetch_counts<T: ?Sized>(shared: &Arc<T>) {
     prefetch_line(Arc::as_ptr(shared).cast::<u8>().wrapping_sub(2 * size_of::<usize>()));
 }
 
-fn prefetch_bytes(start: *const u8, len: usize) {
+/// As [`prefetch`], for any addresses at all.
+pub fn prefetch_bytes(start: *const u8, len: usize) {
     let skew = start.addr() % CACHE_LINE;
     for offset in (0..skew + len).step_by(CACHE_LINE) {
         prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));

@@ -4,11 +4,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hdrhistogram::Histogram;
 use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats};
 use serde_json::{Value, json};
+use shardroot_load::Usage;
 use shardroot_store::{Seq, StorageStats, Store};
 
 use crate::traffic::{COMMIT_BYTES, Traffic};
@@ -17,7 +18,7 @@ use crate::traffic::{COMMIT_BYTES, Traffic};
 pub struct Meter {
     at: Instant,
     seq: Seq,
-    cpu_ticks: u64,
+    cpu: Duration,
     /// Time that the machine's host kept its cores from it.
     stolen_ticks: u64,
     /// Requests to read that the store's device has served.
@@ -40,17 +41,16 @@ pub fn round(number: f64) -> f64 {
 
 impl Meter {
     pub fn now(store: &Store) -> Result<Self> {
-        let process = Process::myself()?;
-        let (stat, io) = (process.stat()?, process.io()?);
+        let usage = Usage::of(std::process::id()).context("/proc does not show this process")?;
         let (disk_reads, written) = disk_counts(store.env().disk.location())?;
         Ok(Self {
             at: Instant::now(),
             seq: store.head().seq,
-            cpu_ticks: stat.utime + stat.stime,
+            cpu: usage.cpu,
             stolen_ticks: KernelStats::current()?.total.steal.unwrap_or(0),
             disk_reads,
             written,
-            dirtied: io.write_bytes.saturating_sub(io.cancelled_write_bytes),
+            dirtied: usage.written_bytes,
             storage: store.storage_stats(),
         })
     }
@@ -74,8 +74,9 @@ impl Meter {
         let now = Self::now(store)?;
         let commits = (now.seq - self.seq) as f64;
         let per_byte = |bytes: u64| round(bytes as f64 / commits / traffic.commit_bytes() as f64);
-        let [cpu, stolen] = [now.cpu_ticks - self.cpu_ticks, now.stolen_ticks - self.stolen_ticks]
-            .map(|ticks| ticks as f64 / procfs::ticks_per_second() as f64);
+        let cpu = now.cpu.saturating_sub(self.cpu).as_secs_f64();
+        let stolen =
+            (now.stolen_ticks - self.stolen_ticks) as f64 / procfs::ticks_per_second() as f64;
         let live = now.seq.min(traffic.window) * COMMIT_BYTES;
         let space = bytes_under(dir).saturating_sub(store.stats().history_bytes);
         let (status, storage) = (Process::myself()?.status()?, &now.storage);

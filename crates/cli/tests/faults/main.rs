@@ -2,6 +2,7 @@
 //!
 //! Tests that mount a file system need root, and say so when they are skipped.
 
+mod helper;
 mod load;
 mod mounts;
 mod observers;

@@ -128,6 +128,13 @@ impl Mount {
         self.mount_image("defaults").unwrap();
     }
 
+    /// Makes every change wait until the guard is dropped.
+    pub fn freeze(&self) -> Frozen<'_> {
+        assert!(self.is_mounted(), "this would freeze the machine's own file system");
+        run(Command::new("fsfreeze").arg("--freeze").arg(self.path())).unwrap();
+        Frozen(self)
+    }
+
     /// Takes all free space until the file is dropped.
     pub fn fill(&self) -> NamedTempFile {
         assert!(self.is_mounted(), "this would fill the machine's own file system");
@@ -135,6 +142,14 @@ impl Mount {
         let error = std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
         assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
         filler
+    }
+}
+
+pub struct Frozen<'a>(&'a Mount);
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        run(Command::new("fsfreeze").arg("--unfreeze").arg(self.0.path())).unwrap();
     }
 }
 

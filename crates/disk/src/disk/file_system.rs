@@ -12,6 +12,8 @@ use super::power_loss::Hazard;
 
 /// Values of `statfs`'s `f_type`.
 const EXT4: u32 = 0xef53;
+const XFS: u32 = 0x5846_5342;
+const BTRFS: u32 = 0x9123_683e;
 const OVERLAY: u32 = 0x794c_7630;
 const FUSE: u32 = 0x6573_5546;
 const TMPFS: u32 = 0x0102_1994;
@@ -115,6 +117,11 @@ impl FileSystem {
     /// then returns before the block is written. An overlay may lie on such a file system.
     pub fn may_overlap_syncs(&self) -> bool {
         !matches!(self.kind, EXT4 | OVERLAY) || self.has_journal == Some(true)
+    }
+
+    /// Whether a mapping and a descriptor are known to share one cache, which a sync writes whole.
+    pub fn has_sound_mappings(&self) -> bool {
+        matches!(self.kind, EXT4 | XFS | BTRFS | TMPFS)
     }
 
     pub fn unmet_assumptions(&self) -> Vec<String> {

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -13,7 +14,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
 use super::calls::CallWatch;
 use super::relief::Relief;
-use super::{Disk, File, Lock, Mode, Space, Watch, Way};
+use super::{Copier, Disk, File, Lock, Mode, Overwrite, Space, Watch, Way};
 use crate::names::{Dir, Extent, Name};
 use crate::ring::Kit;
 use crate::{Error, Result, watermark};
@@ -128,7 +129,10 @@ impl Files {
         let lock = self.open(Name::Lock, Mode::CreatePrivate)?;
         // A writer whose `lock` was removed still holds the watermark, as no reader can.
         let is_ours = lock.try_lock(Lock::Exclusive, 0..1)? && watermark::read(self)?.is_none();
-        is_ours.then_some(lock).ok_or_else(|| Error::Locked(self.disk.location().into()))
+        if !is_ours {
+            return Err(Error::Locked(self.disk.location().into()));
+        }
+        lock.change(|| self.disk.outwait_helpers()).map(|()| lock)
     }
 
     /// Watches the directory for as long as the writer's `lock` is held. See [`Disk::watch`].
@@ -158,6 +162,16 @@ impl Files {
         }
         let what = format!("{} was shortened while in use", file.name.path().display());
         Err(self.disturbance.get_or_init(|| Error::Unavailable(self.cannot_write(&what))).clone())
+    }
+
+    /// Has `copier` write all of `overwrites`, and says true. Otherwise any part of them may have
+    /// been written, and no more will be. Their files' next syncs cover them.
+    pub fn overwrite<'a>(
+        &self,
+        copier: &Copier,
+        overwrites: impl Iterator<Item = Overwrite<'a>>,
+    ) -> bool {
+        self.writes.during(|| copier.copy(overwrites))
     }
 
     /// What the last [look](Self::look_for_disturbance) found. It makes no system call.
@@ -471,6 +485,10 @@ impl Handle {
     /// See [`File::exclusive_lock_start`].
     pub fn exclusive_lock_start(&self, range: Range<u64>) -> Result<Option<u64>> {
         self.named(self.file.exclusive_lock_start(range))
+    }
+
+    pub(super) fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.file.descriptor()
     }
 
     fn change<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {

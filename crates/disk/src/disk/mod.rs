@@ -4,6 +4,7 @@
 mod calls;
 mod census;
 mod claim;
+mod copier;
 mod fetch;
 mod file_system;
 mod files;
@@ -24,6 +25,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use copier::{Copier, HELPER_NAME, Lease, Overwrite, WINDOW};
 pub use fetch::Way;
 pub use files::{Files, Handle};
 pub use liveness::sync_all;
@@ -119,6 +121,14 @@ pub trait Disk: Send + Sync {
     /// the watch is dropped. `None` if nothing else can change it.
     fn watch(&self) -> io::Result<Option<Arc<dyn Watch>>> {
         Ok(None)
+    }
+    /// A cheaper way to write small pieces of many files, if the watched directory allows one.
+    fn copier(&self) -> Option<Arc<Copier>> {
+        None
+    }
+    /// Returns once no [`Copier`] of an earlier writer can write to the claimed directory.
+    fn outwait_helpers(&self) -> io::Result<()> {
+        Ok(())
     }
     /// What the promises assume of the file system, and is known not to hold here.
     fn unmet_assumptions(&self) -> Vec<String> {

@@ -20,6 +20,7 @@ use rustix::fs::{
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
 use super::claim::Claim;
+use super::copier::{self, Copier};
 use super::file_system::{self, FileSystem};
 use super::power_loss::{Doubt, check_outlives_power_loss};
 use super::watch::{Disturbance, OsWatch};
@@ -315,6 +316,14 @@ impl Disk for OsDisk {
         let watch = Arc::new(OsWatch::start(claim.clone(), &self.dir, self.shuns_inotify)?);
         *self.watch.write() = Arc::downgrade(&watch);
         Ok(Some(watch))
+    }
+
+    fn copier(&self) -> Option<Arc<Copier>> {
+        Copier::new(self.claim.get()?.clone(), self.current_watch()?.disturbance.clone())
+    }
+
+    fn outwait_helpers(&self) -> io::Result<()> {
+        self.claim.get().map_or(Ok(()), |claim| copier::outwait_helpers(claim.dir()))
     }
 
     fn unmet_assumptions(&self) -> Vec<String> {

@@ -86,6 +86,7 @@ impl Mender {
                 file.write_back(progress.sent..sent)?;
                 return Ok(Some(Progress { sent, ..progress }));
             }
+            self.shared.logs.check_copies(shard, log, file, saved.carried_end)?;
             self.shared.logs.trim(shard, saved, self.last.head.seq, file, size)?;
             self.shared.logs.note_sent(shard, log, size);
             file.sync().map(|()| None)
