@@ -1,14 +1,19 @@
 //! A small certificate authority, for trials and tests.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer,
+    KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SerialNumber,
+};
 use time::{Duration, OffsetDateTime};
-use x509_parser::pem::parse_x509_pem;
+use x509_parser::parse_x509_crl;
+use x509_parser::pem::{Pem, parse_x509_pem};
 
 use crate::{Access, TlsFiles};
 
@@ -32,10 +37,13 @@ impl Authority {
                               or delete this key to start a new authority";
                 return Err(blame(&key, advice));
             }
-            let mut params = params("Shardroot test authority", &[], AUTHORITY_LIFE)?;
+            let pair = new_key()?;
+            // A list of revocations finds its authority by name, and two meet during a change.
+            let mark = pair.public_key_raw()[1..5].iter().map(|byte| format!("{byte:02x}"));
+            let name = format!("Shardroot test authority {}", String::from_iter(mark));
+            let mut params = params(&name, &[], AUTHORITY_LIFE)?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-            let pair = new_key()?;
             let signed = params.self_signed(&pair).map_err(io::Error::other)?;
             fs::create_dir_all(dir).map_err(|error| blame(dir, error))?;
             save(&key, &pair.serialize_pem(), 0o600)?;
@@ -44,10 +52,7 @@ impl Authority {
         let read = |path: &Path| fs::read_to_string(path).map_err(|error| blame(path, error));
         let pair = KeyPair::from_pem(&read(&key)?).map_err(|error| blame(&key, error))?;
         let pem = read(&cert)?;
-        // Editors put a byte order mark before it.
-        let start = pem.find("-----BEGIN").unwrap_or(0);
-        let (_, first) =
-            parse_x509_pem(&pem.as_bytes()[start..]).map_err(|error| blame(&cert, error))?;
+        let first = first_block(&cert)?;
         let first = first.parse_x509().map_err(|error| blame(&cert, error))?;
         if first.public_key().subject_public_key.data != pair.public_key_raw() {
             let advice = "it is not the key of the first certificate in ca.pem, so nobody would \
@@ -77,6 +82,56 @@ impl Authority {
         save(&files.cert, &signed.pem(), 0o644)?;
         Ok(files)
     }
+
+    /// Adds the first certificate of each file to the list `crl.pem`, which it makes if need be.
+    pub fn revoke(&self, certs: &[PathBuf]) -> io::Result<PathBuf> {
+        let (path, now) = (self.dir.join("crl.pem"), OffsetDateTime::now_utc());
+        let mut listed = BTreeMap::new();
+        if path.try_exists().map_err(|error| blame(&path, error))? {
+            let old = first_block(&path)?;
+            let (_, old) = parse_x509_crl(&old.contents).map_err(|error| blame(&path, error))?;
+            for it in old.iter_revoked_certificates() {
+                listed.insert(it.raw_serial().to_vec(), it.revocation_date.to_datetime());
+            }
+        }
+        let own = first_block(&self.dir.join("ca.pem"))?;
+        let own = own.parse_x509().map_err(io::Error::other)?;
+        for file in certs {
+            let cert = first_block(file)?;
+            let cert = cert.parse_x509().map_err(|_| blame(file, "it is not a certificate"))?;
+            if cert.is_ca() || cert.verify_signature(Some(own.public_key())).is_err() {
+                return Err(blame(
+                    file,
+                    "it is no caller's or node's certificate of this authority",
+                ));
+            }
+            listed.entry(cert.raw_serial().to_vec()).or_insert(now);
+        }
+        let entry = |(serial, revocation_time): (Vec<u8>, _)| RevokedCertParams {
+            serial_number: SerialNumber::from(serial),
+            revocation_time,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = CertificateRevocationListParams {
+            this_update: now,
+            next_update: now + AUTHORITY_LIFE,
+            crl_number: SerialNumber::from(listed.len() as u64 + 1),
+            issuing_distribution_point: None,
+            revoked_certs: listed.into_iter().map(entry).collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let pem = list.signed_by(&self.issuer).and_then(|signed| signed.pem());
+        save(&path, &pem.map_err(io::Error::other)?, 0o644)?;
+        Ok(path)
+    }
+}
+
+fn first_block(path: &Path) -> io::Result<Pem> {
+    let text = fs::read_to_string(path).map_err(|error| blame(path, error))?;
+    // Editors put a byte order mark before it.
+    let start = text.find("-----BEGIN").unwrap_or(0);
+    Ok(parse_x509_pem(&text.as_bytes()[start..]).map_err(|error| blame(path, error))?.1)
 }
 
 /// P-256, because with P-384 a handshake costs several times as much CPU.

@@ -19,7 +19,7 @@ const RETRY: Duration = Duration::from_millis(50);
 #[command(group(clap::ArgGroup::new("target").required(true).args(["dir", "addr"])))]
 pub struct Target {
     /// A store's directory
-    #[arg(long, conflicts_with_all = ["partition", "timeout", "follower_reads", "tls_ca", "tls_cert", "tls_key"])]
+    #[arg(long, conflicts_with_all = ["partition", "timeout", "follower_reads", "tls_ca", "tls_cert", "tls_key", "tls_crl"])]
     pub dir: Option<PathBuf>,
     /// The cluster, when there is no `dir`.
     #[command(flatten)]
@@ -59,6 +59,9 @@ pub struct TlsArgs {
     /// That certificate's private key
     #[arg(long, value_name = "FILE", help_heading = "TLS")]
     pub tls_key: Option<PathBuf>,
+    /// Refuse the certificates that these revocation lists name
+    #[arg(long, value_name = "FILE", help_heading = "TLS")]
+    pub tls_crl: Option<PathBuf>,
 }
 
 /// Which of the two a [`Target`] is.
@@ -109,10 +112,10 @@ impl TlsArgs {
     /// Reads the files, if any were given.
     pub fn load(&self) -> Result<Option<Tls>> {
         match self.clone() {
-            Self { tls_ca: Some(ca), tls_cert: Some(cert), tls_key: Some(key) } => {
-                Ok(Some(Tls::load(TlsFiles { ca, cert, key })?))
+            Self { tls_ca: Some(ca), tls_cert: Some(cert), tls_key: Some(key), tls_crl } => {
+                Ok(Some(Tls::load_with_crl(TlsFiles { ca, cert, key }, tls_crl)?))
             }
-            Self { tls_ca: None, tls_cert: None, tls_key: None } => Ok(None),
+            Self { tls_ca: None, tls_cert: None, tls_key: None, tls_crl: None } => Ok(None),
             _ => bail!("TLS needs all of --tls-ca, --tls-cert and --tls-key"),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use shardroot_server::Access;
 use shardroot_server::certs::Authority;
@@ -22,10 +22,18 @@ pub struct Args {
         default_value = "localhost,127.0.0.1,::1"
     )]
     hosts: Vec<String>,
+    /// Renew nothing, and add this certificate to crl.pem, which is for --tls-crl
+    #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
+    revoke: Vec<PathBuf>,
 }
 
-pub fn run(Args { dir, hosts }: Args, out: Output) -> Result<()> {
+pub fn run(Args { dir, hosts, revoke }: Args, out: Output) -> Result<()> {
+    ensure!(revoke.is_empty() || dir.join("ca.key").exists(), "{} has no ca.key", dir.display());
     let authority = Authority::open(&dir)?;
+    let crl = authority.revoke(&revoke)?.display().to_string();
+    if !revoke.is_empty() {
+        return out.line_as(&json!({"crl": crl}), || format!("--tls-crl {crl}"));
+    }
     // The node's comes first: a bad host then stops the command before it replaces anything.
     for role in Access::ROLES.into_iter().rev() {
         let files = authority.issue(role, if role == Access::Peer { &hosts } else { &[] })?;

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
-use crate::support::{Node, shardroot};
+use crate::support::{Node, eventually, program, shardroot};
 
 /// The flags that present the certificate of `role`.
 pub fn flags<'a>(made: &'a [Value], role: &str) -> Vec<&'a str> {
@@ -67,4 +67,64 @@ fn certificates_carry_their_roles_and_can_be_renewed_under_a_running_node() {
     make().run().success();
     assert_eq!(fs::read(certs.path().join("ca.pem")).unwrap(), authority);
     assert_eq!(commit().args(flags(&made, "write")).run().success().last()["seq"], 1);
+}
+
+#[test]
+fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_what() {
+    let (certs, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let made = shardroot(["certs"]).dir(&certs).run().success().lines();
+    let path = |name| certs.path().join(name).display().to_string();
+    let (crl, log) = (path("crl.pem"), path("log"));
+    let serve = format!("exec \"$0\" serve --create --listen 127.0.0.1:0 \"$@\" 2> {log}");
+    let node = program("sh").args(["-c", &serve, env!("CARGO_BIN_EXE_shardroot")]).dir(&data);
+    let node = node.args(["--log-format", "json", "--tls-crl", &crl]);
+    let node = node.args(flags(&made, "peer")).spawn();
+    let addr = node.line()["addr"].as_str().unwrap().to_owned();
+    let call = |role, args: &[&str]| {
+        shardroot(args).args(["--addr", &addr, "--timeout", "2s"]).args(flags(&made, role))
+    };
+    let logged = |message: &str, words: &[&str]| {
+        let is_it = |line: &str| {
+            line.contains("audit") && [message].iter().chain(words).all(|it| line.contains(it))
+        };
+        eventually(words[0], || {
+            fs::read_to_string(&log).unwrap().lines().find(|it| is_it(it)).map(drop)
+        });
+    };
+
+    call("admin", &["compact", "--purge"]).run().success();
+    logged("asks", &["Compact", "OU=admin", "127.0.0.1:"]);
+    call("write", &["compact"]).run().fails_with("admin");
+    logged("is denied", &["Compact", "OU=write"]);
+
+    let revoke = |name| shardroot(["certs", "--revoke", &path(name)]).dir(&certs).run();
+    revoke("write.key").fails_with("not a certificate");
+    revoke("ca.pem").fails_with("no caller's");
+    // Another file that is half replaced must not keep a revocation out.
+    fs::write(path("peer.key"), "").unwrap();
+    revoke("write.pem").success();
+    revoke("admin.pem").success();
+    for role in ["write", "admin"] {
+        eventually(role, || call(role, &["status"]).run().stderr.contains("evoked").then_some(()));
+    }
+    logged("is denied", &["evoked"]);
+    call("read", &["status"]).run().success();
+    revoke("peer.pem").success();
+    call("read", &["status", "--tls-crl", &crl]).run().fails_with("evoked");
+}
+
+#[test]
+fn a_list_that_would_revoke_nothing_in_silence_is_refused() {
+    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let made = shardroot(["certs"]).dir(&ours).run().success().lines();
+    shardroot(["certs"]).dir(&theirs).run().success();
+    let [own, other] = [&ours, &theirs].map(|it| fs::read(it.path().join("crl.pem")).unwrap());
+    let path = ours.path().join("list");
+    let cases =
+        [(own.repeat(2), "two lists"), (other, "not an authority"), (vec![], "no revocation list")];
+    for (list, why) in cases {
+        fs::write(&path, list).unwrap();
+        let serve = shardroot(["serve", "--tls-crl", path.to_str().unwrap()]);
+        serve.dir(ours.path().join("data")).args(flags(&made, "peer")).run().fails_with(why);
+    }
 }

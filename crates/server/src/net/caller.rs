@@ -10,9 +10,9 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES, STREAM_WINDOW};
 use tonic::Status;
 
-use super::Access;
 use super::greeting::Greeting;
 use super::room::Holders;
+use super::{Access, Who};
 use crate::monitor::Metrics;
 
 /// The most calls that one connection may have open.
@@ -34,6 +34,7 @@ const GRACE: Duration = Duration::from_millis(250);
 pub(super) struct Caller {
     /// Its certificate's role. Without TLS there is nothing to check.
     pub access: Option<Access>,
+    pub who: Who,
     /// How many connections were open when it came.
     pub open: usize,
     /// For one beyond the limit: whether it has made a peer's call. A crowd of clients must not
@@ -46,8 +47,12 @@ impl Caller {
     /// Whether it may make the call at `path`.
     pub fn admit(&self, path: &str, metrics: &Metrics) -> Result<(), Status> {
         if let Some(access) = self.access {
-            access.check(path).inspect_err(|_| _ = metrics.denied.inc())?;
+            access.check(path).inspect_err(|_| {
+                metrics.denied.inc();
+                self.who.is_denied(path);
+            })?;
         }
+        self.who.calls(path);
         let Some(is_peer) = &self.spare else { return Ok(()) };
         match Access::needed_for(path) {
             Access::Peer => is_peer.store(true, Relaxed),

@@ -8,6 +8,7 @@ pub(crate) mod outflow;
 mod outgoing;
 mod room;
 mod streams;
+mod who;
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -32,6 +33,7 @@ use tower::Service as _;
 pub use access::Access;
 pub(crate) use outgoing::{Carried, Label};
 pub(crate) use streams::{Framed, Requests, frame};
+pub(crate) use who::Who;
 
 use crate::service::Service;
 use caller::Caller;
@@ -82,12 +84,13 @@ impl Front {
             tasks.spawn(async move {
                 let caller = Caller {
                     access: None,
+                    who: Who::new(from, &[]),
                     open,
                     spare: (open >= limit).then(Arc::default),
                     holders: Default::default(),
                 };
                 let end = tokio::select! {
-                    end = front.greet(socket, caller.clone()) => end,
+                    end = front.greet(socket, from, caller.clone()) => end,
                     () = caller.outstays() => Err("too many connections".into()),
                     () = front.cut.cancelled() => Ok(()),
                 };
@@ -102,6 +105,7 @@ impl Front {
     async fn greet(
         self: &Arc<Self>,
         socket: TcpStream,
+        from: SocketAddr,
         caller: Caller,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
@@ -111,10 +115,12 @@ impl Front {
         // Boxed, so that a plain connection's task does not carry room for a TLS one.
         Box::pin(async {
             let handshake = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await?;
-            let stream =
-                handshake.inspect_err(|_| _ = self.service.metrics.bad_handshakes.inc())?;
-            let access = Some(Access::of(stream.chain()));
-            self.converse(stream, Caller { access, ..caller }).await
+            let stream = handshake.inspect_err(|error| {
+                self.service.metrics.bad_handshakes.inc();
+                who::note_failed_handshake(from, error);
+            })?;
+            let (access, who) = (Some(Access::of(stream.chain())), Who::new(from, stream.chain()));
+            self.converse(stream, Caller { access, who, ..caller }).await
         })
         .await
     }

@@ -1,6 +1,7 @@
 //! Mutual TLS: one identity, and the authority that both sides must be signed by.
 
 mod reload;
+mod revoked;
 mod set;
 mod trusted;
 
@@ -10,6 +11,7 @@ use std::{fmt, fs, io};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::rustls::Error;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
@@ -28,20 +30,40 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
+/// All that is read. The list of revocations is apart, since programs build a [`TlsFiles`] whole.
+#[derive(Clone, Debug)]
+struct Paths {
+    files: TlsFiles,
+    crl: Option<PathBuf>,
+}
+
+/// What the files held at one reading.
+#[derive(Clone, Default, PartialEq)]
+struct Pems {
+    ca: Vec<u8>,
+    cert: Vec<u8>,
+    key: Vec<u8>,
+    crl: Vec<u8>,
+}
+
 /// Settings for both ends of a connection. Each new connection uses the last set of files that
 /// was whole and valid. A thread reads them five times a second, and nothing else waits for them.
 #[derive(Clone)]
 pub struct Tls {
-    files: TlsFiles,
+    paths: Paths,
     loaded: Arc<Mutex<Loaded>>,
 }
-
-type Pems = [Vec<u8>; 3];
 
 impl Tls {
     /// Reads and checks the files.
     pub fn load(files: TlsFiles) -> io::Result<Self> {
-        Ok(Self { loaded: reload::start(files.clone())?, files })
+        Self::load_with_crl(files, None)
+    }
+
+    /// The same, and refuses the certificates that the revocation lists in `crl` name.
+    pub fn load_with_crl(files: TlsFiles, crl: Option<PathBuf>) -> io::Result<Self> {
+        let paths = Paths { files, crl };
+        Ok(Self { loaded: reload::start(paths.clone())?, paths })
     }
 
     /// From now on, takes up only certificates that a node can serve with.
@@ -59,6 +81,12 @@ impl Tls {
         let stream = TlsAcceptor::from(set.server.clone()).accept(socket).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         Ok(Trusted::new(stream, self.clone(), set, chain, None))
+    }
+
+    /// Whether a handshake failed because the other side showed no certificate that passes.
+    pub fn has_denied(error: &io::Error) -> bool {
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+        matches!(cause, Some(Error::InvalidCertificate(_) | Error::NoCertificatesPresented))
     }
 
     pub(crate) async fn connect<S>(
@@ -87,28 +115,34 @@ impl Tls {
 
     /// Whether an earlier set is in use, because the files do not make a valid one, or hang.
     pub fn has_refused_files(&self) -> bool {
-        self.loaded.lock().has_refused_files(&self.files)
+        self.loaded.lock().has_refused_files(&self.paths)
     }
 
     fn current(&self) -> Arc<Set> {
-        self.loaded.lock().current(&self.files)
+        self.loaded.lock().current(&self.paths)
     }
 }
 
 impl fmt::Debug for Tls {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.files.fmt(formatter)
+        self.paths.fmt(formatter)
     }
 }
 
-impl TlsFiles {
+impl Paths {
     fn read(&self) -> io::Result<Pems> {
-        let read = |path: &PathBuf| {
-            let pem = fs::read(path).map_err(|error| blame(path, error))?;
-            io::Result::Ok(pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&pem).to_vec())
-        };
-        Ok([read(&self.ca)?, read(&self.cert)?, read(&self.key)?])
+        let TlsFiles { ca, cert, key } = &self.files;
+        Ok(Pems { ca: read(ca)?, cert: read(cert)?, key: read(key)?, crl: self.read_crl()? })
     }
+
+    fn read_crl(&self) -> io::Result<Vec<u8>> {
+        self.crl.as_deref().map_or(Ok(Vec::new()), read)
+    }
+}
+
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let pem = fs::read(path).map_err(|error| blame(path, error))?;
+    Ok(pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&pem).to_vec())
 }
 
 fn blame(path: &Path, error: impl fmt::Display) -> io::Error {

@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 
-use super::{Pems, Set, TlsFiles, blame};
+use super::{Paths, Pems, Set, blame};
 
 /// The pause between two readings of the files, and between two looks at the set's dates.
 const GAP: Duration = Duration::from_millis(200);
@@ -29,66 +29,71 @@ pub(super) struct Loaded {
 }
 
 /// Reads and checks the files, and goes on reading them for as long as the result is held.
-pub(super) fn start(files: TlsFiles) -> io::Result<Arc<Mutex<Loaded>>> {
-    let pems = files.read()?;
-    let set = Arc::new(Set::parse(&files, &pems)?);
-    set.warn_of_expired(&files);
+pub(super) fn start(paths: Paths) -> io::Result<Arc<Mutex<Loaded>>> {
+    let pems = paths.read()?;
+    let set = Arc::new(Set::parse(&paths, &pems)?);
+    set.warn_of_expired(&paths.files);
     let (dated_at, is_for_node) = (Instant::now(), false);
     let loaded = Loaded { pems, set, dated_at, is_for_node, refused: None, reading_since: None };
     let loaded = Arc::new(Mutex::new(loaded));
     let weak = Arc::downgrade(&loaded);
-    thread::Builder::new().name("tls-files".into()).spawn(move || follow(&files, &weak))?;
+    thread::Builder::new().name("tls-files".into()).spawn(move || follow(&paths, &weak))?;
     Ok(loaded)
 }
 
-fn follow(files: &TlsFiles, loaded: &Weak<Mutex<Loaded>>) {
+fn follow(paths: &Paths, loaded: &Weak<Mutex<Loaded>>) {
     loop {
         thread::sleep(GAP);
         let Some(loaded) = loaded.upgrade() else { return };
         loaded.lock().reading_since = Some(Instant::now());
-        let pems = files.read();
+        let (crl, pems) = (paths.read_crl(), paths.read());
         let mut loaded = loaded.lock();
         loaded.reading_since = None;
         // Refused files are tried again, since time alone may make them valid.
         let found = pems.as_ref().ok().cloned().unwrap_or_default();
-        match pems.and_then(|pems| loaded.take_up(files, pems)) {
+        match pems.and_then(|pems| loaded.take_up(paths, pems)) {
             Ok(()) => loaded.refused = None,
-            Err(error) => loaded.refuse(found, &error),
+            Err(error) => {
+                loaded.refuse(found, &error);
+                // A revocation does not wait for the other files to be mended.
+                let rest = loaded.pems.clone();
+                crl.and_then(|crl| loaded.take_up(paths, Pems { crl, ..rest })).ok();
+            }
         }
     }
 }
 
 impl Loaded {
     /// The set to use now. Intermediates expire out of it even while the files hang.
-    pub fn current(&mut self, files: &TlsFiles) -> Arc<Set> {
+    pub fn current(&mut self, paths: &Paths) -> Arc<Set> {
         if self.dated_at.elapsed() >= GAP {
             self.dated_at = Instant::now();
             if self.set.is_outdated()
-                && let Ok(set) = Set::parse(files, &self.pems)
+                && let Ok(set) = Set::parse(paths, &self.pems)
             {
-                set.warn_of_expired(files);
+                set.warn_of_expired(&paths.files);
                 self.set = Arc::new(set);
             }
             if self.reading_since.is_some_and(|since| since.elapsed() >= HUNG_AFTER) {
                 let why = "reading it, its key or its authorities has hung";
-                self.refuse(Pems::default(), &blame(&files.cert, why));
+                self.refuse(Pems::default(), &blame(&paths.files.cert, why));
             }
         }
         self.set.clone()
     }
 
-    pub fn has_refused_files(&mut self, files: &TlsFiles) -> bool {
-        self.current(files);
+    pub fn has_refused_files(&mut self, paths: &Paths) -> bool {
+        self.current(paths);
         self.refused.is_some()
     }
 
-    fn take_up(&mut self, files: &TlsFiles, pems: Pems) -> io::Result<()> {
+    fn take_up(&mut self, paths: &Paths, pems: Pems) -> io::Result<()> {
         if pems != self.pems {
-            let (set, old) = (Set::parse(files, &pems)?, self.current(files));
-            set.may_replace(&old, self.is_for_node).map_err(|why| blame(&files.cert, why))?;
-            set.warn_of_expired(files);
+            let (set, old) = (Set::parse(paths, &pems)?, self.current(paths));
+            set.may_replace(&old, self.is_for_node).map_err(|why| blame(&paths.files.cert, why))?;
+            set.warn_of_expired(&paths.files);
             (self.pems, self.set) = (pems, Arc::new(set));
-            tracing::info!(cert = %files.cert.display(), "reloaded the TLS certificates");
+            tracing::info!(cert = %paths.files.cert.display(), "reloaded the TLS certificates");
         }
         Ok(())
     }

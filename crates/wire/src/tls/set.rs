@@ -10,16 +10,18 @@ use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::pki_types::{
+    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
+};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{self, CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 
-use super::{Pems, TlsFiles, blame};
+use super::{Paths, Pems, TlsFiles, blame, revoked};
 
 pub(super) struct Set {
     pub client: Arc<ClientConfig>,
@@ -36,7 +38,8 @@ pub(super) struct Set {
 }
 
 impl Set {
-    pub fn parse(files: &TlsFiles, [ca, cert, key]: &Pems) -> io::Result<Self> {
+    pub fn parse(paths: &Paths, Pems { ca, cert, key, crl }: &Pems) -> io::Result<Self> {
+        let files = &paths.files;
         let (mut roots, listed) = (RootCertStore::empty(), certificates(&files.ca, ca)?);
         let (now, until) = (UnixTime::now(), trusted_until(&listed));
         for (authority, &until) in listed.iter().zip(&until) {
@@ -49,13 +52,16 @@ impl Set {
         let key = PrivateKeyDer::from_pem_slice(key)
             .map_err(|error| blame(&files.key, format!("no private key in PEM form: {error}")))?;
         let issuers_end = issuers_end(&chain, &listed, &until);
-        Self::new(Arc::new(roots), (now, until, issuers_end), chain, key).map_err(|error| {
+        let issuers = [listed, chain.clone()].concat();
+        let parse = |path| revoked::parse(crl, &issuers).map_err(|why| blame(path, why));
+        let trust = (Arc::new(roots), paths.crl.as_deref().map_or(Ok(Vec::new()), parse)?);
+        Self::new(trust, (now, until, issuers_end), chain, key).map_err(|error| {
             blame(&files.key, format!("not a usable key for {}: {error}", files.cert.display()))
         })
     }
 
     fn new(
-        roots: Arc<RootCertStore>,
+        (roots, crls): (Arc<RootCertStore>, Vec<CertificateRevocationListDer<'static>>),
         (parsed_at, trusted_until, issuers_end): (UnixTime, Vec<i64>, Vec<i64>),
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
@@ -67,10 +73,15 @@ impl Set {
         let (provider, x25519) = (Arc::new(ring::default_provider()), ring::kx_group::X25519);
         // Offered P-384 too, a node would choose it, and a handshake would cost over twice as much.
         let offered = CryptoProvider { kx_groups: vec![x25519], ..(*provider).clone() };
-        let of_nodes =
-            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let of_callers =
-            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        // An authority with no list has revoked nothing.
+        let of_nodes = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(crls.clone())
+            .allow_unknown_revocation_status()
+            .build()?;
+        let of_callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .with_crls(crls)
+            .allow_unknown_revocation_status()
+            .build()?;
         // A peer whose clock is behind would go by an expired intermediate, and may never look again.
         let has_expired = |it| expiries(slice::from_ref(it)).any(|end| has_passed(end, parsed_at));
         let in_date = chain[1..].iter().filter(|it| !has_expired(*it));
@@ -179,7 +190,11 @@ impl Set {
         is_for_node: bool,
         now: UnixTime,
     ) -> Result<(), String> {
-        let verify = |name| self.verify(&self.chain, name, now).map_err(|error| error.to_string());
+        let verify = |name| match self.verify(&self.chain, name, now) {
+            // The list that names this side may name others too.
+            Err(rustls::Error::InvalidCertificate(CertificateError::Revoked)) => Ok(()),
+            verdict => verdict.map_err(|error| error.to_string()),
+        };
         verify(None)?;
         names.iter().map(Some).map(verify).reduce(Result::or).transpose()?;
         let (_, own) = parse_x509_certificate(self.own()).map_err(|error| error.to_string())?;

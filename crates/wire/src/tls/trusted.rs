@@ -16,7 +16,7 @@ use super::{Set, Tls};
 
 const CHECK_AFTER: Duration = Duration::from_millis(500);
 
-/// A TLS stream that fails when either side's certificate expires, or its peer's authority is removed.
+/// A TLS stream that fails when either side's certificate expires, or its peer's is no longer trusted.
 pub struct Trusted<S> {
     stream: S,
     tls: Tls,

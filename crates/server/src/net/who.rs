@@ -1,0 +1,69 @@
+//! Who a caller is, and the lines of the log that name them.
+//!
+//! Callers choose their names, so those are logged escaped, and cannot forge a line.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustls_pki_types::CertificateDer;
+
+use super::Access;
+
+/// The target of these lines, by which a filter can choose them.
+const AUDIT: &str = "audit";
+
+/// The other end of one connection.
+#[derive(Clone)]
+pub(crate) struct Who(Arc<Known>);
+
+struct Known {
+    from: SocketAddr,
+    /// Its certificate's, with TLS.
+    subject: Option<String>,
+    serial: Option<String>,
+    /// Commands poll and retry, so a call is not logged twice in a row.
+    last_call: Mutex<String>,
+}
+
+impl Who {
+    /// `chain` has been verified, or is empty.
+    pub fn new(from: SocketAddr, chain: &[CertificateDer<'_>]) -> Self {
+        let own = chain.first().and_then(|own| x509_parser::parse_x509_certificate(own).ok());
+        let names = own.map(|(_, it)| (it.subject().to_string(), it.raw_serial_as_string()));
+        let (subject, serial) = names.unzip();
+        Self(Arc::new(Known { from, subject, serial, last_call: Mutex::default() }))
+    }
+
+    /// Logs a request before it runs, so also if it then fails.
+    pub fn asks(&self, request: &str) {
+        let Known { from, subject, serial, .. } = &*self.0;
+        tracing::info!(target: AUDIT, request, subject, serial, %from, "a caller asks");
+    }
+
+    /// Logs the call at `path` if only an operator may make it, unless it only looks.
+    pub(super) fn calls(&self, path: &str) {
+        let only_looks = matches!(path.rsplit('/').next(), Some("Describe" | "Relay"));
+        if Access::needed_for(path) == Access::Admin && !only_looks && self.is_new(path) {
+            self.asks(path);
+        }
+    }
+
+    pub(super) fn is_denied(&self, request: &str) {
+        let Known { from, subject, serial, .. } = &*self.0;
+        if self.is_new(request) {
+            tracing::warn!(target: AUDIT, request, subject, serial, %from, "a caller is denied");
+        }
+    }
+
+    fn is_new(&self, call: &str) -> bool {
+        std::mem::replace(&mut *self.0.last_call.lock(), call.into()) != call
+    }
+}
+
+/// Logs a handshake that failed over a certificate. Port scans and probes fail in other ways.
+pub(super) fn note_failed_handshake(from: SocketAddr, error: &std::io::Error) {
+    if shardroot_wire::Tls::has_denied(error) {
+        tracing::warn!(target: AUDIT, error = error.to_string(), %from, "a caller is denied");
+    }
+}

@@ -1,0 +1,49 @@
+//! Lists of revoked certificates. One that would revoke nothing in silence is an error.
+
+use std::collections::HashSet;
+
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use x509_parser::{parse_x509_certificate, parse_x509_crl};
+
+/// The lists in `file`, as PEM or as one DER. Each must be of one of `issuers`.
+pub(super) fn parse(
+    file: &[u8],
+    issuers: &[CertificateDer<'_>],
+) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
+    let lists: Vec<_> = match parse_x509_crl(file) {
+        Ok(([], _)) => vec![file.to_vec().into()],
+        _ => CertificateRevocationListDer::pem_slice_iter(file)
+            .collect::<Result<_, _>>()
+            .map_err(|error| error.to_string())?,
+    };
+    if lists.is_empty() {
+        return Err("no revocation list in PEM or DER form".into());
+    }
+    let issuers = Vec::from_iter(issuers.iter().flat_map(|der| parse_x509_certificate(der)));
+    let mut seen = HashSet::new();
+    for der in &lists {
+        let (_, list) = parse_x509_crl(der).map_err(|error| error.to_string())?;
+        let name = list.issuer();
+        if list.version().is_none() || list.next_update().is_none() {
+            return Err(format!(
+                "the list of {name} is of version 1, or has no next update: with OpenSSL, set crlnumber"
+            ));
+        }
+        // A handshake looks at only one list for each name.
+        if !seen.insert(name.as_raw().to_vec()) {
+            return Err(format!("there are two lists of {name}: keep only the newer"));
+        }
+        let mut named = issuers.iter().filter(|(_, it)| it.subject() == name).peekable();
+        if named.peek().is_none() {
+            return Err(format!(
+                "{name} made a list, but is not an authority here: add it to them"
+            ));
+        }
+        // It would shut out all whom another key of that name has signed.
+        if !named.all(|(_, it)| list.verify_signature(it.public_key()).is_ok()) {
+            return Err(format!("an authority called {name} did not sign the list of that name"));
+        }
+    }
+    Ok(lists)
+}
