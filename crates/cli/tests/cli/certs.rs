@@ -77,7 +77,7 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
     let (crl, log) = (path("crl.pem"), path("log"));
     let serve = format!("exec \"$0\" serve --create --listen 127.0.0.1:0 \"$@\" 2> {log}");
     let node = program("sh").args(["-c", &serve, env!("CARGO_BIN_EXE_shardroot")]).dir(&data);
-    let node = node.args(["--log-format", "json", "--tls-crl", &crl]);
+    let node = node.args(["--log", "info", "--log-format", "json", "--tls-crl", &crl]);
     let node = node.args(flags(&made, "peer")).spawn();
     let addr = node.line()["addr"].as_str().unwrap().to_owned();
     let call = |role, args: &[&str]| {
@@ -95,7 +95,7 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
     call("admin", &["compact", "--purge"]).run().success();
     logged("asks", &["Compact", "OU=admin", "127.0.0.1:"]);
     call("write", &["compact"]).run().fails_with("admin");
-    logged("is denied", &["Compact", "OU=write"]);
+    logged("is denied", &["/shardroot.v1.", "OU=write"]);
 
     let revoke = |name| shardroot(["certs", "--revoke", &path(name)]).dir(&certs).run();
     revoke("write.key").fails_with("not a certificate");

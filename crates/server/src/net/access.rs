@@ -3,7 +3,9 @@
 use std::fmt;
 
 use rustls_pki_types::CertificateDer;
+use shardroot_wire::trailers;
 use tonic::Status;
+use tonic::metadata::MetadataValue;
 
 /// A role, named by an organizational unit (OU) in a certificate's subject. Each role may do all
 /// that the ones before it may.
@@ -59,10 +61,13 @@ impl Access {
         if self >= needed {
             return Ok(());
         }
-        Err(Status::permission_denied(format!(
+        let mut denial = Status::permission_denied(format!(
             "{path} needs the {needed} role, and this certificate has {self}: \
              use one with OU={needed}"
-        )))
+        ));
+        // This tells it from a proxy's. An earlier attempt at a commit may still have applied.
+        denial.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static("unknown"));
+        Err(denial)
     }
 }
 

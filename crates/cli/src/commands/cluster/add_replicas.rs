@@ -58,7 +58,13 @@ async fn change(args: &Args) -> Result<Placement> {
     }
     let placement = match args.abandon {
         true => abandon(&fleet, placement, args.patience).await?,
-        false => grow(&fleet, &map, placement, args).await?,
+        false => {
+            if start(&fleet, &map, placement, args).await? == Started::ByAnother {
+                // That run may have drawn a cluster of its own.
+                map = fleet.map_of(&args.addr).await.map_err(|why| at_lone(&why))?;
+            }
+            finish(&fleet, fleet::find(&map, name)?.0, args).await?
+        }
     };
     map::merge(&mut map, [placement.clone()]);
     fleet.spread(&map).await;
@@ -89,12 +95,18 @@ async fn new_cluster(fleet: &Fleet, args: &Args) -> Result<ClusterMap> {
     })
 }
 
-async fn grow(
+#[derive(PartialEq)]
+enum Started {
+    InThisMap,
+    ByAnother,
+}
+
+async fn start(
     fleet: &Fleet,
     map: &ClusterMap,
     placement: &Placement,
     args: &Args,
-) -> Result<Placement> {
+) -> Result<Started> {
     let hosts = Vec::from_iter(fleet.survey(placement, ASKING).await.into_iter().map(|it| it.host));
     let has_all =
         |hosts: &[Host]| args.nodes.iter().all(|node| hosts.iter().any(|it| it.addr == node.addr));
@@ -106,6 +118,7 @@ async fn grow(
             if !has_all(&Vec::from_iter(members.flat_map(|it| it.host))) {
                 return Err(refusal);
             }
+            return Ok(Started::ByAnother);
         }
     } else if !has_all(&hosts) {
         bail!(
@@ -115,7 +128,10 @@ async fn grow(
             create::placement_text(&Placement { hosts, ..placement.clone() })
         );
     }
+    Ok(Started::InThisMap)
+}
 
+async fn finish(fleet: &Fleet, placement: &Placement, args: &Args) -> Result<Placement> {
     let spinner = crate::progress::spinner("copying");
     let all_vote = |reports: &[Report]| {
         let waiting = reports.iter().find(|report| !report.serves());
