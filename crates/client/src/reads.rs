@@ -162,7 +162,7 @@ impl Traffic for Queries {
 
     fn add(&mut self, window: &mut Window<Request>, batch: &mut pb::ReadBatch) {
         if let Some((_, tag, request)) = window.advance() {
-            batch.queries.push(pb::Query { tag, reads: request.reads.clone() });
+            batch.queries.push(pb::Query { tag, reads: request.reads.clone(), group: None });
         }
     }
 

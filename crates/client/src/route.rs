@@ -89,6 +89,7 @@ impl Route {
             seen_seq,
             generation,
             relayed: false,
+            group: None,
         })
     }
 

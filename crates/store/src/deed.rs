@@ -2,26 +2,48 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Buf;
+
 use crate::core::Core;
 use crate::tree::{Lookup, Reach};
-use crate::{Bytes, DEEDS_SHARD, Error, Result, Seq};
+use crate::{Answer, Bytes, DEEDS_SHARD, Error, Page, Reads, Result, Seq};
 
 /// A deed, and the tenure that some reads require of it.
-pub(crate) struct Deed {
+pub struct Deed {
     key: Bytes,
     tenure: Seq,
     /// A saved root at which it had that tenure, or 0.
     held_at: AtomicU64,
+    prefix_len: Option<fn(&[u8]) -> usize>,
 }
 
 impl Deed {
+    /// The deed `key` at `tenure`.
     pub fn new(key: Bytes, tenure: Seq) -> Self {
-        Self { key, tenure, held_at: 0.into() }
+        Self { key, tenure, held_at: 0.into(), prefix_len: None }
+    }
+
+    /// Has scans under it leave out so many bytes from the start of each key and cursor.
+    pub fn trimming(self, prefix_len: fn(&[u8]) -> usize) -> Self {
+        Self { prefix_len: Some(prefix_len), ..self }
+    }
+
+    /// Does that to what was `found`.
+    pub(crate) fn trim(&self, found: &mut Reads) {
+        let Some(prefix_len) = self.prefix_len else { return };
+        for answer in &mut found.answers {
+            let Answer::Page(Page { entries, cursor }) = answer else { continue };
+            // All of a scan's keys have one prefix.
+            let mut length = None;
+            for key in entries.iter_mut().map(|item| &mut item.key).chain(cursor) {
+                key.advance(*length.get_or_insert_with(|| prefix_len(key)));
+            }
+        }
     }
 
     /// Fails unless it has its tenure at the saved root `at`. It reads the key only if the deeds'
     /// shard has changed, so that most reads write nothing that all cores share.
-    pub fn check(&self, core: &Core, at: Seq, reach: Reach) -> Result<Lookup<()>> {
+    pub(crate) fn check(&self, core: &Core, at: Seq, reach: Reach) -> Result<Lookup<()>> {
         let held_at = self.held_at.load(Ordering::Acquire);
         if held_at > 0 && core.pipeline.deeds_changed() <= held_at.min(at) {
             return Ok(Lookup::Found(()));

@@ -1,13 +1,28 @@
-//! Hands the clients of a range over to the store that the range moves to.
+//! What a range's move needs of a store: its size, and its clients.
+
+use std::ops::Range;
 
 use futures_channel::oneshot;
 
 use crate::catalog::Handover;
 use crate::pipeline::Callback;
+use crate::space::Purpose;
 use crate::store::outcome;
-use crate::{Commit, Outcome, Seq, Store};
+use crate::{Commit, Outcome, Seq, ShardId, Store};
 
 impl Store {
+    /// The size of the logs and tables of `shards`.
+    pub fn bytes_in(&self, shards: Range<ShardId>) -> u64 {
+        let catalog = self.core.ledger.lock().catalog.clone();
+        let states = catalog.written().filter(|(shard, _)| shards.contains(shard)).map(|it| it.1);
+        states.map(|it| it.tables.bytes() + it.logs.iter().map(|log| log.len).sum::<u64>()).sum()
+    }
+
+    /// The bytes that this copy's disk has left for commits that add data.
+    pub fn room_for_puts(&self) -> u64 {
+        self.core.space.headroom(0).room(Purpose::Put).bytes
+    }
+
     /// What it remembers of the clients of copy `from`, for copy `to` in the same or another store,
     /// and the saved `seq` that this holds at. Give 0 as `after`, or the `seq` of an earlier call
     /// whose pieces were all saved there, to get only what has changed since. See [`Scope`](crate::Scope).

@@ -203,7 +203,10 @@ impl Store {
             // close overtook may have read another writer's files, and may have left them open.
             self.check_open().inspect_err(|_| core.files.forget_all())?;
             match found.inspect_err(|error| core.report(error))? {
-                Lookup::Found(answers) => return self.check_epoch().map(|()| Some(answers)),
+                Lookup::Found(mut answers) => {
+                    self.deed.iter().for_each(|deed| deed.trim(&mut answers));
+                    return self.check_epoch().map(|()| Some(answers));
+                }
                 Lookup::NeedsDisk => return Ok(None),
                 Lookup::Gone => {}
             }
@@ -240,7 +243,22 @@ impl Store {
     /// A handle whose reads fail as [`Moved`](Error::Moved) unless, at their own root, the
     /// [deed](crate::DEEDS_SHARD) has that `tenure`. Keep it: its clones share what it has checked.
     pub fn under(self, deed: impl Into<Bytes>, tenure: Seq) -> Store {
-        Store { deed: Some(Arc::new(Deed::new(deed.into(), tenure))), ..self }
+        self.under_deed(Arc::new(Deed::new(deed.into(), tenure)))
+    }
+
+    /// The same with a deed that outlasts handles. It must be used with one store's history only.
+    pub fn under_deed(self, deed: Arc<Deed>) -> Store {
+        Store { deed: Some(deed), ..self }
+    }
+
+    /// Whether its reads require a deed.
+    pub fn has_deed(&self) -> bool {
+        self.deed.is_some()
+    }
+
+    /// No commit after this `seq` that a read can see has changed the deeds' shard.
+    pub fn deeds_changed(&self) -> Seq {
+        self.core.pipeline.deeds_changed()
     }
 
     fn check_epoch(&self) -> Result<()> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::moves::SCOPED;
 use crate::retention::{self, RULES_SHARD, pattern};
-use crate::{CommitError, Root, Scope, Seq, ShardId};
+use crate::{CommitError, Group, Root, Scope, Seq, ShardId};
 
 /// The largest requests that a store accepts.
 pub mod limits {
@@ -27,6 +27,12 @@ pub mod limits {
     pub const READ_BYTES: usize = 64 << 20;
     /// Bytes in a client's name.
     pub const CLIENT_BYTES: usize = 128;
+    /// Bytes in a group's name.
+    pub const GROUP_BYTES: usize = 64;
+    /// Bytes in a lane's name.
+    pub const LANE_BYTES: usize = 255;
+    /// Bytes in a group's key. The rest of a stored key is for the two names.
+    pub const GROUP_KEY_BYTES: usize = 3 << 10;
     /// Retention rules in a store.
     pub const RULES: usize = 4096;
     /// Bytes in the patterns of all those rules.
@@ -65,6 +71,8 @@ pub struct Commit {
     // age. Turn it on where most writes repeat what is there. journal/ordering.md has the cost of
     // such reads.
     pub skip_unchanged: bool,
+    /// With one, a client finds its partition, and its shards are the numbers of that group's lanes.
+    pub group: Option<Box<Group>>,
 }
 
 /// Names a commit across retries. An identity is decided once: after a conflict or a refusal, the
@@ -91,7 +99,7 @@ pub struct Identity {
 }
 
 /// One change to one shard.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' docs cover their fields")]
 pub enum Op {
     /// Sets `key` to `value`.
@@ -130,7 +138,7 @@ pub enum Op {
 }
 
 /// Something that must hold of one key for a commit to apply.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
     /// The key's shard.
     pub shard: ShardId,
@@ -141,7 +149,7 @@ pub struct Condition {
 }
 
 /// What a [`Condition`] expects of its key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expect {
     /// It has no value.
     Absent,

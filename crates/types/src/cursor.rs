@@ -3,6 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Info;
 use crate::{Error, Result, Seq};
 
@@ -19,7 +21,7 @@ pub struct Cursor {
 }
 
 /// One line of history: within it, a `seq` always means the same commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     /// See [`Info::id`].
     pub id: u128,

@@ -16,7 +16,7 @@ pub struct Info {
 }
 
 /// One commit, as it was applied.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     /// Its `seq`.
     pub seq: Seq,

@@ -3,6 +3,7 @@
 pub mod commit;
 mod cursor;
 pub mod error;
+mod group;
 mod history;
 mod moves;
 pub mod prefetch;
@@ -15,6 +16,7 @@ pub use bytes::Bytes;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
 pub use cursor::{Cursor, Origin};
 pub use error::{Cause, CommitError, Error, Flaw, Result};
+pub use group::Group;
 pub use history::{Change, Info, Selection};
 pub use moves::{DEEDS_SHARD, Scope};
 pub use proof::Proof;

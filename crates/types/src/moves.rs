@@ -23,6 +23,9 @@ pub struct Scope {
 }
 
 impl Scope {
+    /// In place of a copy: the identity stays in this store, and keeps its `since`.
+    pub const STAYS: u32 = 0;
+
     /// The name under which a store knows `client` of `copy`.
     pub fn name(copy: u32, client: &[u8]) -> Bytes {
         [SCOPED, &copy.to_be_bytes(), client].concat().into()

@@ -1,12 +1,13 @@
 //! What a caller asks to read, and what it gets back.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::commit::check_key;
 use crate::{Error, Head, Result, Seq, ShardId};
 
 /// One of several reads that are answered at one root.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Read {
     /// One key's value.
     Get {
@@ -20,7 +21,7 @@ pub enum Read {
 }
 
 /// A range of one shard's keys.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Scan {
     /// The shard.
     pub shard: ShardId,
@@ -37,7 +38,7 @@ pub struct Scan {
 }
 
 /// A value, and the `seq` that wrote it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versioned {
     /// The value.
     pub value: Bytes,
@@ -46,7 +47,7 @@ pub struct Versioned {
 }
 
 /// One entry of a scan.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
     /// The key.
     pub key: Bytes,
@@ -57,7 +58,7 @@ pub struct Item {
 }
 
 /// The answer to a [`Scan`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// Entries in the scan's direction.
     pub entries: Vec<Item>,
@@ -66,7 +67,7 @@ pub struct Page {
 }
 
 /// The answer to a [`Read`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// For [`Read::Get`].
     Value(Option<Versioned>),
@@ -75,7 +76,7 @@ pub enum Answer {
 }
 
 /// Answers that all hold at one root.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reads {
     /// The root that they were read at.
     pub head: Head,

@@ -18,6 +18,8 @@ use crate::pb;
 const MAX_PARTS: usize = 2 * COMMIT_OPS + 1000;
 /// In every request that has parts, they are in this field or directly inside it.
 const PARTS_FIELD: u32 = 2;
+/// Or they are the lanes of a group, which has this field in a header, a commit and a query.
+const GROUP_FIELD: u32 = 15;
 
 /// Encodes `T` and decodes `U`.
 pub(crate) struct Codec<T, U>(PhantomData<(T, U)>);
@@ -81,7 +83,7 @@ pub(crate) fn check_parts(request: &[u8]) -> Result<(), Status> {
 
 /// How many parts a request has, unless that is too many.
 pub(crate) fn parts_within_limit(request: &[u8]) -> Result<usize, Status> {
-    let parts = count_parts(request, true).map_err(malformed)?;
+    let parts = count_parts(request, 0).map_err(malformed)?;
     if parts > MAX_PARTS {
         return Err(Status::invalid_argument(format!(
             "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} operations; \
@@ -102,23 +104,25 @@ fn has_parts<U: 'static>() -> bool {
         TypeId::of::<pb::CommitBatch>(),
         TypeId::of::<pb::ReadRequest>(),
         TypeId::of::<pb::ReadBatch>(),
+        TypeId::of::<pb::GetRequest>(),
+        TypeId::of::<pb::ScanRequest>(),
     ];
     requests.contains(&TypeId::of::<U>())
 }
 
 /// Counts the fields that are parts, without decoding them.
-fn count_parts(mut message: &[u8], outer: bool) -> Result<usize, prost::DecodeError> {
+fn count_parts(mut message: &[u8], depth: u8) -> Result<usize, prost::DecodeError> {
     let mut parts = 0;
     while !message.is_empty() {
         let (field, kind) = decode_key(&mut message)?;
         let before = message;
         skip_field(kind, field, &mut message, DecodeContext::default())?;
-        if kind == WireType::LengthDelimited && field >= PARTS_FIELD {
-            parts += 1;
-            if outer && field == PARTS_FIELD {
+        if kind == WireType::LengthDelimited {
+            parts += usize::from(field >= PARTS_FIELD);
+            if depth == 0 && field <= PARTS_FIELD || depth == 1 && field == GROUP_FIELD {
                 let mut inner = &before[..before.len() - message.len()];
                 decode_varint(&mut inner)?;
-                parts += count_parts(inner, false)?;
+                parts += count_parts(inner, depth + 1)?;
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardroot_types::{
-    Cause, Commit, CommitError, Condition, Expect, Identity, Op, Receipt, Retention,
+    Cause, Commit, CommitError, Condition, Expect, Group, Identity, Op, Receipt, Retention,
 };
 
 use crate::pb::{self, condition, op::Kind};
@@ -21,6 +21,7 @@ impl From<Commit> for pb::Commit {
             conditions: repeated(commit.conditions),
             ops: repeated(commit.ops),
             skip_unchanged: commit.skip_unchanged,
+            group: commit.group.map(|group| (*group).into()),
         }
     }
 }
@@ -38,12 +39,13 @@ impl pb::Commit {
         commit: &mut Commit,
         fence: Option<u64>,
     ) -> Result<(), Malformed> {
-        let Commit { id, conditions, ops, skip_unchanged } = commit;
+        let Commit { id, conditions, ops, skip_unchanged, group } = commit;
         *id = self.id.take().map(|pb::Identity { client, number, settled_below, since, born }| {
             Identity { client, number, settled_below, since, fence, born, scope: None }
         });
         *conditions = parse_all(std::mem::take(&mut self.conditions))?;
         *skip_unchanged = self.skip_unchanged;
+        *group = self.group.take().map(|group| Box::new(group.into()));
         ops.clear();
         self.ops.drain(..).try_for_each(|op| match op.kind {
             // The store cannot check its rules.
@@ -52,6 +54,18 @@ impl pb::Commit {
             }
             _ => op.try_into().map(|op| ops.push(op)),
         })
+    }
+}
+
+impl From<Group> for pb::Group {
+    fn from(Group { name, lanes, tenure }: Group) -> Self {
+        Self { name, lanes, tenure }
+    }
+}
+
+impl From<pb::Group> for Group {
+    fn from(pb::Group { name, lanes, tenure }: pb::Group) -> Self {
+        Self { name, lanes, tenure }
     }
 }
 

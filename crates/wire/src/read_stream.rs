@@ -217,8 +217,11 @@ mod tests {
     #[test]
     fn a_batch_splits_into_its_queries_wherever_its_header_is() {
         let reads = [Read::Get { shard: 3, key: "k".into() }, Read::Scan(Scan::prefix(1, "p"))];
-        let query =
-            |tag| pb::Query { tag, reads: crate::repeated(reads[..tag as usize % 3].into()) };
+        let query = |tag| pb::Query {
+            tag,
+            reads: crate::repeated(reads[..tag as usize % 3].into()),
+            group: None,
+        };
         let queries = Vec::from_iter((0..10).map(query));
         let header = pb::Header { seen_seq: 5, ..Default::default() };
         let halves = [

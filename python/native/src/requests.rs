@@ -54,6 +54,7 @@ pub fn commit(commit: &Bound<PyAny>, id: Option<&Bound<PyAny>>) -> PyResult<Comm
         conditions: parts(&commit.getattr(intern!(py, "_conditions"))?, condition)?,
         ops: parts(&commit.getattr(intern!(py, "_ops"))?, op)?,
         skip_unchanged: commit.getattr(intern!(py, "_skip_unchanged"))?.is_truthy()?,
+        group: None,
     })
 }
 

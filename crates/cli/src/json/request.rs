@@ -195,6 +195,7 @@ impl RawLine {
                     RawOp::build,
                 )?,
                 skip_unchanged: self.skip_unchanged.unwrap_or(false),
+                group: None,
             })),
             (false, Some(get), None, None) => RawRead::Get(get).build().map(Asked::Read),
             (false, None, Some(scan), None) => RawRead::Scan(scan).build().map(Asked::Read),

@@ -102,7 +102,7 @@ impl Service {
     }
 
     /// The store, once it shows everything that was saved before this call.
-    pub(super) async fn for_reads(&self, header: &pb::Header) -> Result<Store, Status> {
+    pub(crate) async fn for_reads(&self, header: &pb::Header) -> Result<Store, Status> {
         self.serving(header)?;
         let barrier = self.replica.read_barrier().await;
         barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
@@ -119,15 +119,22 @@ impl Service {
             status.metadata_mut().insert(trailers::CAUSE, cause);
             return Err(status);
         }
-        Ok(store)
+        self.with_deeds(store).await
     }
 
     /// The store, if this node takes commits.
-    pub(super) async fn for_commits(&self, header: &pb::Header) -> Result<Store, Status> {
+    pub(crate) async fn for_commits(&self, header: &pb::Header) -> Result<Store, Status> {
         let store = self.admit(header, &[Role::Leader])?;
         if store.head().seq < header.seen_seq {
             // A new leader may be behind for a moment. After a barrier, it has no such excuse.
             return self.for_reads(header).await;
+        }
+        self.with_deeds(store).await
+    }
+
+    async fn with_deeds(&self, store: Store) -> Result<Store, Status> {
+        if store.info().is_pooled() {
+            Box::pin(self.deeds.refresh(&store, self.replica.standing().partition)).await?;
         }
         Ok(store)
     }
@@ -143,6 +150,9 @@ impl Service {
 
     fn admit(&self, header: &pb::Header, roles: &[Role]) -> Result<Store, Status> {
         check_version(header.version)?;
+        if header.group.is_some() {
+            return Err(Status::invalid_argument("this call takes no group in its header"));
+        }
         let standing = self.standing();
         let Some(store) = self.replica.store().filter(|_| roles.contains(&standing.role)) else {
             return Err(self.redirect(Status::unavailable(excuse(&standing))));

@@ -86,11 +86,12 @@ impl Service {
         Ok(response)
     }
 
-    async fn submit(self: &Arc<Self>, store: &Store, commit: Commit) -> Outcome {
+    async fn submit(self: &Arc<Self>, store: &Store, mut commit: Commit) -> Outcome {
         let cost = queue::cost(commit.bytes(), 1, commit.ops.len() + commit.conditions.len());
         let Ok(taken) = timeout(PATIENCE, self.take(store, cost)).await else {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
+        self.deeds.placer(store).place(&mut commit)?;
         let (reply, outcome) = oneshot::channel();
         store.forward(commit, move |outcome| {
             reply.send(outcome).ok();
@@ -138,12 +139,13 @@ impl Service {
             let (count, parts) = (batch.count(), batch.parts);
             let taken = self.take(&store, queue::cost(bytes, count, parts - count)).await;
 
-            let first = outbox.expect(count);
+            let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
             let recipient = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
-                let answer = |malformed| {
-                    outbox.push(position, Err(invalid(malformed)));
+                let taken = taken.map_err(invalid).and_then(|()| placer.place(commit));
+                let answer = |error| {
+                    outbox.push(position, Err(error));
                     outbox.flush();
                 };
                 taken.map_err(answer).is_ok()

@@ -72,6 +72,7 @@ impl Service {
         request: pb::DumpRequest,
     ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
         let header = request.header.clone().unwrap_or_default();
+        crate::pool::check_plain(&self.serving(&header)?)?;
         let memory = self.serving(&header)?.memory().clone();
         let is_replicated = self.replica.standing().members.len() > 1;
         let opened = match self.open_dump(&request, is_replicated).await {

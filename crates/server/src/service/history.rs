@@ -112,6 +112,9 @@ impl Service {
     ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
         let mut from = shardroot_wire::parse_cursor(&cursor)?;
         let header = header.unwrap_or_default();
+        if self.serving(&header)?.info().is_pooled() {
+            return Err(Status::invalid_argument("a partition that holds groups has no feed yet"));
+        }
         let opened = async {
             let (view, head) = self.view(&header).await?;
             from.check_reached(head).map_err(status_of)?;
@@ -146,7 +149,7 @@ impl Service {
     }
 
     /// Runs an observer's `work` in its turn, and tells the store of any damage that it meets.
-    pub(super) async fn read_history<T: Send + 'static>(
+    pub(crate) async fn read_history<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
@@ -176,7 +179,7 @@ impl Service {
         Ok((view, seq))
     }
 
-    pub(super) async fn snapshot(&self, header: &pb::Header) -> Result<Snapshot, Status> {
+    pub(crate) async fn snapshot(&self, header: &pb::Header) -> Result<Snapshot, Status> {
         let (view, seq) = self.view(header).await?;
         let deadline = Instant::now() + CATCH_UP;
         while Instant::now() < deadline {

@@ -59,6 +59,7 @@ pub(crate) struct Service {
     /// One permit for each thread that may be compacting, which can take hours.
     compactions: Arc<Semaphore>,
     relay: relay::Relay,
+    pub deeds: crate::pool::Deeds,
 }
 
 impl Service {
@@ -76,6 +77,7 @@ impl Service {
             cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             relay: relay::Relay::new(),
+            deeds: Default::default(),
         })
     }
 
@@ -142,7 +144,7 @@ async fn blocking_in_turn<T: Send + 'static>(
 }
 
 /// Runs store work that may wait for the disk, off the network's threads.
-async fn blocking<T: Send + 'static>(
+pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
 ) -> Result<T, Status> {
     let done = tokio::task::spawn_blocking(work).await;

@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::vec::IntoIter;
 
-use shardroot_store::Read;
+use shardroot_store::{Read, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::EncodedQueries;
 use tonic::Status;
 
 use super::reads::parse;
+use crate::pool::Deeds;
 
 /// About how many reads are decoded at a time.
 const TOGETHER: usize = 32;
@@ -18,9 +19,11 @@ pub(super) struct Queries {
     /// Kept for its allocation.
     query: pb::Query,
     reads: Vec<Read>,
-    /// Each decoded query's tag, and its part of `reads` unless it is malformed.
-    tags: Vec<(u64, Result<Range<usize>, Status>)>,
+    tags: Vec<Decoded>,
 }
+
+/// A query's tag, its part of `reads` unless it is malformed, and a group's own handle.
+type Decoded = (u64, Result<Range<usize>, Status>, Option<Store>);
 
 impl Queries {
     pub fn new(groups: Vec<EncodedQueries>) -> Self {
@@ -29,7 +32,7 @@ impl Queries {
     }
 
     /// Decodes the next few in place of the last. False at the end.
-    pub fn advance(&mut self) -> Result<bool, Status> {
+    pub fn advance(&mut self, deeds: &Deeds, store: &Store) -> Result<bool, Status> {
         self.reads.clear();
         self.tags.clear();
         while self.reads.len().max(self.tags.len()) < TOGETHER
@@ -37,7 +40,12 @@ impl Queries {
         {
             if group.next_into(&mut self.query)? {
                 let reads = parse(self.query.reads.drain(..), &mut self.reads);
-                self.tags.push((self.query.tag, reads));
+                let (group, mut handle) = (self.query.group.take().map(Into::into), None);
+                let reads = reads.and_then(|at| {
+                    handle = deeds.aim(store, group, &mut self.reads[at.clone()])?;
+                    Ok(at)
+                });
+                self.tags.push((self.query.tag, reads, handle));
             } else {
                 self.groups.next();
             }
@@ -50,8 +58,10 @@ impl Queries {
         &self.reads[..self.reads.len().min(2 * TOGETHER)]
     }
 
-    /// Each one's tag and reads.
-    pub fn iter(&self) -> impl Iterator<Item = (u64, Result<&[Read], Status>)> {
-        self.tags.iter().map(|(tag, reads)| (*tag, reads.clone().map(|at| &self.reads[at])))
+    /// Each one's tag, reads and handle.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, Result<&[Read], Status>, Option<&Store>)> {
+        self.tags.iter().map(|(tag, reads, handle)| {
+            (*tag, reads.clone().map(|at| &self.reads[at]), handle.as_ref())
+        })
     }
 }

@@ -111,9 +111,10 @@ impl Service {
         self.metrics.reads.inc_by(count as u64);
         let capacity = SMALL_ANSWER.min(count * USUAL_REPLY);
         let (mut replies, mut queries) = (Replies::new(capacity), Queries::new(groups));
-        while queries.advance()? {
+        while queries.advance(&self.deeds, store)? {
             store.prefetch(queries.first_reads());
-            for (tag, parsed) in queries.iter() {
+            for (tag, parsed, handle) in queries.iter() {
+                let store = handle.unwrap_or(store);
                 consume_budget().await;
                 let (reads, found) = match parsed {
                     Ok(reads) if replies.repeat(tag, reads) => (reads, None),

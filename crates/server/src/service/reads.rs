@@ -52,9 +52,12 @@ impl Service {
         header: Option<pb::Header>,
         asked: Vec<pb::Read>,
     ) -> Result<pb::ReadResponse, Status> {
-        let (started, header, mut reads) = (Instant::now(), header.unwrap_or_default(), Vec::new());
+        let (started, mut header, mut reads) =
+            (Instant::now(), header.unwrap_or_default(), Vec::new());
+        let group = header.group.take().map(Into::into);
         parse(asked, &mut reads)?;
         let (service, store) = (self.clone(), self.for_reads(&header).await?);
+        let store = self.deeds.aim(&store, group, &mut reads)?.unwrap_or(store);
         self.metrics.reads.inc();
         // One get is less work than a change of thread.
         let is_quick = matches!(reads[..], [Read::Get { .. }]);
@@ -90,6 +93,10 @@ impl Service {
         header: &pb::Header,
     ) -> Result<Reads, Status> {
         match self.read_disk(store.clone(), reads.clone()).await {
+            // Another copy takes no stored keys, so the caller must go there itself.
+            Err(damage) if is_damage(&damage) && self.may_relay(header) && store.has_deed() => {
+                Err(Status::unavailable(damage.message()))
+            }
             Err(damage) if is_damage(&damage) && self.may_relay(header) => {
                 let ask = |mut copy: Copy, header| {
                     let request = pb::ReadRequest { header, reads: repeated(reads.to_vec()) };

@@ -149,6 +149,7 @@ impl Service {
             seen_seq: store.head().seq,
             generation: standing.generation,
             relayed: true,
+            group: None,
         }
     }
 

@@ -180,7 +180,8 @@ async fn unread_streams_share_one_bound_and_a_reader_gets_all_it_asks_for() {
     assert_eq!(try_join_all((0..40).map(|_| large())).await.unwrap(), [limits::VALUE_BYTES; 40]);
 
     let reads = vec![Read::Get { shard: 0, key: "large".into() }.into()];
-    let queries = (0..100).map(|tag| pb::Query { tag, reads: reads.clone() }).collect();
+    let queries =
+        (0..100).map(|tag| pb::Query { tag, reads: reads.clone(), group: None }).collect();
     let batch = Bytes::from(framed(&pb::ReadBatch { header: None, queries }.encode_to_vec()));
     let (channel, mut unread) = (rig.channel(), Vec::new());
     for _ in 0..16 {

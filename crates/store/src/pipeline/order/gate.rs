@@ -6,12 +6,13 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crate::pipeline::encoded::Encoded;
+use crate::format::entry::LoggedOp;
+use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::resolve::Stop;
 use crate::replica::Event;
 use crate::shared::Shared;
 use crate::space::{Headroom, Purpose, Room};
-use crate::{Cause, CommitError, ShardId};
+use crate::{Cause, CommitError, DEEDS_SHARD, ShardId};
 
 /// Once no put has been taken for this long, puts wait no more until one is. Deletes queue behind them.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -134,7 +135,9 @@ impl Gate {
         commit: &Encoded,
         is_expiry: bool,
     ) -> Result<(), Stop> {
-        let purpose = match (is_expiry, commit.has_puts) {
+        // A range can leave a full disk only if that takes its seal.
+        let adds_data = commit.has_puts && !(shared.info.is_pooled() && puts_only_deeds(commit));
+        let purpose = match (is_expiry, adds_data) {
             (true, _) => Purpose::Expiry,
             (false, true) => Purpose::Put,
             (false, false) => Purpose::Delete,
@@ -185,6 +188,13 @@ impl Gate {
         self.batches.push_back((limits.index, self.total));
         self.total = self.total + limits.spent;
     }
+}
+
+/// Whether `commit` changes the deeds' shard, and puts nothing in any other.
+fn puts_only_deeds(commit: &Encoded) -> bool {
+    let is_put = |op| matches!(op, Asked::Logged(LoggedOp::Put { .. }));
+    commit.shards().next() == Some(DEEDS_SHARD)
+        && commit.ops().all(|(shard, op)| shard == DEEDS_SHARD || !is_put(op))
 }
 
 /// A record is padded to whole blocks.

@@ -1,0 +1,180 @@
+//! How a group's keys are stored.
+//!
+//! A stored key is `COPY/` and a *stem*, then the caller's key. The stem is the position in 12 hex
+//! digits, the group, `/0`, the lane and `/`. In names, `Z` and any byte but a letter or a digit become
+//! `Z` and two hex digits. So no stem begins with another, and none has a pattern's `*`.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardroot_types::{Op, Scan, ShardId, limits};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Position, Positions};
+
+const ESCAPE: u8 = b'Z';
+const POSITION_DIGITS: usize = 12;
+const LONGEST_PREFIX: usize =
+    9 + POSITION_DIGITS + 3 * (limits::GROUP_BYTES + limits::LANE_BYTES) + 3;
+const _: () = assert!(LONGEST_PREFIX + limits::GROUP_KEY_BYTES <= limits::KEY_BYTES);
+
+/// One store's data for a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copy {
+    /// Its store has never given this to another, and it is above 0.
+    pub number: u32,
+    /// The first of its shards.
+    pub first_shard: ShardId,
+    /// How many it has.
+    pub shards: u32,
+}
+
+/// The pieces of a stored key.
+pub struct Stored<'a> {
+    /// All that follows the copy's number and its `/`.
+    pub portable: &'a [u8],
+    /// The start of that.
+    pub stem: &'a [u8],
+    /// Its group's.
+    pub position: Position,
+}
+
+impl Copy {
+    /// Its shards.
+    pub fn all_shards(&self) -> Range<ShardId> {
+        self.first_shard..self.first_shard + self.shards
+    }
+
+    /// The shard of the lane whose stem has `hash`.
+    pub fn shard_of(&self, hash: u64) -> ShardId {
+        self.first_shard + (hash % u64::from(self.shards)) as u32
+    }
+
+    /// Appends what all of its keys begin with.
+    pub fn put_prefix(&self, out: &mut Vec<u8>) {
+        put_hex(out, self.number.into(), self.number.max(1).ilog(16) as usize + 1);
+        out.push(b'/');
+    }
+
+    /// Its key for what is `portable` in another copy's.
+    pub fn key(&self, portable: &[u8]) -> Bytes {
+        let mut key = Vec::with_capacity(9 + portable.len());
+        self.put_prefix(&mut key);
+        key.extend_from_slice(portable);
+        key.into()
+    }
+
+    /// The keys in `shard` of the positions in `interval`.
+    pub fn span(&self, shard: ShardId, interval: Range<u64>) -> Scan {
+        // Names have only letters and digits, which all lie below this.
+        let above = format!("{}~", Position(interval.end - 1));
+        let first = Position(interval.start).to_string();
+        Scan::range(shard, self.key(first.as_bytes()), self.key(above.as_bytes()))
+    }
+
+    /// The pieces of `key`, if it is one of this copy's in `positions`.
+    pub fn holds<'a>(&self, key: &'a [u8], positions: &Positions) -> Option<Stored<'a>> {
+        let (number, stored) = split(key)?;
+        (number == self.number && positions.contains(stored.position)).then_some(stored)
+    }
+
+    /// What the keys of the group `name` begin with.
+    pub fn group_prefix(&self, name: &[u8]) -> Bytes {
+        let mut prefix = Vec::new();
+        self.put_prefix(&mut prefix);
+        put_group(&mut prefix, Position::of(name), name);
+        prefix.into()
+    }
+}
+
+/// Picks a lane's shard. Stored keys depend on it, so it may never change.
+pub fn hash(stem: &[u8]) -> u64 {
+    xxh3_64(stem)
+}
+
+/// Appends what the stems of the group `name` begin with.
+pub fn put_group(out: &mut Vec<u8>, position: Position, name: &[u8]) {
+    put_hex(out, position.0, POSITION_DIGITS);
+    put_name(out, name);
+    // The digit gives all lanes one shape in tables, the one with no name too.
+    out.extend_from_slice(b"/0");
+}
+
+/// Appends the rest of a stem.
+pub fn put_lane(out: &mut Vec<u8>, lane: &[u8]) {
+    put_name(out, lane);
+    out.push(b'/');
+}
+
+/// How many bytes of a stored key come before the caller's.
+pub fn prefix_len(key: &[u8]) -> usize {
+    ends_of_pieces(key).nth(2).unwrap_or(0)
+}
+
+/// The lane that a stored key is in.
+pub fn lane_of(key: &[u8]) -> Option<Vec<u8>> {
+    let mut ends = ends_of_pieces(key).skip(1);
+    let (mut spelled, mut lane) = (key.get(ends.next()? + 1..ends.next()? - 1)?, Vec::new());
+    while let Some(&byte) = spelled.split_off_first() {
+        lane.push(if byte == ESCAPE { hex(spelled.split_off(..2)?)? as u8 } else { byte });
+    }
+    Some(lane)
+}
+
+/// The copy's number in a stored key, and the rest.
+pub fn split(key: &[u8]) -> Option<(u32, Stored<'_>)> {
+    let mut ends = ends_of_pieces(key);
+    let (start, end) = (ends.next()?, ends.nth(1)?);
+    let (portable, stem) = (&key[start..], &key[start..end]);
+    let position = Position(hex(stem.get(..POSITION_DIGITS)?)?);
+    Some((hex(&key[..start - 1])?.try_into().ok()?, Stored { portable, stem, position }))
+}
+
+fn ends_of_pieces(key: &[u8]) -> impl Iterator<Item = usize> {
+    key.iter().enumerate().filter(|(_, byte)| **byte == b'/').map(|(at, _)| at + 1)
+}
+
+fn put_name(out: &mut Vec<u8>, name: &[u8]) {
+    for &byte in name {
+        if byte.is_ascii_alphanumeric() && byte != ESCAPE {
+            out.push(byte);
+        } else {
+            out.push(ESCAPE);
+            put_hex(out, byte.into(), 2);
+        }
+    }
+}
+
+fn put_hex(out: &mut Vec<u8>, number: u64, digits: usize) {
+    out.extend((0..digits).rev().map(|at| b"0123456789abcdef"[(number >> (4 * at)) as usize % 16]));
+}
+
+fn hex(digits: &[u8]) -> Option<u64> {
+    u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+}
+
+macro_rules! first_key {
+    ($op:expr) => {
+        match $op {
+            Op::Put { shard, key, .. }
+            | Op::PutAt { shard, key, .. }
+            | Op::Delete { shard, key }
+            | Op::Add { shard, key, .. }
+            | Op::Append { shard, prefix: key, .. }
+            | Op::DeleteRange { shard, start: key, .. }
+            | Op::Expire { shard, pattern: key, .. } => Some((shard, key)),
+            Op::SetRetention { .. } | Op::Backdate { .. } => None,
+        }
+    };
+}
+
+/// The shard of `op`, and the key that says which lane it changes.
+pub fn of_op(op: &Op) -> Option<(ShardId, &Bytes)> {
+    first_key!(op).map(|(shard, key)| (*shard, key))
+}
+
+/// The same, to change.
+pub fn of_op_mut(op: &mut Op) -> Option<(&mut ShardId, &mut Bytes)> {
+    first_key!(op)
+}

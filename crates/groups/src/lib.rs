@@ -1,0 +1,19 @@
+//! Groups: where their keys lie, and the rules by which they move between stores. It does no I/O.
+//!
+//! `docs/groups.md` has the words. These always hold:
+//!
+//! 1. At most one copy serves a position. A store checks a request's tenure when it orders the commit,
+//!    or at the read's own root. Routes are only hints.
+//! 2. Each step is one commit, conditional on the epoch and the versions that it read.
+//! 3. A move's target saves *taken* or *cancelled*, once, and only in the epoch that was booked.
+//! 4. A group's `seq`s rise across moves and recoveries.
+//! 5. The catalogue lists a store before it gets a copy, and until it has dropped or cancelled it.
+//! 6. A copy from an earlier epoch of its store does nothing until it is reconciled.
+
+pub mod keys;
+mod positions;
+pub mod records;
+mod request;
+
+pub use positions::{Position, Positions};
+pub use request::{Seat, Translator};

@@ -1,0 +1,299 @@
+//! Turns a group's request into one that a store can run.
+
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+use shardroot_types::retention::pattern;
+use shardroot_types::{
+    Commit, Condition, DEEDS_SHARD, Expect, Group, Op, Read, Scan, Scope, Seq, ShardId, limits,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Position;
+use crate::keys::{self, Copy};
+
+/// Keys are cut from buffers of this size.
+const ARENA_BYTES: usize = 8 << 10;
+
+/// A deed, as a node last saw it. The store checks it again with each request.
+#[derive(Clone, Debug)]
+pub struct Seat {
+    /// The deed's key.
+    pub deed: Bytes,
+    /// Its version.
+    pub tenure: Seq,
+    /// Where its keys lie.
+    pub copy: Copy,
+}
+
+/// Keeps its buffers from one request to the next.
+#[derive(Default)]
+pub struct Translator {
+    /// Each lane's stored prefix, one after another.
+    prefixes: Vec<u8>,
+    lanes: Vec<Lane>,
+    arena: BytesMut,
+    /// The size of the keys that it has made for this request.
+    spent: usize,
+}
+
+struct Lane {
+    prefix: Range<usize>,
+    hash: u64,
+    shard: ShardId,
+}
+
+impl Translator {
+    /// Makes a commit of `group`, which is at `position`, one of its `seat`. With no seat it becomes one
+    /// that the store refuses as moved, unless it has the receipt.
+    pub fn commit(
+        &mut self,
+        (group, position): (&Group, Position),
+        seat: Option<&Seat>,
+        commit: &mut Commit,
+    ) -> Result<(), String> {
+        let nowhere = Copy { number: 0, first_shard: DEEDS_SHARD, shards: 1 };
+        let copy = seat.map_or(nowhere, |seat| seat.copy);
+        self.begin(group, position, copy)?;
+        let mut digest = Digest(commit.skip_unchanged.into());
+        for Condition { shard, key, expect } in &mut commit.conditions {
+            let (tag, number, value) = match expect {
+                Expect::Absent => (1, 0, &[][..]),
+                Expect::Present => (2, 0, &[][..]),
+                Expect::Version(version) => (3, *version, &[][..]),
+                Expect::Value(value) => (4, 0, &value[..]),
+                Expect::Tenure(_) => return Err("a group's tenure goes beside its name".into()),
+            };
+            digest.add(tag, self.lane(*shard)?, number, key, value);
+            self.place(shard, key, 0)?;
+        }
+        commit.ops.iter_mut().try_for_each(|op| self.op(op, &mut digest))?;
+
+        if let Some(id) = &mut commit.id {
+            // `born` speaks of one store's fence, so such an identity means nothing in another.
+            let copy = if id.born.is_some() { Scope::STAYS } else { copy.number };
+            id.scope = Some(Scope { copy, digest: digest.0.to_le_bytes() });
+        }
+        let (key, tenure) = match seat {
+            Some(seat) => (seat.deed.clone(), seat.tenure),
+            None => {
+                commit.id.take_if(|id| id.born.is_none());
+                commit.conditions.clear();
+                commit.ops.clear();
+                (format!("of {position}").into(), group.tenure)
+            }
+        };
+        let expect = Expect::Tenure(tenure);
+        commit.conditions.push(Condition { shard: DEEDS_SHARD, key, expect });
+        Ok(())
+    }
+
+    /// Makes `reads` of `group` reads of `copy`. The keys in their answers then have a
+    /// [prefix](keys::prefix_len).
+    pub fn reads(
+        &mut self,
+        (group, position): (&Group, Position),
+        copy: Copy,
+        reads: &mut [Read],
+    ) -> Result<(), String> {
+        self.begin(group, position, copy)?;
+        reads.iter_mut().try_for_each(|read| match read {
+            Read::Get { shard, key } => self.place(shard, key, 0),
+            Read::Scan(Scan { shard, start, end, .. }) => self.place_range(shard, start, end),
+        })
+    }
+
+    fn begin(&mut self, group: &Group, position: Position, copy: Copy) -> Result<(), String> {
+        group.check()?;
+        let Self { prefixes, lanes, spent, .. } = self;
+        prefixes.clear();
+        lanes.clear();
+        *spent = 0;
+        copy.put_prefix(prefixes);
+        let stem = prefixes.len();
+        keys::put_group(prefixes, position, &group.name);
+        let common = ..prefixes.len();
+        for name in [&Bytes::new()].into_iter().chain(&group.lanes) {
+            let start = prefixes.len();
+            prefixes.extend_from_within(common);
+            keys::put_lane(prefixes, name);
+            let hash = keys::hash(&prefixes[start + stem..]);
+            lanes.push(Lane { prefix: start..prefixes.len(), hash, shard: copy.shard_of(hash) });
+            check_total(prefixes.len())?;
+        }
+        Ok(())
+    }
+
+    fn op(&mut self, op: &mut Op, digest: &mut Digest) -> Result<(), String> {
+        let (tag, number, value, digits) = match &*op {
+            Op::Put { value, .. } => (5, 0, &value[..], 0),
+            Op::Delete { .. } => (6, 0, &[][..], 0),
+            Op::DeleteRange { end, before_seq, .. } => {
+                let (tag, end) = end.as_ref().map_or((8, &[][..]), |end| (7, end));
+                (tag, before_seq.unwrap_or(Seq::MAX), end, 0)
+            }
+            Op::Add { by, .. } => (9, by.cast_unsigned(), &[][..], 0),
+            Op::Append { value, .. } => (10, 0, &value[..], shardroot_types::commit::NUMBER_DIGITS),
+            Op::Expire { pattern, before_seq, .. } => {
+                pattern::check(pattern)?;
+                (11, *before_seq, &[][..], 0)
+            }
+            Op::PutAt { .. } => return Err("a group takes no put_at: send a put".into()),
+            Op::SetRetention { .. } | Op::Backdate { .. } => {
+                return Err("a group has no retention rules or backdates yet: use `expire`".into());
+            }
+        };
+        let (lane, key) = keys::of_op(op).expect("it changes keys");
+        digest.add(tag, self.lane(lane)?, number, key, value);
+        if let Op::DeleteRange { shard, start, end, .. } = op {
+            return self.place_range(shard, start, end);
+        }
+        let (shard, key) = keys::of_op_mut(op).expect("it changes keys");
+        self.place(shard, key, digits)
+    }
+
+    fn lane(&self, number: ShardId) -> Result<&Lane, String> {
+        self.lanes.get(number as usize).ok_or_else(|| {
+            format!("lane {number} is out of range: the group lists {}", self.lanes.len() - 1)
+        })
+    }
+
+    /// Replaces a lane's number and a caller's key, which is to grow by `digits`.
+    fn place(&mut self, shard: &mut ShardId, key: &mut Bytes, digits: usize) -> Result<(), String> {
+        check_key(key.len() + digits)?;
+        (*shard, *key) = self.stored(*shard, Some(key))?;
+        Ok(())
+    }
+
+    /// The bound just above the longest key is one byte longer.
+    fn place_range(
+        &mut self,
+        shard: &mut ShardId,
+        start: &mut Bytes,
+        end: &mut Option<Bytes>,
+    ) -> Result<(), String> {
+        check_key(end.as_ref().map_or(0, |end| end.len().saturating_sub(1)))?;
+        *end = Some(self.stored(*shard, end.as_deref())?.1);
+        self.place(shard, start, 0)
+    }
+
+    /// Where `key` lies, or with none the bound above all of the lane's keys.
+    fn stored(&mut self, lane: ShardId, key: Option<&[u8]>) -> Result<(ShardId, Bytes), String> {
+        let Lane { prefix, shard, .. } = self.lane(lane)?;
+        let (shard, prefix) = (*shard, &self.prefixes[prefix.clone()]);
+        let (prefix, key) =
+            key.map_or((&prefix[..prefix.len() - 1], &b"0"[..]), |key| (prefix, key));
+        let length = prefix.len() + key.len();
+        self.spent += length;
+        check_total(self.spent)?;
+        if self.arena.capacity() < length {
+            self.arena = BytesMut::with_capacity(length.max(ARENA_BYTES));
+        }
+        self.arena.extend_from_slice(prefix);
+        self.arena.extend_from_slice(key);
+        Ok((shard, self.arena.split().freeze()))
+    }
+}
+
+/// Covers a commit as its caller meant it, whatever copy has it and however its lanes are numbered.
+/// Digests are stored, so this may never change.
+struct Digest(u64);
+
+impl Digest {
+    fn add(&mut self, tag: u64, lane: &Lane, number: u64, key: &[u8], value: &[u8]) {
+        let head = [tag, lane.hash, number].map(u64::to_le_bytes);
+        let strings = [head.as_flattened(), key, value];
+        self.0 = strings.iter().fold(self.0, |seed, string| xxh3_64_with_seed(string, seed));
+    }
+}
+
+fn check_key(length: usize) -> Result<(), String> {
+    let most = limits::GROUP_KEY_BYTES;
+    if length > most {
+        return Err(format!("key too large: {length} bytes, and the limit in a group is {most}"));
+    }
+    Ok(())
+}
+
+fn check_total(bytes: usize) -> Result<(), String> {
+    let most = limits::COMMIT_BYTES;
+    if bytes > most {
+        return Err(format!("request too large: with their lanes, its keys pass {most} bytes"));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_types::Identity;
+
+    use super::*;
+
+    fn seat(number: u32, shards: u32) -> Seat {
+        Seat { deed: "d".into(), tenure: 7, copy: Copy { number, first_shard: 1, shards } }
+    }
+
+    /// All groups get one position, as if their names collided.
+    fn translated(group: &Group, seat: &Seat, mut commit: Commit) -> Result<Commit, String> {
+        Translator::default().commit((group, Position(5)), Some(seat), &mut commit).map(|()| commit)
+    }
+
+    #[test]
+    fn no_lane_reaches_the_keys_of_another_whatever_their_names() {
+        let alphabet = [&b"a"[..], b"/", b"0", b"Z", b"Z2f", b"*", b"\xff", b"\0", b"/0"];
+        let pairs = alphabet.iter().flat_map(|a| alphabet.map(|b| [*a, b].concat()));
+        let names = std::collections::BTreeSet::from_iter(
+            pairs.chain(alphabet.map(Vec::from)).map(Bytes::from),
+        );
+        let mut spans = Vec::new();
+        for name in &names {
+            for lane in names.iter().cloned().chain([Bytes::new()]) {
+                let mut group = Group::new(name.clone());
+                let shard = group.lane(lane.clone());
+                let all = Op::DeleteRange { shard, start: "".into(), end: None, before_seq: None };
+                let commit = Commit::new().op(all).put(shard, vec![0xff; 9], "");
+                let ops = translated(&group, &seat(1, 1), commit).unwrap().ops;
+                let [Op::DeleteRange { start, end: Some(end), .. }, Op::Put { key, .. }] = &ops[..]
+                else {
+                    panic!("{ops:?}")
+                };
+                assert!(start < key && key < end && !start.contains(&pattern::STAR));
+                assert_eq!(key[keys::prefix_len(key)..], [0xff; 9]);
+                assert_eq!(keys::lane_of(key).unwrap(), lane);
+                spans.push((start.clone(), end.clone()));
+            }
+        }
+        spans.sort();
+        assert!(spans.windows(2).all(|pair| pair[0].1 <= pair[1].0));
+    }
+
+    #[test]
+    fn a_digest_is_the_same_in_any_copy_and_differs_between_groups_and_lanes() {
+        let digest = |name, lanes: &[&'static str], seat: Seat| {
+            let mut group = Group::new(name);
+            let last = lanes.iter().map(|&it| group.lane(it)).collect::<Vec<_>>().pop().unwrap();
+            let commit = Commit { id: Some(Identity::new("c", 1)), ..Commit::new() };
+            let commit = translated(&group, &seat, commit.add(last, "n", 1)).unwrap();
+            commit.id.unwrap().scope.unwrap().digest
+        };
+        let first = digest("g", &["x"], seat(1, 1));
+        assert_eq!(first, digest("g", &["y", "x"], seat(300, 16)));
+        assert_ne!(first, digest("h", &["x"], seat(1, 1)));
+        assert_ne!(first, digest("g", &["y"], seat(1, 1)));
+    }
+
+    #[test]
+    fn the_longest_names_and_key_fit_in_any_copy_and_no_longer_ones() {
+        let check = |name: usize, lane: usize, key: usize| {
+            let mut group = Group::new(vec![0; name]);
+            let commit = Commit::new().put(group.lane(vec![0; lane]), vec![0; key], "");
+            translated(&group, &seat(u32::MAX, 1), commit).map(|it| it.validate(2).unwrap()).is_ok()
+        };
+        assert!(check(64, 255, 3072));
+        assert!(
+            ![(0, 1, 1), (65, 1, 1), (1, 256, 1), (1, 1, 3073)]
+                .iter()
+                .any(|it| check(it.0, it.1, it.2))
+        );
+    }
+}

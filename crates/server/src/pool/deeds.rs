@@ -1,0 +1,144 @@
+//! The deeds that this node last saw, by which it places a group's request.
+//!
+//! They may be out of date, since the store checks the tenure again. They are read before a request
+//! is placed, so they lack none that its caller has seen.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use rangemap::RangeMap;
+use shardroot_groups::records::{Site, Survey};
+use shardroot_groups::{Position, Seat, Translator, keys};
+use shardroot_store::{
+    Answer, Commit, CommitError, Deed, Error, Group, Read, Reads, Result, Store,
+};
+use shardroot_wire::status_of;
+use tonic::Status;
+
+use crate::service::blocking;
+
+const PLAIN: &str = "this partition is plain, and holds no groups: name a shard, or use a \
+                     partition that was made with --groups";
+const POOLED: &str = "this partition holds groups, so its shards have no numbers: name a group";
+
+thread_local! {
+    static TRANSLATOR: RefCell<Translator> = RefCell::default();
+}
+
+#[derive(Default)]
+pub(crate) struct Deeds(RwLock<Option<Arc<View>>>);
+
+/// A store's deeds at one root.
+pub(crate) struct View {
+    pub survey: Survey,
+    /// Indexes `seats`.
+    positions: RangeMap<u64, usize>,
+    seats: Vec<(Seat, Arc<Deed>)>,
+}
+
+/// The same for the commits of one message. A plain store has none.
+pub(crate) struct Placer(Option<Arc<View>>);
+
+impl Deeds {
+    /// Those of a pooled `store`, at its latest root.
+    pub async fn refresh(&self, store: &Store, partition: u32) -> Result<Arc<View>, Status> {
+        let site = Site { partition, origin: store.info().into() };
+        let seq = store.head().seq.min(store.deeds_changed());
+        let is_current = |view: &Arc<View>| view.survey.site == site && view.survey.seq >= seq;
+        if let Some(view) = self.0.read().clone().filter(is_current) {
+            return Ok(view);
+        }
+        let (scan, reader) = ([Read::Scan(Survey::scan())], store.clone());
+        let found = match store.read_cached(&scan).map_err(status_of)? {
+            Some(found) => found,
+            None => blocking(move || reader.read(&scan)).await?,
+        };
+        let view = Arc::new(View::new(site, &found).map_err(status_of)?);
+        let mut held = self.0.write();
+        held.take_if(|held| held.survey.site != site || held.survey.seq < view.survey.seq);
+        Ok(held.get_or_insert(view).clone())
+    }
+
+    /// Call it after [`refresh`](Self::refresh), and as late as may be.
+    pub fn placer(&self, store: &Store) -> Placer {
+        Placer(self.last(store))
+    }
+
+    /// Places `reads`. Those of a group get the handle to make them with.
+    pub fn aim(
+        &self,
+        store: &Store,
+        group: Option<Group>,
+        reads: &mut [Read],
+    ) -> Result<Option<Store>, Status> {
+        let Some(group) = group else {
+            return if reads.is_empty() { Ok(None) } else { check_plain(store).map(|()| None) };
+        };
+        let view = self.last(store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
+        let (position, (seat, deed)) = view.seat(&group).map_err(status_of)?;
+        TRANSLATOR
+            .with_borrow_mut(|it| it.reads((&group, position), seat.copy, reads))
+            .map_err(Status::invalid_argument)?;
+        Ok(Some(store.clone().under_deed(deed.clone())))
+    }
+
+    fn last(&self, store: &Store) -> Option<Arc<View>> {
+        store.info().is_pooled().then(|| self.0.read().clone().expect("the caller refreshed it"))
+    }
+}
+
+impl View {
+    fn new(site: Site, Reads { head, answers }: &Reads) -> Result<Self> {
+        let [Answer::Page(page)] = &answers[..] else { unreachable!("a scan gives a page") };
+        let survey = Survey::new(site, head.seq, &page.entries)?;
+        let (mut positions, mut seats) = (RangeMap::new(), Vec::new());
+        for deed in survey.deeds() {
+            positions.extend(deed.value.positions.intervals().map(|it| (it, seats.len())));
+            let seat = deed.seat();
+            let checked = Deed::new(seat.deed.clone(), seat.tenure).trimming(keys::prefix_len);
+            seats.push((seat, Arc::new(checked)));
+        }
+        Ok(Self { survey, positions, seats })
+    }
+
+    /// Where `group` is, unless its name is wrong or it has moved.
+    pub fn seat(&self, group: &Group) -> Result<(Position, &(Seat, Arc<Deed>))> {
+        group.check().map_err(Error::Invalid)?;
+        let position = Position::of(&group.name);
+        let seat = self.find(group, position).ok_or_else(|| {
+            let name = group.name.escape_ascii();
+            Error::Moved(format!("group \"{name}\" is not served here so: find the new route"))
+        })?;
+        Ok((position, seat))
+    }
+
+    fn find(&self, group: &Group, position: Position) -> Option<&(Seat, Arc<Deed>)> {
+        let found = &self.seats[*self.positions.get(&position.0)?];
+        [0, found.0.tenure].contains(&group.tenure).then_some(found)
+    }
+}
+
+impl Placer {
+    /// Makes `commit` one that the store can run.
+    pub fn place(&self, commit: &mut Commit) -> Result<(), CommitError> {
+        let placed = match (&self.0, commit.group.take()) {
+            (None, None) => Ok(()),
+            (Some(_), None) if commit.ops.is_empty() && commit.conditions.is_empty() => Ok(()),
+            (Some(_), None) => Err(POOLED.into()),
+            (None, Some(_)) => Err(PLAIN.into()),
+            (Some(view), Some(group)) => {
+                let position = Position::of(&group.name);
+                let seat = view.find(&group, position).map(|(seat, _)| seat);
+                TRANSLATOR.with_borrow_mut(|it| it.commit((&group, position), seat, commit))
+            }
+        };
+        placed.map_err(CommitError::Invalid)
+    }
+}
+
+/// Refuses a request by shard, or about a whole store, if that holds groups. It would show keys that
+/// have left or have yet to arrive, and the `seq`s and ages of other stores.
+pub(crate) fn check_plain(store: &Store) -> Result<(), Status> {
+    if store.info().is_pooled() { Err(Status::invalid_argument(POOLED)) } else { Ok(()) }
+}

@@ -1,0 +1,76 @@
+//! Requests that name a group and its lanes, and leave partitions and shards to the cluster.
+
+use bytes::Bytes;
+
+use crate::{Commit, Info, Seq, ShardId, limits};
+
+/// What the id of a pooled store begins with. So every replica, backup and observer knows its kind
+/// without a read, and no commit can change it.
+const POOLED: u128 = 0x6772_6f75_7073;
+const POOLED_SHIFT: u32 = 80;
+
+/// A tenant, and the lanes of it that one request uses. Where such a request would name a shard, it
+/// has the number that [`lane`](Self::lane) gave, or 0 for the lane with no name.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Group {
+    /// 1 to 64 bytes.
+    pub name: Bytes,
+    /// The names of lanes 1, 2 and so on.
+    pub lanes: Vec<Bytes>,
+    /// The request is refused as moved under any other. 0 allows any. The client sets it.
+    pub tenure: Seq,
+}
+
+impl Group {
+    /// The group called `name`.
+    pub fn new(name: impl Into<Bytes>) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+
+    /// The number that stands for the lane `name` in this group's request.
+    pub fn lane(&mut self, name: impl Into<Bytes>) -> ShardId {
+        /// A lane may have two numbers, so a long list need not be searched.
+        const SEARCHED: usize = 16;
+        let name = name.into();
+        if name.is_empty() {
+            return 0;
+        }
+        let back = self.lanes.iter().rev().take(SEARCHED).position(|known| *known == name);
+        self.lanes.extend(back.is_none().then_some(name));
+        (self.lanes.len() - back.unwrap_or(0)) as ShardId
+    }
+
+    /// Checks the names against the [`limits`].
+    pub fn check(&self) -> Result<(), String> {
+        let (length, most) = (self.name.len(), limits::GROUP_BYTES);
+        if !(1..=most).contains(&length) {
+            return Err(format!("a group's name has 1 to {most} bytes, not {length}"));
+        }
+        match self.lanes.iter().map(Bytes::len).find(|&length| length > limits::LANE_BYTES) {
+            Some(length) => Err(format!(
+                "lane name too large: {length} bytes, and the limit is {}",
+                limits::LANE_BYTES
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Commit {
+    /// Makes it a commit of `group`, whose shards are the numbers of lanes.
+    pub fn in_group(self, group: Group) -> Self {
+        Self { group: Some(group.into()), ..self }
+    }
+}
+
+impl Info {
+    /// Whether the store holds groups. Callers cannot then use its shards by number.
+    pub fn is_pooled(&self) -> bool {
+        self.id >> POOLED_SHIFT == POOLED
+    }
+
+    /// The same for a new store that is to hold groups.
+    pub fn pooled(self) -> Self {
+        Self { id: POOLED << POOLED_SHIFT | self.id & ((1 << POOLED_SHIFT) - 1), ..self }
+    }
+}
