@@ -39,7 +39,9 @@ impl Pacer<'_> {
     /// a millisecond or so.
     pub fn step(&self, bytes: u64) {
         self.bytes.set(self.bytes.get() + bytes);
-        if self.bytes.get() >= SLICE_BYTES || self.cpu() >= SLICE_CPU {
+        // The thread's own clock takes a system call, and cannot have gone further than the other.
+        let may_be_over = self.shared.now().saturating_sub(self.began.get().0) >= SLICE_CPU;
+        if self.bytes.get() >= SLICE_BYTES || (may_be_over && self.cpu() >= SLICE_CPU) {
             self.rest();
         }
     }
