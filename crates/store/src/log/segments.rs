@@ -21,6 +21,8 @@ use crate::format::{Dir, Name};
 
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
+/// How much larger than an earlier one a segment is made, while the load rises.
+const GROWTH: u64 = 4;
 /// Above this many bytes a second, writing a segment twice costs more than its syncs save.
 const PREWRITE_RATE: u64 = 64 << 20;
 /// Pages are dropped from the cache this many bytes at a time, which is a whole large folio.
@@ -139,7 +141,7 @@ impl Segments {
             return Ok(());
         }
         // The log has outrun its spares, so the next must last longer.
-        let size = self.name(number).map_or(SMALL, |last| 4 * last.segment_size());
+        let size = self.name(number).map_or(SMALL, |last| GROWTH * last.segment_size());
         self.is_awaited.store(true, Ordering::Relaxed);
         let made = self.extend(number + 1, size, || false);
         self.is_awaited.store(false, Ordering::Relaxed);
@@ -156,6 +158,9 @@ impl Segments {
     ) -> Result<()> {
         let size = bytes_per_second.min(self.largest).next_power_of_two() * 2;
         let pays = bytes_per_second < PREWRITE_RATE && self.files.disk().may_have_journal();
+        // The zeros must be written while the one in use lasts. A larger one would be mostly a hole.
+        let in_use = self.name(current).filter(|_| pays).map(Name::segment_size);
+        let size = in_use.map_or(size, |in_use| size.min(GROWTH * in_use));
         self.extend(current + SPARES, size.max(SMALL), || pays && has_time())
     }
 

@@ -13,7 +13,7 @@ use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::io::{Errno, Result, retry_on_intr};
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, recvmsg, send,
 };
@@ -130,18 +130,19 @@ fn hold_lock(dir: BorrowedFd<'_>) -> Result<OwnedFd> {
     super::lock_byte(file.as_fd(), libc::F_RDLCK).map(|()| file)
 }
 
-/// The addresses of all the slots, side by side so that they share page tables.
+/// The addresses of all the slots, side by side so that they share page tables. They stay free,
+/// since nothing else in this process maps anything.
 struct Windows(*mut u8);
 
 impl Windows {
-    const BLANK: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
-
     fn reserve() -> Result<Self> {
         let len = SLOTS as usize * WINDOW as usize;
         // SAFETY: the kernel chooses addresses that are free.
-        Ok(Self(
-            unsafe { mmap_anonymous(null_mut(), len, ProtFlags::empty(), Self::BLANK) }?.cast(),
-        ))
+        unsafe {
+            let start = mmap_anonymous(null_mut(), len, ProtFlags::empty(), MapFlags::PRIVATE)?;
+            // To cut each window out of a larger mapping would cost half as much again.
+            munmap(start, len).map(|()| Self(start.cast()))
+        }
     }
 
     fn place(&self, slot: u32, at: u16) -> *mut u8 {
@@ -162,9 +163,8 @@ impl Windows {
     }
 
     fn unmap(&self, slot: u32) -> Result<()> {
-        let (start, flags) = (self.place(slot, 0).cast(), Self::BLANK | MapFlags::FIXED);
         // SAFETY: as in `map`.
-        unsafe { mmap_anonymous(start, WINDOW as usize, ProtFlags::empty(), flags) }.map(drop)
+        unsafe { munmap(self.place(slot, 0).cast(), WINDOW as usize) }
     }
 
     fn copy(&self, slot: u32, at: u16, witness: Option<u16>, bytes: &[u8]) -> Result<()> {

@@ -32,7 +32,7 @@ use super::watch::Disturbance;
 use super::{Handle, PAGE};
 
 /// A helper is started once it has been asked for this many times.
-const ASKS_TO_START: u32 = 32;
+const ASKS_TO_START: u32 = 8;
 /// A helper that has had no work for between one and two of these is ended.
 const IDLE: Duration = Duration::from_secs(1);
 /// The pause after a helper that could not be started, or that failed in its first `IDLE`.
