@@ -15,12 +15,7 @@ use shardroot_store::layout::Layout;
 use shardroot_store::tree::{TableMeta, TableSet};
 use shardroot_store::{Options, Store};
 
-use crate::model::{Ids, Model};
-
-/// A node with 11 billion keys on 8 GiB merges all of a shard's tiers once its newer runs have from
-/// 30 to 50% of it. A template has too few keys to do so by itself. With more than this share, a
-/// forged store would begin with such merges due.
-const MOST_ABOVE_OLDEST: f64 = 0.29;
+use crate::model::Model;
 
 /// How to grow a shard.
 pub struct Growth {
@@ -77,12 +72,6 @@ impl Growth {
                     fs::hard_link(live.join(table.name(0).path()), moment.file(table))?;
                 }
                 moments.push(moment.clone());
-            }
-            let oldest = moment.tables.runs().last().map_or(0, |run| run.bytes());
-            let is_top_heavy =
-                (oldest as f64) < (1.0 - MOST_ABOVE_OLDEST) * moment.tables.bytes() as f64;
-            if model.ids == Ids::Counted && is_top_heavy {
-                store.compact(None)?;
             }
         }
         store.close()?;

@@ -50,7 +50,7 @@ pub struct Damage {
 
 /// One file to check.
 enum Task {
-    Table(ShardId, TableMeta),
+    Table(ShardId, Box<TableMeta>),
     Log(ShardId, LogFile),
     Segment(Name),
 }
@@ -195,7 +195,7 @@ fn all_tasks(snapshot: &Snapshot) -> Result<Vec<Task>> {
 
 fn shard_tasks(snapshot: &Snapshot, shard: ShardId) -> impl Iterator<Item = Task> {
     let state = snapshot.catalog().shard(shard);
-    let tables = state.tables.tables().map(move |table| Task::Table(shard, table.clone()));
+    let tables = state.tables.tables().map(move |table| Task::Table(shard, table.clone().into()));
     tables.chain(state.logs.iter().map(move |&log| Task::Log(shard, log)))
 }
 

@@ -4,20 +4,18 @@
 //! table notes that *band* for each shape of key. The bands of different runs are disjoint, and a
 //! key lies in one.
 //!
-//! Any other key is a *stray*: a counter, a late edit, an import. Only strays need a filter, and
-//! theirs is small enough to stay in memory. Keys that follow no such plan are all strays.
-//!
-//! That filter also has [marks](Mark) of prefixes, with which a scan passes over a table that has
-//! nothing for it: one that is later than its range, or so small that most conversations are not in it.
+//! Ids that count within their owner are found by the [directory](super::directory). Any other key
+//! is a *stray*: a counter, a late edit, an import. Only strays need a filter, and theirs is small
+//! enough to stay in memory. Keys that follow no plan are all strays.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use xorf::{Filter, Xor8};
-
-use super::forms::{Digits, Forms, Id, Prefix, SHAPES, Shape, digits, learn};
-use super::{Span, TableMeta, key_hash};
+use super::TableMeta;
+use super::forms::{Digits, Forms, Id, SHAPES, Shape, learn};
+use super::shapes::ShapeSet;
 use crate::Map;
 use crate::prefetch::prefetch;
 
@@ -45,21 +43,9 @@ pub(super) enum Fit {
     Above,
     /// In its band, so it is here if anywhere but among the strays of newer runs.
     Within,
-    /// The table has it as a stray or not at all.
-    Stray,
+    /// The table has it in a stretch, as a stray, or not at all.
+    Outside,
 }
-
-/// What a filter notes of a prefix whose shape has ids in older runs.
-#[derive(Clone, Copy)]
-enum Mark {
-    /// An id within the band follows it. Only a sparse table notes this.
-    Id = 1,
-    /// Anything else follows it.
-    Other = 2,
-}
-
-/// The marks of which a filter has at least one, if its partition has any key of some span.
-pub(super) struct Marks([u64; 2]);
 
 /// What a new table must know of its shard.
 #[derive(Default)]
@@ -68,33 +54,21 @@ pub struct Backdrop {
     pub forms: Forms,
     /// The highest id of each shape in older runs.
     highest: Map<Shape, Digits>,
+    shapes: ShapeSet,
 }
 
 /// The bands of the table that is being written.
 pub(super) struct Builder<'a> {
     backdrop: &'a Backdrop,
-    is_sparse: bool,
     bands: Vec<Band>,
 }
 
-impl Mark {
-    fn of(self, prefix: &[u8]) -> u64 {
-        key_hash(prefix) ^ self as u64
-    }
-}
-
-impl Marks {
-    pub fn are_in(&self, filter: &Xor8) -> bool {
-        self.0.iter().any(|mark| filter.contains(mark))
-    }
-}
-
 impl Band {
-    fn fit(&self, id: &Id) -> Fit {
-        match self.after {
-            _ if id.digits > self.last => Fit::Above,
-            Some(after) if id.digits > after => Fit::Within,
-            _ => Fit::Stray,
+    fn fit(&self, id: &Digits) -> Fit {
+        match &self.after {
+            _ if *id > self.last => Fit::Above,
+            Some(after) if id > after => Fit::Within,
+            _ => Fit::Outside,
         }
     }
 }
@@ -104,25 +78,38 @@ impl Bands {
         prefetch(&*self.list);
     }
 
-    /// Where `key` lies. `known` is its id by the default forms, which most tables have.
-    pub(super) fn fit(&self, key: &[u8], known: Option<&Id>) -> Fit {
-        let fit = |id: &Id| Some(self.of(id.prefix.shape)?.fit(id));
-        let found = match self.forms == Forms::default() {
-            true => known.and_then(fit),
-            false => self.forms.id(key).as_ref().and_then(fit),
-        };
-        found.unwrap_or(Fit::Stray)
+    /// Where a key lies whose `id` is by these forms.
+    pub(super) fn fit(&self, id: &Id) -> Fit {
+        self.of(id.prefix.shape).map_or(Fit::Outside, |band| band.fit(&id.digits))
     }
 
-    /// `None` if marks cannot rule `span` out.
-    pub(super) fn marks(&self, span: &Span, is_sparse: bool) -> Option<Marks> {
-        let shared = span.prefix();
-        let Prefix { len, shape } = self.forms.owner(shared)?;
-        let (after, prefix) = (self.of(shape)?.after?, &shared[..len]);
-        let is_earlier =
-            span.end.key()?.strip_prefix(prefix).is_some_and(|end| digits(end) <= after);
-        let second = if is_earlier { Mark::Other } else { is_sparse.then_some(Mark::Id)? };
-        Some(Marks([Mark::Other, second].map(|mark| mark.of(prefix))))
+    /// The shapes that have one.
+    pub(super) fn shapes(&self) -> impl Iterator<Item = Shape> {
+        self.list.iter().map(|band| band.shape)
+    }
+
+    /// What the band of `shape` lies above.
+    pub(super) fn after(&self, shape: Shape) -> Option<Digits> {
+        self.of(shape)?.after
+    }
+
+    /// The highest id of `shape`.
+    pub(super) fn last(&self, shape: Shape) -> Option<Digits> {
+        Some(self.of(shape)?.last)
+    }
+
+    /// Bands that take in these and the `others`, if their forms are the same.
+    pub(super) fn with(&self, others: &Self) -> Option<Self> {
+        let mut list = self.list.to_vec();
+        for &other in &*others.list {
+            match list.iter_mut().find(|band| band.shape == other.shape) {
+                Some(it) => {
+                    (it.after, it.last) = (it.after.min(other.after), it.last.max(other.last))
+                }
+                None => list.push(other),
+            }
+        }
+        (self.forms == others.forms).then(|| Self { forms: self.forms, list: list.into() })
     }
 
     fn of(&self, shape: Shape) -> Option<&Band> {
@@ -138,7 +125,19 @@ impl Backdrop {
             let last = highest.entry(band.shape).or_default();
             *last = band.last.max(*last);
         }
-        Self { forms, highest }
+        let mut shapes = ShapeSet::default();
+        highest.keys().for_each(|&shape| shapes.add(shape));
+        Self { forms, highest, shapes }
+    }
+
+    /// Whether older runs have ids of that `shape`.
+    pub(super) fn has(&self, shape: Shape) -> bool {
+        self.shapes.has(shape)
+    }
+
+    /// Those shapes, in an order that does not vary.
+    pub(super) fn shapes(&self) -> impl Iterator<Item = Shape> {
+        BTreeSet::from_iter(self.highest.keys().copied()).into_iter()
     }
 
     /// Takes other forms, if they suit keys like those of `sample` far better.
@@ -148,38 +147,29 @@ impl Backdrop {
 }
 
 impl<'a> Builder<'a> {
-    pub fn new(backdrop: &'a Backdrop, is_sparse: bool) -> Self {
-        Self { backdrop, is_sparse, bands: Vec::new() }
+    pub fn new(backdrop: &'a Backdrop) -> Self {
+        Self { backdrop, bands: Vec::new() }
     }
 
-    /// Takes in `key`, and says where it will lie in the finished bands. It sets the key's
-    /// `prefixes`, and adds their `marks`.
-    pub fn add(&mut self, key: &[u8], prefixes: &mut Vec<Prefix>, marks: &mut Vec<u64>) -> Fit {
-        let Backdrop { forms, highest } = self.backdrop;
-        let id = forms.split(key, prefixes);
-        let fit = id.map_or(Fit::Stray, |id| self.widen(id));
-        let within = id.filter(|_| fit == Fit::Within).map(|id| id.prefix);
-        for &prefix in &*prefixes {
-            let mark = match within == Some(prefix) {
-                true => self.is_sparse.then_some(Mark::Id),
-                false => highest.contains_key(&prefix.shape).then_some(Mark::Other),
-            };
-            marks.extend(mark.map(|mark| mark.of(&key[..prefix.len])));
+    /// Takes in what follows a prefix of that `shape`, and says where it will lie in the finished
+    /// bands, unless its shape gets none. If it is more than an id, the rest is kept out of them.
+    pub fn add(&mut self, shape: Shape, id: Digits, is_id_alone: bool) -> Option<Fit> {
+        let at = self.bands.iter().position(|band| band.shape == shape).or_else(|| {
+            let is_formed = || self.backdrop.forms.shapes().any(|formed| formed == shape);
+            (self.bands.len() < SHAPES || is_formed()).then(|| {
+                let after = self.backdrop.highest.get(&shape).copied();
+                self.bands.push(Band { shape, after, last: id });
+                self.bands.len() - 1
+            })
+        })?;
+        let mut highest = id;
+        if !is_id_alone {
+            let rest = highest.iter_mut().skip_while(|byte| byte.is_ascii_alphanumeric());
+            rest.for_each(|byte| *byte = u8::MAX);
         }
-        fit
-    }
-
-    fn widen(&mut self, id @ Id { prefix: Prefix { shape, .. }, digits }: Id) -> Fit {
-        let known = self.bands.iter().position(|band| band.shape == shape);
-        let is_formed = || self.backdrop.forms.shapes().any(|formed| formed == shape);
-        if known.is_none() && (self.bands.len() < SHAPES || is_formed()) {
-            let after = self.backdrop.highest.get(&shape).copied();
-            self.bands.push(Band { shape, after, last: digits });
-        }
-        self.bands.iter_mut().find(|band| band.shape == shape).map_or(Fit::Stray, |band| {
-            band.last = band.last.max(digits);
-            band.fit(&id)
-        })
+        let band = &mut self.bands[at];
+        band.last = band.last.max(highest);
+        Some(band.fit(&id))
     }
 
     pub fn finish(self) -> Bands {

@@ -68,7 +68,7 @@ impl Cache {
         Self {
             blocks,
             capacity: capacity.into(),
-            pins: Allowance::new(capacity / 8),
+            pins: Allowance::new(capacity / 4),
             misses: 0.into(),
             waiting: 0.into(),
             is_direct: false.into(),

@@ -7,8 +7,8 @@
 //! A shape depends only on the prefix's bytes, so a ceiling holds whatever the keys mean. Keys that
 //! follow no such plan only get ceilings that are too high to help.
 
+use super::Edge;
 use super::forms::{Forms, ID_BYTES, Prefix, SHAPES, Shape};
-use super::{Edge, shared_prefix};
 use crate::format::entry::{put_bytes, take_bytes};
 
 /// The ceilings of the partition that is being written.
@@ -31,12 +31,12 @@ impl Ceilings {
         Self { forms, noted: noted.collect() }
     }
 
-    /// Takes in those of `key`'s `prefixes` that the partition's `next` key will not raise too.
-    pub fn add(&mut self, key: &[u8], prefixes: &[Prefix], next: Option<&[u8]>) {
-        let shared = next.map(|next| shared_prefix(key, next));
+    /// Takes in those of `key`'s `prefixes` that the partition's next key will not raise too. The two
+    /// have `shared` bytes in common.
+    pub fn add(&mut self, key: &[u8], prefixes: &[Prefix], shared: Option<usize>) {
         for &Prefix { len, shape } in prefixes.iter().filter(|it| Some(it.len) > shared) {
             let suffix = &key[len..key.len().min(len + ID_BYTES)];
-            let is_useful = next.is_some();
+            let is_useful = shared.is_some();
             if let Some(noted) = self.noted.iter_mut().find(|noted| noted.shape == shape) {
                 noted.is_useful |= is_useful;
                 if *noted.suffix < *suffix {
@@ -75,14 +75,15 @@ mod tests {
     use proptest::prelude::*;
 
     use super::super::forms::tests::{any_forms, any_key};
+    use super::super::shared_prefix;
     use super::*;
 
     fn encode(keys: &[Vec<u8>], forms: Forms) -> Vec<u8> {
         let (mut ceilings, mut out) = (Ceilings::new(forms), Vec::new());
         for (at, key) in keys.iter().enumerate() {
             let mut prefixes = Vec::new();
-            forms.split(key, &mut prefixes);
-            ceilings.add(key, &prefixes, keys.get(at + 1).map(Vec::as_slice));
+            forms.split(key, 0, &mut prefixes);
+            ceilings.add(key, &prefixes, keys.get(at + 1).map(|next| shared_prefix(key, next)));
         }
         ceilings.finish(&mut out);
         out

@@ -225,11 +225,6 @@ impl<'a> Cursor<'a> {
 
         let top = self.reader.top(table)?;
         self.partition = around(&top.partitions, edge);
-        if !self.reader.may_have(table, &top, self.partition, &span)?
-            && around(&top.partitions, &self.exit) == self.partition
-        {
-            return Ok(false);
-        }
         self.top = Some(top);
         if !self.load_index(table)? {
             return Ok(false);
@@ -254,6 +249,9 @@ impl<'a> Cursor<'a> {
     /// Moves on from the end of a block, and says if it is then at a key that it should visit.
     fn settle(&mut self, table: &TableMeta) -> Step<bool> {
         while self.data.at >= self.data.block.len() {
+            if self.is_in_last_block() {
+                return Ok(false);
+            }
             self.index.at = self.direction.step(self.index.at);
             while !self.load_data(table)? {
                 self.partition = self.direction.step(self.partition);
@@ -278,12 +276,21 @@ impl<'a> Cursor<'a> {
         Ok(true)
     }
 
+    /// Whether the index shows that the next block lies beyond the exit.
+    fn is_in_last_block(&self) -> bool {
+        let Level { block: bounds, at } = &self.index;
+        let is_reverse = self.direction == Direction::Reverse;
+        let between = at.checked_sub(is_reverse.into()).map(|at| bounds.key(at));
+        between.is_some_and(|bound| !self.direction.is_short_of(&bound, &self.exit))
+    }
+
     fn load_index(&mut self, table: &TableMeta) -> Step<bool> {
         let top = self.top.as_ref().expect("it has entered the table");
         let Some(partition) = self.reader.partition(table, top, self.partition)? else {
             return Ok(false);
         };
-        self.index = self.level(self.reader.index(table, self.partition, &partition)?.into_owned());
+        let index = self.reader.index(table, top, self.partition, &partition)?;
+        self.index = self.level(index.into_owned());
         Ok(true)
     }
 

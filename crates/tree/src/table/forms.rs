@@ -118,22 +118,31 @@ impl Forms {
     }
 
     pub(super) fn id(&self, key: &[u8]) -> Option<Id> {
-        self.id_or_after(key, || separated(key).last())
-    }
-
-    /// Gives the id of `key`, and sets `prefixes` to the [`owner`](Self::owner) of each start of it.
-    pub(super) fn split(&self, key: &[u8], prefixes: &mut Vec<Prefix>) -> Option<Id> {
-        prefixes.clear();
-        prefixes.extend(self.fitting(key));
-        let unformed = prefixes.iter().map(|prefix| prefix.len).min().unwrap_or(key.len());
-        prefixes.extend(separated(&key[..unformed]));
-        self.id_or_after(key, || prefixes.last().copied())
-    }
-
-    fn id_or_after(&self, key: &[u8], last_separated: impl Fn() -> Option<Prefix>) -> Option<Id> {
-        let is_number = |prefix: &Prefix| key.get(prefix.len).is_some_and(u8::is_ascii_digit);
-        let prefix = self.fitting(key).next().or_else(|| last_separated().filter(is_number))?;
+        let prefix = self.before_id(key, || separated(key).last())?;
         Some(Id { prefix, digits: digits(&key[prefix.len..]) })
+    }
+
+    /// Sets `prefixes` to the [`owner`](Self::owner) of each start of `key`, and gives the one that
+    /// its id follows. They were those of a key that `shared` so many bytes with it, or else empty.
+    pub(super) fn split(
+        &self,
+        key: &[u8],
+        shared: usize,
+        prefixes: &mut Vec<Prefix>,
+    ) -> Option<Prefix> {
+        let is_last = |it: &Prefix| it.len <= shared && !key[it.len..].iter().any(is_separator);
+        if *self != Self::default() || !prefixes.last().is_some_and(is_last) {
+            prefixes.clear();
+            prefixes.extend(self.fitting(key));
+            let unformed = prefixes.iter().map(|prefix| prefix.len).min().unwrap_or(key.len());
+            prefixes.extend(separated(&key[..unformed]));
+        }
+        self.before_id(key, || prefixes.last().copied())
+    }
+
+    fn before_id(&self, key: &[u8], last_separated: impl Fn() -> Option<Prefix>) -> Option<Prefix> {
+        let is_number = |prefix: &Prefix| key.get(prefix.len).is_some_and(u8::is_ascii_digit);
+        self.fitting(key).next().or_else(|| last_separated().filter(is_number))
     }
 }
 

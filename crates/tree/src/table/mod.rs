@@ -1,27 +1,33 @@
 //! Tables: immutable files of sorted keys, one version of each.
 //!
 //! ```text
-//! table     = partition* top footer
-//! partition = data* filter strays? index
+//! table     = partition* directory? top footer
+//! partition = data* filter index?
 //! ```
 //!
-//! The top block finds a partition, whose filter rules most absent keys out and whose index finds a
-//! data block. All four kinds of block are paged through one cache, so an unread table costs no
-//! memory beyond its [`TableMeta`]. `docs/storage.md` has the bytes.
+//! The top block finds a partition, whose index finds a data block. It holds the first indexes
+//! itself, and in most tables all. The directory and the filters rule most absent keys out. All
+//! blocks are paged through one cache, so an unread table costs no memory beyond its [`TableMeta`].
+//! `docs/storage.md` has the bytes.
 
 mod bands;
 mod block;
 mod cache;
 mod ceilings;
 mod cursor;
+mod directory;
 mod excerpt;
 mod fetch;
 mod forms;
 mod frame;
+mod outline;
 mod parts;
 mod pins;
+mod probe;
 mod ranges;
 mod reader;
+mod ribbon;
+mod shapes;
 mod span;
 mod stems;
 mod verify;
@@ -33,13 +39,16 @@ pub use bands::{Backdrop, Bands};
 pub use block::shared_prefix;
 pub use cache::Cache;
 pub use cursor::Cursor;
+pub use directory::IsAboveOlder;
 pub use excerpt::{Excerpt, ExcerptCursor};
 pub use fetch::Access;
 pub use forms::{Forms, SAMPLE_KEYS};
 pub use frame::Location;
+pub use outline::{HighestId, Outline, OwnerScan, Sketch, Sought};
 pub use parts::{Record, key_hash};
+pub use probe::Listing;
 pub use ranges::{Moment, Ranges};
-pub use reader::{LastBlock, Reader, Sought, Step, Stop};
+pub use reader::{LastBlock, Reader, Step, Stop};
 pub use span::{Direction, Edge, Span};
 pub use stems::Stems;
 pub use verify::verify_table;
@@ -71,12 +80,13 @@ pub struct TableMeta {
     pub records: u64,
     /// Keys that are marked as deleted.
     pub tombstones: u64,
-    /// Keys that lie in none of its `bands`.
+    /// What a get needs in memory for the keys in none of its `bands`: one for each stray, and one
+    /// for each stretch.
     pub strays: u64,
     /// The bands of ids that it covers.
     pub bands: Bands,
-    /// Whether a flush made it, so that it has few keys under each prefix, and marks them all.
-    pub is_sparse: bool,
+    /// `None` in a table of format 1 or 2.
+    pub outline: Option<Outline>,
     /// Whether it deletes ranges of older tables.
     pub has_ranges: bool,
     /// The size of its largest key and value.
@@ -107,6 +117,17 @@ impl TableMeta {
         edges.filter_map(|edge| edge.key()?.first()).for_each(prefetch);
         self.bands.prefetch();
         self.pins.prefetch();
+    }
+
+    /// Whether its directory has stretches of counted ids.
+    pub fn has_stretches(&self) -> bool {
+        self.outline.as_ref().is_some_and(|outline| outline.has_stretches)
+    }
+
+    /// Its range deletes hide no version from this one on.
+    pub fn deletes_below(&self) -> Seq {
+        let unknown = if self.has_ranges { self.horizon } else { 0 };
+        self.outline.as_ref().map_or(unknown, |outline| outline.deletes_below)
     }
 
     /// Whether it hides anything in older tables without replacing it.

@@ -3,7 +3,8 @@
 //! ```text
 //! data   = block of  key -> (seq * 2 + is_deleted):varint value
 //! index  = block of  bound -> data:location
-//! top    = ranges, then a block of  bound -> filter:location index:location ceilings
+//! top    = ranges, then a block of  bound -> filter:location index:location ceilings,  then
+//!          ((index index_length:u32)* index_count:u16 0xffff)?
 //! filter = seed:u64 fingerprint:u8*
 //! ```
 //!
@@ -17,13 +18,18 @@ use hashbrown::HashSet;
 use xorf::Xor8;
 
 use super::block::Block;
+use super::directory::Directory;
 use super::frame::Location;
+use super::ribbon::Ribbon;
 use super::{Excerpt, Ranges, Stems};
 use crate::Seq;
 use crate::format::entry::{put_varint, take_varint};
 
 /// What a block costs beyond its bytes: the cache's entry, its ghost, and the allocator's headers.
 const OVERHEAD: u64 = 256;
+
+/// Ends a top block that holds indexes. No block has this count of entries.
+const HAS_INDEXES: [u8; 2] = [u8::MAX; 2];
 
 /// One version of a key.
 #[derive(Clone, Copy, Debug)]
@@ -39,10 +45,20 @@ pub(super) struct Top {
     pub ranges: Ranges,
     pub stems: Stems,
     pub partitions: Block,
+    /// Those of the first partitions.
+    pub indexes: Box<[Block]>,
+}
+
+/// The indexes that a new table's top block will hold.
+#[derive(Default)]
+pub(super) struct TopIndexes {
+    bytes: Vec<u8>,
+    count: u16,
 }
 
 pub(super) struct Partition<'a> {
     pub filter: Location,
+    /// It has no length if the top block holds the index.
     pub index: Location,
     /// For [`ceiling`](super::ceilings::ceiling).
     pub ceilings: &'a [u8],
@@ -54,6 +70,7 @@ pub(super) enum Cached {
     Block(Block),
     Top(Arc<Top>),
     Filter(Arc<Xor8>),
+    Directory(Directory),
     Excerpt(Arc<Excerpt>),
 }
 
@@ -99,15 +116,46 @@ impl<'a> Partition<'a> {
         out.extend_from_slice(self.ceilings);
     }
 
-    /// The filter of its strays alone, if it has one. That lies between the other two blocks.
-    pub fn strays(&self) -> Option<Location> {
+    /// The smallest filter that has its strays. Formats 1 and 2 began with one of all its keys, and
+    /// could put this between that and the index.
+    pub fn strays(&self) -> Location {
         let (offset, end) = (self.filter.end(), self.index.offset);
-        (offset < end).then(|| Location { offset, len: end - offset })
+        if offset < end { Location { offset, len: end - offset } } else { self.filter }
     }
 
     pub fn decode(mut payload: &'a [u8]) -> Option<Self> {
         let (filter, index) = (Location::decode(&mut payload)?, Location::decode(&mut payload)?);
         Some(Self { filter, index, ceilings: payload })
+    }
+}
+
+impl TopIndexes {
+    /// Takes the `index` of partition `number`, if it has all earlier ones and stays within `most` bytes.
+    pub fn add(&mut self, number: usize, index: &[u8], most: usize) -> bool {
+        let fits = number == usize::from(self.count) && self.bytes.len() + index.len() <= most;
+        if fits {
+            self.bytes.extend_from_slice(index);
+            self.bytes.extend_from_slice(&(index.len() as u32).to_le_bytes());
+            self.count += 1;
+        }
+        fits
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.extend([&self.bytes[..], &self.count.to_le_bytes(), &HAS_INDEXES].concat());
+    }
+
+    /// Takes them off the end of `top`.
+    fn decode(top: &mut Bytes) -> Option<Box<[Block]>> {
+        let mut take = |len| Some(top.split_off(top.len().checked_sub(len)?));
+        let count = u16::from_le_bytes(*take(4)?.first_chunk()?);
+        let index = |_| {
+            let len = u32::from_le_bytes(*take(4)?.first_chunk()?);
+            Block::parse(take(len as usize)?)
+        };
+        let mut indexes: Box<[Block]> = (0..count).map(index).collect::<Option<_>>()?;
+        indexes.reverse();
+        Some(indexes)
     }
 }
 
@@ -117,9 +165,12 @@ impl Cached {
         let own = match self {
             Cached::Block(block) => block.bytes().len(),
             Cached::Top(top) => {
-                top.partitions.bytes().len() + 2 * top.ranges.memory() + top.stems.memory()
+                let blocks = top.indexes.iter().chain([&top.partitions]);
+                let blocks: usize = blocks.map(|it| it.bytes().len() + size_of::<Block>()).sum();
+                blocks + 2 * top.ranges.memory() + top.stems.memory()
             }
             Cached::Filter(filter) => filter.fingerprints.len(),
+            Cached::Directory(directory) => directory.0.memory(),
             Cached::Excerpt(excerpt) => excerpt.memory(),
         };
         own as u64 + OVERHEAD
@@ -141,11 +192,13 @@ impl Part for Block {
 }
 
 impl Part for Arc<Top> {
-    fn parse(body: Bytes) -> Option<Self> {
+    fn parse(mut body: Bytes) -> Option<Self> {
+        let has_indexes = body.ends_with(&HAS_INDEXES);
+        let indexes = if has_indexes { TopIndexes::decode(&mut body)? } else { Box::default() };
         let mut rest = &body[..];
         let ranges = Ranges::decode(&body, &mut rest)?;
         let partitions = Block::parse(body.slice_ref(rest))?;
-        Some(Arc::new(Top { stems: ranges.stems(), ranges, partitions }))
+        Some(Arc::new(Top { stems: ranges.stems(), ranges, partitions, indexes }))
     }
 
     fn into_cached(self) -> Cached {
@@ -171,5 +224,19 @@ impl Part for Arc<Xor8> {
 
     fn from_cached(cached: Cached) -> Option<Self> {
         if let Cached::Filter(filter) = cached { Some(filter) } else { None }
+    }
+}
+
+impl Part for Directory {
+    fn parse(body: Bytes) -> Option<Self> {
+        Ribbon::parse(body).map(Self)
+    }
+
+    fn into_cached(self) -> Cached {
+        Cached::Directory(self)
+    }
+
+    fn from_cached(cached: Cached) -> Option<Self> {
+        if let Cached::Directory(directory) = cached { Some(directory) } else { None }
     }
 }

@@ -1,10 +1,9 @@
 //! Blocks that stay with their table, outside the cache's eviction but inside its budget.
 //!
 //! A point read passes through every run of its shard, and each visit to the cache writes to lines
-//! that other cores want. Top blocks and small tables' filters are most of those visits and few of
-//! the bytes, so they are kept where reading them writes nothing. Index blocks join them while there
-//! is room to spare. Once their share of the budget is used up, further ones go through the cache
-//! like any other block.
+//! that other cores want. Top blocks, directories and small tables' filters are most of those visits,
+//! so they are kept where reading them writes nothing. Once their share of the budget is used up,
+//! further ones go through the cache like any other block.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use xorf::Xor8;
 
-use super::block::Block;
+use super::directory::Directory;
 use super::parts::{Part, Top};
 use crate::prefetch::prefetch;
 
@@ -24,12 +23,17 @@ const FEW: usize = 4;
 
 /// One table's pinned blocks, shared by the clones of its `TableMeta` and freed with the last.
 #[derive(Clone, Default)]
-pub struct Pins(Arc<OnceLock<Pinned<Table>>>);
+pub struct Pins(Arc<Slots>);
+
+#[derive(Default)]
+struct Slots {
+    table: OnceLock<Pinned<Table>>,
+    directory: OnceLock<Pinned<Directory>>,
+}
 
 struct Table {
     top: Arc<Top>,
     filters: Box<[OnceLock<Pinned<Arc<Xor8>>>]>,
-    indexes: Box<[OnceLock<Pinned<Block>>]>,
 }
 
 struct Pinned<T> {
@@ -53,10 +57,6 @@ impl Allowance {
         self.used.load(Relaxed)
     }
 
-    fn has_spare(&self) -> bool {
-        self.used() < self.most / 2
-    }
-
     fn pin<T>(&self, slot: &OnceLock<Pinned<T>>, bytes: u64, value: impl FnOnce() -> T) {
         if self.used() + bytes <= self.most {
             self.used.fetch_add(bytes, Relaxed);
@@ -76,12 +76,11 @@ impl Pins {
         prefetch(&*self.0);
     }
 
-    /// Prefetches the top block and the first partitions' slots. It follows `prefetch`.
+    /// Prefetches the top block and the first filters' slots. It follows `prefetch`.
     pub fn prefetch_top(&self) {
-        if let Some(Pinned { value: Table { top, filters, indexes }, .. }) = self.0.get() {
+        if let Some(Pinned { value: Table { top, filters }, .. }) = self.0.table.get() {
             prefetch(&**top);
             prefetch(&filters[..filters.len().min(FEW)]);
-            prefetch(&indexes[..indexes.len().min(FEW)]);
         }
     }
 
@@ -92,39 +91,40 @@ impl Pins {
         self.filter(0).inspect(|&filter| prefetch(&**filter));
     }
 
+    /// Prefetches an `owner`'s entry. It follows `prefetch`.
+    pub fn prefetch_entry(&self, owner: u64) {
+        self.directory().inspect(|directory| directory.0.prefetch(owner));
+    }
+
     pub(super) fn top(&self) -> Option<&Arc<Top>> {
-        Some(&self.0.get()?.value.top)
+        Some(&self.0.table.get()?.value.top)
+    }
+
+    pub(super) fn directory(&self) -> Option<&Directory> {
+        Some(&self.0.directory.get()?.value)
     }
 
     pub(super) fn filter(&self, partition: usize) -> Option<&Arc<Xor8>> {
-        Some(&self.0.get()?.value.filters.get(partition)?.get()?.value)
-    }
-
-    pub(super) fn index(&self, partition: usize) -> Option<&Block> {
-        Some(&self.0.get()?.value.indexes.get(partition)?.get()?.value)
+        Some(&self.0.table.get()?.value.filters.get(partition)?.get()?.value)
     }
 
     pub(super) fn offer_top(&self, top: &Arc<Top>, allowance: &Allowance) {
-        let partitions = top.partitions.len();
-        let filters = if partitions <= SMALL_TABLE { partitions } else { 0 };
-        let indexes = if allowance.has_spare() { partitions } else { 0 };
-        let slots = (filters + indexes) * size_of::<OnceLock<Pinned<Block>>>();
-        allowance.pin(&self.0, top.clone().into_cached().memory() + slots as u64, || Table {
+        let filters = Some(top.partitions.len()).filter(|&it| it <= SMALL_TABLE).unwrap_or(0);
+        let slots = filters * size_of::<OnceLock<Pinned<Arc<Xor8>>>>();
+        allowance.pin(&self.0.table, top.clone().into_cached().memory() + slots as u64, || Table {
             top: top.clone(),
             filters: (0..filters).map(|_| OnceLock::new()).collect(),
-            indexes: (0..indexes).map(|_| OnceLock::new()).collect(),
         });
     }
 
-    pub(super) fn offer_index(&self, partition: usize, index: &Block, allowance: &Allowance) {
-        let slot = self.0.get().and_then(|table| table.value.indexes.get(partition));
-        if let Some(slot) = slot.filter(|_| allowance.has_spare()) {
-            allowance.pin(slot, index.clone().into_cached().memory(), || index.clone());
-        }
+    pub(super) fn offer_directory(&self, directory: &Directory, allowance: &Allowance) {
+        let bytes = directory.clone().into_cached().memory();
+        allowance.pin(&self.0.directory, bytes, || directory.clone());
     }
 
     pub(super) fn offer_filter(&self, partition: usize, filter: &Arc<Xor8>, allowance: &Allowance) {
-        if let Some(slot) = self.0.get().and_then(|table| table.value.filters.get(partition)) {
+        if let Some(slot) = self.0.table.get().and_then(|table| table.value.filters.get(partition))
+        {
             allowance.pin(slot, filter.clone().into_cached().memory(), || filter.clone());
         }
     }

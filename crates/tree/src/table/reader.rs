@@ -1,26 +1,18 @@
-//! Finds one key in a table.
+//! Finds its way through a table: the top block, the partitions and their indexes.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use xorf::{Filter, Xor8};
-
-use super::bands::Fit;
 use super::block::Block;
 use super::cache::Rank;
-use super::forms::{Forms, Id};
 use super::frame::Location;
 use super::parts::{Partition, Top};
-use super::{Access, Cache, Moment, Record, Span, TableMeta, key_hash};
+use super::{Access, Cache, Moment, Record, Span, TableMeta};
 use crate::disk::Files;
 use crate::{Error, Seq, ShardId};
 
 /// A table up to this size comes from the disk whole, when it is first read.
-const SMALL_TABLE: u64 = 128 << 10;
-
-/// A larger one's top block comes with this much before it: the last partition's filter and index.
-const BEFORE_TOP: u64 = 12 << 10;
+const SMALL_TABLE: u64 = 32 << 10;
 
 /// Why a read ended early.
 #[derive(Debug)]
@@ -47,24 +39,6 @@ pub struct Reader<'a> {
     pub access: Access,
 }
 
-/// A key that a point read looks for, with what each table would otherwise work out anew.
-pub struct Sought<'a> {
-    key: &'a [u8],
-    hash: u64,
-    id: Option<Id>,
-}
-
-/// The `seq` that wrote a key, and its value unless that deleted it.
-type Version = (Seq, Option<Bytes>);
-
-/// What one table knows of a key.
-#[derive(Default)]
-pub struct Probe {
-    pub record: Option<Version>,
-    /// Its versions below this, in older tables, are deleted.
-    pub below: Moment,
-}
-
 impl From<Error> for Stop {
     fn from(error: Error) -> Self {
         Stop::Failed(Box::new(error))
@@ -80,21 +54,6 @@ impl From<Stop> for Error {
     }
 }
 
-impl<'a> Sought<'a> {
-    /// `hash` is the key's [`key_hash`].
-    pub fn new(key: &'a [u8], hash: u64) -> Self {
-        debug_assert_eq!(hash, key_hash(key));
-        Self { key, hash, id: Forms::default().id(key) }
-    }
-
-    /// Looks at what `table` has pinned of its filters, which brings that into the processor's cache.
-    pub fn prefetch_filter(&self, table: &TableMeta) {
-        let Some(top) = table.pins.top() else { return };
-        let filter = table.pins.filter(top.partitions.rank(self.key));
-        std::hint::black_box(filter.map(|filter| filter.contains(&self.hash)));
-    }
-}
-
 /// The block of a shard that was last sampled, by its table and offset.
 #[derive(Default)]
 pub struct LastBlock {
@@ -103,105 +62,6 @@ pub struct LastBlock {
 }
 
 impl Reader<'_> {
-    /// Looks for a key in `table`, which may be the `last` that could have it.
-    ///
-    /// Most keys that get as far as the last table are in it, as are most that lie in a table's
-    /// band. Those filters are most of all filters, so they are fetched only as reads turn out to miss.
-    pub fn probe(&self, table: &TableMeta, sought: &Sought<'_>, last: bool) -> Step<Probe> {
-        let (&Sought { key, hash, ref id }, mut probe) = (sought, Probe::default());
-        let fit = table.bands.fit(key, id.as_ref());
-        let is_absent = fit == Fit::Above || (fit == Fit::Stray && table.strays == 0);
-        if is_absent && !table.has_ranges {
-            return Ok(probe);
-        }
-        let top = self.top(table)?;
-        if top.stems.may_hold(key) {
-            probe.below = top.ranges.below(key);
-        }
-        if is_absent {
-            return Ok(probe);
-        }
-        let (number, is_likely) = (top.partitions.rank(key), last || fit == Fit::Within);
-        if let Some(data) = is_likely.then(|| self.cached_data(table, number, key)).flatten() {
-            return Ok(Probe { record: self.find(table, &data, key)?, ..probe });
-        }
-        let Some(partition) = self.partition(table, &top, number)? else {
-            return Ok(probe);
-        };
-        let filter = match partition.strays() {
-            None => self.filter(table, number, partition.filter, is_likely)?,
-            Some(strays) if fit == Fit::Stray => self.filter(table, number, strays, false)?,
-            Some(_) => self.cache.get(table, partition.filter).map(Cow::Owned),
-        };
-        if filter.as_ref().is_some_and(|filter| !filter.contains(&hash)) {
-            return Ok(probe);
-        }
-
-        let index = self.index(table, number, &partition)?;
-        if let Some(location) = self.data_location(table, &index, index.rank(key))? {
-            let alone = || location.offset..location.end();
-            let data = self.part_among(table, location, Rank::Data, alone)?;
-            probe.record = self.find(table, &data, key)?;
-        }
-        let missed = filter.is_none() && probe.record.is_none();
-        if missed && self.access != Access::Once && hash.is_multiple_of(8) {
-            // The answer is known already, so it does not matter if this would have to wait.
-            match self.part::<Arc<Xor8>>(table, partition.filter) {
-                Ok(_) | Err(Stop::NeedsDisk) => {}
-                Err(failed) => return Err(failed),
-            }
-        }
-        Ok(probe)
-    }
-
-    /// The block of partition `number` that would hold `key`, if it is quicker to reach than a filter.
-    fn cached_data(&self, table: &TableMeta, number: usize, key: &[u8]) -> Option<Block> {
-        let index = table.pins.index(number)?;
-        self.cache.get(table, self.data_location(table, index, index.rank(key)).ok()??)
-    }
-
-    fn find(&self, table: &TableMeta, data: &Block, key: &[u8]) -> Step<Option<Version>> {
-        let Some(payload) = data.find(key) else { return Ok(None) };
-        let record = Record::decode(payload).ok_or_else(|| self.malformed(table))?;
-        Ok(Some((record.seq, record.value.map(|value| detach(data.bytes(), value)))))
-    }
-
-    /// The filter that strays meet in partition `number`. It is not fetched for a key that `is_likely`.
-    fn filter<'t>(
-        &self,
-        table: &'t TableMeta,
-        number: usize,
-        location: Location,
-        is_likely: bool,
-    ) -> Step<Option<Cow<'t, Arc<Xor8>>>> {
-        if let Some(pinned) = table.pins.filter(number) {
-            return Ok(Some(Cow::Borrowed(pinned)));
-        }
-        if is_likely {
-            return Ok(self.cache.get(table, location).map(Cow::Owned));
-        }
-        let filter = self.part(table, location)?;
-        if self.access != Access::Once {
-            table.pins.offer_filter(number, &filter, &self.cache.pins);
-        }
-        Ok(Some(Cow::Owned(filter)))
-    }
-
-    /// Whether partition `number` may have a key in `span`, by its marks.
-    pub(super) fn may_have(
-        &self,
-        table: &TableMeta,
-        top: &Top,
-        number: usize,
-        span: &Span,
-    ) -> Step<bool> {
-        let Some(marks) = table.bands.marks(span, table.is_sparse) else { return Ok(true) };
-        let Some(strays) = self.partition(table, top, number)?.and_then(|it| it.strays()) else {
-            return Ok(true);
-        };
-        Ok(self.filter(table, number, strays, false)?.is_none_or(|filter| marks.are_in(&filter)))
-    }
-
     /// What `table` deletes of `key` in older tables, and of which keys around it the same.
     pub fn range_piece(&self, table: &TableMeta, key: &[u8]) -> Step<(Moment, Span)> {
         if !table.has_ranges {
@@ -211,6 +71,13 @@ impl Reader<'_> {
         let access = if self.access == Access::Once { Access::Disk } else { self.access };
         let (below, span) = Reader { access, ..*self }.top(table)?.ranges.piece(key);
         Ok((below, span.within(&table.span)))
+    }
+
+    /// Whether `table` deletes that `version` of `key` in older tables.
+    pub fn deletes(&self, table: &TableMeta, key: &[u8], version: Seq) -> Step<bool> {
+        let hides =
+            |top: Cow<Arc<Top>>| top.stems.may_hold(key) && version < top.ranges.below(key).seq;
+        Ok(version < table.deletes_below() && hides(self.top(table)?))
     }
 
     /// Whether `table` deletes any of `span` in older tables.
@@ -240,7 +107,7 @@ impl Reader<'_> {
             let Some(partition) = partition.filter(|found| offset < found.index.end()) else {
                 continue;
             };
-            let index: Block = self.part(table, partition.index)?;
+            let index = self.index(table, &top, at, &partition)?;
             let mut location = Location::default();
             for at in 0..index.len() {
                 if location.end() <= offset {
@@ -265,8 +132,7 @@ impl Reader<'_> {
         if let Some(pinned) = table.pins.top() {
             return Ok(Cow::Borrowed(pinned));
         }
-        let before = if table.size <= SMALL_TABLE { table.size } else { BEFORE_TOP };
-        let tail = || table.top.offset.saturating_sub(before)..table.size;
+        let tail = || if table.size <= SMALL_TABLE { 0 } else { table.top.offset }..table.size;
         let top = self.part_among(table, table.top, Rank::Guide, tail)?;
         if self.access != Access::Once {
             table.pins.offer_top(&top, &self.cache.pins);
@@ -277,18 +143,15 @@ impl Reader<'_> {
     /// The index of `partition`, which is the table's `number`th.
     pub(super) fn index<'t>(
         &self,
-        table: &'t TableMeta,
+        table: &TableMeta,
+        top: &'t Top,
         number: usize,
         partition: &Partition<'_>,
     ) -> Step<Cow<'t, Block>> {
-        if let Some(pinned) = table.pins.index(number) {
-            return Ok(Cow::Borrowed(pinned));
+        match top.indexes.get(number) {
+            Some(index) => Ok(Cow::Borrowed(index)),
+            None => self.part(table, partition.index).map(Cow::Owned),
         }
-        let index = self.part(table, partition.index)?;
-        if self.access != Access::Once {
-            table.pins.offer_index(number, &index, &self.cache.pins);
-        }
-        Ok(Cow::Owned(index))
     }
 
     /// Partition number `at`, if there are that many.
@@ -318,15 +181,5 @@ impl Reader<'_> {
 
     pub(super) fn malformed(&self, table: &TableMeta) -> Stop {
         table.name(self.shard).damaged("a block is malformed").into()
-    }
-}
-
-/// `value` as bytes of its own, unless it is most of `block`: a caller that keeps a small value
-/// should not keep a whole block with it.
-fn detach(block: &Bytes, value: &[u8]) -> Bytes {
-    if 2 * value.len() > block.len() {
-        block.slice_ref(value)
-    } else {
-        Bytes::copy_from_slice(value)
     }
 }

@@ -4,18 +4,20 @@ use std::sync::Arc;
 
 use xorf::{Filter, Xor8};
 
-use super::bands::Fit;
 use super::block::Block;
 use super::ceilings::ceiling;
+use super::directory::Directory;
+use super::forms::{Prefix, digits};
+use super::outline::Clue;
 use super::parts::Top;
-use super::{Access, Cache, Reader, Record, Step, TableMeta, key_hash};
+use super::{Access, Cache, Reader, Record, Sought, Step, TableMeta, key_hash, shared_prefix};
 use crate::disk::Files;
 use crate::{Result, Root, ShardId};
 
 const READ_BYTES: u64 = 1 << 20;
 
 /// Reads all of `table` from its file. Checks each block's checksum, that the keys are in order and
-/// agree with the indexes, filters and bands, and the file's length and hash.
+/// agree with the indexes, filters, directory and bands, and the file's length and hash.
 pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<()> {
     let name = table.name(shard);
     let file = files.reader(name)?;
@@ -37,39 +39,57 @@ pub fn verify_table(files: &Files, shard: ShardId, table: &TableMeta) -> Result<
 
 fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
     let top: Arc<Top> = reader.part(table, table.top)?;
-    let (mut previous, mut records, mut strays) = (None, 0, 0);
-    let forms = table.bands.forms;
+    let (directory, forms) = (reader.directory(table)?, table.bands.forms);
+    let entry = |owner| Ok(directory.as_ref().and_then(|it| it.get(owner)));
+    let (mut previous, mut prefixes, mut records) = (Vec::new(), Vec::new(), 0);
     for number in 0.. {
         let Some(partition) = reader.partition(table, &top, number)? else { break };
-        let filter: Arc<Xor8> = reader.part(table, partition.filter)?;
-        let few = partition.strays().map(|at| reader.part::<Arc<Xor8>>(table, at)).transpose()?;
-        let index: Block = reader.part(table, partition.index)?;
+        let filter: Arc<Xor8> = reader.part(table, partition.strays())?;
+        if partition.strays() != partition.filter {
+            reader.part::<Arc<Xor8>>(table, partition.filter)?;
+        }
+        let index = reader.index(table, &top, number, &partition)?;
         for block in 0.. {
             let Some(location) = reader.data_location(table, &index, block)? else { break };
             let data: Block = reader.part(table, location)?;
             for at in 0..data.len() {
                 let key = data.key(at);
-                let (hash, fit) = (key_hash(&key), table.bands.fit(&key, forms.id(&key).as_ref()));
-                let sound = previous.is_none_or(|previous| previous < key)
+                let sought = Sought::new(&key, key_hash(&key), forms);
+                forms.split(&key, shared_prefix(&previous, &key), &mut prefixes);
+                let sound = (records == 0 || previous < key)
                     && (top.partitions.rank(&key), index.rank(&key)) == (number, block)
-                    && filter.contains(&hash)
-                    && fit != Fit::Above
-                    && (fit == Fit::Within || few.as_ref().is_none_or(|few| few.contains(&hash)))
+                    && match sought.clue(table, entry)? {
+                        Clue::Filtered => filter.contains(&sought.hash),
+                        clue => clue == Clue::Likely,
+                    }
+                    && prefixes.iter().all(|&it| is_listed(table, directory.as_deref(), &key, it))
                     && ceiling(partition.ceilings, forms, &key)
                         .is_none_or(|edge| edge.is_above(&key))
                     && Record::decode(data.entry(at).1).is_some_and(|it| it.seq < table.horizon);
                 if !sound {
                     return Err(reader.malformed(table));
                 }
-                previous = Some(key);
-                records += 1;
-                strays += u64::from(fit == Fit::Stray);
+                (previous, records) = (key, records + 1);
             }
         }
     }
-    if (records, strays) == (table.records, table.strays) {
+    if records == table.records && top.ranges.horizon() <= table.deletes_below() {
         Ok(())
     } else {
         Err(reader.malformed(table))
     }
+}
+
+/// Whether a scan of the keys that start with `prefix` would come to `key`.
+fn is_listed(table: &TableMeta, directory: Option<&Directory>, key: &[u8], prefix: Prefix) -> bool {
+    let Prefix { len, shape } = prefix;
+    let Some(outline) = table.outline.as_ref().filter(|it| !it.untracked.may_have(shape)) else {
+        return true;
+    };
+    let (id, bands) = (digits(&key[len..]), &table.bands);
+    directory.and_then(|it| it.get(key_hash(&key[..len]))).is_some_and(|entry| {
+        let is_in_band = bands.after(shape).is_some_and(|after| after < id);
+        Some(id) <= bands.last(shape)
+            && (is_in_band || (entry.is_unbanded() && outline.unbanded.may_have(shape)))
+    })
 }

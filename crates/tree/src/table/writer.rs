@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 
-use super::bands::{self, Backdrop, Fit};
+use super::bands::Backdrop;
 use super::block::{self, Builder, shared_prefix};
 use super::ceilings::Ceilings;
-use super::forms::Prefix;
+use super::directory::{self, IsAboveOlder};
+use super::forms::{Forms, Prefix};
 use super::frame::{self, Location};
-use super::parts::{Partition, encode_filter};
+use super::parts::{Partition, TopIndexes, encode_filter};
 use super::pins::Pins;
-use super::{Edge, Moment, Ranges, Record, Span, TableMeta, key_hash};
+use super::{Edge, Moment, Outline, Ranges, Record, Span, TableMeta, key_hash};
 use crate::commit::number_ahead;
 use crate::disk::{Files, Handle, Mode, STEP_BYTES};
 use crate::format::{Name, VERSION};
@@ -28,6 +29,14 @@ const SHORT_BOUND: usize = 128;
 const LEAST_FAN_OUT: usize = 12;
 const _: () = assert!(LEAST_FAN_OUT * (limits::KEY_BYTES + 1) <= block::LIMIT);
 
+/// The top block holds indexes up to the size of this many data blocks.
+const TOP_BLOCKS: usize = 4;
+
+/// A directory lists this many owners for each byte of a data block, up to a limit that keeps it a
+/// small block. In practice only the limit counts.
+const OWNERS_PER_BYTE: usize = 16;
+const MOST_OWNERS: usize = 64 << 10;
+
 /// After a block that would not compress, this many are stored without trying.
 const PLAIN_STREAK: u32 = 7;
 
@@ -39,11 +48,10 @@ pub struct Writer<'a> {
     data: Builder,
     index: Builder,
     top: Builder,
-    /// Of the partition's keys, and of the strays among them.
-    hashes: Vec<u64>,
-    stray_hashes: Vec<u64>,
-    marks: Vec<u64>,
-    bands: bands::Builder<'a>,
+    partitions: usize,
+    top_indexes: TopIndexes,
+    directory: directory::Builder<'a>,
+    forms: Forms,
     ceilings: Ceilings,
     ranges: Ranges,
     range_bytes: usize,
@@ -51,6 +59,8 @@ pub struct Writer<'a> {
     last_key: Vec<u8>,
     /// Of the last key.
     prefixes: Vec<Prefix>,
+    /// The length of the last key's owner, if that began in the data block after another.
+    unsplit: Option<usize>,
     /// Scratch space for the block being finished.
     body: Vec<u8>,
 }
@@ -76,7 +86,7 @@ impl<'a> Writer<'a> {
         id: u64,
         block_bytes: usize,
         backdrop: &'a Backdrop,
-        is_sparse: bool,
+        is_above_older: IsAboveOlder<'a>,
     ) -> Self {
         let salt = key_hash([id, shard.into()].map(u64::to_le_bytes).as_flattened()) as u32;
         let meta = TableMeta {
@@ -91,7 +101,7 @@ impl<'a> Writer<'a> {
             tombstones: 0,
             strays: 0,
             bands: Default::default(),
-            is_sparse,
+            outline: None,
             has_ranges: false,
             largest: 0,
             salt,
@@ -109,6 +119,7 @@ impl<'a> Writer<'a> {
             hasher: blake3::Hasher::new(),
             plain_streak: 0,
         };
+        let most_owners = MOST_OWNERS.min(OWNERS_PER_BYTE * block_bytes);
         Self {
             output,
             meta,
@@ -116,16 +127,17 @@ impl<'a> Writer<'a> {
             data: Builder::default(),
             index: Builder::default(),
             top: Builder::default(),
-            hashes: Vec::new(),
-            stray_hashes: Vec::new(),
-            marks: Vec::new(),
-            bands: bands::Builder::new(backdrop, is_sparse),
+            partitions: 0,
+            top_indexes: TopIndexes::default(),
+            directory: directory::Builder::new(backdrop, is_above_older, most_owners),
+            forms: backdrop.forms,
             ceilings: Ceilings::new(backdrop.forms),
             ranges: Ranges::default(),
             range_bytes: 0,
             first_key: None,
             last_key: Vec::new(),
             prefixes: Vec::new(),
+            unsplit: None,
             body: Vec::new(),
         }
     }
@@ -139,22 +151,27 @@ impl<'a> Writer<'a> {
     /// Adds a key above all before it.
     pub fn add(&mut self, key: &[u8], record: Record<'_>) -> Result<()> {
         let size = key.len() + record.value.map_or(0, <[u8]>::len);
+        let shared = shared_prefix(&self.last_key, key);
+        self.directory.leave(Some(shared));
+        self.unsplit.take_if(|len| *len > shared);
+        // A block ends between owners if it can: a scan then reads one, and its bound is short.
+        let is_full = self.data.size() >= self.block_bytes << u8::from(self.unsplit.is_some());
         // A large value gets a block of its own, so that reading its neighbours stays cheap.
-        if (self.data.size() >= self.block_bytes || size >= self.block_bytes)
+        if (is_full || size >= self.block_bytes)
             && self.data.size() + size >= least_size(bound(&self.last_key, key))
         {
             self.finish_data(Some(key))?;
         }
-        if !self.hashes.is_empty() {
-            self.ceilings.add(&self.last_key, &self.prefixes, Some(key));
+        if !(self.data.is_empty() && self.index.is_empty()) {
+            self.ceilings.add(&self.last_key, &self.prefixes, Some(shared));
         }
+        let own = self.forms.split(key, shared, &mut self.prefixes);
+        if let Some(Prefix { len, .. }) = own.filter(|it| it.len > shared && !self.data.is_empty())
+        {
+            self.unsplit.get_or_insert(len);
+        }
+        self.directory.add(key, &self.prefixes, own);
         self.data.add(key, |out| record.encode(out));
-        let hash = key_hash(key);
-        self.hashes.push(hash);
-        if self.bands.add(key, &mut self.prefixes, &mut self.marks) == Fit::Stray {
-            self.stray_hashes.push(hash);
-            self.meta.strays += 1;
-        }
         self.first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
         key.clone_into(&mut self.last_key);
 
@@ -183,15 +200,33 @@ impl<'a> Writer<'a> {
             self.delete_from(end.clone(), Moment::default());
         }
         let Some(span) = self.span() else { return Ok(None) };
+        self.directory.leave(None);
         self.finish_data(None)?;
+        let (bands, mut outline, strays) = self.directory.finish(&mut self.body);
+        if !self.body.is_empty() {
+            outline.directory = self.output.frame(&mut self.body, false)?;
+        }
         self.ranges.encode(&mut self.body);
         self.top.finish(&mut self.body);
+        self.top_indexes.encode(&mut self.body);
         let top = self.output.frame(&mut self.body, false)?;
         let (size, hash) = self.output.finish(top)?;
-        let horizon = self.meta.horizon.max(self.ranges.horizon());
+        let deletes_below = self.ranges.horizon();
+        let (horizon, outline) =
+            (self.meta.horizon.max(deletes_below), Some(Outline { deletes_below, ..outline }));
         let has_ranges = self.ranges.span().is_some();
-        let bands = self.bands.finish();
-        Ok(Some(TableMeta { size, hash, span, bands, horizon, has_ranges, top, ..self.meta }))
+        Ok(Some(TableMeta {
+            size,
+            hash,
+            span,
+            bands,
+            outline,
+            strays,
+            horizon,
+            has_ranges,
+            top,
+            ..self.meta
+        }))
     }
 
     fn span(&self) -> Option<Span> {
@@ -214,7 +249,7 @@ impl<'a> Writer<'a> {
     fn is_partition_full(&self, bound: &[u8]) -> bool {
         let keys = if self.block_bytes > PAGE { 2 * self.block_bytes } else { self.block_bytes };
         let index_bytes = self.block_bytes.min(PAGE).max(least_size(bound));
-        self.hashes.len() >= keys || self.index.size() >= index_bytes
+        self.directory.strays.len() >= keys || self.index.size() >= index_bytes
     }
 
     /// Ends the data block before the `next` key, and its partition too if that is full.
@@ -222,24 +257,23 @@ impl<'a> Writer<'a> {
         if self.data.is_empty() {
             return Ok(());
         }
+        self.unsplit = None;
         self.data.finish(&mut self.body);
         let location = self.output.frame(&mut self.body, true)?;
         let bound = next.map_or(&self.last_key[..], |next| bound(&self.last_key, next));
         self.index.add(bound, |out| location.encode(out));
 
         if next.is_none() || self.is_partition_full(bound) {
-            let has_few_strays = 2 * self.stray_hashes.len() < self.hashes.len();
-            encode_filter(&mut self.hashes, &mut self.body);
+            self.directory.end_partition();
+            encode_filter(&mut self.directory.strays, &mut self.body);
             let filter = self.output.frame(&mut self.body, false)?;
-            if has_few_strays {
-                self.stray_hashes.append(&mut self.marks);
-                encode_filter(&mut self.stray_hashes, &mut self.body);
-                self.output.frame(&mut self.body, false)?;
-            }
-            self.stray_hashes.clear();
-            self.marks.clear();
             self.index.finish(&mut self.body);
-            let index = self.output.frame(&mut self.body, false)?;
+            let mut index = Location { offset: filter.end(), len: 0 };
+            if !self.top_indexes.add(self.partitions, &self.body, TOP_BLOCKS * self.block_bytes) {
+                index = self.output.frame(&mut self.body, false)?;
+            }
+            self.body.clear();
+            self.partitions += 1;
             self.ceilings.add(&self.last_key, &self.prefixes, None);
             self.ceilings.finish(&mut self.body);
             self.top

@@ -53,7 +53,8 @@ impl Tree {
             cover: Cover::new(view.reader, vec![Arc::new(ranges)], &[]).with(expiry.clone()),
             is_oldest,
             with_newer: None,
-            is_flush: true,
+            // A scan needs the few keys of a flush anyway, and a flush must not wait for old tables.
+            is_above_older: &|_, _| false,
             backdrop: &backdrop,
         };
 

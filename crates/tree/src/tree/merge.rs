@@ -5,15 +5,16 @@
 //! goes as soon as the merge has passed it, and a merge of any size needs only a few tables of
 //! spare disk. A merge that a crash cut short needs no repair.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 use super::cover::Cover;
 use super::expiry::Expiry;
-use super::merged::Merged;
+use super::merged::{Merged, Waiting};
 use super::output::{Input, discard};
 use super::run::Run;
 use super::{Forest, Output, TableSet, Tree};
-use crate::table::{Access, Backdrop, Direction, Edge, Span, TableMeta, overlapping};
+use crate::table::{Access, Backdrop, Direction, Edge, Reader, Span, Step, TableMeta, overlapping};
 use crate::{Result, Seq, ShardId};
 
 /// A merge in progress. Others may run beside it, on other runs.
@@ -173,8 +174,14 @@ impl Tree {
         let backdrop = &Backdrop::new(set.forms(), older.iter().flat_map(|run| run.tables.iter()));
         let with_newer =
             (merge.is_sweep || (merge.is_whole && !newer.is_empty())).then(|| cover(others));
+        // A look that fails only costs reads, and must not keep new runs from merging.
+        let (looker, may_look) = (forest.reader(self.shard, Access::Disk), Cell::new(true));
+        let is_above_older = &|owner: &[u8], key: &[u8]| {
+            let look = || is_above(looker, older, owner, key).inspect_err(|_| may_look.set(false));
+            may_look.get() && look().unwrap_or(false)
+        };
         let mut input =
-            Input { keys, cover: cover(runs), with_newer, is_oldest, is_flush: false, backdrop };
+            Input { keys, cover: cover(runs), with_newer, is_oldest, is_above_older, backdrop };
         let (table, end) = output.write_table(forest, self.shard, &mut input, &span)?;
         let written = table.as_ref().map_or(0, |table| table.size);
         Ok(Stretch {
@@ -208,4 +215,14 @@ impl Tree {
         }
         Ok(expired)
     }
+}
+
+/// Whether `key` is above every live key of its `owner` in `runs`.
+fn is_above(reader: Reader<'_>, runs: &[Run], owner: &[u8], key: &[u8]) -> Step<bool> {
+    let span = Span { start: Edge::before(owner), end: Edge::after_prefix(owner.to_vec()) };
+    let Some(waiting) = Waiting::new(reader, runs, &span, Direction::Reverse, 1) else {
+        return Ok(runs.is_empty());
+    };
+    let keys = Merged::of(Vec::new(), Some(waiting), Direction::Reverse)?;
+    Ok(keys.peek().is_none_or(|(highest, _)| highest < key))
 }

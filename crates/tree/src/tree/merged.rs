@@ -1,8 +1,12 @@
 //! Several sorted sources as one, with the newest version of each key.
 
+mod waiting;
+
 use std::cmp::Ordering;
 
 use bytes::Bytes;
+
+pub(super) use waiting::Waiting;
 
 use super::copies::Copies;
 use super::cover::Piece;
@@ -40,6 +44,10 @@ pub(super) struct Merged<'a> {
     /// The sources that have not ended, by key and then by age. There are few, and the first tends
     /// to stay first, so this beats a heap.
     order: Vec<usize>,
+    /// Runs that are older than all the sources.
+    waiting: Option<Waiting<'a>>,
+    /// A source that keeps those runs waiting for as long as it is at a key.
+    latest: Option<usize>,
 }
 
 impl<'a> Merged<'a> {
@@ -60,13 +68,33 @@ impl<'a> Merged<'a> {
                 sources.push(Box::new(cursor));
             }
         }
-        let mut merged = Self { direction, sources, order: Vec::new() };
+        Self::of(sources, None, direction)
+    }
+
+    /// The keys in the log's `sources`, and in the runs that are `waiting` under them.
+    pub fn of(
+        sources: Vec<Box<dyn Source + 'a>>,
+        waiting: Option<Waiting<'a>>,
+        direction: Direction,
+    ) -> Step<Self> {
+        let mut merged = Self { direction, sources, order: Vec::new(), waiting, latest: None };
         merged.sort()?;
         Ok(merged)
     }
 
     /// Adds a source that is older than all the others, before any key has been passed.
-    pub fn lay_over(&mut self, source: impl Source + 'a) {
+    pub fn lay_over(&mut self, source: impl Source + 'a) -> Step<()> {
+        if let Some(mut waiting) = self.waiting.take() {
+            while let Some((cursor, _)) = waiting.open(None)? {
+                self.push(cursor);
+            }
+            self.waiting = Some(waiting);
+        }
+        self.push(source);
+        self.pass_ceilings()
+    }
+
+    fn push(&mut self, source: impl Source + 'a) {
         self.order.insert(0, self.sources.len());
         self.sources.push(Box::new(source));
         self.sink(0);
@@ -81,6 +109,7 @@ impl<'a> Merged<'a> {
     /// Passes the next key. If `piece` deletes it, each of its sources may pass more.
     pub fn advance(&mut self, deleted_by: Option<&Piece>) -> Step<()> {
         let key = self.sources[self.order[0]].key();
+        self.waiting.iter_mut().zip(key).for_each(|(waiting, key)| waiting.pass(key));
         let others =
             self.order[1..].iter().take_while(|&&at| self.sources[at].key() == key).count();
         for place in (0..=others).rev() {
@@ -95,6 +124,7 @@ impl<'a> Merged<'a> {
     }
 
     pub fn skip_to(&mut self, edge: &Edge) -> Step<()> {
+        self.waiting.iter_mut().for_each(|waiting| waiting.skip_to(edge));
         for &at in &self.order {
             self.sources[at].skip_to(edge)?;
         }
@@ -103,16 +133,31 @@ impl<'a> Merged<'a> {
 
     /// How many runs it has had no need to read.
     pub fn spared(&self) -> usize {
-        self.sources.iter().filter(|source| source.is_at_ceiling()).count()
+        let at_ceilings = self.sources.iter().filter(|source| source.is_at_ceiling()).count();
+        at_ceilings + self.waiting.as_ref().map_or(0, |waiting| waiting.unopened)
     }
 
     /// A run is read only once the walk has come to its ceiling.
     fn pass_ceilings(&mut self) -> Step<()> {
-        while let Some(&at) = self.order.first().filter(|&&at| self.sources[at].is_at_ceiling()) {
-            self.sources[at].advance()?;
-            self.sink(0);
+        loop {
+            let first = self.order.first().map(|&at| &*self.sources[at]);
+            if first.is_some_and(Source::is_at_ceiling) {
+                self.sources[self.order[0]].advance()?;
+                self.sink(0);
+                continue;
+            }
+            let latest = self.latest.map(|at| &self.sources[at]);
+            let can_wait = latest.is_some_and(|it| it.key().is_some());
+            let Some(waiting) = self.waiting.as_mut().filter(|_| !can_wait) else { return Ok(()) };
+            let Some((mut cursor, is_latest)) = waiting.open(first.and_then(Source::key))? else {
+                return Ok(());
+            };
+            if is_latest && cursor.is_at_ceiling() {
+                cursor.advance()?;
+            }
+            self.latest = is_latest.then_some(self.sources.len());
+            self.push(cursor);
         }
-        Ok(())
     }
 
     fn sort(&mut self) -> Step<()> {

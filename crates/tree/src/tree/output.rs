@@ -7,7 +7,7 @@ use super::Forest;
 use super::cover::Cover;
 use super::merged::Merged;
 use crate::format::Name;
-use crate::table::{Backdrop, Edge, Span, Step, TableMeta, Writer};
+use crate::table::{Backdrop, Edge, IsAboveOlder, Span, Step, TableMeta, Writer};
 use crate::{Error, Result, ShardId};
 
 /// Bytes of input from one pause to the next.
@@ -57,7 +57,7 @@ pub(super) struct Input<'a> {
     pub with_newer: Option<Cover<'a>>,
     /// Whether nothing older exists, so that deletes have nothing left to hide.
     pub is_oldest: bool,
-    pub is_flush: bool,
+    pub is_above_older: IsAboveOlder<'a>,
     pub backdrop: &'a Backdrop,
 }
 
@@ -78,7 +78,7 @@ impl Output<'_> {
             id,
             self.block_bytes,
             input.backdrop,
-            input.is_flush,
+            input.is_above_older,
         );
         let written = self.fill(&mut writer, input, span).map_err(Error::from);
         let written = written.and_then(|end| {

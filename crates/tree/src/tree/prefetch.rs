@@ -47,14 +47,24 @@ pub fn prefetch_reads<'a>(
     places.iter().for_each(|&(log, place)| log.prefetch(place));
 }
 
-/// The table of each of `runs` that speaks for `key`, if it has one, with its guides prefetched.
-pub(super) fn prefetched_tables<'r>(runs: &'r [Run], key: &[u8]) -> Vec<&'r TableMeta> {
-    let middles = runs.iter().map(|run| &run.tables[run.tables.len() / 2]);
+/// The table of each of `runs` that speaks for `key`, if it has one, with its guides prefetched: the
+/// directory's entry if the key has an `owner`, and otherwise the top block and a filter.
+pub(super) fn prefetched_tables<'r>(
+    runs: impl Iterator<Item = &'r Run> + Clone,
+    key: &[u8],
+    owner: Option<u64>,
+) -> Vec<Option<&'r TableMeta>> {
+    let middles = runs.clone().map(|run| &run.tables[run.tables.len() / 2]);
     middles.clone().for_each(prefetch);
     middles.for_each(TableMeta::prefetch_parts);
-    let mut tables = Vec::with_capacity(runs.len());
-    tables.extend(runs.iter().filter_map(|run| run.find(key)));
-    tables.iter().for_each(|table| table.pins.prefetch_top());
-    tables.iter().for_each(|table| table.pins.prefetch_guides());
+    let tables = Vec::from_iter(runs.map(|run| run.find(key)));
+    let pins = tables.iter().flatten().map(|table| &table.pins);
+    match owner {
+        Some(owner) => pins.for_each(|pins| pins.prefetch_entry(owner)),
+        None => {
+            pins.clone().for_each(|pins| pins.prefetch_top());
+            pins.for_each(|pins| pins.prefetch_guides());
+        }
+    }
     tables
 }

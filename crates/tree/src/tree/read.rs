@@ -6,9 +6,12 @@ use parking_lot::{RwLock, RwLockReadGuard};
 
 use super::memtable::{Memtable, indexed};
 use super::prefetch::prefetched_tables;
-use super::{Forest, TableSet};
+use super::{Forest, Run, TableSet};
 use crate::table::{Moment, Reader, Record, Sought, Step, key_hash};
 use crate::{Seq, Versioned};
+
+/// A get prefetches for this many runs at a time.
+const TOGETHER: usize = 8;
 
 /// A tree at one instant. A flush or a merge after that changes nothing here.
 pub(super) struct View<'a> {
@@ -25,6 +28,16 @@ impl View<'_> {
     }
 
     pub fn get(&self, key: &[u8], at: Seq) -> Step<Option<Versioned>> {
+        Ok(self.find(key, at, self.tables.runs())?.map(|(found, _)| found))
+    }
+
+    /// The value of `key` in the log and the newest `runs`, and its run unless it is in the log.
+    pub fn find(
+        &self,
+        key: &[u8],
+        at: Seq,
+        runs: &[Run],
+    ) -> Step<Option<(Versioned, Option<Seq>)>> {
         let (hash, mut below) = (key_hash(key), Moment::default());
         let memtable = self.indexed(at)?;
         if let Some(index) = memtable.index() {
@@ -34,28 +47,57 @@ impl View<'_> {
                 let (moment, Record { seq: version, value }) = log.record(place);
                 let is_live = moment >= below && !index.deletes.hides(key, moment, at);
                 let value = value.filter(|_| is_live);
-                return Ok(value.map(|value| Versioned { value: log.keep(place, value), version }));
+                return Ok(
+                    value.map(|it| (Versioned { value: log.keep(place, it), version }, None))
+                );
             }
             below = below.max(index.deletes.below(key, at));
         }
         drop(memtable);
 
         below = below.max(Moment::of(self.tables.expiry.below(key)));
-        let sought = Sought::new(key, hash);
-        let tables = prefetched_tables(self.tables.runs(), key);
-        tables.iter().for_each(|table| sought.prefetch_filter(table));
-        let mut tables = tables.into_iter().peekable();
-        while let Some(table) = tables.next() {
-            if table.horizon <= below.seq {
-                continue;
+        runs.iter().for_each(Run::prefetch);
+        let sought = Sought::new(key, hash, self.tables.forms());
+        let may_have = |run: &&Run| run.sketch().is_none_or(|sketch| sketch.may_have(&sought));
+        let mut likely = Vec::with_capacity(runs.len());
+        likely.extend(runs.iter().filter(may_have));
+        for some in likely.chunks(TOGETHER) {
+            let owner = sought.owner().filter(|_| some.iter().any(|run| run.has_stretches()));
+            let tables = prefetched_tables(some.iter().copied(), key, owner);
+            if owner.is_none() {
+                tables.iter().flatten().for_each(|table| sought.prefetch_filter(table));
             }
-            let probe = self.reader.probe(table, &sought, tables.peek().is_none())?;
-            if let Some((version, value)) = probe.record {
-                let value = value.filter(|_| Moment::of(version) >= below);
-                return Ok(value.map(|value| Versioned { value, version }));
+            for (run, table) in some.iter().zip(tables) {
+                let Some(table) = table.filter(|it| it.horizon > below.seq) else { continue };
+                let is_last = likely.last().is_some_and(|last| last.seq == run.seq);
+                if !self.reader.may_have(table, &sought, is_last)?
+                    || self.is_deleted(key, table.horizon - 1, run)?
+                {
+                    continue;
+                }
+                if let Some((version, value)) = self.reader.find(table, key)? {
+                    let is_live =
+                        Moment::of(version) >= below && !self.is_deleted(key, version, run)?;
+                    return Ok(value
+                        .filter(|_| is_live)
+                        .map(|value| (Versioned { value, version }, Some(run.seq))));
+                }
+                if is_last {
+                    self.reader.missed(table, &sought)?;
+                }
             }
-            below = below.max(probe.below);
         }
         Ok(None)
+    }
+
+    /// Whether a range delete in a run above `run` hides that `version` of `key`.
+    fn is_deleted(&self, key: &[u8], version: Seq, run: &Run) -> Step<bool> {
+        let newer = self.tables.runs().iter().take_while(|newer| newer.seq > run.seq);
+        for table in newer.filter(|it| it.deletes(version)).filter_map(|it| it.find(key)) {
+            if self.reader.deletes(table, key, version)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

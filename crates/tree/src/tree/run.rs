@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Seq;
-use crate::table::{Edge, Span, TableMeta};
+use crate::table::{Edge, Sketch, Span, TableMeta};
 
 /// Tables in key order, with disjoint spans. A run's range deletes never hide its own keys.
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
@@ -16,6 +16,10 @@ pub struct Run {
     /// Its tables.
     pub tables: Arc<[TableMeta]>,
     totals: Totals,
+    sketch: Option<Sketch>,
+    has_stretches: bool,
+    /// The highest of its tables'.
+    deletes_below: Seq,
 }
 
 type Stored = (Seq, Arc<[TableMeta]>);
@@ -31,7 +35,7 @@ pub struct Totals {
     pub records: u64,
     /// Those of the keys that are deletions.
     pub tombstones: u64,
-    /// Those of the keys that lie in no band.
+    /// Their strays and stretches.
     pub strays: u64,
     /// The highest of them.
     pub ahead: Seq,
@@ -87,7 +91,27 @@ impl Run {
     /// The run of `tables` that is named `seq`.
     pub fn new(seq: Seq, tables: Arc<[TableMeta]>) -> Self {
         let totals = tables.iter().map(Totals::of_table).fold(Totals::default(), Totals::and);
-        Self { seq, tables, totals }
+        let deletes_below = tables.iter().map(TableMeta::deletes_below).max().unwrap_or(0);
+        let has_stretches = tables.iter().any(TableMeta::has_stretches);
+        Self { seq, totals, sketch: Sketch::of(&tables), has_stretches, deletes_below, tables }
+    }
+
+    pub(super) fn sketch(&self) -> Option<&Sketch> {
+        self.sketch.as_ref()
+    }
+
+    /// Prefetches the rest of its sketch.
+    pub(super) fn prefetch(&self) {
+        self.sketch().inspect(|sketch| sketch.prefetch());
+    }
+
+    pub(super) fn has_stretches(&self) -> bool {
+        self.has_stretches
+    }
+
+    /// Whether its range deletes hide that `version` of any key.
+    pub(super) fn deletes(&self, version: Seq) -> bool {
+        version < self.deletes_below
     }
 
     /// Its size on disk.

@@ -4,7 +4,7 @@ use super::copies::Copies;
 use super::cover::Cover;
 use super::expiry::Floors;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
-use super::merged::Merged;
+use super::merged::{Merged, Waiting};
 use super::prefetch::prefetched_tables;
 use super::read::View;
 use super::recall::Question;
@@ -26,7 +26,7 @@ struct Walk {
     oldest: Option<Seq>,
     /// Stretches with no live key.
     gaps: Vec<Gap>,
-    /// How many of the runs their ceilings kept it out of.
+    /// How many of the runs it had no need to read.
     spared: usize,
 }
 
@@ -130,11 +130,30 @@ impl View<'_> {
         let floors = Floors { flushed: self.tables.expiry.clone(), logged: (logged, at) };
         drop(memtable);
 
-        direction.entry(&span).key().inspect(|key| drop(prefetched_tables(runs, key)));
         let cover = Cover::within(self.reader, layers, runs, &span)?.with(floors);
         let log = vec![self.log_cursor(at, &span, direction, scan.limit)];
-        let mut keys = Merged::new(log, self.reader, runs, &span, direction, scan.limit)?;
-        under.inspect(|excerpt| keys.lay_over(excerpt.cursor(direction)));
+        let mut keys = match Waiting::new(self.reader, runs, &span, direction, scan.limit) {
+            Some(mut waiting) => {
+                // An earlier page of counted ids passes over the runs that follow its first key's.
+                // That key's block is one that the scan needs.
+                let is_earlier = waiting.starts_within() && runs.iter().any(Run::has_stretches);
+                if let Some(end) = scan.end.as_deref().filter(|_| is_earlier) {
+                    let found = self.find(end.strip_suffix(b"\0").unwrap_or(end), at, runs)?;
+                    waiting.above = found.and_then(|(_, run)| run);
+                }
+                Merged::of(log, Some(waiting), direction)?
+            }
+            None => {
+                direction
+                    .entry(&span)
+                    .key()
+                    .inspect(|key| drop(prefetched_tables(runs.iter(), key, None)));
+                Merged::new(log, self.reader, runs, &span, direction, scan.limit)?
+            }
+        };
+        if let Some(excerpt) = under {
+            keys.lay_over(excerpt.cursor(direction))?;
+        }
         let most = if self.reader.access.is_quick() { QUICK_DEAD_KEYS } else { u64::MAX };
         let dead = DeadKeys { direction, at, most, streak: None, found: Vec::new() };
         take_page(keys, cover, dead, known.as_deref().map_or(&[], Vec::as_slice), scan)

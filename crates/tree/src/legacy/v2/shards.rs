@@ -120,6 +120,7 @@ pub struct TableMeta {
     pub(crate) tombstones: u64,
     pub(crate) strays: u64,
     pub(crate) bands: Bands,
+    #[expect(dead_code, reason = "it said which marks the filters have, which no read now uses")]
     pub(crate) is_sparse: bool,
     pub(crate) has_ranges: bool,
     pub(crate) largest: u32,
@@ -141,7 +142,7 @@ impl Upgrade<table::TableMeta> for TableMeta {
             tombstones: self.tombstones,
             strays: self.strays,
             bands: self.bands,
-            is_sparse: self.is_sparse,
+            outline: None,
             has_ranges: self.has_ranges,
             largest: self.largest,
             salt: self.salt,

@@ -1,5 +1,6 @@
 //! A tree against a plain map, through every mix of appends, flushes, merges and reopens.
 
+mod conversations;
 mod erasure;
 mod indexing;
 mod scans;
@@ -34,6 +35,7 @@ struct Rig {
     scans: Vec<Scan>,
     ids: Cell<u64>,
     table_bytes: u64,
+    block_bytes: usize,
     dir: tempfile::TempDir,
 }
 
@@ -97,7 +99,17 @@ impl Rig {
             (Forest::new(files, memory), Tree::new(SHARD, <_>::default(), 0, None));
         let history = vec![Default::default()];
         let (merges, scans) = Default::default();
-        Self { forest, tree, history, merges, scans, ids: 0.into(), table_bytes, dir }
+        Self {
+            forest,
+            tree,
+            history,
+            merges,
+            scans,
+            ids: 0.into(),
+            table_bytes,
+            block_bytes: 128,
+            dir,
+        }
     }
 
     fn last(&self) -> Seq {
@@ -150,7 +162,7 @@ impl Rig {
         work(&Output {
             next_id: &|| self.ids.replace(self.ids.get() + 1),
             table_bytes: self.table_bytes,
-            block_bytes: 128,
+            block_bytes: self.block_bytes,
             pause: &|_| {},
             wrote: &|_| Ok(()),
             cancelled: &AtomicBool::new(false),

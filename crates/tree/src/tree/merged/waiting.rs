@@ -1,0 +1,99 @@
+//! The runs that a scan of one owner's keys has yet to open.
+//!
+//! The latest messages of a conversation lie in a few of the newest runs. So a scan opens only those
+//! that list the conversation, and in reverse only once it has come down to their ids.
+
+use crate::Seq;
+use crate::table::{
+    Cursor, Direction, Edge, HighestId, Listing, OwnerScan, Reader, Span, Step, overlapping,
+};
+use crate::tree::Run;
+
+pub(in crate::tree) struct Waiting<'a> {
+    reader: Reader<'a>,
+    direction: Direction,
+    wanted: usize,
+    owner: OwnerScan,
+    /// The keys that the scan has yet to pass, but for the `passed` one.
+    rest: Span,
+    passed: Option<Vec<u8>>,
+    /// Oldest first, each with the highest id in it and in those before it.
+    runs: Vec<(&'a Run, HighestId)>,
+    /// Those, and the runs that it has passed over.
+    pub(super) unopened: usize,
+    /// A run with a live key that is at or above all of a reverse scan's.
+    pub above: Option<Seq>,
+}
+
+impl<'a> Waiting<'a> {
+    /// `None` if the keys of `span` have no one owner.
+    pub fn new(
+        reader: Reader<'a>,
+        runs: &'a [Run],
+        span: &Span,
+        direction: Direction,
+        wanted: usize,
+    ) -> Option<Self> {
+        let owner = OwnerScan::of(span, runs.first()?.tables.first()?.bands.forms)?;
+        runs.iter().for_each(Run::prefetch);
+        let (mut list, mut highest) = (Vec::with_capacity(runs.len()), HighestId::default());
+        list.extend(runs.iter().rev().filter_map(|run| {
+            highest = highest.max(owner.highest(run.sketch())?);
+            Some((run, highest))
+        }));
+        let (rest, unopened) = (span.clone(), runs.len());
+        Some(Self {
+            reader,
+            direction,
+            wanted,
+            owner,
+            rest,
+            passed: None,
+            runs: list,
+            unopened,
+            above: None,
+        })
+    }
+
+    /// Whether the scan is in reverse, and starts below the end of its owner's keys.
+    pub fn starts_within(&self) -> bool {
+        self.direction == Direction::Reverse && self.owner.has_end()
+    }
+
+    /// Notes that the scan is done with `key`.
+    pub(super) fn pass(&mut self, key: &[u8]) {
+        key.clone_into(self.passed.get_or_insert_default());
+    }
+
+    /// Notes that the scan is done with the keys short of `edge`.
+    pub(super) fn skip_to(&mut self, edge: &Edge) {
+        self.rest = self.direction.rest(&self.rest, edge);
+    }
+
+    /// Opens the next run that has anything, unless `key` comes before all of theirs. The flag says
+    /// that the runs still waiting have no live key before that one's last.
+    pub(super) fn open(&mut self, key: Option<&[u8]>) -> Step<Option<(Cursor<'a>, bool)>> {
+        let id = key.filter(|_| self.direction == Direction::Reverse).map(|key| self.owner.id(key));
+        while let Some((run, _)) = self.runs.pop_if(|(_, highest)| id <= Some(*highest)) {
+            if let Some(passed) = self.passed.take() {
+                self.skip_to(&self.direction.past(&passed));
+            }
+            let listing = match overlapping(&run.tables, &self.rest) {
+                [] => Listing::Nothing,
+                [table] => self.reader.listing(table, &self.owner, &self.rest)?,
+                _ => Listing::Keys,
+            };
+            let is_latest = listing == Listing::LatestKeys && self.direction == Direction::Reverse;
+            if listing == Listing::Nothing
+                || (is_latest && self.above.is_some_and(|it| it < run.seq))
+            {
+                continue;
+            }
+            let cursor =
+                Cursor::new(self.reader, &run.tables, &self.rest, self.direction, self.wanted)?;
+            self.unopened -= 1;
+            return Ok(Some((cursor, is_latest)));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,286 @@
+//! Conversations against a plain map: what bands and directories let a read leave out.
+
+use fastrand::Rng;
+
+use super::*;
+use crate::retention::pattern;
+
+const CHATS: u64 = 6;
+
+/// A rig, and the id of each conversation's last message.
+struct Chats {
+    rig: Rig,
+    last: [u64; CHATS as usize],
+    /// The conversations below this count their ids. The others' rise together.
+    counted: u64,
+    /// One change in this many is not a new message.
+    oddity: u32,
+    rng: Rng,
+}
+
+fn prefix(chat: u64) -> String {
+    format!("c/{chat}/m/")
+}
+
+fn message(chat: u64, id: u64) -> Bytes {
+    format!("{}{id:06}", prefix(chat)).into()
+}
+
+impl Rig {
+    fn commit_op(&mut self, ops: &[LoggedOp<'_>]) {
+        let (seq, mut log) = (self.last() + 1, Vec::new());
+        let mut model = self.history.last().unwrap().0.clone();
+        entry::begin(&mut log, seq);
+        for &op in ops {
+            op.encode(&mut log);
+            match op {
+                LoggedOp::Put { key, value, version } => {
+                    let [key, value] = [key, value].map(Bytes::copy_from_slice);
+                    model.insert(key, Versioned { value, version: version.unwrap_or(seq) });
+                }
+                LoggedOp::Delete { key } => drop(model.remove(key)),
+                LoggedOp::DeleteRange { start, end, before_seq } => model.retain(|key, it| {
+                    !(start..end.unwrap()).contains(&&key[..]) || it.version >= before_seq
+                }),
+                LoggedOp::Expire { pattern, before_seq } => model.retain(|key, it| {
+                    !key.starts_with(pattern::prefix(pattern)) || it.version >= before_seq
+                }),
+                _ => unreachable!(),
+            }
+        }
+        entry::finish(&mut log, SHARD);
+        self.tree.append(&self.forest, &log);
+        self.history.push((model, log));
+    }
+
+    fn put_all(&mut self, keys: impl Iterator<Item = Bytes>) {
+        let keys = Vec::from_iter(keys);
+        self.commit_op(&Vec::from_iter(keys.iter().map(|key| LoggedOp::put(key, key))));
+    }
+
+    fn merge_newest(&self, count: usize) {
+        let mut merge = Merge::of(&self.tree.tables().0.runs()[..count]);
+        while !merge.is_done() {
+            let stretch = self.step(&merge).unwrap();
+            self.apply(&mut merge, stretch);
+        }
+    }
+}
+
+impl Chats {
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let rig = Rig::new([0, 1 << 22][rng.usize(..2)], [1500, 1 << 20, 1 << 20][rng.usize(..3)]);
+        let last = std::array::from_fn(|_| rng.u64(..50_000));
+        Self { rig, last, counted: [0, 3, CHATS][rng.usize(..3)], oddity: 3 << rng.u32(..5), rng }
+    }
+
+    /// A key of some conversation, mostly among its latest.
+    fn near(&mut self) -> (u64, Bytes) {
+        let (chat, reach) = (self.rng.u64(..CHATS), 4 << self.rng.u32(..7));
+        (chat, message(chat, (self.last[chat as usize] + 2).saturating_sub(self.rng.u64(..reach))))
+    }
+
+    fn change(&mut self) {
+        let ((chat, key), rig) = (self.near(), &mut self.rig);
+        let (rng, start) = (&mut self.rng, prefix(chat));
+        let before_seq = (rig.last() + 1).saturating_sub(rng.u64(..80));
+        if rng.u32(..self.oddity) > 0 {
+            let highest = self.last[self.counted as usize..].iter().copied().max();
+            let last = &mut self.last[chat as usize];
+            let first = 1 + highest.filter(|_| chat >= self.counted).unwrap_or(*last);
+            *last = first + rng.u64(..6);
+            let counter = format!("c/{chat}/unread").into();
+            return rig.put_all((first..=*last).map(|id| message(chat, id)).chain([counter]));
+        }
+        match rng.u32(..16) {
+            0..3 => rig.put_all([key].into_iter()),
+            3..6 => rig.commit_op(&[LoggedOp::Delete { key: &key }]),
+            6..8 => rig.put_all([[&key[..], b"/r/ann"].concat().into()].into_iter()),
+            8 => rig.put_all(
+                [format!("{start}{}", ["!", "", "pin"][rng.usize(..3)]).into()].into_iter(),
+            ),
+            9 => rig.put_all([message(chat, self.last[chat as usize] + 300)].into_iter()),
+            10..12 => {
+                // An import under a prefix that nothing has deleted, with a version older than its run.
+                let key = format!("c/9/m/{:06}", rig.last());
+                let version = (rig.last() > 0).then(|| rng.u64(1..=rig.last()));
+                rig.commit_op(&[LoggedOp::Put { key: key.as_bytes(), value: b"", version }]);
+            }
+            12 => rig.commit_op(&[LoggedOp::Expire { pattern: start.as_bytes(), before_seq }]),
+            draw => {
+                let end = message(chat, 999_999);
+                let (start, end) =
+                    if draw == 13 { (&key[..], &end) } else { (start.as_bytes(), &key) };
+                let before_seq = if draw == 15 { before_seq } else { Seq::MAX };
+                rig.commit_op(&[LoggedOp::DeleteRange { start, end: Some(end), before_seq }]);
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        let (draw, rng) = (self.rng.u32(..100), &mut self.rng);
+        match draw {
+            0..60 => self.change(),
+            60..72 => self.rig.act(Action::Flush { age: rng.u64(..2) }),
+            72..78 => {
+                let (newest, count) = (rng.usize(..3) / 2, rng.usize(2..5));
+                let begun = self.rig.merges.len();
+                self.rig.act(Action::StartMerge { newest, count, is_whole: false });
+                self.rig.merges[begun..].iter_mut().for_each(|it| it.0.is_sweep = draw == 72);
+            }
+            78..98 => self.rig.act(Action::StepMerge(rng.usize(..))),
+            98 => self.rig.act(Action::Expire),
+            _ => self.rig.act(Action::Reopen),
+        }
+    }
+
+    fn check(&mut self) {
+        let ((chat, key), at) = (self.near(), self.rig.back(self.rng.u64(..3)));
+        let all = Scan::prefix(SHARD, prefix(if self.rng.u8(..16) == 0 { 9 } else { chat }));
+        let all = all.limit(self.rng.usize(..40));
+        let before = Scan { end: Some(key.clone()), ..all.clone().reverse() };
+        let from = all.clone().reverse().resume(key.clone());
+        for scan in [all.clone().reverse(), before, from, all.resume(key)] {
+            self.rig.check(scan, at);
+        }
+    }
+}
+
+#[test]
+fn conversations_read_like_a_map() {
+    let mut stretches = 0;
+    for seed in 0..40 {
+        let mut chats = Chats::new(seed);
+        for step in 0..500 {
+            chats.step();
+            if step % 4 == 0 {
+                chats.check();
+            }
+        }
+        let (rig, (tables, _)) = (&chats.rig, chats.rig.tree.tables());
+        for start in rig.history.last().unwrap().0.keys().cloned() {
+            rig.check(Scan { end: Some(start.clone()), start, ..Scan::all(SHARD) }, rig.last());
+        }
+        tables.tables().for_each(|table| verify_table(rig.forest.files(), SHARD, table).unwrap());
+        stretches += tables.tables().filter(|table| table.has_stretches()).count();
+    }
+    assert!(stretches > 100, "{stretches}");
+}
+
+/// The older copy has a later message than the peer's window, which the peer has since swept away.
+#[test]
+fn a_window_that_follows_a_peers_runs_hides_nothing_of_an_older_copy() {
+    let (mut own, mut peer) = (Rig::new(0, 1 << 20), Rig::new(0, 1 << 20));
+    own.ids.set(1 << 32);
+    let others = |id| [message(0, 900_000 + id), message(2, id)].into_iter();
+    for rig in [&mut own, &mut peer] {
+        rig.put_all(others(0));
+        rig.flush(1);
+        rig.put_all((1..9).chain([14, 50]).map(|id| message(1, id)));
+        rig.flush(2);
+    }
+    let (start, end) = (message(1, 9), message(1, 99));
+    peer.commit_op(&[LoggedOp::DeleteRange {
+        start: &start,
+        end: Some(&end),
+        before_seq: Seq::MAX,
+    }]);
+    peer.flush(3);
+    let mut sweep = Merge::of(&peer.tree.tables().0.runs()[1..2]);
+    sweep.is_sweep = true;
+    peer.merges.push((sweep, None));
+    (0..2).for_each(|_| peer.act(Action::StepMerge(0)));
+    for ids in [10..14, 14..18] {
+        peer.put_all(others(ids.start).chain(ids.map(|id| message(1, id))));
+        peer.flush(peer.last());
+    }
+    peer.merge_newest(2);
+    let both = own.tree.tables().0.overlaid(2, &peer.tree.tables().0).unwrap();
+    for path in own.table_paths() {
+        std::fs::copy(&path, peer.dir.path().join("tables").join(path.file_name().unwrap()))
+            .unwrap();
+    }
+    peer.tree = Tree::new(SHARD, both, peer.last(), None);
+    let all = Scan::prefix(SHARD, prefix(1)).reverse();
+    peer.check(all.clone(), peer.last());
+    (0..60).for_each(|id| peer.check(all.clone().resume(message(1, id)), peer.last()));
+}
+
+/// Ten windows, in each of which 40 conversations have counted 8 more messages and a counter.
+fn counted_windows(key: impl Fn(u64, u64) -> Bytes) -> Rig {
+    let mut rig = Rig::new(1 << 24, 1 << 20);
+    rig.block_bytes = 4096;
+    for first in (0..80).step_by(4) {
+        let burst = |chat| (first..first + 4).map(move |id| (chat, id));
+        let messages = (0..40).flat_map(burst).map(|(chat, id)| key(chat, id));
+        rig.put_all(messages.chain((0..40).map(|chat| format!("c/{chat}/unread").into())));
+        rig.flush(rig.last());
+        if first % 8 == 4 {
+            rig.merge_newest(2);
+        }
+    }
+    rig
+}
+
+/// The data blocks that `read` fetches, once all other blocks are in memory.
+fn blocks(rig: &mut Rig, read: impl Fn(&Rig)) -> u64 {
+    read(rig);
+    rig.forest =
+        Forest::new(Arc::new(Files::new(Arc::new(OsDisk::new(rig.dir.path())), 16)), 1 << 24);
+    read(rig);
+    rig.forest.block_reads()
+}
+
+#[test]
+fn reads_of_counted_ids_go_straight_to_their_windows() {
+    for head in ["", "1/3fa9c2d41b07team/0main/"] {
+        let key = |chat: u64, id: u64| {
+            Bytes::from(format!("{head}{}{:06}", prefix(chat), (50 - chat) * 5000 + id))
+        };
+        let mut rig = counted_windows(key);
+        assert!(rig.tree.tables().0.runs()[..9].iter().all(|run| run.tables[0].strays <= 80));
+        for chat in [3, 17, 25] {
+            let all = Scan::prefix(SHARD, format!("{head}{}", prefix(chat))).reverse().limit(10);
+            let earlier = all.clone().resume(key(chat, 30));
+            for scan in [all, earlier] {
+                let read = |rig: &Rig| drop(rig.tree.scan(&rig.forest, &scan, 20, Reach::Disk));
+                assert_eq!(blocks(&mut rig, read), 2, "{scan:?}");
+                rig.check(scan, 20);
+            }
+            for id in [9, 40, 79] {
+                let read =
+                    |rig: &Rig| drop(rig.tree.get(&rig.forest, &key(chat, id), 20, Reach::Disk));
+                assert_eq!(blocks(&mut rig, read), 1, "{chat} {id}");
+            }
+        }
+    }
+}
+
+#[test]
+fn owners_beyond_a_full_directory_are_found() {
+    let mut rig = Rig::new(1 << 22, 1 << 30);
+    for first in [0, 3] {
+        rig.put_all((0..2300).flat_map(|chat| (first..first + 3).map(move |id| message(chat, id))));
+        rig.flush(rig.last());
+    }
+    for table in rig.tree.tables().0.tables() {
+        verify_table(rig.forest.files(), SHARD, table).unwrap();
+    }
+    for chat in 0..2300 {
+        rig.check(Scan::prefix(SHARD, prefix(chat)).reverse().limit(4), 2);
+        rig.check(Scan::prefix(SHARD, prefix(chat)).resume(message(chat, chat % 6)), 2);
+    }
+}
+
+#[test]
+fn a_merge_goes_on_above_a_damaged_window() {
+    let mut rig = counted_windows(|chat, id| message(chat, (50 - chat) * 5000 + id));
+    rig.table_paths().iter().for_each(|path| std::fs::write(path, b"").unwrap());
+    for first in [80, 84] {
+        rig.put_all((0..40).flat_map(|chat| (first..first + 4).map(move |id| message(chat, id))));
+        rig.flush(rig.last());
+    }
+    rig.merge_newest(2);
+    assert_eq!(rig.tree.tables().0.depth(), 11);
+}
