@@ -170,6 +170,17 @@ impl Store {
         self.read_within(reads, Reach::Memory)
     }
 
+    /// As [`read_cached`](Self::read_cached), but it touches no file, so that no disk can hold it
+    /// up. It also gives `None` rather than hold more than about 1 MiB.
+    pub fn read_at_hand(&self, reads: &[Read]) -> Result<Option<Reads>> {
+        self.read_within(reads, Reach::Cache)
+    }
+
+    /// The same, but on a [ring](crate::ring) it is suspended while blocks come from the disk.
+    pub fn read_on_ring(&self, reads: &[Read]) -> Result<Option<Reads>> {
+        self.read_within(reads, Reach::Ring)
+    }
+
     /// As [`read`](Self::read), but gives `None` rather than hold more than about 1 MiB.
     pub fn read_light(&self, reads: &[Read]) -> Result<Option<Reads>> {
         self.read_within(reads, Reach::Light)

@@ -21,6 +21,6 @@ pub use fastrand::Rng;
 pub use ledger::{Ledger, Ticket};
 pub use model::{Model, Verdict};
 pub use rig::{CARRY_LIMITS, Listener, Rig, Scene, tiny_options};
-pub use storm::{Tally, born_storm, storm, storm_command};
+pub use storm::{Tally, born_storm, ring_storm, storm, storm_command};
 pub use workload::Workload;
 pub use world::{Machine, Process, Timeline, World};

@@ -339,7 +339,7 @@ impl Handle {
 
     /// See [`File::prefetch`].
     pub fn prefetch(&self, range: Range<u64>) {
-        self.file.prefetch(range);
+        self.reads.during(|| self.file.prefetch(range));
     }
 
     /// Reads the whole file.

@@ -7,6 +7,8 @@
 //! So code that may run on a ring must hold no lock while it reads a file. A ring judges nothing:
 //! after any failure the caller reads again in the ordinary way, which tells damage from bad luck.
 
+#[cfg(test)]
+mod forbid;
 mod helpers;
 mod os;
 mod queue;

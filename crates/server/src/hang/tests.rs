@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk, Space};
 use shardroot_store::env::Env;
-use shardroot_store::{Commit, Options};
+use shardroot_store::ring::Queue;
+use shardroot_store::{Commit, Options, Read, Scan};
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tempfile::TempDir;
 use tokio::time::Instant;
@@ -60,8 +61,13 @@ impl Disk for Gated<OsDisk> {
         Ok(if path.starts_with("tables") { Box::new(Gated(file, self.1.clone())) } else { file })
     }
 
+    fn open_resident(&self, path: &Path) -> Option<Box<dyn File>> {
+        self.open(path, Mode::Read).ok()
+    }
+
     pass_on! {
         location() -> &Path;
+        queue(is_bound: bool) -> Box<dyn Queue>;
         create_dir(path: &Path) -> io::Result<()>;
         list(path: &Path) -> io::Result<Vec<String>>;
         size(path: &Path) -> io::Result<u64>;
@@ -76,6 +82,10 @@ impl File for Gated<Box<dyn File>> {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.1.pass();
         self.0.read_at(buffer, offset)
+    }
+
+    fn prefetch(&self, _: Range<u64>) {
+        self.1.pass();
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
@@ -166,6 +176,44 @@ async fn a_node_with_no_replica_has_stalled_while_a_read_hangs() {
         hanging.gate.is_shut.store(false, SeqCst);
         read.join().unwrap().unwrap();
         hanging.time_until(|| replica.standing().stall.is_none()).await;
+    }
+}
+
+/// The test and the node's network share one thread.
+#[tokio::test]
+async fn reads_of_a_table_that_hangs_hold_up_no_others() {
+    let hanging = Hanging::new(true);
+    let config = crate::Config { listen: "127.0.0.1:0".into(), ..Default::default() };
+    let replica = Arc::new(Lone::new(hanging.store.clone()));
+    let node = crate::Listener::bind(config).await.unwrap().serve(replica);
+    let addr = node.addr().to_string();
+    let client = shardroot_client::Client::new([&addr], Default::default()).unwrap();
+    client.commit(Commit::new().put(0, "new", "warm")).await.unwrap();
+
+    let cold = Read::Get { shard: 0, key: "k".into() };
+    let mut rpc = StoreClient::new(shardroot_wire::dial(&addr, None).unwrap());
+    let request = pb::ReadRequest { header: None, reads: vec![cold.clone().into()] };
+    let alone = tokio::spawn(async move { rpc.read(request).await });
+    while !hanging.gate.has_held.load(SeqCst) {
+        tokio::task::yield_now().await;
+    }
+    // More than one ring has room for.
+    let streamed = Vec::from_iter((0..200).map(|_| client.read(vec![cold.clone()])));
+    for _ in 0..10 {
+        assert_eq!(client.get(0, "new").await.unwrap().unwrap().value, "warm");
+        let empty = Scan { end: Some("z".into()), ..Scan::prefix(0, "z") };
+        assert!(client.scan(empty).await.unwrap().entries.is_empty());
+    }
+    assert!(!alone.is_finished());
+
+    hanging.gate.is_shut.store(false, SeqCst);
+    alone.await.unwrap().unwrap();
+    let right = hanging.store.read(&[cold]).unwrap();
+    for read in streamed {
+        match read.await {
+            Ok(found) => assert_eq!(found, right),
+            Err(error) => assert!(error.to_string().contains("the disk is behind"), "{error}"),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The gRPC service that clients call.
 
 mod admit;
+mod answerer;
 mod commits;
 mod dump;
 mod health;
@@ -64,16 +65,17 @@ pub(crate) struct Service {
 
 impl Service {
     pub fn new(replica: Arc<dyn Replica>, tls: Option<Tls>, memory: u64) -> Arc<Self> {
+        let metrics = Metrics::default();
         Arc::new(Self {
             replica,
             tls: tls.map(Tls::for_node),
             memory,
-            metrics: Metrics::default(),
             stopping: CancellationToken::new(),
             kept_up: Mutex::default(),
             history: History::new(),
             mirror: locate::Mirror::default(),
-            read_threads: read_threads::ReadThreads::start(),
+            read_threads: read_threads::ReadThreads::start(memory, &metrics.cold_reads),
+            metrics,
             cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             relay: relay::Relay::new(),
@@ -113,7 +115,20 @@ impl Service {
         T: Send + 'static,
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
-        let (sender, receiver) = mpsc::channel(2);
+        self.spawn_stream_of(2, work)
+    }
+
+    /// The same, with room for so many `unsent` messages.
+    fn spawn_stream_of<T, F>(
+        self: &Arc<Self>,
+        unsent: usize,
+        work: impl FnOnce(Arc<Self>, Sender<T>) -> F,
+    ) -> ReceiverStream<Result<T, Status>>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<(), Status>> + Send + 'static,
+    {
+        let (sender, receiver) = mpsc::channel(unsent);
         let (work, stopping) = (work(self.clone(), sender.clone()), self.stopping.clone());
         tokio::spawn(async move {
             let end = tokio::select! {

@@ -1,6 +1,7 @@
 //! A stream's queries, decoded a few at a time, so that the store can prefetch for them together.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::vec::IntoIter;
 
 use shardroot_store::{Read, Store};
@@ -8,60 +9,127 @@ use shardroot_wire::pb;
 use shardroot_wire::read_stream::EncodedQueries;
 use tonic::Status;
 
+use super::Service;
+use super::read_batches::Batch;
 use super::reads::parse;
-use crate::pool::Deeds;
+use super::replies::Outlet;
 
 /// About how many reads are decoded at a time.
 const TOGETHER: usize = 32;
 
+/// Batches of one stream whose barriers have ended. They keep their room in the stream for as long
+/// as any of their queries is in use.
+pub(super) struct Cleared {
+    pub service: Arc<Service>,
+    pub store: Store,
+    pub outlet: Arc<Outlet>,
+    pub batches: Vec<Batch>,
+}
+
+/// Some of their queries.
 pub(super) struct Queries {
+    pub cleared: Arc<Cleared>,
+    /// How many have not been taken.
+    left: usize,
     groups: IntoIter<EncodedQueries>,
     /// Kept for its allocation.
     query: pb::Query,
+    next: Option<Query>,
+}
+
+/// Queries that were decoded together.
+struct Decoded {
+    cleared: Arc<Cleared>,
     reads: Vec<Read>,
-    tags: Vec<Decoded>,
+    tags: Vec<Parsed>,
 }
 
 /// A query's tag, its part of `reads` unless it is malformed, and a group's own handle.
-type Decoded = (u64, Result<Range<usize>, Status>, Option<Store>);
+type Parsed = (u64, Result<Range<usize>, Status>, Option<Store>);
+
+#[derive(Clone)]
+pub(super) struct Query {
+    among: Arc<Decoded>,
+    at: usize,
+}
+
+impl Drop for Cleared {
+    fn drop(&mut self) {
+        self.service.metrics.read_seconds.observe(self.batches[0].since.elapsed().as_secs_f64());
+    }
+}
 
 impl Queries {
-    pub fn new(groups: Vec<EncodedQueries>) -> Self {
-        let (reads, tags) = (Vec::with_capacity(TOGETHER), Vec::with_capacity(TOGETHER));
-        Self { groups: groups.into_iter(), query: pb::Query::default(), reads, tags }
+    pub fn new(cleared: Arc<Cleared>, groups: Vec<EncodedQueries>) -> Self {
+        let left = groups.iter().map(EncodedQueries::count).sum();
+        Self { cleared, left, groups: groups.into_iter(), query: pb::Query::default(), next: None }
     }
 
-    /// Decodes the next few in place of the last. False at the end.
-    pub fn advance(&mut self, deeds: &Deeds, store: &Store) -> Result<bool, Status> {
-        self.reads.clear();
-        self.tags.clear();
-        while self.reads.len().max(self.tags.len()) < TOGETHER
+    pub fn left(&self) -> usize {
+        self.left
+    }
+
+    /// After an error the stream must end.
+    pub fn next(&mut self) -> Result<Option<Query>, Status> {
+        if self.next.is_none() && self.left > 0 {
+            self.next = Some(Query { among: Arc::new(self.decode()?), at: 0 });
+        }
+        let Some(query) = self.next.take() else { return Ok(None) };
+        let (among, at) = (&query.among, query.at + 1);
+        self.next = (at < among.tags.len()).then(|| Query { among: among.clone(), at });
+        self.left -= 1;
+        Ok(Some(query))
+    }
+
+    fn decode(&mut self) -> Result<Decoded, Status> {
+        let Cleared { service, store, .. } = &*self.cleared;
+        let count = self.left.min(TOGETHER);
+        let (mut reads, mut tags) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        while reads.len().max(tags.len()) < TOGETHER
             && let Some(group) = self.groups.as_mut_slice().first_mut()
         {
             if group.next_into(&mut self.query)? {
-                let reads = parse(self.query.reads.drain(..), &mut self.reads);
+                let parsed = parse(self.query.reads.drain(..), &mut reads);
                 let (group, mut handle) = (self.query.group.take().map(Into::into), None);
-                let reads = reads.and_then(|at| {
-                    handle = deeds.aim(store, group, &mut self.reads[at.clone()])?;
+                let parsed = parsed.and_then(|at| {
+                    handle = service.deeds.aim(store, group, &mut reads[at.clone()])?;
                     Ok(at)
                 });
-                self.tags.push((self.query.tag, reads, handle));
+                tags.push((self.query.tag, parsed, handle));
             } else {
                 self.groups.next();
             }
         }
-        Ok(!self.tags.is_empty())
+        store.prefetch(&reads[..reads.len().min(2 * TOGETHER)]);
+        Ok(Decoded { cleared: self.cleared.clone(), reads, tags })
+    }
+}
+
+impl Query {
+    pub fn cleared(&self) -> &Arc<Cleared> {
+        &self.among.cleared
     }
 
-    /// The first of their reads.
-    pub fn first_reads(&self) -> &[Read] {
-        &self.reads[..self.reads.len().min(2 * TOGETHER)]
+    pub fn tag(&self) -> u64 {
+        self.among.tags[self.at].0
     }
 
-    /// Each one's tag, reads and handle.
-    pub fn iter(&self) -> impl Iterator<Item = (u64, Result<&[Read], Status>, Option<&Store>)> {
-        self.tags.iter().map(|(tag, reads, handle)| {
-            (*tag, reads.clone().map(|at| &self.reads[at]), handle.as_ref())
-        })
+    /// The handle to read them through.
+    pub fn store(&self) -> &Store {
+        self.among.tags[self.at].2.as_ref().unwrap_or(&self.among.cleared.store)
+    }
+
+    /// A malformed query has none.
+    pub fn reads(&self) -> &[Read] {
+        self.among.tags[self.at].1.as_ref().map_or(&[], |at| &self.among.reads[at.clone()])
+    }
+
+    /// Whether one answer serves both.
+    pub fn asks_as(&self, other: &Query) -> bool {
+        std::ptr::eq(self.store(), other.store()) && self.reads() == other.reads()
+    }
+
+    pub fn malformed(&self) -> Option<Status> {
+        self.among.tags[self.at].1.as_ref().err().cloned()
     }
 }

@@ -24,8 +24,8 @@ const BATCH_BYTES: usize = 64 << 10;
 pub(super) const BARRIERS: usize = 4;
 /// The most that its unanswered batches may take, unless there is only one.
 const HELD_BYTES: usize = BARRIERS * BATCH_BYTES;
-/// The most queries in a group. Another thread is worth waking for so many.
-pub(super) const SHARE_QUERIES: usize = 64;
+/// The most queries in a group.
+const GROUP_QUERIES: usize = 64;
 
 /// From this many reads a second, a node that is also committing counts as busy.
 const BUSY_READS_PER_S: f64 = 16_000.0;
@@ -87,7 +87,7 @@ impl Service {
     async fn next_batch(&self, inlet: &mut Inlet) -> Result<Option<(pb::Header, Batch)>, Status> {
         let Some(first) = inlet.messages.try_next().await? else { return Ok(None) };
         let (since, mut bytes, mut groups) = (Instant::now(), first.len(), Vec::new());
-        let mut header = split_read_batch(&first, SHARE_QUERIES, &mut groups)?;
+        let mut header = split_read_batch(&first, GROUP_QUERIES, &mut groups)?;
         let progress = *inlet.progress.insert(self.progress(inlet.progress, since));
         if inlet.is_near.load(Relaxed) && progress.is_busy && bytes < BATCH_BYTES / 4 {
             sleep(Duration::from_micros(1)).await;
@@ -97,7 +97,7 @@ impl Service {
         {
             bytes += more.len();
             self.serving(&header)?;
-            header = split_read_batch(&more, SHARE_QUERIES, &mut groups)?;
+            header = split_read_batch(&more, GROUP_QUERIES, &mut groups)?;
         }
         let room = inlet.room.clone().acquire_many_owned(bytes.min(HELD_BYTES) as u32).await;
         Ok(Some((header, Batch { groups, since, _room: room.expect("it is never closed") })))

@@ -1,101 +1,135 @@
-//! The threads that answer reads from memory, so that those which drive replication never do.
+//! The threads that answer reads, so that those which drive replication never do, and their inbox.
 
-use std::cell::Cell;
-use std::thread;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
-use tokio::runtime::{Builder, Runtime};
-use tokio_util::task::AbortOnDropHandle;
-use tonic::Status;
+use parking_lot::{Mutex, MutexGuard};
+use prometheus_client::metrics::counter::Counter;
+use tokio::runtime::Handle;
 
-thread_local! {
-    static IS_READ_THREAD: Cell<bool> = const { Cell::new(false) };
-}
+use super::answerer::{Answerer, Job};
+
+/// Another thread is worth waking for so many queries.
+pub(super) const SHARE_QUERIES: usize = 128;
+/// So it is once a thread that should have come for them is this late.
+const LATE: Duration = Duration::from_millis(1);
 
 pub(super) struct ReadThreads {
-    /// `None` only while this is dropped.
-    runtime: Option<Runtime>,
+    inbox: Arc<Inbox>,
     count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Inbox(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// Each with when it came.
+    quick: VecDeque<(Job, Instant)>,
+    slow: VecDeque<(Job, Instant)>,
+    /// The queries of the quick ones.
+    queries: usize,
+    /// The last to fall asleep is woken first, while its caches are warm.
+    asleep: Vec<Thread>,
+    /// Threads that have been woken, or will look here in a moment anyway.
+    coming: usize,
+    is_closed: bool,
 }
 
 impl ReadThreads {
     /// Half the cores. The rest are for commits.
-    pub fn start() -> Self {
+    pub fn start(memory: u64, cold_reads: &Counter) -> Self {
         let count = thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, 16);
-        let mut builder = Builder::new_multi_thread();
-        builder
-            .worker_threads(count)
-            .thread_name("read")
-            .on_thread_start(never_preempt)
-            .enable_all();
-        Self { runtime: Some(builder.build().expect("the system refuses to start threads")), count }
+        let inbox = Arc::<Inbox>::default();
+        for _ in 0..count {
+            let (inbox, runtime, cold_reads) =
+                (inbox.clone(), Handle::current(), cold_reads.clone());
+            let answer = move || {
+                let _runtime = runtime.enter();
+                never_preempt();
+                Answerer::new(inbox, memory / count as u64, cold_reads).run();
+            };
+            let thread = thread::Builder::new().name("read".into());
+            thread.spawn(answer).expect("the system refuses to start threads");
+        }
+        Self { inbox, count }
     }
 
     pub fn count(&self) -> usize {
         self.count
     }
 
-    /// Starts `work` on one of them. Dropping the future cancels it.
-    pub fn run<T, W>(&self, work: W) -> impl Future<Output = Result<T, Status>> + use<T, W>
-    where
-        T: Send + 'static,
-        W: Future<Output = Result<T, Status>> + Send + 'static,
-    {
-        let runtime = self.runtime.as_ref().expect("it has not been dropped");
-        let task = AbortOnDropHandle::new(runtime.spawn(work));
-        async { task.await.map_err(|error| Status::internal(error.to_string()))? }
+    pub fn submit(&self, job: Job) {
+        self.inbox.push(job);
     }
 }
 
 impl Drop for ReadThreads {
+    /// The last owner may be a task, or one of these threads, so it does not wait for them.
     fn drop(&mut self) {
-        // The last owner may be a task, even one of its own, and a task must not wait for threads.
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+        let mut state = self.inbox.0.lock();
+        state.is_closed = true;
+        state.coming += state.asleep.len();
+        state.asleep.drain(..).for_each(|thread| thread.unpark());
+    }
+}
+
+impl Inbox {
+    pub fn push(&self, job: Job) {
+        let (now, mut state) = (Instant::now(), self.0.lock());
+        state.queries += job.quick_queries();
+        let line = if job.quick_queries() > 0 { &mut state.quick } else { &mut state.slow };
+        line.push_back((job, now));
+        let is_late = now.saturating_duration_since(line[0].1) > LATE;
+        let wanted = state.queries.div_ceil(SHARE_QUERIES) + state.slow.len();
+        if (state.coming < wanted || is_late)
+            && let Some(thread) = state.asleep.pop()
+        {
+            state.coming += 1;
+            drop(state);
+            thread.unpark();
         }
+    }
+
+    pub fn take(&self, prefers_slow: bool) -> Option<Job> {
+        let mut state = self.0.lock();
+        let is_slow = state.quick.is_empty() || (prefers_slow && !state.slow.is_empty());
+        let (job, _) = if is_slow { state.slow.pop_front() } else { state.quick.pop_front() }?;
+        state.queries -= job.quick_queries();
+        Some(job)
+    }
+
+    /// Makes a short `wait`, which new jobs sit out rather than wake another thread.
+    pub fn meanwhile(&self, wait: impl FnOnce()) {
+        let mut state = self.0.lock();
+        state.coming += 1;
+        MutexGuard::unlocked(&mut state, wait);
+        state.coming -= 1;
+    }
+
+    /// Waits until there may be a job. False once there will be none.
+    pub fn sleep(&self) -> bool {
+        let (me, mut state) = (thread::current(), self.0.lock());
+        if !state.quick.is_empty() || !state.slow.is_empty() {
+            return true;
+        } else if state.is_closed {
+            return false;
+        }
+        state.asleep.push(me.clone());
+        while state.asleep.iter().any(|thread| thread.id() == me.id()) {
+            MutexGuard::unlocked(&mut state, thread::park);
+        }
+        state.coming -= 1;
+        true
     }
 }
 
 /// Has this thread wait for a core when it wakes. Otherwise it would often take the core of the
 /// network thread that woke it. It keeps its fair share, so other work cannot starve it.
-fn never_preempt() {
-    IS_READ_THREAD.set(true);
-    set_policy(libc::SCHED_BATCH);
-}
-
-/// Runs `work`, which may start a thread that the rest of the node shares. That one, and any that it
-/// starts in its turn, must not inherit a read thread's policy.
-pub(super) fn starting_threads<T>(work: impl FnOnce() -> T) -> T {
-    if !IS_READ_THREAD.get() {
-        return work();
-    }
-    set_policy(libc::SCHED_OTHER);
-    let done = work();
-    set_policy(libc::SCHED_BATCH);
-    done
-}
-
 #[expect(unsafe_code, reason = "only libc has it")]
-fn set_policy(policy: libc::c_int) {
+fn never_preempt() {
     // SAFETY: all zeros is a valid `sched_param`, and it outlives the call.
-    unsafe { libc::sched_setscheduler(0, policy, &std::mem::zeroed()) };
-}
-
-#[cfg(test)]
-mod tests {
-    use procfs::FromRead;
-    use procfs::process::Stat;
-
-    use super::*;
-
-    fn policy() -> libc::c_int {
-        Stat::from_file("/proc/thread-self/stat").unwrap().policy.unwrap() as _
-    }
-
-    #[tokio::test]
-    async fn a_read_thread_keeps_its_policy_to_itself() {
-        let work =
-            async { Ok([starting_threads(|| thread::spawn(policy)).join().unwrap(), policy()]) };
-        let threads = ReadThreads::start();
-        assert_eq!(threads.run(work).await.unwrap(), [libc::SCHED_OTHER, libc::SCHED_BATCH]);
-    }
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }

@@ -1,4 +1,5 @@
-//! Reads. One that memory can answer runs on a read thread, and any other on a blocking thread.
+//! Reads. Nearly all run on a read thread's ring. One that must load a log, that has a large answer
+//! on the disk, or that meets an error runs again on a blocking thread.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -6,13 +7,12 @@ use std::time::{Duration, Instant};
 
 use shardroot_store::{Error, Read, Reads, Store, limits};
 use shardroot_wire::{pb, repeated, status_of};
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 use tonic::Status;
 
 use super::Service;
-use super::read_threads::starting_threads;
+use super::answerer::{Job, Lone};
 use super::relay::{Copy, is_damage};
 
 /// The most reads that may wait for the disk at once, each holding little memory. With what the
@@ -23,17 +23,31 @@ const MEMORY_PER_THREAD: u64 = 4 << 20;
 const THREADS_PER_CORE: usize = 8;
 /// The same for reads with large answers, which can be 32 MiB each.
 const HEAVY_THREADS: usize = 4;
-/// How long a read waits for one of those threads before it is turned away.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a read waits for a thread or a ring before it is turned away.
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// The most entries in one request's scans. A tiny entry takes a hundred times its size in memory.
 const SCAN_ENTRIES: usize = 1 << 20;
+
+/// `None` if the read needs some slower way.
+pub(super) type Found = Result<Option<Reads>, Status>;
+pub(super) type Reply = oneshot::Sender<Found>;
+
+/// Damage is left to the slowest way, which asks another copy.
+pub(super) fn found(result: shardroot_store::Result<Option<Reads>>) -> Found {
+    match result {
+        Err(Error::Damaged { .. }) => Ok(None),
+        found => found.map_err(status_of),
+    }
+}
+
+pub(super) fn disk_is_behind() -> Status {
+    Status::resource_exhausted("overloaded: the disk is behind on reads")
+}
 
 /// One permit for each thread that may be reading from disk.
 pub(super) struct ColdThreads {
     light: Arc<Semaphore>,
     heavy: Arc<Semaphore>,
-    /// The node's runtime, whose blocking threads they are.
-    runtime: Handle,
 }
 
 impl ColdThreads {
@@ -42,7 +56,7 @@ impl ColdThreads {
         let light = ((memory / MEMORY_PER_THREAD) as usize).min(cores * THREADS_PER_CORE);
         let light = light.clamp(*LIGHT_THREADS.start(), *LIGHT_THREADS.end());
         let [light, heavy] = [light, HEAVY_THREADS].map(Semaphore::new).map(Arc::new);
-        Self { light, heavy, runtime: Handle::current() }
+        Self { light, heavy }
     }
 }
 
@@ -56,33 +70,41 @@ impl Service {
             (Instant::now(), header.unwrap_or_default(), Vec::new());
         let group = header.group.take().map(Into::into);
         parse(asked, &mut reads)?;
-        let (service, store) = (self.clone(), self.for_reads(&header).await?);
+        let store = self.for_reads(&header).await?;
         let store = self.deeds.aim(&store, group, &mut reads)?.unwrap_or(store);
         self.metrics.reads.inc();
-        // One get is less work than a change of thread.
-        let is_quick = matches!(reads[..], [Read::Get { .. }]);
-        let answering = async move {
-            match service.read_cached(&store, &reads)? {
-                Some(answers) => Ok(answers),
-                None => service.read_cold(store, reads.into(), &header).await,
-            }
+        let reads = Arc::<[Read]>::from(reads);
+        let answers = match self.read_soon(&store, &reads).await? {
+            Some(answers) => answers,
+            None => self.read_cold(store, reads, &header).await?,
         };
-        let answers =
-            if is_quick { answering.await } else { self.read_threads.run(answering).await }?;
         self.metrics.read_seconds.observe(started.elapsed().as_secs_f64());
         Ok(answers.into())
     }
 
-    /// `None` if the read is one for [`read_cold`](Self::read_cold).
-    pub(super) fn read_cached(
-        &self,
-        store: &Store,
-        reads: &[Read],
-    ) -> Result<Option<Reads>, Status> {
-        match store.read_cached(reads) {
-            Err(Error::Damaged { .. }) => Ok(None),
-            found => found.map_err(status_of),
+    async fn read_soon(&self, store: &Store, reads: &Arc<[Read]>) -> Found {
+        // One get is less work than a change of thread.
+        if let [Read::Get { .. }] = reads[..]
+            && let Some(answers) = found(store.read_at_hand(reads))?
+        {
+            return Ok(Some(answers));
+        } else if let Some(answers) = self.read_on_ring(store, reads).await? {
+            return Ok(Some(answers));
         }
+        let (store, reads) = (store.clone(), reads.clone());
+        let large = |reply: Reply| move || drop(reply.send(found(store.read_cached(&reads))));
+        self.on_read_thread(|reply| Job::Slow(Box::new(large(reply)))).await
+    }
+
+    pub(super) async fn read_on_ring(&self, store: &Store, reads: &Arc<[Read]>) -> Found {
+        let (store, reads, since) = (store.clone(), reads.clone(), Instant::now());
+        self.on_read_thread(|reply| Job::Lone(Lone { store, reads, reply, since })).await
+    }
+
+    async fn on_read_thread(&self, job: impl FnOnce(Reply) -> Job) -> Found {
+        let (reply, found) = oneshot::channel();
+        self.read_threads.submit(job(reply));
+        found.await.map_err(|error| Status::internal(error.to_string()))?
     }
 
     /// Reads from the disk, or from another copy if this one is damaged.
@@ -128,11 +150,9 @@ impl ColdThreads {
         read: impl FnOnce() -> shardroot_store::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
         let Ok(thread) = timeout(PATIENCE, permits.clone().acquire_owned()).await else {
-            return Err(Status::resource_exhausted("overloaded: the disk is behind on reads"));
+            return Err(disk_is_behind());
         };
-        let done =
-            starting_threads(|| self.runtime.spawn_blocking(move || (read(), thread).0)).await;
-        done.map_err(|error| Status::internal(error.to_string()))?.map_err(status_of)
+        super::blocking(move || (read(), thread).0).await
     }
 }
 

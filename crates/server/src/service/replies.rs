@@ -1,26 +1,34 @@
 //! The replies of a stream of reads: gathered into messages, and sent within the stream's allowance.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use shardroot_store::{Bytes, Read, Reads, Scan, Store};
+use futures_util::FutureExt;
+use shardroot_store::{Bytes, Memory, Read, Reads};
 use shardroot_wire::read_stream::{put_failure, put_response, response_len, start_reply};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
 
 use super::Sender;
+use super::queries::{Cleared, Query};
+use super::read_stream::Later;
 use crate::net::Framed;
-use crate::net::outflow::{Allowance, Room, holding};
+use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, holding};
 
-/// The most of one stream's reads that may wait for the disk at once.
+/// The most of one stream's reads that tasks may have under way at once.
 const COLD_PER_STREAM: usize = 32;
-/// The bytes that those and the ones in line behind them may take. Only beyond this does a slow
-/// disk hold up the stream's other reads.
+/// The bytes that those and the ones in line behind them may take.
 const COLD_BACKLOG: usize = 4 << 20;
 /// The bytes of answers that one stream's caller may leave unread, or one larger answer.
 const UNREAD_PER_STREAM: usize = 8 << 20;
 
 /// How far back in its message a scan looks for one that asked the same.
 const RECENT_SCANS: usize = 32;
+/// About what a reply to a get takes.
+const USUAL_REPLY: usize = 512;
+/// The most that a reply adds to its response: a tag and two lengths, each with its key.
+const REPLY_OVERHEAD: usize = 33;
 
 /// Where a stream's replies go, and what those on their way may hold.
 pub(super) struct Outlet {
@@ -28,69 +36,175 @@ pub(super) struct Outlet {
     pub unread: Allowance,
     pub backlog: Allowance,
     pub cold_turns: Semaphore,
+    /// Tasks that wait for room. The stream's queries wait until there is none.
+    holdups: AtomicUsize,
+    eased: Notify,
 }
 
-/// Replies to queries of one barrier, on their way into one message.
-pub(super) struct Replies {
-    pub message: Framed,
-    /// Where the response to each lone scan lies in it. All the queries came before the barrier, so
-    /// it answers any other that asks the same, as the readers of a busy conversation do.
-    scans: Vec<(Scan, Range<usize>)>,
+/// The messages that one thread is gathering, one for each stream.
+#[derive(Default)]
+pub(super) struct Outgoing {
+    messages: Vec<Message>,
 }
 
-/// The most that a reply adds to its response: a tag and two lengths, each with its key.
-pub(super) const REPLY_OVERHEAD: usize = 33;
+struct Message {
+    to: Arc<Cleared>,
+    framed: Framed,
+    /// Where the response to each lone scan of the share in hand lies. All its queries came before
+    /// their barrier, so that answers any other that asks the same, as a busy conversation's readers do.
+    scans: Vec<(Query, Range<usize>)>,
+}
 
 /// The size of a reply's response. A failure has none.
 pub(super) fn size_of_reply(answer: &Result<Reads, Status>) -> usize {
     answer.as_ref().map_or(0, response_len)
 }
 
-impl Replies {
-    pub fn new(capacity: usize) -> Self {
-        Self { message: Framed::with_capacity(capacity), scans: Vec::new() }
+/// Appends the reply whose [`size_of_reply`] is `len`.
+fn put_reply(out: &mut Vec<u8>, tag: u64, answer: Result<Reads, Status>, len: usize) {
+    match answer {
+        Ok(answer) => {
+            start_reply(out, tag, len);
+            put_response(out, &answer);
+        }
+        Err(status) => put_failure(out, tag, status),
+    }
+}
+
+/// A message of that reply alone.
+pub(super) fn lone_reply(tag: u64, answer: Result<Reads, Status>, len: usize) -> Framed {
+    let mut framed = Framed::with_capacity(len + REPLY_OVERHEAD);
+    put_reply(framed.buffer(), tag, answer, len);
+    framed
+}
+
+impl Outgoing {
+    /// Starts on a share of so many `queries`.
+    pub fn begin(&mut self, to: &Arc<Cleared>, queries: usize) {
+        let at = self.place(to);
+        let message = &mut self.messages[at];
+        message.framed.buffer().reserve(SMALL_ANSWER.min(queries * USUAL_REPLY));
+        message.scans.clear();
     }
 
-    /// Adds the `answer` to `reads`, whose [`size_of_reply`] is `len`.
-    pub fn add(&mut self, tag: u64, reads: &[Read], answer: Result<Reads, Status>, len: usize) {
-        let out = self.message.buffer();
-        let answer = match answer {
-            Ok(answer) => answer,
-            Err(status) => return put_failure(out, tag, status),
+    fn place(&mut self, to: &Arc<Cleared>) -> usize {
+        let place = self.messages.iter().rposition(|it| Arc::ptr_eq(&it.to.outlet, &to.outlet));
+        place.unwrap_or_else(|| {
+            let (to, framed) = (to.clone(), Framed::with_capacity(USUAL_REPLY));
+            self.messages.push(Message { to, framed, scans: Vec::new() });
+            self.messages.len() - 1
+        })
+    }
+
+    /// Adds an answer. Only one that `is_new`, which was read since its share began, may be repeated.
+    pub fn add(&mut self, query: &Query, answer: Result<Reads, Status>, is_new: bool) {
+        let (len, to) = (size_of_reply(&answer), query.cleared());
+        if len > SMALL_ANSWER {
+            // Nothing waits for room with the answer in hand.
+            let Some(room) = to.outlet.unread.try_take_large(to.store.memory(), len) else {
+                return query.answer_later(Later::WithRoomFor(len));
+            };
+            let (outlet, reply) = (to.outlet.clone(), lone_reply(query.tag(), answer, len));
+            return to.outlet.soon(async move { outlet.send(reply, room).await });
+        }
+        let (at, may_repeat) = (self.place(to), is_new && answer.is_ok());
+        let Message { framed, scans, .. } = &mut self.messages[at];
+        let out = framed.buffer();
+        put_reply(out, query.tag(), answer, len);
+        if may_repeat && let [Read::Scan(_)] = query.reads() {
+            scans.push((query.clone(), out.len() - len..out.len()));
+        }
+        self.send_if_full(at);
+    }
+
+    /// Answers `query` with a copy of an earlier response, if there is one.
+    pub fn repeat(&mut self, query: &Query) -> bool {
+        let [Read::Scan(_)] = query.reads() else { return false };
+        let at = self.place(query.cleared());
+        let Message { framed, scans, .. } = &mut self.messages[at];
+        let mut recent = scans.iter().rev().take(RECENT_SCANS);
+        let Some((_, response)) = recent.find(|(earlier, _)| earlier.asks_as(query)) else {
+            return false;
         };
-        start_reply(out, tag, len);
-        put_response(out, &answer);
-        if let [Read::Scan(scan)] = reads {
-            self.scans.push((scan.clone(), out.len() - len..out.len()));
+        start_reply(framed.buffer(), query.tag(), response.len());
+        framed.buffer().extend_from_within(response.clone());
+        self.send_if_full(at);
+        true
+    }
+
+    fn send_if_full(&mut self, at: usize) {
+        if self.messages[at].framed.len() >= SMALL_ANSWER {
+            self.messages.swap_remove(at).send();
         }
     }
 
-    /// Answers `reads` with a copy of an earlier response, if there is one.
-    pub fn repeat(&mut self, tag: u64, reads: &[Read]) -> bool {
-        let [Read::Scan(scan)] = reads else { return false };
-        let mut recent = self.scans.iter().rev().take(RECENT_SCANS);
-        let Some((_, response)) = recent.find(|(earlier, _)| earlier == scan) else { return false };
-        start_reply(self.message.buffer(), tag, response.len());
-        self.message.buffer().extend_from_within(response.clone());
-        true
+    pub fn send_all(&mut self) {
+        self.messages.drain(..).for_each(Message::send);
+    }
+}
+
+impl Message {
+    fn send(self) {
+        if self.framed.len() > 0 {
+            let (outlet, memory) = (self.to.outlet.clone(), self.to.store.memory().clone());
+            self.to.outlet.soon(async move { outlet.send_small(&memory, self.framed).await });
+        }
     }
 }
 
 impl Outlet {
     pub fn new(sender: Sender<Bytes>) -> Self {
         let (unread, backlog) = (Allowance::new(UNREAD_PER_STREAM), Allowance::new(COLD_BACKLOG));
-        Self { sender, unread, backlog, cold_turns: Semaphore::new(COLD_PER_STREAM) }
+        let (cold_turns, holdups, eased) =
+            (Semaphore::new(COLD_PER_STREAM), 0.into(), Notify::new());
+        Self { sender, unread, backlog, cold_turns, holdups, eased }
     }
 
-    pub async fn send_small(&self, store: &Store, mut replies: Replies) {
-        if replies.message.len() > 0 {
-            let room = self.unread.take_small(store.memory(), replies.message.buffer().capacity());
-            self.send(replies, room.await).await;
+    /// Does `work` here, unless it must wait. Then it [holds the stream up](Self::hold_up).
+    pub fn soon(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        let mut work = Box::pin(work);
+        if (&mut work).now_or_never().is_none() {
+            self.hold_up(work);
         }
     }
 
+    /// Leaves `work` to a task, and has the stream's queries wait for it.
+    pub fn hold_up(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) {
+        self.holdups.fetch_add(1, SeqCst);
+        let outlet = self.clone();
+        tokio::spawn(async move {
+            work.await;
+            outlet.holdups.fetch_sub(1, SeqCst);
+            outlet.eased.notify_waiters();
+        });
+    }
+
+    pub fn is_held_up(&self) -> bool {
+        self.holdups.load(SeqCst) > 0
+    }
+
+    /// Waits until it is not held up.
+    pub async fn eased(&self) {
+        while let eased = self.eased.notified()
+            && self.is_held_up()
+        {
+            eased.await;
+        }
+    }
+
+    /// Ends the stream.
+    pub fn fail(self: &Arc<Self>, status: Status) {
+        let sender = self.sender.clone();
+        self.soon(async move { drop(sender.send(Err(status)).await) });
+    }
+
+    pub async fn send_small(&self, memory: &Memory, mut replies: Framed) {
+        let room = self.unread.take_small(memory, replies.buffer().capacity());
+        self.send(replies, room.await).await;
+    }
+
     /// Sends `replies` as one message, which holds `room` until the caller has it.
-    pub async fn send(&self, replies: Replies, room: Room) {
-        self.sender.send(Ok(holding(replies.message.finish(), room))).await.ok();
+    pub async fn send(&self, replies: Framed, room: Room) {
+        self.sender.send(Ok(holding(replies.finish(), room))).await.ok();
     }
 }

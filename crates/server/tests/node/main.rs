@@ -2,11 +2,14 @@
 
 mod api;
 mod bad_input;
+mod cold;
 mod connections;
 mod damage;
 mod dates;
 mod failover;
 mod feeds;
+#[path = "../../../disk/src/ring/forbid.rs"]
+mod forbid;
 mod history;
 mod load;
 mod monitor;

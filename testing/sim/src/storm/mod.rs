@@ -1,6 +1,7 @@
 //! One seeded run: a store with odd settings lives several lives, each under load and faults.
 
 mod command;
+mod ring;
 mod watcher;
 mod weather;
 
@@ -35,28 +36,43 @@ struct Storm {
     rng: Rng,
     tally: Arc<Mutex<Tally>>,
     sends_born: bool,
+    uses_ring: bool,
     verbose: bool,
 }
 
 /// Runs the storm that `seed` names, and panics if the store breaks a promise. With `verbose`, it
 /// prints each disk call and answer.
 pub fn storm(seed: u64, verbose: bool) -> Tally {
-    run(seed, false, verbose)
+    run(seed, Kind::Plain, verbose)
 }
 
 /// As [`storm`], but identities have `born`, and commits are repeated whatever their answers were.
 pub fn born_storm(seed: u64, verbose: bool) -> Tally {
-    run(seed, true, verbose)
+    run(seed, Kind::Born, verbose)
 }
 
-fn run(seed: u64, sends_born: bool, verbose: bool) -> Tally {
+/// As [`storm`], but reads are suspended on a ring while the store goes on.
+pub fn ring_storm(seed: u64, verbose: bool) -> Tally {
+    run(seed, Kind::Ring, verbose)
+}
+
+#[derive(PartialEq)]
+enum Kind {
+    Plain,
+    Born,
+    Ring,
+}
+
+fn run(seed: u64, kind: Kind, verbose: bool) -> Tally {
+    let (sends_born, uses_ring) = (kind == Kind::Born, kind == Kind::Ring);
     let mut rng = Rng::with_seed(seed);
     // A batch is written on several cores only if it has hundreds of shards.
     let shards = if rng.u8(..200) == 0 { 450 } else { rng.u32(3..14) };
     let mut rig = Rig::new(rng.u64(..), options(shards, &mut rng));
     rig.load.long_value_bytes = 200 << rng.u8(..7);
     rig.load.keys = 3 << rng.u8(..5);
-    let mut storm = Storm { watcher: None, rig, rng, tally: Arc::default(), sends_born, verbose };
+    let mut storm =
+        Storm { watcher: None, rig, rng, tally: Arc::default(), sends_born, uses_ring, verbose };
     for _ in 0..storm.rng.u8(2..8) {
         storm.live_one_life();
     }
@@ -216,6 +232,7 @@ impl Storm {
         match self.rng.u8(..46) {
             0 if self.rng.u8(..4) == 0 => self.flood(),
             0..20 => (0..self.rng.u8(1..12)).for_each(|_| self.submit()),
+            20..26 if self.uses_ring => self.read_on_ring(),
             20..26 => self.read(),
             26..29 => {
                 self.rig.drain();

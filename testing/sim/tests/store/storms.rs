@@ -1,7 +1,7 @@
 //! A quick, fixed set of the seeded runs. The `storm` binary runs as many as you like.
 
 use rayon::prelude::*;
-use shardroot_sim::{Tally, born_storm, storm};
+use shardroot_sim::{Tally, born_storm, ring_storm, storm};
 
 use crate::Context;
 
@@ -39,6 +39,18 @@ fn a_commit_with_born_can_be_repeated_whatever_its_answer_was() {
     };
     let tally = (0..300).into_par_iter().map(run).reduce(Tally::default, Tally::merged);
     assert!(tally.counts["unsaved commits repeated under a later fence"] > 100, "{tally:?}");
+}
+
+#[test]
+fn reads_that_are_suspended_while_the_store_goes_on_are_right() {
+    let run = |seed| {
+        let _context = Context(format!("storm --replay {seed}"));
+        ring_storm(seed, false)
+    };
+    let tally = (0..300).into_par_iter().map(run).reduce(Tally::default, Tally::merged);
+    for what in ["resumed reads", "resumed reads that gave up", "compactions under reads"] {
+        assert!(tally.counts.get(what) > Some(&20), "too few {what}: {tally:?}");
+    }
 }
 
 #[test]
