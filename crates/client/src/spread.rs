@@ -2,9 +2,10 @@
 //!
 //! Each shard has its usual follower, so that two caches hold different halves of the data, and the
 //! leader is left to commit. One that is slow or absent, or has a backlog, loses its shards to the
-//! other for as long as that lasts. The leader helps only while neither is quick.
+//! other for as long as that lasts. The leader helps only while neither is quick. A shard so hot
+//! that it unbalances the two is read from both.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,9 +24,18 @@ const TIME_EVERY: usize = 17;
 /// One in this many goes to its usual replica even if that was slow or absent, to see whether it still is.
 const PROBE_EVERY: usize = TIME_EVERY * TIME_EVERY;
 
+/// The balance between the followers is that of about so many reads.
+const MEMORY: i32 = 256;
+/// Hot shards leave a follower that has had this many more of them than the other.
+const LEAN: i32 = 16;
+
 #[derive(Default)]
 pub(crate) struct Spread {
     reads: AtomicUsize,
+    /// The last shard that was read, of those with each remainder. One that finds itself here is hot.
+    last: [AtomicU32; 32],
+    /// How many more reads the even shards' follower has had lately, times [`MEMORY`].
+    lean: AtomicI32,
     /// How long each replica has lately taken, in microseconds.
     waits: [AtomicU64; REPLICAS],
     /// When the read that each answered last was queued.
@@ -50,7 +60,7 @@ impl Spread {
         let is_probe = count.is_multiple_of(PROBE_EVERY);
         let choices = match leader {
             0..REPLICAS => {
-                let step = 1 + shard as usize % 2;
+                let step = 1 + usize::from(self.is_odd(shard));
                 [step, REPLICAS - step, 0].map(|step| (leader + step) % REPLICAS)
             }
             _ => [0, 1, 2].map(|step| (shard as usize + step) % REPLICAS),
@@ -71,6 +81,15 @@ impl Spread {
         let least = open.clone().map(|at| backlogs[at]).min().unwrap_or(0);
         let chosen = open.into_iter().find(|&at| backlogs[at] <= 2 * least + BACKLOG_SLACK);
         (chosen.unwrap_or(choices[0]), count.is_multiple_of(TIME_EVERY))
+    }
+
+    /// Whether a read of `shard` should go to the odd shards' follower. Callers that race lose a count.
+    fn is_odd(&self, shard: ShardId) -> bool {
+        let (last, lean) = (&self.last[shard as usize % self.last.len()], self.lean.load(Relaxed));
+        let is_hot = last.swap(shard, Relaxed) == shard;
+        let is_odd = if is_hot && lean.abs() > LEAN * MEMORY { lean > 0 } else { shard % 2 == 1 };
+        self.lean.store(lean - lean / MEMORY + if is_odd { -MEMORY } else { MEMORY }, Relaxed);
+        is_odd
     }
 
     /// The best replica other than `replica`, and the time before which a read was queued if it is
@@ -134,6 +153,20 @@ mod tests {
         let [.., late] = shares(&spread, [1, 4, 4]);
         assert!(early < late);
         assert_eq!(shares(&spread, [1, 4, 4]), [0, 3000, 3000]);
+    }
+
+    #[test]
+    fn a_hot_shard_is_shared_and_the_others_stay_where_they_are_cached() {
+        for one_in in [1, 3, 5] {
+            let (spread, mut shares) = (Spread::default(), [0; REPLICAS]);
+            for count in 0..6000 {
+                let shard = if count % one_in == 0 { 7 } else { 100 + count };
+                let (replica, _) = spread.choose(shard, 0, [false; REPLICAS], [0; REPLICAS]);
+                assert!(shard == 7 || replica as u32 == 1 + shard % 2, "{shard}");
+                shares[replica] += 1;
+            }
+            assert!((2700..3300).contains(&shares[1]), "{one_in}: {shares:?}");
+        }
     }
 
     #[test]

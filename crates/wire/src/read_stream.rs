@@ -85,6 +85,7 @@ pub fn response_len(reads: &Reads) -> usize {
 
 /// Starts a reply of a [`pb::AnswerBatch`]. A response of `response_len` bytes must follow.
 pub fn start_reply(out: &mut Vec<u8>, tag: u64, response_len: usize) {
+    out.reserve(nested_len(number_len(tag) + nested_len(response_len)));
     start_nested(out, 1, number_len(tag) + nested_len(response_len));
     put_number(out, 1, tag);
     start_nested(out, 2, response_len);
@@ -155,8 +156,13 @@ fn nested_len(len: usize) -> usize {
     number_len(len as u64) + len
 }
 
-fn put_varint(out: &mut Vec<u8>, number: u64) {
-    prost::encoding::encode_varint(number, out);
+/// prost's own goes through `BufMut` for each byte.
+fn put_varint(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
 }
 
 fn put_key(out: &mut Vec<u8>, field: u8, kind: WireType) {

@@ -28,6 +28,8 @@ use crate::net::outflow::SMALL_ANSWER;
 const COLD_OVERHEAD: usize = 2 << 10;
 /// One message of gets up to this size, about four of them, is less work than a change of thread.
 const QUICK_BYTES: usize = 256;
+/// After one that was not at hand, so many go straight to the read threads: a miss is work lost.
+const SHUNNED: u32 = 32;
 /// The messages that may wait for the connection. The stream's allowance limits their bytes.
 const UNSENT_MESSAGES: usize = 64;
 
@@ -60,14 +62,16 @@ impl Service {
         // One for each thread to work on, and one to come next.
         let turns = Arc::new(Semaphore::new(self.read_threads.count() + 1));
         let mut cleared = self.cleared_batches(messages).try_ready_chunks(BARRIERS);
-        let mut next = cleared.next().await;
+        let (mut next, mut shunned) = (cleared.next().await, 0);
         while let Some(batches) = next {
             match batches {
                 Ok(batches) => {
-                    ((), next) = join(self.answer(batches, outlet, &turns), cleared.next()).await
+                    ((), next) =
+                        join(self.answer(batches, outlet, &turns, &mut shunned), cleared.next())
+                            .await
                 }
                 Err(TryReadyChunksError(batches, failure)) => {
-                    self.answer(batches, outlet, &turns).await;
+                    self.answer(batches, outlet, &turns, &mut shunned).await;
                     return Err(failure);
                 }
             }
@@ -82,6 +86,7 @@ impl Service {
         batches: Vec<(Store, Batch)>,
         outlet: &Arc<Outlet>,
         turns: &Arc<Semaphore>,
+        shunned: &mut u32,
     ) {
         let (mut stores, mut batches): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
         let Some(store) = stores.pop() else { return };
@@ -93,9 +98,14 @@ impl Service {
         if let [few] = &groups[..]
             && few.are_gets_within(QUICK_BYTES)
             && !cleared.outlet.is_held_up()
-            && answer_at_hand(Queries::new(cleared.clone(), groups.clone())).is_some()
         {
-            return;
+            if *shunned > 0 {
+                *shunned -= 1;
+            } else if answer_at_hand(Queries::new(cleared.clone(), groups.clone())).is_some() {
+                return;
+            } else {
+                *shunned = SHUNNED;
+            }
         }
         let mut groups = groups.into_iter().peekable();
         while groups.peek().is_some() {
