@@ -9,7 +9,7 @@ use crate::core::Core;
 use crate::disk::Space;
 use crate::format::record::Record;
 use crate::reclaim::Held;
-use crate::{CommitError, Head, Outcome, Seq};
+use crate::{CommitError, Head, Outcome, Seq, Store};
 
 /// A store's state and counters. The counters start at 0 when it is opened.
 #[derive(Clone, Debug, Default)]
@@ -103,6 +103,13 @@ impl Counters {
         let mut stats = self.slow.lock();
         (stats.pins, stats.pinned_bytes, stats.history_bytes) =
             (held.pins as u64, held.pinned_bytes, held.history_bytes);
+    }
+}
+
+impl Store {
+    /// Those of its [`stats`](Self::stats) that count records, parts and syncs. This waits for no disk.
+    pub fn log_stats(&self) -> Stats {
+        self.core.counters.slow.lock().clone()
     }
 }
 

@@ -47,6 +47,8 @@ pub(super) struct DiskWatch {
     pub full: bool,
     /// Another node would fare better: it has the room, or reads of this one's disk hang.
     is_unfit: bool,
+    /// See [`Replica::set_syncs_quick`].
+    are_syncs_quick: bool,
     /// The last commit index that was looked at.
     seen: u64,
     /// Since when that index has been committed without being durable here.
@@ -83,14 +85,16 @@ impl DiskWatch {
             .slow
             .is_some_and(|(start, waits)| now - start >= SLOW_FOR.0 && waits >= SLOW_FOR.1);
         let stuck = self.stuck.is_some_and(|since| now - since >= STUCK);
+        let stalled = if self.are_syncs_quick { STUCK } else { STALLED };
         ((self.is_unfit || slow || stuck) && !patient)
-            || self.behind.is_some_and(|since| now - since >= STALLED)
+            || self.behind.is_some_and(|since| now - since >= stalled)
     }
 
     /// A slow disk has a quick sync now and then, so that only shortens a run of slow ones.
     fn count_wait(&mut self, since: Duration, now: Duration) {
         let (start, waits) = self.slow.unwrap_or((since, 0));
-        let waits = if now - since >= SLOW { waits + 1 } else { waits / 2 };
+        let waits =
+            if now - since >= SLOW && !self.are_syncs_quick { waits + 1 } else { waits / 2 };
         self.slow = (waits > 0).then_some((start, waits));
     }
 
@@ -101,6 +105,12 @@ impl DiskWatch {
 }
 
 impl Replica {
+    /// Says whether the disk has just been seen to sync quickly. A leader that is then slower than
+    /// its followers is so because it has more to do, and an heir would fare no better.
+    pub fn set_syncs_quick(&mut self, are_syncs_quick: bool) {
+        self.disk_watch.are_syncs_quick = are_syncs_quick;
+    }
+
     /// Whether `id` could lead in this node's place.
     pub(super) fn can_inherit(&self, id: NodeId) -> bool {
         id != self.me()

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Accepted, Links};
+use super::sync_watch::SyncWatch;
 use super::{Shared, View, blocking, catalogue, lone, map, seat};
 use crate::Standing;
 
@@ -140,6 +141,7 @@ impl Driver {
         self.show(self.replica.status());
         let mut events = Vec::with_capacity(TURN);
         let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
+        let (mut syncs, mut now) = (SyncWatch::new(), Instant::now());
         loop {
             tokio::select! {
                 biased;
@@ -147,6 +149,8 @@ impl Driver {
                 () = &mut alarm => {}
             }
             self.replica.set_received(self.shared.received.load(Ordering::Relaxed));
+            let are_quick = syncs.are_quick(self.replica.store(), now);
+            self.replica.set_syncs_quick(are_quick);
             for event in events.drain(..) {
                 match event {
                     Event::Input(input) => self.replica.handle(input),
@@ -163,7 +167,8 @@ impl Driver {
                 return exit;
             }
             // An alarm that is too early costs one idle turn, which is less than moving it each time.
-            let due = Instant::now() + self.replica.wait();
+            now = Instant::now();
+            let due = now + self.replica.wait();
             if alarm.is_elapsed() || due + Duration::from_millis(1) < alarm.deadline() {
                 alarm.as_mut().reset(due);
             }

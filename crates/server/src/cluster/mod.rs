@@ -8,7 +8,7 @@
 //! | `seat`, `admission` | Which node a directory belongs to, and whether a blank one may become it |
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
 //! | `lone` | Serves the only copy, until it grows to three |
-//! | `driver` | Feeds the replica its inputs, and carries out its outputs |
+//! | `driver`, `sync_watch` | Feeds the replica its inputs, and carries out its outputs |
 //! | `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
@@ -35,6 +35,7 @@ mod relay;
 mod restore;
 mod seat;
 mod source;
+mod sync_watch;
 mod transfer;
 
 use std::collections::BTreeMap;
