@@ -8,6 +8,10 @@ use shardroot_cluster_sim::{
 };
 use shardroot_sim::{Tally, storm_command};
 
+/// A storm spends a sixth of its time in the C library's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     storm_command(|seed, verbose| {
         if verbose {
