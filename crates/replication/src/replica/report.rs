@@ -238,8 +238,10 @@ impl Replica {
             )
         } else if let Some(objection) = self.objection(!blank.is_empty()) {
             let cause = format!("the disk of {} is empty or damaged", blank.join(" and "));
-            let has_more =
-                |it: &&Member| self.reachable(it.id).is_some_and(|it| it.report.last > self.last());
+            // One that holds its own demotion cannot lead, and asks for no more than that entry.
+            let outbids =
+                |it: &Peer| it.report.last.min(it.bar.unwrap_or(it.report.last)) > self.last();
+            let has_more = |it: &&Member| self.reachable(it.id).is_some_and(outbids);
             match others().find(has_more) {
                 Some(voter) => {
                     format!("waiting for {voter}, which has more of the log, to be elected")

@@ -198,3 +198,23 @@ fn a_recovery_outranks_a_listed_one_that_its_survivor_never_heard_of() {
         cluster.await_health();
     }
 }
+
+/// A node that holds the end of its own demotion has more of the log, and yet cannot be elected.
+#[test]
+fn the_voter_that_can_win_asks_to_be_confirmed_though_a_demoted_one_has_more() {
+    let (mut cluster, [leader, voter, demoted]) = without_catalogue(7);
+    let members_at = |it: &Cluster, node: usize| Some(it.nodes[node].status()?.membership_index);
+    cluster.kill(demoted);
+    cluster.wait_for("a demotion", |it| {
+        !votes(it, demoted) && members_at(it, voter) == members_at(it, leader)
+    });
+    cluster.network.starved.insert(voter);
+    cluster.start(demoted);
+    cluster.run_for(ms(1500));
+    assert!(Some(cluster.durable_end(demoted)) >= members_at(&cluster, leader));
+    assert!(members_at(&cluster, demoted) > members_at(&cluster, voter));
+    lose_power(&mut cluster, Some(leader));
+    cluster.network.heal();
+    confirm(&mut cluster, voter, "is empty or damaged");
+    cluster.finish();
+}
