@@ -9,7 +9,7 @@ use shardroot_types::Selection;
 use shardroot_wire::{Malformed, parse_head, pb};
 use tonic::Streaming;
 
-use crate::fleet::{Located, ask, check_name};
+use crate::fleet::{ASK_TIMEOUT, Located, ask, check_name};
 use crate::route::Node;
 use crate::search::Want;
 use crate::{Bytes, Client, Cursor, Error, Head, Item, Result, Seq, ShardId};
@@ -78,6 +78,21 @@ pub struct Dump {
 }
 
 impl Client {
+    /// Has each of the partition's nodes count its requests for `span`, which is at most a minute.
+    /// Gives each one's address, and its counts or why it gave none. It needs the admin role.
+    pub async fn top(&self, span: Duration) -> Result<Vec<(String, Result<pb::TopResponse>)>> {
+        let (fleet, addrs) = (&self.route().fleet, self.members().await?);
+        let millis = span.as_millis().try_into().unwrap_or(u32::MAX);
+        let counts = join_all(addrs.iter().map(|addr| async move {
+            check_name(addr, &fleet.locate(addr).await?)?;
+            let (limit, mut rpc) = (span.saturating_add(ASK_TIMEOUT), fleet.rpc(addr)?);
+            let answer = tokio::time::timeout(limit, rpc.top(pb::TopRequest { millis })).await;
+            ask(addr, async { answer.map_err(|_| tonic::Status::unavailable("no answer"))? }).await
+        }));
+        let counts = counts.await;
+        Ok(addrs.into_iter().zip(counts).collect())
+    }
+
     /// Asks each of the partition's nodes how it is doing. It needs no leader, but fails, with
     /// what each said, if none has a root to report.
     pub async fn status(&self) -> Result<PartitionStatus> {

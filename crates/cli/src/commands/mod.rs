@@ -19,6 +19,7 @@ mod retention;
 mod salvage;
 mod serve;
 mod status;
+mod top;
 mod verify;
 mod watch;
 
@@ -56,6 +57,8 @@ pub enum Command {
     Load(load::Args),
     /// Show the root, and how each node is doing
     Status(status::Args),
+    /// Name the callers, groups and shards that take the most commits, reads and bytes now
+    Top(top::Args),
     /// Have the store delete keys of a kind once they are old
     #[command(subcommand)]
     Retention(retention::Command),
@@ -107,6 +110,7 @@ impl Command {
             Self::Retention(command) => retention::run(command, out),
             Self::Compact(args) => compact::run(args, out),
             Self::Status(args) => status::run(args, out),
+            Self::Top(args) => top::run(args, out),
 
             // Observing.
             Self::Observe(args) => observe::run(args, out),

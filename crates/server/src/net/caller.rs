@@ -14,6 +14,7 @@ use super::greeting::Greeting;
 use super::room::Holders;
 use super::{Access, Who};
 use crate::monitor::Metrics;
+use crate::shares::Share;
 
 /// The most calls that one connection may have open.
 const MAX_CALLS: usize = 1024;
@@ -35,6 +36,7 @@ pub(super) struct Caller {
     /// Its certificate's role. Without TLS there is nothing to check.
     pub access: Option<Access>,
     pub who: Who,
+    pub share: Share,
     /// How many connections were open when it came.
     pub open: usize,
     /// For one beyond the limit: whether it has made a peer's call. A crowd of clients must not

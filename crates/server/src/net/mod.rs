@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
-use hyper::body::Incoming;
+use hyper::body::{Bytes, Incoming};
 use hyper::{Request, service::service_fn};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -36,6 +36,7 @@ pub(crate) use streams::{Framed, Requests, frame};
 pub(crate) use who::Who;
 
 use crate::service::Service;
+use crate::top::Asked;
 use caller::Caller;
 use greeting::Greeting;
 use intake::Meter;
@@ -82,9 +83,11 @@ impl Front {
             metrics.connections.inc();
             let front = self.clone();
             tasks.spawn(async move {
+                let who = Who::new(from, &[]);
                 let caller = Caller {
                     access: None,
-                    who: Who::new(from, &[]),
+                    share: front.service.shares.open(who.origin()),
+                    who,
                     open,
                     spare: (open >= limit).then(Arc::default),
                     holders: Default::default(),
@@ -120,7 +123,8 @@ impl Front {
                 who::note_failed_handshake(from, error);
             })?;
             let (access, who) = (Some(Access::of(stream.chain())), Who::new(from, stream.chain()));
-            self.converse(stream, Caller { access, who, ..caller }).await
+            let share = self.service.shares.open(who.origin());
+            self.converse(stream, Caller { access, who, share, ..caller }).await
         })
         .await
     }
@@ -167,16 +171,22 @@ impl Front {
         let meter = |request: Request<Incoming>| {
             Meter::new(request.into_body(), &self.rooms, &caller.holders)
         };
+        let counted = |request, asked: fn(&Bytes) -> Asked<'_>| {
+            let (service, who) = (self.service.clone(), caller.who.clone());
+            let count = move |message: &Bytes| service.top.note(&who, asked(message));
+            Box::pin(streams::encoded_requests(meter(request)).inspect_ok(count))
+        };
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
-                let replies = self.service.commit_stream(streams::encoded_requests(meter(request)));
+                let batches = counted(request, |it| Asked::CommitBatch(it));
+                let replies = self.service.commit_stream(batches, caller.share.clone());
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);
                 response
             }
             "/shardroot.v1.Store/ReadStream" => streams::respond(
-                self.service.read_stream(streams::encoded_requests(meter(request))),
+                self.service.read_stream(counted(request, |it| Asked::ReadBatch(it))),
             ),
             "/shardroot.v1.Store/Watch" => {
                 let service = self.service.clone();
@@ -211,11 +221,14 @@ impl Front {
         let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
         let turn =
             turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
-        let request = match Access::needed_for(path) {
+        let mut request = match Access::needed_for(path) {
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
+        if is_single {
+            request.extensions_mut().insert((caller.who.clone(), caller.share.clone()));
+        }
         Ok(self.routes.clone().call(request).map_ok(|response| {
             drop(turn);
             match service.and_then(|service| service.replica.store()) {

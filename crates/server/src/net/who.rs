@@ -2,6 +2,7 @@
 //!
 //! Callers choose their names, so those are logged escaped, and cannot forge a line.
 
+use std::hash::Hash;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -35,6 +36,21 @@ impl Who {
         Self(Arc::new(Known { from, subject, serial, last_call: Mutex::default() }))
     }
 
+    pub fn addr(&self) -> SocketAddr {
+        self.0.from
+    }
+
+    /// What it has in common with the other connections of its program.
+    pub fn origin(&self) -> impl Hash {
+        (self.0.from.ip(), &self.0.subject)
+    }
+
+    /// Its address, and its certificate's subject if it has one.
+    pub fn name(&self) -> String {
+        let Known { from, subject, .. } = &*self.0;
+        subject.as_ref().map_or_else(|| from.to_string(), |subject| format!("{from} {subject}"))
+    }
+
     /// Logs a request before it runs, so also if it then fails.
     pub fn asks(&self, request: &str) {
         let Known { from, subject, serial, .. } = &*self.0;
@@ -43,7 +59,7 @@ impl Who {
 
     /// Logs the call at `path` if only an operator may make it, unless it only looks.
     pub(super) fn calls(&self, path: &str) {
-        let only_looks = matches!(path.rsplit('/').next(), Some("Describe" | "Relay"));
+        let only_looks = matches!(path.rsplit('/').next(), Some("Describe" | "Relay" | "Top"));
         if Access::needed_for(path) == Access::Admin && !only_looks && self.is_new(path) {
             self.asks(path);
         }

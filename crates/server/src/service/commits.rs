@@ -21,8 +21,11 @@ use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
 use crate::net::{Carried, Label, Requests};
+use crate::shares::{Share, Turn};
 
-/// How long a lone commit waits for room before it is turned away.
+/// How long a lone commit waits for its turn. A short stall of the store must refuse nothing.
+const LONGEST_LINE: Duration = Duration::from_secs(1);
+/// How long a lone commit whose turn has come waits for room before it is turned away.
 const PATIENCE: Duration = Duration::from_millis(100);
 
 /// A stream that has taken this many bytes lets the thread's other work run, and polls the sockets.
@@ -34,6 +37,7 @@ struct Taken {
     service: Arc<Service>,
     at: Instant,
     _room: Charge,
+    _turn: Turn,
 }
 
 impl Drop for Taken {
@@ -62,14 +66,16 @@ impl Service {
     pub(super) async fn commit(
         self: &Arc<Self>,
         request: pb::CommitRequest,
+        share: &Share,
     ) -> Result<Response<pb::Receipt>, Status> {
         let commit = request.commit.ok_or(Malformed("a request needs a commit"));
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
-        let label = Label::default();
+        let (label, mut hold_back) = (Label::default(), PATIENCE);
         let outcome = match self.for_commits(&request.header.unwrap_or_default()).await {
             Ok(store) => {
-                self.submit(&store, commit).await.inspect(|&Receipt { root_seq, .. }| {
+                let outcome = self.submit(&store, commit, share, &mut hold_back).await;
+                outcome.inspect(|&Receipt { root_seq, .. }| {
                     label.set(Some(Carried { delivery: store.delivery(), root_seq }));
                 })
             }
@@ -80,15 +86,31 @@ impl Service {
             Err(status) => return Err(marked(status, &not_run(&commit, Cause::Unreachable, ""))),
         };
         self.metrics.count_commit(&outcome);
-        let receipt = outcome.map_err(|error| self.redirect(commit_status(&error)))?;
+        let receipt = outcome.map_err(|error| self.redirect(status_after(&error, hold_back)))?;
         let mut response = Response::new(receipt.into());
         response.extensions_mut().insert(label);
         Ok(response)
     }
 
-    async fn submit(self: &Arc<Self>, store: &Store, mut commit: Commit) -> Outcome {
+    async fn submit(
+        self: &Arc<Self>,
+        store: &Store,
+        mut commit: Commit,
+        share: &Share,
+        hold_back: &mut Duration,
+    ) -> Outcome {
         let cost = queue::cost(commit.bytes(), 1, commit.ops.len() + commit.conditions.len());
-        let Ok(taken) = timeout(PATIENCE, self.take(store, cost)).await else {
+        let turn = share.try_join(cost, store.memory().limit(Use::Commits)).map_err(|wait| {
+            *hold_back = wait;
+            let why = format!(
+                "this connection is over its share of the node: slow down, and retry in {} ms",
+                wait.as_millis()
+            );
+            not_run(&commit, Cause::Overloaded, &why)
+        })?;
+        let (at, turn) = (Instant::now(), timeout(LONGEST_LINE, turn.come()).await);
+        let taking = async { timeout(PATIENCE, self.take(store, turn?, at)).await };
+        let Ok(taken) = taking.await else {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
         self.deeds.placer(store).place(&mut commit)?;
@@ -101,7 +123,7 @@ impl Service {
         outcome.await.unwrap_or_else(lost)
     }
 
-    pub fn commit_stream(self: &Arc<Self>, batches: Requests<Bytes>) -> Replies {
+    pub fn commit_stream(self: &Arc<Self>, batches: Requests<Bytes>, share: Share) -> Replies {
         let (outbox, replies) = Outbox::new(self.clone());
         let service = self.clone();
         tokio::spawn(async move {
@@ -109,7 +131,7 @@ impl Service {
                 biased;
                 () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
                 () = service.stopping.cancelled() => Err(stopped()),
-                end = service.pump(batches, &outbox) => end,
+                end = service.pump(batches, &share, &outbox) => end,
             };
             outbox.end(end.map_err(|status| service.redirect(status)));
         });
@@ -120,6 +142,7 @@ impl Service {
     async fn pump(
         self: &Arc<Self>,
         mut batches: Requests<Bytes>,
+        share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
@@ -137,7 +160,9 @@ impl Service {
             outbox.delivery.get_or_init(|| store.delivery());
             let fence = batch.head.fence.unwrap_or(*first_fence);
             let (count, parts) = (batch.count(), batch.parts);
-            let taken = self.take(&store, queue::cost(bytes, count, parts - count)).await;
+            let (at, cost) = (Instant::now(), queue::cost(bytes, count, parts - count));
+            let called = share.join(cost, store.memory().limit(Use::Commits)).come().await;
+            let taken = self.take(&store, called, at).await;
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
             let recipient = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
@@ -160,9 +185,9 @@ impl Service {
         Ok(())
     }
 
-    async fn take(self: &Arc<Self>, store: &Store, cost: u64) -> Taken {
-        let at = Instant::now();
-        Taken { _room: store.memory().charge(Use::Commits, cost).await, service: self.clone(), at }
+    async fn take(self: &Arc<Self>, store: &Store, turn: Turn, at: Instant) -> Taken {
+        let room = store.memory().charge(Use::Commits, turn.cost()).await;
+        Taken { _room: room, _turn: turn, service: self.clone(), at }
     }
 }
 
@@ -174,6 +199,16 @@ fn bind(store: &Store) -> (Stream, u64) {
 fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
     let error = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
     error(cause, why.into())
+}
+
+/// The status for `error`. An overload's says when to retry, in the way that gRPC's libraries obey.
+fn status_after(error: &CommitError, hold_back: Duration) -> Status {
+    use CommitError::{Refused, Unknown};
+    let mut status = commit_status(error);
+    if let Refused(Cause::Overloaded, _) | Unknown(Cause::Overloaded, _) = error {
+        status.metadata_mut().insert(trailers::PUSHBACK, (hold_back.as_millis() as u64).into());
+    }
+    status
 }
 
 /// Says that the node itself has turned an attempt away, which a status alone does not.

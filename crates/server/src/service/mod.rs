@@ -35,6 +35,8 @@ use tonic_health::pb::health_server::HealthServer;
 
 use crate::Replica;
 use crate::monitor::Metrics;
+use crate::shares::Shares;
+use crate::top::Top;
 use history::History;
 
 /// The most requested compactions that run at once.
@@ -60,6 +62,8 @@ pub(crate) struct Service {
     /// One permit for each thread that may be compacting, which can take hours.
     compactions: Arc<Semaphore>,
     relay: relay::Relay,
+    pub top: Top,
+    pub shares: Arc<Shares>,
     pub deeds: crate::pool::Deeds,
 }
 
@@ -79,6 +83,8 @@ impl Service {
             cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             relay: relay::Relay::new(),
+            top: Top::default(),
+            shares: Shares::new(),
             deeds: Default::default(),
         })
     }

@@ -24,8 +24,11 @@ impl Service {
         }
     }
 
-    /// The share of the queue's room that is in use.
+    /// The share of the queue's room that is in use, or 1 while any commit waits for its turn.
     pub fn queue_ratio(&self) -> f64 {
+        if self.shares.pushes_back() {
+            return 1.0;
+        }
         self.replica.store().map_or(0.0, |store| {
             let (held, limit) =
                 (store.memory().held(Use::Commits), store.memory().limit(Use::Commits));

@@ -9,7 +9,10 @@ use shardroot_wire::pb::{self, answer, read, store_server};
 use shardroot_wire::repeated;
 use tonic::{Request, Response, Result, Status, Streaming};
 
-use super::{Service, blocking, blocking_in_turn};
+use super::{Service, blocking, blocking_in_turn, stopped};
+use crate::net::Who;
+use crate::shares::Share;
+use crate::top::Asked;
 
 pub(super) struct Rpc(pub Arc<Service>);
 
@@ -21,7 +24,9 @@ impl store_server::Store for Rpc {
     type WatchStream = Empty<Result<pb::ChangeBatch>>;
 
     async fn commit(&self, request: Request<pb::CommitRequest>) -> Result<Response<pb::Receipt>> {
-        self.0.commit(request.into_inner()).await
+        let ((who, share), request) = from_caller(request);
+        request.commit.iter().for_each(|commit| self.0.top.note(&who, Asked::Commit(commit)));
+        self.0.commit(request, &share).await
     }
 
     async fn commit_stream(
@@ -32,8 +37,8 @@ impl store_server::Store for Rpc {
     }
 
     async fn get(&self, request: Request<pb::GetRequest>) -> Result<Response<pb::GetResponse>> {
-        let pb::GetRequest { header, get } = request.into_inner();
-        match self.read_one(header, get.map(read::Kind::Get)).await? {
+        let ((who, _), pb::GetRequest { header, get }) = from_caller(request);
+        match self.read_one(&who, header, get.map(read::Kind::Get)).await? {
             (head, Some(answer::Kind::Value(value))) => {
                 Ok(Response::new(pb::GetResponse { head, value: Some(value) }))
             }
@@ -42,8 +47,8 @@ impl store_server::Store for Rpc {
     }
 
     async fn scan(&self, request: Request<pb::ScanRequest>) -> Result<Response<pb::ScanResponse>> {
-        let pb::ScanRequest { header, scan } = request.into_inner();
-        match self.read_one(header, scan.map(read::Kind::Scan)).await? {
+        let ((who, _), pb::ScanRequest { header, scan }) = from_caller(request);
+        match self.read_one(&who, header, scan.map(read::Kind::Scan)).await? {
             (head, Some(answer::Kind::Page(page))) => {
                 Ok(Response::new(pb::ScanResponse { head, page: Some(page) }))
             }
@@ -52,8 +57,8 @@ impl store_server::Store for Rpc {
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Result<Response<pb::ReadResponse>> {
-        let pb::ReadRequest { header, reads } = request.into_inner();
-        self.0.read(header, reads).await.map(Response::new)
+        let ((who, _), pb::ReadRequest { header, reads }) = from_caller(request);
+        self.count_and_read(&who, header, reads).await.map(Response::new)
     }
 
     async fn read_stream(
@@ -124,6 +129,11 @@ impl store_server::Store for Rpc {
         Ok(Response::new(pb::StatusResponse { info: Some(self.0.info()), stats }))
     }
 
+    async fn top(&self, request: Request<pb::TopRequest>) -> Result<Response<pb::TopResponse>> {
+        let look = self.0.stopping.run_until_cancelled(self.0.top.look(request.into_inner()));
+        look.await.ok_or_else(stopped)?.map(Response::new)
+    }
+
     async fn compact(
         &self,
         request: Request<pb::CompactRequest>,
@@ -151,13 +161,31 @@ fn misrouted() -> Status {
     Status::internal("a stream was routed to the wrong handler")
 }
 
+/// A single commit or read, and who sent it.
+fn from_caller<T>(request: Request<T>) -> ((Who, Share), T) {
+    let (_, mut extensions, request) = request.into_parts();
+    (extensions.remove().expect("the connection has named its caller"), request)
+}
+
 impl Rpc {
+    async fn count_and_read(
+        &self,
+        who: &Who,
+        header: Option<pb::Header>,
+        reads: Vec<pb::Read>,
+    ) -> Result<pb::ReadResponse> {
+        let group = header.as_ref().and_then(|header| header.group.as_ref());
+        self.0.top.note(who, Asked::Reads(group, &reads));
+        self.0.read(header, reads).await
+    }
+
     async fn read_one(
         &self,
+        who: &Who,
         header: Option<pb::Header>,
         kind: Option<read::Kind>,
     ) -> Result<(Option<pb::Head>, Option<answer::Kind>)> {
-        let mut response = self.0.read(header, vec![pb::Read { kind }]).await?;
+        let mut response = self.count_and_read(who, header, vec![pb::Read { kind }]).await?;
         Ok((response.head, response.answers.pop().and_then(|answer| answer.kind)))
     }
 }

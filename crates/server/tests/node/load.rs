@@ -308,9 +308,9 @@ async fn a_stalled_store_pushes_back_and_then_catches_up() {
     let batches =
         stream::repeat(batch).take(120).inspect(move |_| _ = counter.fetch_add(1, SeqCst));
     let replies = rig.rpc().commit_stream(batches).await.unwrap().into_inner();
-    eventually("the queue is full", async || offered.load(SeqCst) >= 64).await;
+    eventually("the queue is full", async || offered.load(SeqCst) >= 3).await;
     sleep(Duration::from_millis(300)).await;
-    assert!(offered.load(SeqCst) < 80, "the node took {offered:?} MiB");
+    assert!(offered.load(SeqCst) < 20, "the node took {offered:?} MiB");
 
     let turned_away = rig.rpc().commit(request(commit)).await.unwrap_err();
     assert_eq!(turned_away.metadata().get(trailers::ERROR).unwrap(), "refused");

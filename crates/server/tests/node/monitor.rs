@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use shardroot_client::{Commit, Expect};
+use shardroot_client::{Commit, Expect, pb};
 use shardroot_server::certs::Authority;
 use shardroot_server::{Access, Backups, Config, Listener, Lone, Node, Replica, Standing, Tls};
 use shardroot_store::Store;
@@ -129,4 +129,42 @@ async fn a_follower_is_not_ready_while_it_fails_its_reads_or_has_stalled() {
     assert!(says(ServingStatus::NotServing).await);
     assert_says(fetch(&node, "/readyz").await, "its disk hangs");
     assert!(fetch(&node, "/metrics").await.contains(not_ready));
+}
+
+#[tokio::test]
+async fn top_names_who_asks_for_most_and_where() {
+    let rig = Rig::start().await;
+    let (writer, mut single) = (rig.client(), rig.rpc());
+    let asking = async {
+        loop {
+            let commit = Commit::new().put(2, "a", vec![0; 900]).put(2, "b", "").put(1, "c", "");
+            writer.commit(commit).await.unwrap();
+            writer.get(3, "a").await.unwrap();
+            let get = Some(pb::Get { shard: 0, key: "k".into() });
+            single.get(pb::GetRequest { header: None, get }).await.unwrap();
+        }
+    };
+    let looking = async {
+        loop {
+            let (_, top) = writer.top(Duration::from_millis(50)).await.unwrap().remove(0);
+            if let top = top.unwrap()
+                && top.shards.len() == 4
+            {
+                break top;
+            }
+        }
+    };
+    let top = tokio::select! { top = looking => top, () = asking => unreachable!() };
+    let total = top.total.unwrap();
+    let [zero, one, two, three] = &top.shards[..] else { unreachable!() };
+    assert_eq!([&zero.name, &one.name, &two.name, &three.name], ["0", "1", "2", "3"]);
+    assert_eq!([one.commits, two.commits, three.commits], [total.commits, total.commits, 0]);
+    assert_eq!((zero.reads + three.reads, one.bytes + two.bytes), (total.reads, total.bytes));
+    assert!((900..940).contains(&(two.bytes / two.commits)), "{two:?}");
+    let mut callers = Vec::from_iter(top.callers.iter().map(|it| (it.commits, it.reads)));
+    callers.sort();
+    assert_eq!(callers, [(0, zero.reads), (total.commits, three.reads)]);
+
+    let endless = rig.rpc().top(pb::TopRequest { millis: u32::MAX }).await;
+    assert_eq!(endless.unwrap_err().code(), tonic::Code::InvalidArgument);
 }

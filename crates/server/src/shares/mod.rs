@@ -1,0 +1,209 @@
+//! Shares the store among those who commit, by the cost of their commits.
+//!
+//! Whatever the store has taken is ahead of every later commit, in one log. So a flood must wait
+//! outside it: the [`Window`] says how much the store may hold, and a [`Line`] whose work goes next.
+//!
+//! A share is a connection's, and its origin is the caller's host and certificate. Anything else that is to count as one, such as a group, can
+//! [open](Shares::open) its own.
+
+mod line;
+mod window;
+
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use line::{Id, Line, Ticket};
+use window::Window;
+
+/// A message of this cost holds every commit up, however few are ahead of it. So these have a line
+/// of their own, and beside a light caller they go one at a time, and for half of the time.
+const LARGE: u64 = 2 << 20;
+/// How much of them the store may hold otherwise, as a part of its room for commits.
+const LARGE_PART: u64 = 2;
+
+/// A caller is light if another has lately asked for this many times as much.
+const LIGHTER: f64 = 3.0;
+const HALF_LIFE: Duration = Duration::from_millis(250);
+/// How long after its last commit a light caller is still made way for.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// A heavy caller whose commits wait this long beside a light one is over its share.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// All of a node's shares.
+pub(crate) struct Shares {
+    gate: Mutex<Gate>,
+    opened: AtomicU64,
+    origins: RandomState,
+    runtime: Handle,
+}
+
+struct Gate {
+    window: Window,
+    small: Line,
+    large: Line,
+    /// The store's room for commits.
+    room: u64,
+    heaviest: Usage,
+    light_until: Instant,
+}
+
+/// One caller's share.
+#[derive(Clone)]
+pub(crate) struct Share(Arc<Holder>);
+
+struct Holder {
+    shares: Arc<Shares>,
+    id: Id,
+    usage: Mutex<Usage>,
+}
+
+/// A sum of costs in which the old ones fade.
+#[derive(Clone, Copy)]
+struct Usage(f64, Instant);
+
+/// A message's place, in line and then in the store. Drop it when the message is answered.
+pub(crate) struct Turn {
+    shares: Arc<Shares>,
+    ticket: Ticket,
+    /// Ends the wait in line.
+    call: Option<oneshot::Receiver<()>>,
+    began: Instant,
+}
+
+impl Shares {
+    pub fn new() -> Arc<Self> {
+        let now = Instant::now();
+        let (small, large, room) = Default::default();
+        let (window, heaviest) = (Window::new(now), Usage(0.0, now));
+        let gate = Mutex::new(Gate { window, small, large, room, heaviest, light_until: now });
+        Arc::new(Self {
+            gate,
+            opened: 0.into(),
+            origins: RandomState::new(),
+            runtime: Handle::current(),
+        })
+    }
+
+    /// Whether any work waits for its turn.
+    pub fn pushes_back(&self) -> bool {
+        let gate = self.gate.lock();
+        !(gate.small.is_empty() && gate.large.is_empty())
+    }
+
+    /// The shares of one `origin` together get as much as those of any other.
+    pub fn open(self: &Arc<Self>, origin: impl Hash) -> Share {
+        let (origin, number) = (self.origins.hash_one(origin), self.opened.fetch_add(1, Relaxed));
+        let (id, usage) = (Id { origin, number }, Usage(0.0, Instant::now()).into());
+        Share(Arc::new(Holder { shares: self.clone(), id, usage }))
+    }
+}
+
+impl Share {
+    /// Joins the line with work of `cost`, for a store with `room` for commits.
+    pub fn join(&self, cost: u64, room: u64) -> Turn {
+        let (Holder { shares, id, usage }, now) = (&*self.0, Instant::now());
+        let used = usage.lock().add(cost, now);
+        let mut gate = shares.gate.lock();
+        gate.room = room;
+        gate.weigh(used, now);
+        let (line, size) = gate.line(cost, now);
+        let (ticket, call) = line.join(*id, cost.max(1), size, now);
+        Turn { shares: shares.clone(), ticket, call, began: now }
+    }
+
+    /// The same for work that is held in memory while it waits, and that its caller can send again.
+    /// If the caller is over its share, this says instead how long it should hold back.
+    pub fn try_join(&self, cost: u64, room: u64) -> Result<Turn, Duration> {
+        let (Holder { shares, id, usage }, now) = (&*self.0, Instant::now());
+        let used = usage.lock().add(0, now);
+        let mut gate = shares.gate.lock();
+        let is_heavy = now < gate.light_until && !gate.is_light(used, now);
+        let (line, _) = gate.line(cost, now);
+        let wait = line.wait_of(*id);
+        if (is_heavy && wait >= PATIENCE) || line.is_too_long_for(*id, cost, room) {
+            return Err(wait.max(PATIENCE));
+        }
+        drop(gate);
+        Ok(self.join(cost, room))
+    }
+}
+
+impl Gate {
+    fn is_light(&mut self, used: f64, now: Instant) -> bool {
+        used * LIGHTER <= self.heaviest.add(0, now)
+    }
+
+    fn weigh(&mut self, used: f64, now: Instant) {
+        if self.is_light(used, now) {
+            self.light_until = now + LINGER;
+        }
+        self.heaviest.0 = self.heaviest.0.max(used);
+    }
+
+    /// The line for a message of `cost`, and how much of that line's work the store may hold.
+    fn line(&mut self, cost: u64, now: Instant) -> (&mut Line, u64) {
+        if cost < LARGE {
+            (&mut self.small, self.window.size().min(self.room / LARGE_PART))
+        } else {
+            (&mut self.large, if now < self.light_until { 0 } else { self.room / LARGE_PART })
+        }
+    }
+
+    fn leave(&mut self, ticket: Ticket, now: Instant) {
+        let (line, size) = self.line(ticket.cost, now);
+        line.leave(ticket, size, now);
+    }
+}
+
+impl Usage {
+    fn add(&mut self, cost: u64, now: Instant) -> f64 {
+        let halvings = now.saturating_duration_since(self.1).div_duration_f64(HALF_LIFE);
+        *self = Self(self.0 * (-halvings).exp2() + cost as f64, now.max(self.1));
+        self.0
+    }
+}
+
+impl Turn {
+    pub fn cost(&self) -> u64 {
+        self.ticket.cost
+    }
+
+    /// Waits until the message may go to the store.
+    pub async fn come(mut self) -> Self {
+        if let Some(call) = &mut self.call {
+            call.await.expect("only its turn takes a ticket out of line");
+            (self.call, self.began) = (None, Instant::now());
+        }
+        self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let (mut gate, now, ticket) = (self.shares.gate.lock(), Instant::now(), self.ticket);
+        let (has_run, spares_the_light) = (self.call.is_none(), now < gate.light_until);
+        if has_run && ticket.cost < LARGE {
+            let held = gate.small.in_store();
+            gate.window.answered(self.began, now, held, spares_the_light);
+        } else if has_run && spares_the_light {
+            let (shares, took) = (self.shares.clone(), now - self.began);
+            drop(gate);
+            return drop(self.shares.runtime.spawn(async move {
+                sleep(took.min(LINGER)).await;
+                shares.gate.lock().leave(ticket, Instant::now());
+            }));
+        }
+        gate.leave(ticket, now);
+    }
+}
+
+#[cfg(test)]
+mod tests;

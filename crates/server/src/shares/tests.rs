@@ -1,0 +1,178 @@
+//! Callers before a store that works through its queue at a fixed speed, in simulated time.
+
+use std::sync::atomic::AtomicBool;
+
+use tokio::spawn;
+use tokio::time::sleep_until;
+
+use super::*;
+
+const ROOM: u64 = 64 << 20;
+const COMMIT: u64 = 2 << 10;
+/// What the store does in a second: 100,000 commits.
+const SPEED: u64 = 100_000 * COMMIT;
+const RUN: Duration = Duration::from_secs(4);
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+struct Store {
+    shares: Arc<Shares>,
+    busy_until: Mutex<Instant>,
+    /// What follows the work, such as a sync.
+    delay: Mutex<Duration>,
+    is_over: AtomicBool,
+}
+
+impl Store {
+    fn new(delay: Duration) -> Arc<Self> {
+        let (shares, busy_until) = (Shares::new(), Instant::now().into());
+        Arc::new(Self { shares, busy_until, delay: delay.into(), is_over: false.into() })
+    }
+
+    fn answer(&self, turn: Turn) -> impl Future<Output = ()> + use<> {
+        let mut busy_until = self.busy_until.lock();
+        let work = Duration::from_secs_f64(turn.ticket.cost as f64 / SPEED as f64);
+        *busy_until = busy_until.max(Instant::now()) + work;
+        let done = *busy_until + *self.delay.lock();
+        async move {
+            sleep_until(done).await;
+            drop(turn);
+        }
+    }
+
+    /// A stream that always has another message of `cost`. Gives its part of the store's speed.
+    fn flood(self: &Arc<Self>, cost: u64) -> impl Future<Output = f64> + use<> {
+        self.flood_from(0, cost)
+    }
+
+    fn flood_from(self: &Arc<Self>, origin: u8, cost: u64) -> impl Future<Output = f64> + use<> {
+        let (store, share) = (self.clone(), self.shares.open(origin));
+        let flooding = spawn(async move {
+            let mut sent = 0;
+            while !store.is_over.load(Relaxed) {
+                spawn(store.answer(share.join(cost, ROOM).come().await));
+                sent += cost;
+            }
+            sent as f64 / (SPEED * RUN.as_secs()) as f64
+        });
+        async { flooding.await.unwrap() }
+    }
+
+    /// Ends the run with one commit after another. Gives the wait that all but 1 in 100 stay within.
+    async fn polite_wait(&self) -> Duration {
+        let (share, end, mut waits) = (self.shares.open(0_u8), Instant::now() + RUN, Vec::new());
+        while let asked = Instant::now()
+            && asked < end
+        {
+            self.answer(share.try_join(COMMIT, ROOM).unwrap().come().await).await;
+            waits.push(asked.elapsed());
+        }
+        self.is_over.store(true, Relaxed);
+        waits.sort();
+        waits[waits.len() * 99 / 100]
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_light_caller_passes_floods_which_share_the_rest_by_cost() {
+    for sizes in [&[128][..], &[16, 400], &[128; 200]] {
+        let store = Store::new(ms(2));
+        let floods = Vec::from_iter(sizes.iter().map(|commits| store.flood(commits * COMMIT)));
+        let wait = store.polite_wait().await;
+        let parts = futures_util::future::join_all(floods).await;
+        assert!(wait <= ms(25), "{sizes:?}: {wait:?}");
+        let equal = 1.0 / sizes.len() as f64;
+        assert!(parts.iter().all(|part| (0.6..1.6).contains(&(part / equal))), "{parts:?}");
+        assert!(parts.iter().sum::<f64>() > 0.95, "{parts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_disk_costs_a_flood_no_throughput() {
+    let store = Store::new(ms(50));
+    let flood = store.flood(128 * COMMIT);
+    let (wait, part) = (store.polite_wait().await, flood.await);
+    assert!(wait < ms(110) && part > 0.85, "{wait:?}, {part}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_values_go_one_at_a_time_and_for_half_of_the_time_only_beside_a_light_caller() {
+    let store = Store::new(ms(2));
+    let floods = [(); 4].map(|()| store.flood(8 << 20));
+    let wait = store.polite_wait().await;
+    let total: f64 = futures_util::future::join_all(floods).await.iter().sum();
+    assert!(wait <= ms(46) && (0.4..0.6).contains(&total), "{wait:?}, {total}");
+
+    let store = Store::new(ms(2));
+    let flood = store.flood(8 << 20);
+    sleep(RUN).await;
+    store.is_over.store(true, Relaxed);
+    assert!(flood.await > 0.95);
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_commits_beyond_their_share_are_refused_and_told_how_long_to_hold_back() {
+    let store = Store::new(ms(2));
+    let (own, share) = (store.clone(), store.shares.open(0_u8));
+    let flood = spawn(async move {
+        let (mut refusals, mut longest) = (Vec::new(), Duration::ZERO);
+        while !own.is_over.load(Relaxed) {
+            for _ in 0..20 {
+                let own = own.clone();
+                match share.try_join(10 * COMMIT, ROOM) {
+                    Ok(turn) => drop(spawn(async move { own.answer(turn.come().await).await })),
+                    Err(hold_back) => refusals.push(hold_back),
+                }
+            }
+            sleep(ms(1)).await;
+            longest = longest.max(own.shares.gate.lock().small.wait_of(share.0.id));
+        }
+        (refusals, longest)
+    });
+    assert!(store.polite_wait().await <= ms(25));
+    let (refusals, longest) = flood.await.unwrap();
+    assert!(refusals.len() > 10_000 && longest < ms(250), "{}, {longest:?}", refusals.len());
+    assert!(refusals.iter().all(|it| (PATIENCE..=longest).contains(it)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_refuses_only_what_would_not_fit_in_memory_and_those_who_leave_hold_nothing() {
+    let shares = Shares::new();
+    let [heavy, light] = [(); 2].map(|()| shares.open(0_u8));
+    let mut turns = vec![heavy.join(1 << 20, ROOM), light.join(COMMIT, ROOM)];
+    sleep(ms(1000)).await;
+    turns.extend(std::iter::from_fn(|| heavy.try_join(1 << 20, ROOM).ok()));
+    assert!((64..=70).contains(&turns.len()), "{}", turns.len());
+    turns.push(light.try_join(COMMIT, ROOM).unwrap());
+    drop(turns);
+    assert_eq!(shares.gate.lock().small.in_store(), 0);
+    assert!(heavy.try_join(1 << 20, ROOM).unwrap().call.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_connections_gain_a_host_nothing() {
+    let store = Store::new(ms(2));
+    let lone = store.flood_from(1, 32 * COMMIT);
+    let _crowd = [(); 64].map(|()| store.flood_from(2, 32 * COMMIT));
+    store.polite_wait().await;
+    let part = lone.await;
+    // The polite caller's host is the third.
+    assert!((0.3..0.6).contains(&part), "{part}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_queue_gets_short_again_after_the_disk_was_slow() {
+    let store = Store::new(ms(100));
+    let _flood = store.flood(128 * COMMIT);
+    store.polite_wait().await;
+    store.is_over.store(false, Relaxed);
+    *store.delay.lock() = ms(2);
+    let light = store.shares.open(0_u8);
+    for _ in 0..500 {
+        store.answer(light.join(COMMIT, ROOM).come().await).await;
+    }
+    let wait = store.polite_wait().await;
+    assert!(wait <= ms(25), "{wait:?}");
+}
