@@ -12,14 +12,14 @@ by passing its memory bound.
 
 **Fix.** It names its flushes or checkpoints, and says to start the other nodes. The manual and 474 now state the wait.
 
-**What is left.** The wait itself, which the fix of 474 caused. It ends when the dead node is back. Keeping that follower's vote was not tried, since it would change who is demoted.
+**Second fix.** Such a follower keeps its vote, unless a node is being replaced. It can still vote, vouch and confirm reads, so its demotion gained nothing. Reads now outlast the loss of the other follower,
+and commits go on once either node is mended.
 
-**Test.** `flushes::once_it_has_lost_its_vote_it_says_why_it_cannot_stand_in_for_another`, which fails without the new message.
+**What is left.** A new leader serves only once a quorum has written its first entry, and this follower takes that only if it is within 8 MiB of it.
 
-**What failed.** Nothing was tried before this.
+**Test.** `it_keeps_its_vote_so_the_later_loss_of_another_node_lasts_only_until_either_is_mended` and `but_it_gives_that_up_so_that_another_node_can_be_replaced`.
+`a_follower_whose_flushes_fail_falls_behind_and_catches_up_once_they_work` asserted the demotion, and now asserts that it is not healthy. `once_it_has_lost_its_vote_it_says_why_it_cannot_stand_in_for_another` cuts it off to have it demoted.
 
-**Cost.** None.
-
-Known issue: A follower whose disk fails its flushes loses its vote once its logs are full. If either other node then goes down, there are no reads or commits until that node is back, even if the disk is mended. Mend or replace such a follower as soon as `cluster status` names it.
+Known issue: beside a follower whose logs are full because its disk fails its flushes, the loss of the leader can stop reads as well as commits, until either is mended.
 
 Expected to fail: stuck/no-reads-beside-a-follower-with-failing-flushes

@@ -95,7 +95,9 @@ pub(crate) struct Fitness {
     pub room: Headroom,
     /// Its disk hangs or fails, or some of its data is damaged.
     pub has_a_bad_disk: bool,
-    /// That rests on the [trial](Beat::trial) for this round, unless it is 0.
+    /// Its disk fails only its flushes or checkpoints, so it may stop taking entries.
+    pub lacks_only_memory: bool,
+    /// What it says of its disk rests on the [trial](Beat::trial) for this round, unless it is 0.
     pub tried: u64,
     /// The shards whose damaged logs have used up their memory.
     pub overfull: BTreeSet<ShardId>,

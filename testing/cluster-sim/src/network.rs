@@ -79,12 +79,13 @@ impl Network {
         *self = Self { arrivals, tape, ..Self::new(self.rng.fork()) };
     }
 
-    /// A count that rises while entries are on their way to `node` over a slow connection.
+    /// A count that rises with each byte of entries that reaches `node` over a slow connection.
     pub(crate) fn received(&self, node: usize, now: Duration) -> u64 {
         let slow = self.arrivals.iter().filter(|_| self.rate.is_some());
         let entries =
             slow.filter(|((_, to, traffic), _)| (*to, *traffic) == (node, Traffic::Entries));
-        entries.map(|(_, &arrival)| arrival.min(now).as_micros() as u64).sum()
+        let busy: Duration = entries.map(|(_, &arrival)| arrival.min(now)).sum();
+        (busy.as_secs_f64() * self.rate.unwrap_or(0) as f64) as u64
     }
 
     /// How long each copy of a message takes: there may be none, or two.

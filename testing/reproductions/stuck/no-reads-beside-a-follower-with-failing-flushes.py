@@ -1,8 +1,8 @@
 """Reads should go on beside a follower whose flushes fail, while the third node is down,
 and a node that waits should say why (P69).
 
-A follower's `tables` is immutable, 56 MB are put, and the other follower is killed (`leader`: the
-leader). With `control` the folder is sound. Needs root, a mount namespace of its own, mkfs.ext4 and chattr.
+A follower's `tables` is immutable, 56 MB are put, and the leader is killed (`follower`: the other
+follower). With `control` the folder is sound. Needs root, a mount namespace of its own, mkfs.ext4 and chattr.
 """
 
 import base64
@@ -47,7 +47,7 @@ for turn in range(14):
     load(cluster.addr, turn)
 time.sleep(12)
 need(cluster.leader() == leader, "the leader changed")
-cluster.kill(leader if "leader" in sys.argv else (leader + 2) % 3)
+cluster.kill((leader + 2) % 3 if "follower" in sys.argv else leader)
 time.sleep(3)
 
 

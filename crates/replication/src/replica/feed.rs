@@ -51,6 +51,8 @@ pub(super) struct Feed {
     /// Since when the disk has failed those reads.
     unreadable_since: Option<Duration>,
     allowance: Allowance,
+    /// What it may be sent during another's [turn](super::turn).
+    ration: Option<Allowance>,
     /// The last index and the size of each message that is in flight.
     in_flight: VecDeque<(u64, usize)>,
 }
@@ -246,14 +248,22 @@ impl Replica {
         let is_stopped =
             self.leader.as_ref()?.stopped_feed.is_some_and(|(stopped, _)| stopped == id);
         let is_due = next <= self.raft.raft_log.last_index() && !is_stopped;
-        (is_due && self.tracked(id)?.feed.has_room(matched, next)).then_some(next)
+        let (leader, now) = (self.leader.as_ref()?, self.now);
+        let rate = leader.rate_for(&leader.followers.get(&id)?.gauge);
+        let feed = &mut self.tracked(id)?.feed;
+        feed.ration.take_if(|_| rate.is_none());
+        let is_earned =
+            rate.is_none_or(|rate| feed.ration.get_or_insert_default().is_left(now, 0, rate));
+        (is_due && is_earned && feed.has_room(matched, next)).then_some(next)
     }
 
     /// Sends `id` its next `entries`, as one message.
     fn send_entries(&mut self, id: NodeId, entries: Vec<Entry>) {
         let last = entries.last().map_or(0, |entry| entry.index);
         if let Some(tracked) = self.tracked(id) {
-            tracked.feed.in_flight.push_back((last, entries.iter().map(log::weight).sum()));
+            let bytes = entries.iter().map(log::weight).sum();
+            tracked.feed.in_flight.push_back((last, bytes));
+            tracked.feed.ration.iter_mut().for_each(|ration| ration.spend(bytes));
         }
         self.raft.mut_store().lent = entries;
         self.raft.send_append(id);
@@ -273,10 +283,11 @@ impl Replica {
         }
     }
 
-    /// When a follower may have earned more history.
+    /// When a follower may have earned more entries.
     pub(super) fn next_feed(&self) -> Option<Duration> {
         let followers = self.leader.as_ref()?.followers.values();
-        followers.filter_map(|it| it.feed.allowance.due()).filter(|&due| due > self.now).min()
+        let allowances = followers.flat_map(|it| it.feed.ration.iter().chain([&it.feed.allowance]));
+        allowances.filter_map(Allowance::due).filter(|&due| due > self.now).min()
     }
 
     fn read_history(&mut self, follower: NodeId, next: u64) {

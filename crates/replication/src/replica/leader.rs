@@ -11,8 +11,9 @@ use super::gear::Gearbox;
 use super::handover::{Handover, LAST_ANSWERS};
 use super::progress::Flow;
 use super::rounds::Rounds;
+use super::turn::{Gauge, Turn};
 use crate::NodeId;
-use crate::membership::{Health, Membership, Reservation};
+use crate::membership::{Health, Membership, Reservation, VOTERS};
 use crate::message::{Answer, Verdict};
 
 pub(super) struct Leader {
@@ -37,6 +38,7 @@ pub(super) struct Leader {
     pub trial: Option<u64>,
     pub handover: Option<Handover>,
     pub gearbox: Gearbox,
+    pub turn: Turn,
     /// The membership's reservation, and when this leader first saw it.
     pub reserved: Option<(Reservation, Duration)>,
 }
@@ -57,6 +59,7 @@ pub(super) struct Tracked {
     pub verdict: Verdict,
     pub feed: Feed,
     pub flow: Flow,
+    pub gauge: Gauge,
     /// It is sent no ages before this.
     pub ages_due: Duration,
     /// It has given its own.
@@ -95,6 +98,7 @@ impl Replica {
             trial: None,
             handover: None,
             gearbox: Gearbox::default(),
+            turn: Turn::default(),
             reserved: None,
         });
         // Raft would send to everyone at once. No follower gets entries before it counts.
@@ -151,7 +155,11 @@ impl Replica {
         let timing = &self.config.timing;
         let is_following = self.is_following(id);
         let [_, recent, .., old] = leader.marks;
-        if self.now >= tracked.useful + timing.demotion || self.is_stuck(id) {
+        // One that only lacks the memory for entries still votes, confirms reads and vouches. To
+        // demote it would gain nothing, unless another node waits for its place.
+        let is_of_use = tracked.flow.fitness.as_ref().is_some_and(|it| it.lacks_only_memory)
+            && self.membership.seats.len() <= VOTERS;
+        if self.now >= tracked.useful + timing.demotion || (self.is_stuck(id) && !is_of_use) {
             Health::Away
         } else if is_following && self.matched(id) >= recent {
             Health::Good

@@ -31,6 +31,7 @@ mod room;
 mod rounds;
 mod stand_in;
 mod steps;
+mod turn;
 
 use std::time::Duration;
 

@@ -72,6 +72,10 @@ impl Replica {
             room: self.room_to_report(),
             overfull: self.log().overfull(),
             has_a_bad_disk: self.has_a_bad_disk(),
+            lacks_only_memory: matches!(
+                self.failing_work(),
+                Some(DiskHealth::FailsFlushes | DiskHealth::FailsCheckpoints)
+            ),
             tried: self.tried_round(),
         }
     }

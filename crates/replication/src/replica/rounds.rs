@@ -119,6 +119,7 @@ impl Replica {
         let Some(leader) = &mut self.leader else { return };
         let Some(tracked) = leader.followers.get_mut(&from) else { return };
         tracked.round = tracked.round.max(echo.round);
+        tracked.gauge.hear(echo);
         tracked.damaged_since = echo.damaged.then(|| tracked.damaged_since.unwrap_or(now));
         // One that is sent for an image, and cannot close its store, goes on answering.
         if trusted && matches!(tracked.verdict, Verdict::Pending | Verdict::Follow) {
@@ -236,6 +237,7 @@ impl Replica {
         if !leader.rounds.begin(regular) {
             return;
         }
+        let round = leader.rounds.sent;
         for id in leader.followers.keys().copied().collect::<Vec<_>>() {
             // A silent node gets only the regular rounds, so that nothing piles up for it.
             if regular || self.peers.heard_within(id, 2 * self.heartbeat(), self.now).is_some() {
@@ -244,6 +246,7 @@ impl Replica {
         }
         if regular {
             self.shift_gear();
+            self.take_turns(round);
             self.heed_room();
         }
     }

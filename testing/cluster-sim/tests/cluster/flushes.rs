@@ -50,7 +50,7 @@ fn a_follower_whose_flushes_fail_falls_behind_and_catches_up_once_they_work() {
     fail_flushes(&cluster, failing);
     cluster.run_for(ms(20_000));
     assert_within_budget(&cluster, failing);
-    assert!(!votes(&cluster, failing));
+    assert_eq!(cluster.status().unwrap().members[failing].healthy, Some(false));
     await_commit(&mut cluster);
     cluster.nodes[failing].process.clear_hook();
     cluster.finish();
@@ -113,10 +113,49 @@ fn no_other_node_is_drained_beside_one_that_has_yet_to_try_a_flush() {
 }
 
 #[test]
+fn it_keeps_its_vote_so_the_later_loss_of_another_node_lasts_only_until_either_is_mended() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, failing, other]) = loaded(seed);
+        fail_flushes(&cluster, failing);
+        cluster.run_for(ms(20_000));
+        assert!(votes(&cluster, failing));
+        let down = [other, leader][seed as usize % 2];
+        cluster.kill(down);
+        cluster.run_for(ms(10_000));
+        // A new leader's first entry takes those before it into the logs, up to a whole window.
+        if down == other {
+            assert!(cluster.ask(leader, Input::Read).is_ok(), "seed {seed}");
+            assert_within_budget(&cluster, failing);
+        }
+        match seed / 2 {
+            0 => cluster.start(down),
+            _ => cluster.nodes[failing].process.clear_hook(),
+        }
+        await_commit(&mut cluster);
+    }
+}
+
+#[test]
+fn but_it_gives_that_up_so_that_another_node_can_be_replaced() {
+    let (mut cluster, [leader, failing, old]) = loaded(2);
+    fail_flushes(&cluster, failing);
+    cluster.run_for(ms(20_000));
+    let new = cluster.add_node();
+    let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+    assert_eq!(cluster.request(leader, request), Ok(()));
+    cluster.start(new);
+    cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
+}
+
+#[test]
 fn once_it_has_lost_its_vote_it_says_why_it_cannot_stand_in_for_another() {
     let (mut cluster, [leader, failing, _]) = loaded(1);
     fail_flushes(&cluster, failing);
     cluster.run_for(ms(20_000));
+    cluster.network.isolate(failing);
+    cluster.wait_for("a demotion", |it| !votes(it, failing));
+    cluster.network.heal();
+    cluster.run_for(ms(2000));
     cluster.kill(leader);
     cluster.run_for(ms(10_000));
     let why = cluster.nodes[failing].waiting();

@@ -412,9 +412,7 @@ fn replace_on_full_links() -> (Cluster, usize) {
     (cluster, old)
 }
 
-/// A known issue. Commits leave no room on a link for a node to gain on them.
 #[test]
-#[should_panic(expected = "the swap has not come")]
 fn a_node_is_replaced_while_commits_fill_the_links() {
     let (cluster, old) = replace_on_full_links();
     assert!(!cluster.member_nodes().contains(&old), "the swap has not come");
