@@ -19,7 +19,6 @@ fn reads_after_a_crash_on_a_full_disk_load_no_more_than_the_budget() {
 }
 
 #[test]
-#[should_panic(expected = "bytes of log")]
 fn reads_after_a_crash_on_a_disk_that_is_kept_full_load_no_more_than_the_budget() {
     read_after_a_crash(0, Filler::Steady);
 }

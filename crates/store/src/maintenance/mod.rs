@@ -17,6 +17,7 @@ mod redo;
 mod resident;
 mod reviews;
 mod stats;
+mod warm;
 mod windows;
 
 use std::collections::BTreeSet;
@@ -30,7 +31,7 @@ pub use compact::Compacted;
 pub use stats::{ShardStats, StorageStats};
 
 use self::planner::Planner;
-use self::policy::Budget;
+use self::policy::{Budget, most_logs};
 use self::resident::Heap;
 use crate::ShardId;
 use crate::checkpoint::Checkpointer;
@@ -55,6 +56,8 @@ pub(crate) struct Maintenance {
     /// A job is on its way to the planner.
     is_poked: AtomicBool,
     heap: Mutex<Heap>,
+    /// The shards whose logs the first commit will have loaded.
+    cold: Mutex<Vec<ShardId>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -90,6 +93,7 @@ impl Maintenance {
             overfull: Mutex::default(),
             is_poked: AtomicBool::new(false),
             heap: Mutex::default(),
+            cold: Mutex::default(),
         });
         let weak = Arc::downgrade(&this);
         this.checkpointer.on_room(move || weak.upgrade().iter().for_each(Self::poke));
@@ -182,11 +186,14 @@ impl Maintenance {
         // Reads make logs weigh more and the cache larger, but alone they must not cause a write.
         let spendable = self.spendable();
         let push_back = spendable.push_back().start;
-        let wanted = match self.shared.governor.is_untouched() {
-            true => push_back,
-            false => spendable.logs(self.shared.forest.cache_memory()),
+        let most = most_logs(planner.reviews.shards() as u64);
+        let range = match self.shared.governor.is_untouched() {
+            true => push_back..push_back,
+            false => {
+                spendable.logs(self.shared.forest.cache_memory()).min(most)..push_back.min(most)
+            }
         };
-        let limit = planner.flushes.limit(wanted..push_back, self.shared.forest.log_growth());
+        let limit = planner.flushes.limit(range, self.shared.forest.log_growth());
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
         let next_job = || planner.next_job(&self.shared.space, limit..push_back, now, is_idle);
@@ -210,6 +217,9 @@ impl Maintenance {
         drop((planned, planner));
         self.report_logs();
 
+        if !self.shared.governor.is_untouched() {
+            self.warm(std::mem::take(&mut self.cold.lock()));
+        }
         if needs_checkpoint {
             self.checkpointer.tick();
         }
@@ -242,6 +252,7 @@ impl Maintenance {
             let is_untouched = self.shared.governor.is_untouched();
             let review_at = Some(review_at).filter(|_| is_untouched);
             let catalog = self.shared.ledger.lock().catalog.clone();
+            *self.cold.lock() = self.long_cold_logs(&catalog);
             for (shard, _) in catalog.written() {
                 let tree = self.shared.tree(shard);
                 planner.adopt(

@@ -31,6 +31,12 @@ pub(super) const SMALLEST_TABLE: u64 = 512;
 /// Bytes of filter for each key.
 const FILTER_BYTES: f64 = 1.23;
 
+/// Flushing keeps all logs under this whatever the budget, or under so much for each shard if that is
+/// more. After a restart, commits that read keys wait for them to load: journal/restart.md.
+pub(super) fn most_logs(shards: u64) -> u64 {
+    (1280 << 20).max(shards * (128 << 10))
+}
+
 /// Sizes that scale with the memory budget, down to the few kilobytes that tests use.
 #[derive(Clone, Copy)]
 pub(super) struct Budget(pub u64);
@@ -55,11 +61,6 @@ impl Budget {
     /// before anything has shown what the rest of the process takes.
     pub fn cold_logs(self) -> u64 {
         self.logs(48 << 20)
-    }
-
-    /// The logs that an open flushes at one time weigh this much, unless one alone is larger.
-    pub fn redone_logs(self) -> u64 {
-        self.0 / 4
     }
 
     /// What the logs that damage keeps from being flushed may take together.

@@ -1,6 +1,7 @@
 //! Flushes, merges and the return of space, in a whole store on a simulated disk.
 
 mod forms;
+mod restart;
 mod windows;
 
 use std::sync::Arc;

@@ -29,11 +29,27 @@ impl ColdLog {
         (bytes > 0).then(|| Self { bytes, start, logs, locate: Arc::new(locate) })
     }
 
-    /// Reads and checks its entries, which are all above `after`. Another store's file passes
-    /// their checksums, and a flush would make it ours, so they must also lead to each log's root.
-    pub(super) fn read(&self, files: &Files, shard: ShardId, mut after: Seq) -> Result<Log> {
-        let (mut log, mut root) = (Log::default(), self.start);
-        let mut extents = (self.locate)().into_iter();
+    /// Reads and checks its entries, which are all above `after`. The copies take a read each, and
+    /// only a power loss or a failed sync leaves the files without them.
+    pub(super) fn read(&self, files: &Files, shard: ShardId, after: Seq) -> Result<Log> {
+        let whole = Vec::from_iter(self.logs.iter().map(|&(whole, _)| whole));
+        self.read_from(&whole, files, shard, after).or_else(|error| match (self.locate)() {
+            extents if extents == whole => Err(error),
+            extents => self.read_from(&extents, files, shard, after),
+        })
+    }
+
+    /// Another store's file passes the entries' checksums, and a flush would make it ours, so they
+    /// must also lead to each log's root.
+    fn read_from(
+        &self,
+        extents: &[Extent],
+        files: &Files,
+        shard: ShardId,
+        mut after: Seq,
+    ) -> Result<Log> {
+        let (mut log, mut root, mut extents) =
+            (Log::default(), self.start, extents.iter().copied());
         for (whole, saved_root) in self.logs.iter() {
             let mut left = whole.len;
             while left > 0 {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, ReentrantMutex};
 
 use super::recall::Recall;
 use crate::ShardId;
@@ -39,6 +39,8 @@ pub struct Forest {
     notices: Mutex<BTreeSet<ShardId>>,
     /// Tables that no manifest will name, and that could not be removed.
     strays: Mutex<Vec<Name>>,
+    /// Held by the read that has [borrowed](super::loading) a log. A simulation may run one inside another.
+    pub(super) borrowing: ReentrantMutex<()>,
 }
 
 /// One memtable's part of the budget, given back when it is dropped.
@@ -67,6 +69,7 @@ impl Forest {
             read_until: 0.into(),
             notices: Mutex::default(),
             strays: Mutex::default(),
+            borrowing: ReentrantMutex::default(),
         })
     }
 
@@ -78,6 +81,11 @@ impl Forest {
     /// Bytes of unflushed log in memory, with their indexes.
     pub fn log_memory(&self) -> u64 {
         self.logs.load(Ordering::Relaxed)
+    }
+
+    /// Whether the logs in memory are within what even an idle store flushes them down to.
+    pub(super) fn has_room_for_logs(&self) -> bool {
+        self.log_memory() <= (self.memory - self.withheld()) / 4 * 3
     }
 
     /// Bytes of cached blocks, and of what scans have learned.

@@ -1,5 +1,6 @@
 //! Finds keys in a log, as of any `seq` in it.
 
+use super::backlog::{Backlog, Group};
 use super::deletes::Deletes;
 use super::expiry::LogFloors;
 use super::gaps::Gaps;
@@ -23,6 +24,8 @@ pub(super) struct Index {
     /// The last puts and deletes, with their keys' hashes. They wait here until they make a whole
     /// group, since putting a few in order costs nearly as much.
     newest: Vec<(u32, Place)>,
+    /// Those before them, if it began with a whole log. Only gets can use it while there are any.
+    backlog: Option<Box<Backlog>>,
     /// Of the others, the newest version of some keys, and of every key.
     latest: Latest,
     pub order: Order,
@@ -33,10 +36,29 @@ pub(super) struct Index {
     pub gaps: Gaps,
 }
 
+/// What a read needs of an index.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Need {
+    Key,
+    Order,
+}
+
 impl Index {
+    /// The index of all of `log`, with none of it in order.
+    pub fn listing(log: &Log) -> Self {
+        let mut index = Self { backlog: Some(Box::default()), ..Self::default() };
+        while index.through < log.last_seq() {
+            index.add_ops(log, log.last_seq());
+        }
+        index.backlog.take_if(|backlog| backlog.is_empty());
+        index.backlog.iter_mut().for_each(|backlog| backlog.shrink_to_fit());
+        index
+    }
+
     pub fn memory(&self) -> usize {
         size_of::<Self>()
             + self.newest.capacity() * size_of::<(u32, Place)>()
+            + self.backlog.as_ref().map_or(0, |backlog| backlog.memory())
             + self.latest.memory()
             + self.order.memory()
             + self.replaced.capacity() * size_of::<(Place, Place)>()
@@ -45,16 +67,23 @@ impl Index {
     }
 
     /// Whether it can answer reads as of `at`.
-    pub fn is_ready(&self, at: Seq) -> bool {
-        self.through >= at && self.gaps.is_ready(at)
+    pub fn is_ready(&self, at: Seq, need: Need) -> bool {
+        self.through >= at
+            && self.gaps.is_ready(at)
+            && (need == Need::Key || self.backlog.is_none())
     }
 
     /// Does one slice of the work that [`is_ready`](Self::is_ready) waits for. The log must have
     /// every entry up to `at`.
-    pub fn catch_up(&mut self, log: &Log, at: Seq) {
+    pub fn catch_up(&mut self, log: &Log, at: Seq, need: Need) {
         for _ in 0..SLICE / GROUP {
             if self.through < at {
                 self.add_ops(log, at);
+            } else if need == Need::Order
+                && let Some(group) = self.backlog.as_mut().and_then(|backlog| backlog.pop())
+            {
+                self.backlog.take_if(|backlog| backlog.is_empty());
+                self.put_in_order(log, &group);
             }
         }
         self.gaps.catch_up(log, at);
@@ -83,17 +112,26 @@ impl Index {
         }
         if let Some(&group) = self.newest.first_chunk::<GROUP>() {
             self.newest.clear();
-            let places = group.map(|(_, place)| place);
-            places.iter().for_each(|&place| log.prefetch_key(place));
-            self.latest.add(log, &group);
-            self.order.add(log, &places, |new, old| self.replaced.push((new, old)));
+            match &mut self.backlog {
+                Some(backlog) => backlog.push(&group),
+                None => self.put_in_order(log, &group),
+            }
         }
+    }
+
+    fn put_in_order(&mut self, log: &Log, group: &Group) {
+        let places = group.map(|(_, place)| place);
+        places.iter().for_each(|&place| log.prefetch_key(place));
+        self.latest.add(log, group);
+        self.order.add(log, &places, |new, old| self.replaced.push((new, old)));
     }
 
     /// The last put or delete of `key` as of `at`. `hash` is the key's [`key_hash`].
     pub fn find(&self, log: &Log, key: &[u8], hash: u64, at: Seq) -> Option<Place> {
         let has_key = |place: &Place| log.key(*place) == key;
-        self.newest_with(hash).filter(has_key).find(|&place| log.seq(place) <= at).or_else(|| {
+        let is_it = |place: &Place| has_key(place) && log.seq(*place) <= at;
+        let in_backlog = || self.backlog.as_ref()?.with(hash as u32).find(is_it);
+        self.newest_with(hash).find(is_it).or_else(in_backlog).or_else(|| {
             let latest = self.latest.get(hash as u32).filter(has_key);
             self.version(log, latest.or_else(|| self.order.get(log, key))?, at)
         })
@@ -128,6 +166,7 @@ impl Index {
         count: usize,
         at: Seq,
     ) -> Vec<(&'l [u8], Place)> {
+        assert!(self.backlog.is_none(), "a scan needs the order");
         self.newest.iter().for_each(|&(_, place)| log.prefetch_key(place));
         let mut keys = Vec::with_capacity(count + 1);
         keys.extend(self.order.within(log, span, direction).take(count).map(|it| (&[][..], it)));

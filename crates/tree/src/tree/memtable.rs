@@ -10,9 +10,10 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use super::Forest;
 use super::forest::Charge;
 use super::gaps::Gap;
-use super::index::{Index, SLICE};
+use super::index::{Index, Need, SLICE};
 use super::log::Log;
 use super::order::GROUP;
+use super::read::View;
 use crate::table::{Access, Step, Stop};
 use crate::{Seq, ShardId};
 
@@ -57,7 +58,7 @@ impl Memtable {
         if self.lag >= LAG && forest.is_being_read() {
             // Twice as many as came, so that an index which is far behind gains on its log.
             let slices = (2 * self.lag).div_ceil(SLICE);
-            self.catch_up(forest, shard, self.log.last_seq(), slices);
+            self.catch_up(forest, shard, (self.log.last_seq(), Need::Order), slices);
         }
         self.lag %= LAG;
         if !std::mem::replace(&mut self.is_changed, true) {
@@ -65,10 +66,15 @@ impl Memtable {
         }
     }
 
+    /// A log that was read from the disk, ready for gets.
+    pub fn loaded(log: Log) -> Self {
+        Self { index: Some(Box::new(Index::listing(&log))), log, ..Self::default() }
+    }
+
     /// Puts `earlier` before the first entry.
-    pub fn prepend(&mut self, forest: &Forest, shard: ShardId, earlier: Log) {
-        self.index = None;
-        let later = std::mem::replace(&mut self.log, earlier);
+    pub fn prepend(&mut self, forest: &Forest, shard: ShardId, earlier: Memtable) {
+        self.index = earlier.index;
+        let later = std::mem::replace(&mut self.log, earlier.log);
         self.log.extend(later);
         self.recharge(forest, shard);
     }
@@ -106,16 +112,22 @@ impl Memtable {
         self.index.get_or_insert_default().gaps.learn(found, at);
     }
 
-    fn is_ready(&self, at: Seq) -> bool {
-        self.index().map_or(self.log.last_seq() == 0, |index| index.is_ready(at))
+    fn is_ready(&self, at: Seq, need: Need) -> bool {
+        self.index().map_or(self.log.last_seq() == 0, |index| index.is_ready(at, need))
     }
 
     /// Does up to so many `slices` of indexing, and says whether reads as of `at` can now be answered.
-    fn catch_up(&mut self, forest: &Forest, shard: ShardId, at: Seq, slices: usize) -> bool {
+    fn catch_up(
+        &mut self,
+        forest: &Forest,
+        shard: ShardId,
+        (at, need): (Seq, Need),
+        slices: usize,
+    ) -> bool {
         let index = self.index.get_or_insert_default();
         let is_ready = (0..slices).any(|_| {
-            index.catch_up(&self.log, at);
-            index.is_ready(at)
+            index.catch_up(&self.log, at, need);
+            index.is_ready(at, need)
         });
         self.recharge(forest, shard);
         is_ready
@@ -137,25 +149,46 @@ pub(super) fn prepare_successor(memtable: &RwLock<Memtable>, flushed: Seq, pause
     for _ in 0..2 {
         let more = memtable.read().log.slice(flushed.max(rest.log.last_seq()) + 1..=Seq::MAX);
         rest.log.extend(more);
-        while is_indexed && !rest.is_ready(rest.log.last_seq()) {
-            rest.index.get_or_insert_default().catch_up(&rest.log, rest.log.last_seq());
+        while is_indexed && !rest.is_ready(rest.log.last_seq(), Need::Order) {
+            rest.index.get_or_insert_default().catch_up(
+                &rest.log,
+                rest.log.last_seq(),
+                Need::Order,
+            );
             pause();
         }
     }
     memtable.write().successor = Some((flushed, rest));
 }
 
-/// Locks `memtable` once it can answer reads as of `at`.
-/// The lock is handed on between slices, so that an append never waits for more than one.
+impl View<'_> {
+    /// Locks the memtable once it can answer gets as of `at`.
+    pub fn listed(&self, at: Seq) -> Step<RwLockReadGuard<'_, Memtable>> {
+        let reader = (self.reader.shard, self.reader.access);
+        ready(&self.memtable, self.forest, reader, (at, Need::Key))
+    }
+}
+
+/// Locks `memtable` once it can answer any read as of `at`.
 pub(super) fn indexed<'a>(
     memtable: &'a RwLock<Memtable>,
     forest: &Forest,
-    (shard, access): (ShardId, Access),
+    reader: (ShardId, Access),
     at: Seq,
+) -> Step<RwLockReadGuard<'a, Memtable>> {
+    ready(memtable, forest, reader, (at, Need::Order))
+}
+
+/// The lock is handed on between slices, so that an append never waits for more than one.
+fn ready<'a>(
+    memtable: &'a RwLock<Memtable>,
+    forest: &Forest,
+    (shard, access): (ShardId, Access),
+    (at, need): (Seq, Need),
 ) -> Step<RwLockReadGuard<'a, Memtable>> {
     let guard = memtable.read();
     let at = at.min(guard.log.last_seq());
-    if guard.is_ready(at) {
+    if guard.is_ready(at, need) {
         return Ok(guard);
     }
     drop(guard);
@@ -164,7 +197,7 @@ pub(super) fn indexed<'a>(
     }
     let mut guard = memtable.write();
     for _ in 0..if access.is_quick() { QUICK_SLICES } else { usize::MAX } {
-        if guard.catch_up(forest, shard, at, 1) {
+        if guard.catch_up(forest, shard, (at, need), 1) {
             return Ok(RwLockWriteGuard::downgrade(guard));
         }
         RwLockWriteGuard::bump(&mut guard);

@@ -4,6 +4,7 @@
 //! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
 mod ahead;
+mod backlog;
 mod cold;
 mod copies;
 mod cover;
@@ -14,6 +15,7 @@ mod forest;
 mod gaps;
 mod index;
 mod latest;
+mod loading;
 mod log;
 mod log_cursor;
 mod memtable;
@@ -268,7 +270,9 @@ impl Tree {
             Reach::Disk => Access::Disk,
         };
         loop {
-            let Some(view) = self.view(forest, access)? else { return Ok(Lookup::NeedsDisk) };
+            let (borrowed, _turn) = self.load_or_borrow(forest, access)?.unzip();
+            let view = borrowed.map_or_else(|| self.view(forest, access), |view| Ok(Some(view)))?;
+            let Some(view) = view else { return Ok(Lookup::NeedsDisk) };
             if at < view.flushed {
                 return Ok(Lookup::Gone);
             }
@@ -309,20 +313,5 @@ impl Tree {
     /// As [`view`](Self::view), for work that reads each block once.
     fn bulk_view<'a>(&self, forest: &'a Forest) -> Result<View<'a>> {
         Ok(self.view(forest, Access::Once)?.expect("it may use the disk"))
-    }
-
-    /// Reads its log into memory, unless it is there.
-    pub fn load(&self, forest: &Forest) -> Result<()> {
-        let _loading = self.loading.lock();
-        let (cold, after) = {
-            let state = self.state.read();
-            (state.cold.clone(), state.flushed)
-        };
-        let Some(cold) = cold else { return Ok(()) };
-        let log = cold.read(forest.files(), self.shard, after)?;
-        let mut state = self.state.write();
-        state.memtable.write().prepend(forest, self.shard, log);
-        state.cold = None;
-        Ok(())
     }
 }

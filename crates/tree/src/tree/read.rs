@@ -39,7 +39,7 @@ impl View<'_> {
         runs: &[Run],
     ) -> Step<Option<(Versioned, Option<Seq>)>> {
         let (hash, mut below) = (key_hash(key), Moment::default());
-        let memtable = self.indexed(at)?;
+        let memtable = self.listed(at)?;
         if let Some(index) = memtable.index() {
             let log = &memtable.log;
             below = Moment::of(index.floors.below(key, at));
