@@ -29,4 +29,4 @@ The line starts as the fence, which each open and each term already draws, so no
 
 ## Cost
 
-With history gone, a backup after 1,024 writing opens or elections needs `--take-over`. So does one whose predecessor is older than the upgrade.
+With history gone, a backup after 1,024 writing opens or elections needed `--take-over`. So did one whose predecessor was older than the upgrade. [Bug 582](bugs/582-sound-store-must-take-its-place-over.md) raised the first limit and lifted the second.

@@ -1,6 +1,6 @@
 # 582. A sound store that cannot show its descent must take its own place over
 
-Status: open
+Status: fixed
 Found by: a tester
 
 **How it shows.** History no longer reaches the last backup, as after a purge, and that backup is of an earlier release or over 1,024 lines ago. Later backups go to `fork-N`.
@@ -14,4 +14,9 @@ Prunes, `cluster restore` and a `restore` with no `--backup` refuse until a `--t
 | Refuse the backup, and leave no note | New commits would be in no backup, and a restore would give the old root, or a clone's, with no word |
 | Have a purge wait for a schedule's backup | Not built. A store does not know the places of backups by hand |
 
-**Test.** `a_sound_store_goes_on_in_its_place_whatever_it_has_forgotten`, which is expected to fail.
+**Fix.** A store remembers 65,536 lines, and only one that has had that many pays the megabyte. A backup of an earlier release is judged as that release judged it, by the signs of a parting, with a warning.
+
+**Cost.** So [405](405-rollback-passes-once-dates-are-thinned.md) can happen once more in each place, across the upgrade, as it could before it. Nothing on either disk tells the two cases apart. No bounded record can for lines either, so the limit stays.
+
+**Test.** `a_sound_store_goes_on_in_its_place_after_a_purge_and_a_thousand_restarts`, which was expected to fail, and `wrong/unknown-descent-is-called-a-fork`.
+`a_store_that_cannot_show_its_descent_is_not_said_to_have_parted` now takes the first line out of the manifest, in place of 1,025 opens.

@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use shardroot_store::catalog::Lineage;
-use shardroot_store::disk::Files;
-use shardroot_store::format::{VERSION, purge_mark};
-use shardroot_store::image::{Image, Source};
+use shardroot_store::format::VERSION;
+use shardroot_store::image::{BlobKind, Image, Source};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{self as store, Seq};
 
@@ -66,6 +65,7 @@ struct Scene {
     snapshot: Snapshot,
     owner: Owner,
     numbers: Numbers,
+    /// The packs that `last` needs, and those of full or unfinished backups.
     stock: Stock,
     /// The newest record that can be read.
     last: Option<Record>,
@@ -157,7 +157,8 @@ impl Attempt<'_> {
         last: Option<Record>,
     ) -> Result<Result<Scene, Dispute>> {
         let (place, owner) = (self.place, Owner::of(&snapshot)?);
-        let stock = Stock::list(place)?;
+        let is_needed = |pack| last.as_ref().is_some_and(|last| last.needs.0.contains_key(&pack));
+        let stock = Stock::list_some(place, |it| it.backup > numbers.newest() || is_needed(it))?;
         let newest = last.as_ref().filter(|last| last.number == numbers.newest());
         let read = newest.map_or(Ok(None), |it| unless_refused(it.contents(place, &stock)));
         let damage = read.as_ref().err().map(Error::to_string);
@@ -170,7 +171,7 @@ impl Attempt<'_> {
             Err(fork) => return Ok(Err(fork)),
         };
         // A purge ends only once no pin is older, so the snapshot is from after the one that it marks.
-        let purge = purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?;
+        let purge = line::purge_of(&snapshot)?;
         let copy = line::copy_of(&snapshot);
         let noted = last.as_ref().and_then(|last| last.trailer);
         // A copy that was rebuilt has lost its mark. A purge would have ended its history too.
@@ -236,10 +237,13 @@ impl Attempt<'_> {
         let (image, number) = (source.image(), scene.number());
         let named_for = self.name_packs(scene, progress);
         let trailer = self.trailer(scene, named_for)?;
-        let held = self.held(scene, progress)?;
+        let held = self.held(scene, image, progress)?;
         let packer = Packer::new(place, snapshot, named_for, held.chunks.values().copied());
         let copier = Copier { source: &source, packer: &packer, meter, held: &held };
-        progress.lacking = copier.lacking();
+        progress.lacking = copier.lacking().map(|blob| blob.len).sum();
+        // Logs and history are compressed, so only the tables' size is known.
+        let tables = copier.lacking().filter(|blob| blob.kind == BlobKind::Table);
+        place.expect_room(tables.map(|table| table.len).sum())?;
         meter.expect(progress.lacking);
         let mut copy = || {
             // History first, since the node drops it as it ages.
@@ -339,7 +343,7 @@ impl Attempt<'_> {
     }
 
     /// What need not be copied.
-    fn held(&self, scene: &Scene, progress: &mut Progress) -> Result<Held> {
+    fn held(&self, scene: &Scene, image: &Image, progress: &mut Progress) -> Result<Held> {
         let (mut held, full, stock) = (Held::default(), self.scope.full, &scene.stock);
         if let Some((record, contents)) = scene.parent().filter(|_| !full) {
             held.add_backup(stock, record, contents);
@@ -355,7 +359,9 @@ impl Attempt<'_> {
             let all = || (scene.purge, stock.0.keys().copied().collect());
             let (_, old) = progress.before_purge.get_or_insert_with(all);
             // To use one chunk of a pack is to keep all that shares it.
-            held.retain(|chunk| !(chunk.may_share() && old.contains(&chunk.pack)));
+            let live = held.wholly_live(self.place, stock, image)?;
+            let is_suspect = |pack| old.contains(&pack) && !live.contains(&pack);
+            held.retain(|chunk| !(chunk.may_share() && is_suspect(chunk.pack)));
         }
         Ok(held)
     }
@@ -368,7 +374,7 @@ impl Attempt<'_> {
         packer: &Packer,
         meter: &Meter,
     ) -> Result<Result<History, String>> {
-        let Scene { snapshot, numbers, stock, .. } = scene;
+        let Scene { snapshot, numbers, .. } = scene;
         // A store that has all its commits needs no base that is in doubt.
         let needs_none = scene.contents.is_none() && history::start(snapshot)? == 0;
         let mut begun = History::after(scene.base().filter(|_| !needs_none));
@@ -379,7 +385,8 @@ impl Attempt<'_> {
                 let is_safe = scene.purge.is_none() && (theirs.base.is_some() || !scene.was_purged);
                 is_safe.then_some(packer)
             };
-            let inherited = inherit::history(self.place, numbers, stock, snapshot, packer_for)?;
+            let stock = Stock::list(self.place)?;
+            let inherited = inherit::history(self.place, numbers, &stock, snapshot, packer_for)?;
             begun = inherited.unwrap_or(begun);
         }
         if let Some((copied, end)) = earlier
@@ -394,14 +401,16 @@ impl Attempt<'_> {
 
 /// Gives the record's length, unless its number is taken.
 fn publish(place: &Place, record: &Record) -> Result<Option<u64>> {
-    let (bytes, stock) = (record.encode(), Stock::list(place)?);
+    let of_history: Needs = record.history.iter().flat_map(History::chunks).collect();
+    let is_needed = |pack| [&record.needs, &of_history].iter().any(|it| it.0.contains_key(&pack));
+    let (bytes, stock) = (record.encode(), Stock::list_some(place, is_needed)?);
     // Asking first covers a number that was taken so long ago that a prune has freed it again.
     if Numbers::list(place)?.newest() >= record.number {
         return Ok(None);
     }
     // In hours, a volume can be unmounted, or a bucket's own rules can expire packs.
     stock.meets(&record.needs)?;
-    stock.meets(&record.history.iter().flat_map(History::chunks).collect())?;
+    stock.meets(&of_history)?;
     let len = bytes.len() as u64;
     Ok(place.put_new(&record::name(record.number), bytes)?.then_some(len))
 }

@@ -16,6 +16,8 @@ use crate::work::Meter;
 const CHUNK_BYTES: u64 = 16 << 20;
 /// Reads from the store are this small, so that a rate limit is smooth.
 const READ_BYTES: u64 = 1 << 20;
+/// Every backup lists all of a log's chunks, so those under this size are joined as the log grows.
+const SMALL_BYTES: u64 = 16 << 10;
 
 pub struct Copier<'a> {
     pub source: &'a Source,
@@ -25,10 +27,9 @@ pub struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// The bytes that it has to read.
-    pub fn lacking(&self) -> u64 {
-        let blobs = self.source.image().blobs();
-        blobs.filter(|blob| self.held.chunks_of(blob).is_none()).map(|blob| blob.len).sum()
+    /// The blobs that it has to read.
+    pub fn lacking(&self) -> impl Iterator<Item = Blob> {
+        self.source.image().blobs().filter(|blob| self.held.chunks_of(blob).is_none())
     }
 
     /// Stores every blob. Gives where they lie, in the image's order, and their size.
@@ -86,6 +87,10 @@ impl Copier<'_> {
                 _ => break,
             }
             chunks.push(*chunk);
+        }
+        // Each join doubles a chunk at least, so a byte is copied a few times and a log has few chunks.
+        while let Some(last) = chunks.pop_if(|it| it.len <= SMALL_BYTES.min(rest.len() as u64)) {
+            rest = &bytes[bytes.len() - rest.len() - last.len as usize..];
         }
         for new in rest.chunks(CHUNK_BYTES as usize) {
             chunks.push(self.packer.add(Class::Recent, new)?);

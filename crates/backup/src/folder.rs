@@ -9,6 +9,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use shardroot_store::disk::{Disk, File, Lock, Mode, OsDisk, check_outlives_power_loss};
 use shardroot_store::observer::{Snapshot, TURN_BYTES};
 
@@ -37,6 +39,29 @@ impl Folder {
         let named = written.and_then(|()| name(root.join(&draft), root.join(object)));
         self.remove(&draft)?;
         named.and_then(|()| self.sync(dir))
+    }
+
+    /// As [`put`](Self::put), but it fails if the object exists.
+    pub fn put_new(&self, object: &str, bytes: &[u8]) -> io::Result<()> {
+        self.put(object, bytes, |draft, name| match fs::hard_link(&draft, &name) {
+            // NFS has only links for this, and exFAT has only this rename.
+            Err(error) if has_no_such_call(&error) => {
+                let renamed = renameat_with(CWD, draft, CWD, name, RenameFlags::NOREPLACE);
+                renamed.map_err(io::Error::from).map_err(|error| match has_no_such_call(&error) {
+                    true => io::Error::other(format!(
+                        "its file system has neither hard links nor a rename that refuses to \
+                         replace ({error}), so use another"
+                    )),
+                    false => error,
+                })
+            }
+            linked => linked,
+        })
+    }
+
+    /// The bytes that it has room for, if its file system can say.
+    pub fn room(&self) -> Option<u64> {
+        self.0.space().ok().filter(|space| space.total > 0).map(|space| space.free)
     }
 
     /// Replaces an object by fewer `bytes`, durably. On a full volume only its length changes in one
@@ -126,12 +151,13 @@ impl Folder {
         snapshot.take_turn(|| file.sync_checked())
     }
 
-    /// The names and sizes of the files in `dir`. object_store leaves out one that it fails to look
-    /// at, so a restore could take an older backup for the newest.
-    pub fn list(&self, dir: &str) -> io::Result<Vec<(String, u64)>> {
+    /// The names and sizes of the `wanted` files in `dir`. object_store leaves out one that it fails
+    /// to look at, so a restore could take an older backup for the newest.
+    pub fn list(&self, dir: &str, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<(String, u64)>> {
         let mut found = Vec::new();
-        for file in if_present(self.0.list(dir.as_ref()))?.unwrap_or_default() {
-            let file = format!("{dir}/{file}");
+        for entry in if_present(fs::read_dir(self.0.location().join(dir)))?.into_iter().flatten() {
+            let name = entry?.file_name().into_string().map(|name| format!("{dir}/{name}"));
+            let Some(file) = name.ok().filter(|file| wanted(file)) else { continue };
             let size = if_present(self.0.size(file.as_ref()))
                 .map_err(|error| io::Error::new(error.kind(), format!("{file}: {error}")))?;
             found.extend(size.map(|size| (file, size)));
@@ -164,6 +190,11 @@ impl Folder {
 fn identity(folder: &Path) -> Option<(u64, u64)> {
     // The dot has an automounter mount it first.
     folder.join(".").metadata().ok().map(|it| (it.dev(), it.ino()))
+}
+
+fn has_no_such_call(error: &io::Error) -> bool {
+    let errno = Errno::from_io_error(error);
+    matches!(errno, Some(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL))
 }
 
 pub fn is_full(error: &io::Error) -> bool {

@@ -98,11 +98,16 @@ impl Covered {
         (self.info == info).then(|| UNIX_EPOCH + Duration::from_micros(self.until))
     }
 
-    /// Whether `snapshot` has lost commits that came after that backup, so that a backup of it
-    /// would leave a gap.
-    pub fn is_out_of_reach(&self, snapshot: &Snapshot) -> Result<bool> {
+    /// Whether `snapshot` has lost commits that came after that backup, and another copy may have
+    /// them still. A purge takes them from every copy.
+    pub fn is_nearer_to_others(&self, place: &Place, snapshot: &Snapshot) -> Result<bool> {
         let is_later = self.info == snapshot.info() && self.head.seq < snapshot.head().seq;
-        Ok(is_later && history::batch_after(snapshot, self.head.seq)?.is_none())
+        if !is_later || history::batch_after(snapshot, self.head.seq)?.is_some() {
+            return Ok(false);
+        }
+        let noted = newest_readable(place, &Numbers::list(place)?)?.and_then(|last| last.trailer);
+        let purge = line::purge_of(snapshot)?;
+        Ok(!noted.is_some_and(|it| it.copy == line::copy_of(snapshot) && it.purge != purge))
     }
 
     /// Notes in `place` that the root of `record` was still the store's at `current_at`.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_store::Info;
 use shardroot_store::catalog::Lineage;
 use shardroot_store::disk::Files;
-use shardroot_store::format::{Founder, Label, seal};
+use shardroot_store::format::{Founder, Label, purge_mark, seal};
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
@@ -261,15 +261,19 @@ pub fn continued(
         match lineage(place, (last, image), snapshot, to_owner.is_none())? {
             Lineage::Follows => None,
             Lineage::Parted => Some(format!("has other commits up to seq {seq} than this store")),
+            // Such a release left no lines, and went by the signs of a parting, of which there are none.
+            Lineage::Unknown if last.writer_line == 0 => {
+                tracing::warn!(
+                    "an earlier release made seq {seq}, and history no longer reaches it, so a short \
+                     rollback of this directory since then may have gone unseen"
+                );
+                None
+            }
             Lineage::Unknown => {
                 is_proven = false;
-                let age = match last.writer_line {
-                    0 => "an earlier release made that commit",
-                    _ => "it has had over 1,000 restarts or elections since",
-                };
                 Some(format!(
                     "ends at seq {seq}, which this store cannot show to be its own: its history no \
-                     longer reaches that far, and {age}"
+                     longer reaches that far, and it has had over 65,000 restarts or elections since"
                 ))
             }
         }
@@ -326,6 +330,11 @@ fn parting(last: &Record, snapshot: &Snapshot) -> (String, Bytes) {
 /// Tells the copies of a store apart, and one that was rebuilt from what it was before.
 pub fn copy_of(snapshot: &Snapshot) -> u64 {
     short_hash(&snapshot.catalog().overview.salt.to_le_bytes())
+}
+
+/// The mark of its directory's last purge.
+pub fn purge_of(snapshot: &Snapshot) -> Result<Option<u64>> {
+    Ok(purge_mark::read(&Files::new(snapshot.env().disk.clone(), 0))?)
 }
 
 /// Refuses an `owner` that could neither add a backup after `last`, however far it caught up, nor fork.

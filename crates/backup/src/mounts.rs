@@ -27,6 +27,33 @@ const POLL: Duration = Duration::from_millis(2);
 /// Fails if `folder` would be a new place on the disk beneath a mount point. The user has `given`
 /// it, or the one above it.
 pub fn expect_mounted(folder: &Path, given: &Path) -> Result<()> {
+    expect_mounted_at(folder, given)?;
+    // A bind mount passes for a volume, though it may show just what an absent one left behind.
+    let Some((source, point)) = resolved(folder).and_then(|real| bind_above(&real)) else {
+        return Ok(());
+    };
+    let at_source = |path| Some(source.join(resolved(path)?.strip_prefix(&point).ok()?));
+    let folder = at_source(folder).unwrap_or(source.clone());
+    expect_mounted_at(&folder, &at_source(given).unwrap_or(source.clone()))
+}
+
+/// If the mount that has `real` shows a folder of another: that folder, and the mount point.
+fn bind_above(real: &Path) -> Option<(PathBuf, PathBuf)> {
+    let text = text_of(MOUNTED).ok()?;
+    let mounts = text.lines().filter_map(mount_fields).map(|it| (it[2], path(it[3]), path(it[4])));
+    let above = mounts.clone().filter(|(.., point)| real.starts_with(point));
+    let (device, root, point) = above.max_by_key(|(.., point)| point.as_os_str().len())?;
+    let wider = mounts.filter(|it| it.0 == device && it.1 != root && root.starts_with(&it.1));
+    let (_, its_root, its_point) = wider.max_by_key(|it| it.1.as_os_str().len())?;
+    Some((its_point.join(root.strip_prefix(its_root).ok()?), point))
+}
+
+/// A mount's id, its parent's, its device, the folder of that which it shows, and its mount point.
+fn mount_fields(line: &str) -> Option<[&str; 5]> {
+    Vec::from_iter(line.split(' ').take(5)).try_into().ok()
+}
+
+fn expect_mounted_at(folder: &Path, given: &Path) -> Result<()> {
     let (Some(real), Ok(mounted)) = (resolved(folder), volumes()) else { return Ok(()) };
     // It may wait for other volumes, and a place that is in use never needs it.
     let expected = LazyCell::new(|| {
@@ -89,8 +116,8 @@ fn list_of_seen() -> Option<PathBuf> {
 /// `ReadWritePaths=`, is none.
 fn volumes() -> io::Result<Vec<PathBuf>> {
     let text = text_of(MOUNTED)?;
-    let fields = |line| <[&str; 5]>::try_from(Vec::from_iter(str::split(line, ' ').take(5))).ok();
-    let mounts: HashMap<_, _> = text.lines().filter_map(fields).map(|it| (it[0], it)).collect();
+    let mounts: HashMap<_, _> =
+        text.lines().filter_map(mount_fields).map(|it| (it[0], it)).collect();
     let is_on_itself = |&[id, parent, device, root, point]: &[&str; 5]| {
         let &[above, _, its_device, its_root, its_point] = mounts.get(parent)?;
         let beneath = Path::new(its_root).join(Path::new(point).strip_prefix(its_point).ok()?);

@@ -190,7 +190,13 @@ impl<'a> FromIterator<&'a Chunk> for Needs {
 
 impl Stock {
     pub fn list(place: &Place) -> Result<Self> {
-        let objects = place.list(DIR)?.into_iter();
+        Self::list_some(place, |_| true)
+    }
+
+    /// Only the packs that are `wanted`. Most of a place's serve only its earlier backups.
+    pub fn list_some(place: &Place, wanted: impl Fn(PackId) -> bool) -> Result<Self> {
+        let objects = place.list_some(DIR, |name| PackId::parse(name).is_some_and(&wanted))?;
+        let objects = objects.into_iter();
         Ok(Self(objects.filter_map(|(name, len)| Some((PackId::parse(&name)?, len))).collect()))
     }
 

@@ -1,6 +1,7 @@
 //! Where backups are kept: a folder or an S3 bucket, behind blocking calls.
 
 use std::error::Error as StdError;
+use std::future::ready;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -238,11 +239,21 @@ impl Place {
 
     /// The names and sizes of the objects in `dir`.
     pub(crate) fn list(&self, dir: &str) -> Result<Vec<(String, u64)>> {
+        self.list_some(dir, |_| true)
+    }
+
+    /// The same for those that are `wanted`. The others take no memory.
+    pub(crate) fn list_some(
+        &self,
+        dir: &str,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<Vec<(String, u64)>> {
         if let Some(folder) = &self.folder {
-            return folder.list(dir).map_err(failure(&self.name));
+            return folder.list(dir, wanted).map_err(failure(&self.name));
         }
         let listed = self.request(async || {
             let found = self.objects.list(Some(&dir.into()));
+            let found = found.try_filter(|object| ready(wanted(object.location.as_ref())));
             found.map_ok(|object| (object.location.to_string(), object.size)).try_collect().await
         });
         listed.map_err(failure(&self.name))
@@ -312,6 +323,18 @@ impl Place {
         self.folder.as_ref()?.try_lock(Lock::Exclusive).ok()?
     }
 
+    /// Fails if it is known to lack room for `bytes`.
+    pub(crate) fn expect_room(&self, bytes: u64) -> Result<()> {
+        let room = self.folder.as_ref().and_then(Folder::room).filter(|&room| room < bytes);
+        room.map_or(Ok(()), |room| {
+            self.ran_out.store(true, Ordering::Relaxed);
+            let (need, room) = (bytes.div_ceil(1 << 20), room >> 20);
+            Err(Error::Place(format!(
+                "{self}: the backup needs at least {need} MiB of space, and there are {room} MiB left"
+            )))
+        })
+    }
+
     /// Whether a pack has met a full volume since the last call.
     pub(crate) fn ran_out_of_room(&self) -> bool {
         self.ran_out.swap(false, Ordering::Relaxed)
@@ -332,7 +355,7 @@ impl Place {
     pub(crate) fn put_new(&self, object: &str, bytes: Bytes) -> Result<bool> {
         self.check_not_halted()?;
         if let Some(folder) = &self.folder {
-            return match folder.put(object, &bytes, fs::hard_link) {
+            return match folder.put_new(object, &bytes) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
                     Ok(self.get(object)? == bytes)
                 }

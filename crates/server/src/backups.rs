@@ -193,7 +193,12 @@ impl Schedule {
 
     /// Whether to leave the lease to the others for now. A copy that was rebuilt lacks the commits
     /// since the last backup, and waits until any that has them has had time to take over.
-    fn stands_back(&self, covered: Option<Covered>, snapshot: &Snapshot) -> Result<bool> {
+    fn stands_back(
+        &self,
+        place: &Place,
+        covered: Option<Covered>,
+        snapshot: &Snapshot,
+    ) -> Result<bool> {
         let beat = self.settings.period / BEATS;
         let may_wait = self.has_peers()
             && self.running.is_none()
@@ -201,7 +206,7 @@ impl Schedule {
             && self.seen.1.elapsed() < self.lapse() + 3 * beat.max(POLL);
         Ok(match covered {
             _ if Instant::now() < self.rests_until => true,
-            Some(covered) if may_wait => covered.is_out_of_reach(snapshot)?,
+            Some(covered) if may_wait => covered.is_nearer_to_others(place, snapshot)?,
             _ => false,
         })
     }
@@ -291,7 +296,7 @@ impl Schedule {
                 return if is_stuck { Err(Error::Invalid(why)) } else { Ok(()) };
             }
         };
-        if !(was_mine || is_free) || self.stands_back(covered, &snapshot)? {
+        if !(was_mine || is_free) || self.stands_back(&place, covered, &snapshot)? {
             return Ok(());
         }
         let map = self.service.replica.cluster_map().encode_to_vec();

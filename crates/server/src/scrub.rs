@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use shardroot_store::audit::{Damage, files_of, verify_file};
 use shardroot_store::env::Env;
-use shardroot_store::observer::{ObserverOptions, Snapshot};
+use shardroot_store::observer::{ObserverOptions, Snapshot, give_way};
 use shardroot_store::{Result, ShardId};
 use shardroot_wire::pb;
 use tokio::sync::oneshot;
@@ -28,24 +28,29 @@ const POLL: Duration = Duration::from_millis(200);
 /// A pin keeps dead files on the disk, so one that is this old is let go.
 const PIN_AGE: Duration = Duration::from_secs(10);
 
+/// With no rate given, a pass takes this share of its period, which leaves time for the store to grow.
+const PASS_SHARE: f64 = 0.75;
+/// But it reads at least this many bytes a second.
+const LEAST_RATE: u64 = 16 << 20;
+
 /// How a node searches its store for damage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scrub {
-    /// The most bytes a second that it reads. 0 turns it off.
-    pub rate: u64,
+    /// The most bytes a second that it reads. 0 turns it off. With `None`, a pass ends within its period.
+    pub rate: Option<u64>,
     /// The least time from the start of one pass to the next.
     pub period: Duration,
 }
 
 impl Default for Scrub {
     fn default() -> Self {
-        Self { rate: 16 << 20, period: Duration::from_hours(24) }
+        Self { rate: None, period: Duration::from_hours(24) }
     }
 }
 
 impl Scrub {
     pub(crate) async fn run(self, service: Arc<Service>) {
-        if self.rate == 0 {
+        if self.rate == Some(0) {
             return;
         }
         // Nodes that start together keep out of step.
@@ -55,10 +60,15 @@ impl Scrub {
             let (rest, env) = (sleep(self.period), serving(&service).await);
             // A pass takes hours, and the runtime would wait for one of its own threads at exit.
             let (service, (done, ended)) = (service.clone(), oneshot::channel());
-            thread::spawn(move || {
+            let pass = move || {
+                give_way();
                 let passed = self.pass(&service, &env, || done.is_closed());
                 done.send(passed)
-            });
+            };
+            thread::Builder::new()
+                .name("scrub".into())
+                .spawn(pass)
+                .expect("the system refuses a thread");
             if let Ok(Err(error)) = ended.await {
                 tracing::warn!("the scrub could not finish: {error}");
             }
@@ -66,9 +76,16 @@ impl Scrub {
         }
     }
 
+    /// The bytes a second at which to read a store of `bytes`.
+    fn rate_for(self, bytes: u64) -> u64 {
+        let in_time = bytes as f64 / (self.period.as_secs_f64() * PASS_SHARE);
+        self.rate.unwrap_or(LEAST_RATE.max(in_time as u64))
+    }
+
     fn pass(self, service: &Service, env: &Env, is_stopped: impl Fn() -> bool) -> Result<()> {
         service.replica.store().inspect(|store| store.scrub_manifest());
-        let mut pass = Pass { service, env, pace: Pace::new(self.rate), pin: None };
+        let mut pass = Pass { service, env, pace: Pace::new(LEAST_RATE), pin: None };
+        pass.pace = Pace::new(self.rate_for(pass.snapshot()?.bytes()));
         let mut shards = pass.snapshot()?.written_shards();
         let first = ((env.random)() as usize).checked_rem(shards.len());
         shards.rotate_left(first.unwrap_or_default());
@@ -118,7 +135,8 @@ impl Pass<'_> {
             None => {
                 let options = ObserverOptions { memory: 1 << 20 };
                 let snapshot = Snapshot::checkpointed(self.env.clone(), options);
-                (snapshot.inspect_err(|error| self.service.report_damage(error))?, Instant::now())
+                let snapshot = snapshot.inspect_err(|error| self.service.report_damage(error))?;
+                (snapshot.in_background().unwrap_or(snapshot), Instant::now())
             }
         };
         Ok(&self.pin.insert(pin).0)
@@ -146,5 +164,19 @@ async fn serving(service: &Service) -> Env {
             Ok(store) => return store.env().clone(),
             Err(_) => sleep(POLL).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn by_default_a_pass_of_any_size_ends_within_its_period() {
+        let scrub = Scrub::default();
+        for bytes in [1 << 30, 2 << 40, 20 << 40] {
+            assert!(bytes / scrub.rate_for(bytes) < scrub.period.as_secs());
+        }
+        assert_eq!(Scrub { rate: Some(5), ..scrub }.rate_for(2 << 40), 5);
     }
 }

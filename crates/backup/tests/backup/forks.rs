@@ -1,10 +1,15 @@
 //! Two copies of a store that both pass for the place's owner, and take different courses.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use shardroot_backup::{Place, Target, Work, list, prune, restore};
 use shardroot_store::Head;
+use shardroot_store::disk::Files;
+use shardroot_store::env::Env;
+use shardroot_store::format::{seal, unseal};
+use shardroot_store::layout::Layout;
 use shardroot_store::observer::Observer;
 
 use crate::lines::{back_up, copy, end_history, put, roll_back, scene, seat_from};
@@ -157,18 +162,30 @@ fn a_line_in_between_does_not_hide_that_a_copy_was_rejected() {
     assert_invalid(Target::at(&place, time), "took the place over with backup 4");
 }
 
-/// A sound store that has neither the commits since its last backup, nor that backup's line.
-fn forgetful() -> (Subject, Place) {
+/// A sound store that has not the commits since its last backup, and has been opened so many `times` since.
+fn reopened(times: usize) -> (Subject, Place) {
     let (subject, place) = scene();
-    (0..1025).for_each(|_| put(&subject.path("store"), "k"));
+    (0..times).for_each(|_| put(&subject.path("store"), "k"));
     end_history(&subject.path("store"));
     (subject, place)
 }
 
+/// Has the store in `dir` forget its first line, as 65,536 more opens would.
+fn forget_a_line(dir: &Path) {
+    let files = Arc::new(Files::new(Env::os(dir).disk, 8));
+    let mut manifest = Layout::open(&files).unwrap().manifest;
+    let (origin, lines): (Option<Head>, Vec<(u64, u64)>) =
+        unseal(&seal(&manifest.overview.lines)).unwrap();
+    manifest.overview.lines = unseal(&seal(&(origin, &lines[1..]))).unwrap();
+    manifest.generation += 1;
+    manifest.publish_alone(&files).unwrap();
+}
+
 #[test]
 fn a_store_that_cannot_show_its_descent_is_not_said_to_have_parted() {
-    let (subject, place) = forgetful();
+    let (subject, place) = reopened(1);
     let dir = subject.path("store");
+    forget_a_line(&dir);
     assert_invalid(back_up(&dir, &place, false), "no longer reaches");
     assert_invalid(restored(&place, None), "it is not known whether");
     assert_eq!(restored(&branch(&subject), None).unwrap(), head(&dir));
@@ -177,9 +194,8 @@ fn a_store_that_cannot_show_its_descent_is_not_said_to_have_parted() {
 }
 
 #[test]
-#[should_panic(expected = "it is not known whether")]
-fn a_sound_store_goes_on_in_its_place_whatever_it_has_forgotten() {
-    let (subject, place) = forgetful();
+fn a_sound_store_goes_on_in_its_place_after_a_purge_and_a_thousand_restarts() {
+    let (subject, place) = reopened(1025);
     // It reports a gap at best.
     back_up(&subject.path("store"), &place, false).unwrap_err();
     assert_eq!(restored(&place, None).unwrap(), head(&subject.path("store")));

@@ -10,6 +10,6 @@ mod units;
 pub use backups::BackupArgs;
 pub use member::MemberArgs;
 pub use scrub::ScrubArgs;
-pub use store::{Create, StoreArgs};
+pub use store::{Create, StoreArgs, default_memory};
 pub use target::{Place, Remote, Target, TlsArgs};
 pub use units::{History, Size, Span};

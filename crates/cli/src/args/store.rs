@@ -21,7 +21,8 @@ pub struct StoreArgs {
     /// Shards in a new store; an existing one must match [default: 4096]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::SHARDS)))]
     pub shards: Option<u32>,
-    /// Memory for recent writes, cached blocks and queued commits [default: 1GiB]
+    /// Memory for recent writes, cached blocks and queued commits [default: 1GiB, or less to fit
+    /// the container or the machine]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub memory: Option<Size>,
     /// History for the change feed, backups and lagging peers: a duration, a size, or both as in
@@ -51,11 +52,21 @@ pub struct Create {
     pub create: bool,
 }
 
+/// The budget where none is given.
+pub fn default_memory() -> u64 {
+    fitted(Options::default().memory, shardroot_store::env::memory_limit())
+}
+
+/// A process takes up to 128 MiB beyond its budget, and a quarter of the rest is left for its files' pages.
+fn fitted(budget: u64, limit: u64) -> u64 {
+    (limit.saturating_sub(128 << 20) / 4 * 3).clamp(16 << 20, budget)
+}
+
 impl StoreArgs {
     /// The store's options. This also fits the process's allocator to them.
     pub fn options(&self, create: bool) -> Options {
         let defaults = Options::default();
-        let memory = self.memory.map_or(defaults.memory, |size| size.0);
+        let memory = self.memory.map_or_else(default_memory, |size| size.0);
         crate::allocator::fit(memory);
         Options {
             create,
@@ -121,5 +132,16 @@ impl StoreArgs {
             flag("--fsync-delay", self.fsync_delay),
         ]
         .concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_budget_fits_a_small_container_and_is_no_larger_in_a_large_one() {
+        let budgets = [64, 384, 1024, 1 << 40].map(|mib: u64| fitted(1 << 30, mib << 20) >> 20);
+        assert_eq!(budgets, [16, 192, 672, 1024]);
     }
 }

@@ -12,7 +12,7 @@ use shardroot_store::Error;
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, Status};
 
-use crate::args::{Size, Span};
+use crate::args::{Size, Span, default_memory};
 use crate::json::HeadLine;
 use crate::output::Output;
 use crate::progress;
@@ -106,7 +106,7 @@ impl Pace {
             bar.set_position(done);
         });
         let rate = self.rate.and_then(|rate| NonZeroU64::new(rate.0));
-        Work { rate, jobs: self.jobs, progress, ..Work::default() }
+        Work { rate, jobs: self.jobs, progress, memory: default_memory() }
     }
 }
 

@@ -295,7 +295,7 @@ impl Disk for OsDisk {
     }
 
     fn memory(&self) -> u64 {
-        super::page_cache::memory()
+        crate::env::memory_limit()
     }
 
     fn may_have_journal(&self) -> bool {

@@ -3,7 +3,6 @@
 #![expect(clippy::disallowed_methods, reason = "these are the kernel's own files")]
 
 use std::fs;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -38,28 +37,13 @@ impl PageCache {
         };
         // A control group has a threshold of its own, which it does not show. By default that is a
         // tenth of what its processes leave of its limit.
-        let in_group = group_limit().map_or(u64::MAX, |limit| limit / 20);
+        let in_group = crate::env::unified_group_limit().map_or(u64::MAX, |limit| limit / 20);
         Some(Self {
             scanned: bytes("pgscan_file ")?,
             dirty: bytes("nr_dirty ")?,
             most_dirty: bytes("nr_dirty_background_threshold ")?.min(in_group),
         })
     }
-}
-
-/// The machine's memory, or this process's share of it.
-pub(super) fn memory() -> u64 {
-    let system = rustix::system::sysinfo();
-    (system.totalram * u64::from(system.mem_unit)).min(group_limit().unwrap_or(u64::MAX))
-}
-
-/// The lowest limit on the memory of this process's control group and of those above it.
-fn group_limit() -> Option<u64> {
-    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
-    let own = groups.lines().find_map(|line| line.strip_prefix("0::/"))?;
-    let groups = Path::new(own).ancestors().map(|group| Path::new("/sys/fs/cgroup").join(group));
-    let limits = groups.flat_map(|group| ["memory.max", "memory.high"].map(|it| group.join(it)));
-    limits.filter_map(|limit| fs::read_to_string(limit).ok()?.trim().parse().ok()).min()
 }
 
 #[cfg(test)]

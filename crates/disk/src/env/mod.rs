@@ -15,7 +15,8 @@ use std::time::Duration;
 use futures_channel::oneshot;
 
 pub use os::trim_heap;
-pub use os::{raise_descriptor_limit, resident_bytes};
+pub(crate) use os::unified_group_limit;
+pub use os::{memory_limit, raise_descriptor_limit, resident_bytes};
 
 use crate::disk::{Disk, OsDisk};
 

@@ -1,5 +1,6 @@
 //! A running system's clocks, randomness and limits.
 
+use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -54,6 +55,31 @@ pub fn resident_bytes() -> u64 {
     let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
     let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0u64);
     pages * rustix::param::page_size() as u64
+}
+
+/// The most memory that this process can get: the machine's, or less if its control group says so.
+pub fn memory_limit() -> u64 {
+    let system = rustix::system::sysinfo();
+    let machine = system.totalram * u64::from(system.mem_unit);
+    let of_version_1 = group_limit("memory", &["memory.limit_in_bytes"]);
+    [of_version_1, unified_group_limit()].into_iter().flatten().fold(machine, u64::min)
+}
+
+/// The limit on memory under version 2 of control groups.
+pub(crate) fn unified_group_limit() -> Option<u64> {
+    group_limit("", &["memory.max", "memory.high"])
+}
+
+/// The lowest of `settings` in this process's group of `controller`, and in those above it. In a
+/// container, only the topmost may be there to see.
+fn group_limit(controller: &str, settings: &[&str]) -> Option<u64> {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
+    let start = format!("{controller}:/");
+    let own = groups.lines().find_map(|line| line.split_once(':')?.1.strip_prefix(&start))?;
+    let top = Path::new("/sys/fs/cgroup").join(controller);
+    let groups = Path::new(own).ancestors().map(|group| top.join(group));
+    let limits = groups.flat_map(|group| settings.iter().map(move |it| group.join(it)));
+    limits.filter_map(|limit| std::fs::read_to_string(limit).ok()?.trim().parse().ok()).min()
 }
 
 /// Has the C library give its free pages back to the system.

@@ -68,9 +68,10 @@ pub fn discard_staged(env: &Env) -> Result<()> {
 
 impl Steps {
     /// Asks for `request_bytes` at a time. `is_replicated` says that two other copies are healthy.
+    /// It fails if the new copy would not fit, even in place of the old.
     pub fn new(staging: Staging, request_bytes: u64, is_replicated: bool) -> Result<Self> {
         let lacking: u64 = staging.lacking().map(|piece| piece.len).sum();
-        Ok(Self {
+        let steps = Self {
             space: SpaceGuard::new(staging.files.clone())?,
             request_bytes,
             step_bytes: (lacking / STEPS).max(STEP_REQUESTS * request_bytes),
@@ -79,7 +80,8 @@ impl Steps {
             current: Vec::new(),
             is_dismantled: staging.files.size(Name::Dismantled)?.is_some(),
             staging: Arc::new(staging),
-        })
+        };
+        steps.expect_room().map(|()| steps)
     }
 
     /// Where the answers go. Drop every clone before [`install`](Self::install).
@@ -148,17 +150,22 @@ impl Steps {
         wants.fold(Room::NONE, |sum, want| sum + Room::file(want.size()))
     }
 
+    /// Fails unless all the waiting shards fit, once the files that they supersede have gone.
+    fn expect_room(&self) -> Result<()> {
+        let all = self.waiting.iter().fold(Room::NONE, |sum, &shard| sum + self.need(shard));
+        let free = self.space.make_way(Room::NONE).for_tables();
+        let available = if free.covers(all) { free } else { free + self.superseded_room()? };
+        let advice = "free some space, or give the node a larger disk";
+        available.covers(all).then_some(()).ok_or_else(|| no_room(all, available, advice))
+    }
+
     /// Sees to it that the first of the waiting shards fits, and gives the room for its step.
     fn make_room_for(&mut self, shard: ShardId) -> Result<Room> {
         let (need, spare) = (self.need(shard), self.space.make_way(Room::NONE).spare());
         if spare.covers(need) {
             return Ok(spare);
         }
-        let all = self.waiting.iter().fold(Room::NONE, |sum, &shard| sum + self.need(shard));
-        let available = self.space.level().for_tables() + self.superseded_room()?;
-        if !available.covers(all) {
-            return Err(no_room(all, available, "free some space, or give the node a larger disk"));
-        }
+        self.expect_room()?;
         self.dismantle()?;
         // Its own old files go first, then those of the shards whose turn is next.
         for &other in self.waiting.iter().take_while(|_| self.is_replicated) {

@@ -2,6 +2,7 @@
 //!
 //! There is no rate to choose. The job's speed follows the disk's, since it rests in proportion to
 //! its steps; and the node's, since it rests less once it is no longer gaining on the commit log.
+//! And a large store's job has a deadline, for which it drops its rests and takes several steps at once.
 
 use std::time::Duration;
 
@@ -28,6 +29,12 @@ const MOST_HASTE: f64 = 32.0;
 /// Stalls are forgotten this long after the last.
 const MOST_OWED: Duration = Duration::from_secs(30);
 
+/// A job reads at a rate that would take the whole store in this time, or in the second if it is patient.
+const DEADLINE: Duration = Duration::from_mins(90);
+const PATIENT_DEADLINE: Duration = Duration::from_hours(3);
+/// It makes up for no more lost time than this, since a burst would stall the disk.
+const LEEWAY: Duration = Duration::from_millis(50);
+
 /// How a job stands to the node and to the disk.
 pub(super) struct Pace {
     /// Nothing waits for the job, so it need only keep up.
@@ -37,6 +44,9 @@ pub(super) struct Pace {
     /// That differed from the look before.
     node_is_busy: bool,
     pub read: u64,
+    /// The bytes a second that its deadline asks for, and when the next of them are due.
+    least_rate: f64,
+    due: Duration,
     /// Bytes of commit log that the node has made since the job began.
     logged: u64,
     last_segment: Option<Name>,
@@ -47,12 +57,16 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn new(is_patient: bool) -> Self {
+    /// For a job in a store of `bytes`. Its clock starts at zero.
+    pub fn new(is_patient: bool, bytes: u64) -> Self {
+        let deadline = if is_patient { PATIENT_DEADLINE } else { DEADLINE };
         Self {
             is_patient,
             node_seq: None,
             node_is_busy: false,
             read: 0,
+            least_rate: bytes.max(1) as f64 / deadline.as_secs_f64(),
+            due: LEEWAY,
             logged: 0,
             last_segment: None,
             usual_step: STALL / 4,
@@ -66,6 +80,20 @@ impl Pace {
         let new = segments.iter().filter(|&&it| self.last_segment.is_some_and(|last| it > last));
         self.logged += new.map(|it| it.segment_size()).sum::<u64>();
         self.last_segment = self.last_segment.max(segments.last().copied());
+    }
+
+    /// Counts `bytes` that were read.
+    pub fn count(&mut self, bytes: u64, now: Duration) {
+        self.read += bytes;
+        let paid = (bytes as f64 / self.least_rate).min(DEADLINE.as_secs_f64());
+        let due = self.due.max(now.saturating_sub(LEEWAY)) + Duration::from_secs_f64(paid);
+        self.due = due.min(now + DEADLINE);
+    }
+
+    /// How long the deadline lets the next step wait for its turn. `None` is for as long as that
+    /// takes: once most steps stall, the disk has no more to give, and the commits come first.
+    pub fn slack(&self, now: Duration) -> Option<Duration> {
+        (self.usual_step < STALL).then(|| self.due.saturating_sub(now))
     }
 
     /// A job that falls far behind would lose its pin or its history, so it stops holding back.
@@ -108,7 +136,7 @@ mod tests {
     }
 
     fn beside_a_busy_node(is_patient: bool) -> Pace {
-        let mut pace = Pace::new(is_patient);
+        let mut pace = Pace::new(is_patient, 0);
         pace.saw(Some(0), &segments(1..10));
         pace
     }
@@ -130,6 +158,26 @@ mod tests {
         assert!(!pace.takes_turns());
         pace.read += 1;
         assert!(pace.takes_turns());
+    }
+
+    /// The hours that 2 TB take one thread, on a disk whose steps take so long.
+    fn hours(is_patient: bool, step: Duration) -> f64 {
+        let (mut pace, mut now) = (Pace::new(is_patient, 2 << 40), Duration::ZERO);
+        pace.saw(Some(0), &segments(1..10));
+        for _ in 0..100_000 {
+            now += step;
+            now += pace.rest_after(step).min(pace.slack(now).unwrap_or(Duration::MAX));
+            pace.count(256 << 10, now);
+        }
+        now.as_secs_f64() / pace.read as f64 * (2u64 << 40) as f64 / 3600.0
+    }
+
+    #[test]
+    fn a_large_store_is_read_by_its_deadline_unless_the_disk_has_no_more_to_give() {
+        let tenths = |is_patient, step| (hours(is_patient, step) * 10.0).round();
+        assert_eq!([false, true].map(|it| tenths(it, 2 * STEP)), [15.0, 30.0]);
+        let unrested = 3e-3 * f64::from(8 << 20) / 3600.0;
+        assert!(hours(true, Duration::from_millis(3)) > 3.9 * unrested);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use super::turns::Turns;
 use super::view::{LogPlace, View};
 use super::{Cursor, Feed, ObserverOptions, Stale, Status};
 use crate::audit::Proof;
-use crate::catalog::{Catalog, Info, LogFile, Overview};
+use crate::catalog::{Catalog, Info, LogFile, Overview, ShardState};
 use crate::disk::Files;
 use crate::env::Env;
 use crate::format::manifest::Manifest;
@@ -97,13 +97,13 @@ impl Snapshot {
     /// The same snapshot, for a job that reads whole files on many threads. While a node is live,
     /// those reads go to the disk one small step at a time, so that they do not hold up its commits.
     pub fn in_turns(&self) -> Result<Self> {
-        self.at(Pace::new(false))
+        self.at(Pace::new(false, self.bytes()))
     }
 
     /// As [`in_turns`](Self::in_turns), for a job that nothing waits for. While it is gaining on the
     /// node it takes fewer turns, and fewer still after the disk has stalled.
     pub fn in_background(&self) -> Result<Self> {
-        self.at(Pace::new(true))
+        self.at(Pace::new(true, self.bytes()))
     }
 
     fn at(&self, pace: Pace) -> Result<Self> {
@@ -151,6 +151,12 @@ impl Snapshot {
     /// The shards that were ever written, in order.
     pub fn written_shards(&self) -> Vec<ShardId> {
         self.catalog().written().map(|(shard, _)| shard).collect()
+    }
+
+    /// The size of its tables and logs.
+    pub fn bytes(&self) -> u64 {
+        let logs = |state: &ShardState| state.logs.iter().map(|log| log.len).sum::<u64>();
+        self.catalog().written().map(|(_, state)| state.tables.bytes() + logs(state)).sum()
     }
 
     /// One key's value.

@@ -2,7 +2,8 @@
 //!
 //! A commit's write and its sync each wait for whatever the device was asked before. So what hurts
 //! them is less how much such a job moves than how much it has queued. Beside a live node it keeps
-//! to one small step at a time, and rests between them as its [`Pace`] says.
+//! to one small step at a time, and rests between them as its [`Pace`] says. A step that is due by the
+//! job's deadline waits for neither, so a large store has as many in flight as it needs.
 //!
 //! It also leaves the page cache about as large as it found it. A cache that grows must evict the
 //! node's pages, or on a virtual machine wait for the host to supply new ones, and the disk waits
@@ -37,6 +38,8 @@ pub(super) struct Turns {
     /// None in a simulation, which may run one job inside another's read.
     turn: Option<Mutex<()>>,
     pace: Mutex<Pace>,
+    /// The zero of the pace's clock.
+    began: Instant,
 }
 
 /// A disk whose files are read in turns.
@@ -64,22 +67,30 @@ pub fn give_way() {
 }
 
 impl Turns {
+    #[expect(clippy::disallowed_methods, reason = "a simulation takes no turns")]
     pub fn new(files: Arc<Files>, mut pace: Pace, is_simulated: bool) -> Result<Arc<Self>> {
         look(&files, &mut pace)?;
         let turn = (!is_simulated).then(Mutex::default);
-        Ok(Arc::new(Self { files, turn, pace: Mutex::new(pace) }))
+        Ok(Arc::new(Self { files, turn, pace: Mutex::new(pace), began: Instant::now() }))
     }
 
     #[expect(clippy::disallowed_methods, reason = "a simulation takes no turns")]
     pub fn take<T>(&self, step: impl FnOnce() -> T) -> T {
-        let Some(_turn) = self.turn.as_ref().filter(|_| self.are_taken()).map(Mutex::lock) else {
-            return step();
+        let Some(turn) = self.turn.as_ref().filter(|_| self.are_taken()) else { return step() };
+        let slack = || self.pace.lock().slack(self.began.elapsed());
+        let turn = loop {
+            match slack().map_or_else(|| Some(turn.lock()), |slack| turn.try_lock_for(slack)) {
+                // Another step has been taken meanwhile.
+                None if slack() != Some(Duration::ZERO) => {}
+                turn => break turn,
+            }
         };
-        let start = Instant::now();
+        let start = self.began.elapsed();
         let done = step();
-        let took = start.elapsed();
-        let rest = self.pace.lock().rest_after(took);
-        std::thread::sleep(rest);
+        let rest = self.pace.lock().rest_after(self.began.elapsed() - start);
+        if turn.is_some() {
+            std::thread::sleep(slack().map_or(rest, |slack| slack.min(rest)));
+        }
         done
     }
 
@@ -94,7 +105,7 @@ impl Turns {
     fn count(&self, bytes: usize) {
         let mut pace = self.pace.lock();
         let before = pace.read;
-        pace.read += bytes as u64;
+        pace.count(bytes as u64, self.began.elapsed());
         if pace.read / LOOK_BYTES > before / LOOK_BYTES {
             // The job's own reads will say what is wrong with the directory.
             let _ = look(&self.files, &mut pace);
@@ -252,7 +263,7 @@ mod tests {
 
     fn turns_in(dir: &Path) -> Arc<Turns> {
         let files = Files::new(Arc::new(OsDisk::new(dir)), 0);
-        Turns::new(Arc::new(files), Pace::new(true), false).unwrap()
+        Turns::new(Arc::new(files), Pace::new(true, 0), false).unwrap()
     }
 
     fn waits(turns: &Turns) -> bool {

@@ -25,8 +25,10 @@ use crate::pipeline::{Callback, Pipeline, Role};
 use crate::shared::{Part, Shared};
 use crate::{Cause, Commit, CommitError, Identity, Outcome, Result, Seq, limits};
 
-/// A slice ends after this long, or after so many pages. It is longer while no caller commits.
+/// A slice ends after this long, or after so many pages. It is longer while a pass is late, and
+/// longer still while no caller commits.
 const SLICE: Duration = Duration::from_millis(10);
+const LATE_SLICE: Duration = Duration::from_millis(50);
 const QUIET_SLICE: Duration = Duration::from_millis(80);
 const SLICE_PAGES: usize = 1 << 16;
 /// It also ends at this many operations, or bytes of the values that its conditions read. That keeps
@@ -175,7 +177,16 @@ impl Expirer {
         }
 
         let is_quiet = std::mem::replace(&mut work.by_callers, by_callers) == by_callers;
-        let until = self.shared.now() + if is_quiet { QUIET_SLICE } else { SLICE };
+        let now = self.shared.now();
+        let is_late = work.rules.iter().any(|rule| rule.by_floor.is_late(now));
+        let until = now
+            + if is_quiet {
+                QUIET_SLICE
+            } else if is_late {
+                LATE_SLICE
+            } else {
+                SLICE
+            };
         let (mut commit, mut pages, mut idle, mut read) = (Commit::new(), 0, 0, 0);
         // Rules take turns, so that a long search for one does not hold up another.
         while idle < work.rules.len() && commit.ops.len() < SLICE_OPS >> work.halvings {

@@ -114,6 +114,13 @@ impl Passes {
         self.is_in_pass() || !self.long.is_empty()
     }
 
+    /// Whether the pass, at its pace so far, will not have ended when the next is due.
+    pub fn is_late(&self, now: Duration) -> bool {
+        let left =
+            gap(&self.rule).mul_f64(f64::from(self.shards - self.shard) / f64::from(self.shards));
+        self.is_in_pass() && now + left > self.next_pass + SHORTEST_GAP
+    }
+
     fn is_in_pass(&self) -> bool {
         self.shard < self.shards
     }

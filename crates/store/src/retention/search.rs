@@ -8,6 +8,8 @@ use crate::tree::Lookup;
 use crate::{Result, Scan, Seq, ShardId};
 
 pub(super) const PAGE_KEYS: usize = 128;
+/// Where keys keep expiring, one of the first is due, and a page this short opens few tables.
+const FIRST_PAGE_KEYS: usize = 8;
 pub(super) const PAGE_BYTES: usize = 64 << 10;
 
 /// A search among the keys of a kind whose versions are at least `from`.
@@ -31,7 +33,7 @@ pub(super) enum Found {
 impl Search {
     pub fn new(shard: ShardId, pattern: &Bytes, from: Seq, head: Seq) -> Self {
         let range = Scan::prefix(shard, pattern.slice_ref(pattern::prefix(pattern)));
-        let scan = Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..range };
+        let scan = Scan { limit: FIRST_PAGE_KEYS, max_bytes: PAGE_BYTES, ..range };
         Self { from, pages: 0, pattern: pattern.clone(), scan, oldest: head + 1 }
     }
 
@@ -53,7 +55,7 @@ impl Search {
             _ if oldest < before_seq => Some(Found::Due),
             None => Some(Found::NoneBelow(self.oldest)),
             Some(cursor) => {
-                self.scan.start = cursor;
+                (self.scan.start, self.scan.limit) = (cursor, PAGE_KEYS);
                 None
             }
         })

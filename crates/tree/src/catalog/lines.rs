@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Head, Seq};
 
-/// How many lines are remembered.
-const KEPT: usize = 1024;
+/// How many lines are remembered: one every eight minutes for a year, in about 1 MB.
+const KEPT: usize = 1 << 16;
 
 /// The lines that a store has followed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
