@@ -20,6 +20,8 @@ A read that waits for a flush would stop reads on a full disk.
 
 **Cost.** Such an open takes as long as those checkpoints and flushes. That was not measured.
 
-Known issue: after a crash, reads can take a node past `--memory` plus 128 MiB if its disk has no room for a flush even after a checkpoint, as when another program takes all that is freed. Free some space before the restart.
+**Second fix.** The open no longer flushes, and a read [borrows a log](../restart.md) that does not fit, so reads keep to the budget on any disk. A review, or a flush that then fails, still loads its log for good.
 
-Expected to fail: crates/store/tests/crash_memory.rs::reads_after_a_crash_on_a_disk_that_is_kept_full_load_no_more_than_the_budget
+Known issue: after a crash, a node can pass `--memory` plus 128 MiB if its disk has no room for flushes, as when another program takes all that is freed. Free some space before the restart.
+
+Expected to fail: crates/store/tests/crash_memory.rs::nor_does_the_store_s_own_work

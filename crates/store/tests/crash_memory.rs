@@ -1,10 +1,13 @@
 //! A crash brings back the logs that were flushed since the last checkpoint.
 
+use std::time::Duration;
+
 use shardroot_sim::{CallKind, Fault, World};
 use shardroot_store::disk::Mode;
 use shardroot_store::{Commit, Options, Store};
 
 const SHARDS: u32 = 16;
+const MEMORY: u64 = 2 << 20;
 
 #[test]
 fn reads_after_a_crash_load_no_more_than_the_budget() {
@@ -23,6 +26,15 @@ fn reads_after_a_crash_on_a_disk_that_is_kept_full_load_no_more_than_the_budget(
     read_after_a_crash(0, Filler::Steady);
 }
 
+#[test]
+#[should_panic(expected = "bytes of log after a minute")]
+fn nor_does_the_store_s_own_work() {
+    let (world, store) = read_after_a_crash(0, Filler::Steady);
+    world.run_for(Duration::from_secs(60));
+    let logs = store.storage_stats().log_memory;
+    assert!(logs <= MEMORY, "{logs} bytes of log after a minute");
+}
+
 /// Another program, which fills the disk after the crash.
 #[derive(PartialEq)]
 enum Filler {
@@ -32,9 +44,9 @@ enum Filler {
     Steady,
 }
 
-fn read_after_a_crash(carry_limit: u64, filler: Filler) {
-    let machine = World::new(1).machine();
-    let memory = 2 << 20;
+fn read_after_a_crash(carry_limit: u64, filler: Filler) -> (World, Store) {
+    let world = World::new(1);
+    let (machine, memory) = (world.machine(), MEMORY);
     let options = Options { shards: Some(SHARDS), memory, carry_limit, ..Options::creating() };
     let process = machine.process();
     let store = Store::open_in(process.env(), options.clone()).unwrap();
@@ -63,4 +75,5 @@ fn read_after_a_crash(carry_limit: u64, filler: Filler) {
         let logs = store.storage_stats().log_memory;
         assert!(logs <= memory, "{logs} bytes of log");
     }
+    (world, store)
 }
