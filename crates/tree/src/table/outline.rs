@@ -168,6 +168,11 @@ impl OwnerScan {
         self.end.is_some()
     }
 
+    /// The length of its owner.
+    pub fn name_len(&self) -> usize {
+        self.prefix.len
+    }
+
     /// The id of one of its keys.
     pub fn id(&self, key: &[u8]) -> HighestId {
         HighestId(digits(&key[self.prefix.len..]))

@@ -174,11 +174,14 @@ impl<'a> Merged<'a> {
             self.order.remove(place);
             return;
         };
-        let goes_first = |&&other: &&usize| {
+        let goes_first = |&other: &usize| {
             let order = self.direction.order(self.sources[other].key().unwrap_or_default(), key);
             order.then(other.cmp(&at)) == Ordering::Less
         };
-        let passed = self.order[place + 1..].iter().take_while(goes_first).count();
+        let passed = match &self.order[place + 1..] {
+            [next, rest @ ..] if goes_first(next) => 1 + rest.partition_point(goes_first),
+            _ => return,
+        };
         self.order[place..=place + passed].rotate_left(1);
     }
 }

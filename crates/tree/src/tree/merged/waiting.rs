@@ -83,7 +83,11 @@ impl<'a> Waiting<'a> {
                 [table] => self.reader.listing(table, &self.owner, &self.rest)?,
                 _ => Listing::Keys,
             };
-            let is_latest = listing == Listing::LatestKeys && self.direction == Direction::Reverse;
+            let is_forward = self.direction == Direction::Forward;
+            if listing == Listing::LatestKeys && is_forward && self.has_earlier(run)? {
+                self.runs.clear();
+            }
+            let is_latest = listing == Listing::LatestKeys && !is_forward;
             if listing == Listing::Nothing
                 || (is_latest && self.above.is_some_and(|it| it < run.seq))
             {
@@ -95,5 +99,20 @@ impl<'a> Waiting<'a> {
             return Ok(Some((cursor, is_latest)));
         }
         Ok(None)
+    }
+
+    /// Whether the one table that `run` has for the scan has a key of its owner below the scan's.
+    fn has_earlier(&self, run: &'a Run) -> Step<bool> {
+        let end = self.rest.start.clone();
+        let Some(start) = end.key().map(|key| Edge::Before(key.slice(..self.owner.name_len())))
+        else {
+            return Ok(false);
+        };
+        let (table, span) = (overlapping(&run.tables, &self.rest), Span { start, end });
+        let mut cursor = Cursor::new(self.reader, table, &span, Direction::Reverse, 1)?;
+        if cursor.is_at_ceiling() {
+            cursor.advance()?;
+        }
+        Ok(cursor.key().is_some())
     }
 }

@@ -243,7 +243,8 @@ fn reads_of_counted_ids_go_straight_to_their_windows() {
         for chat in [3, 17, 25] {
             let all = Scan::prefix(SHARD, format!("{head}{}", prefix(chat))).reverse().limit(10);
             let earlier = all.clone().resume(key(chat, 30));
-            for scan in [all, earlier] {
+            let since = Scan { reverse: false, ..all.clone() }.resume(key(chat, 70));
+            for scan in [all, earlier, since] {
                 let read = |rig: &Rig| drop(rig.tree.scan(&rig.forest, &scan, 20, Reach::Disk));
                 assert_eq!(blocks(&mut rig, read), 2, "{scan:?}");
                 rig.check(scan, 20);
