@@ -137,9 +137,10 @@ impl View<'_> {
                 // An earlier page of counted ids passes over the runs that follow its first key's.
                 // That key's block is one that the scan needs.
                 let is_earlier = waiting.starts_within() && runs.iter().any(Run::has_stretches);
-                if let Some(end) = scan.end.as_deref().filter(|_| is_earlier) {
-                    let found = self.find(end.strip_suffix(b"\0").unwrap_or(end), at, runs)?;
-                    waiting.above = found.and_then(|(_, run)| run);
+                if let Some(end) = scan.end.as_ref().filter(|_| is_earlier) {
+                    let key = end.slice_ref(end.strip_suffix(b"\0").unwrap_or(end));
+                    waiting.above =
+                        self.find(&key, at, runs)?.and_then(|(_, run)| Some((key, run?)));
                 }
                 Merged::of(log, Some(waiting), direction)?
             }

@@ -3,6 +3,8 @@
 //! The latest messages of a conversation lie in a few of the newest runs. So a scan opens only those
 //! that list the conversation, and in reverse only once it has come down to their ids.
 
+use bytes::Bytes;
+
 use crate::Seq;
 use crate::table::{
     Cursor, Direction, Edge, HighestId, Listing, OwnerScan, Reader, Span, Step, overlapping,
@@ -21,8 +23,8 @@ pub(in crate::tree) struct Waiting<'a> {
     runs: Vec<(&'a Run, HighestId)>,
     /// Those, and the runs that it has passed over.
     pub(super) unopened: usize,
-    /// A run with a live key that is at or above all of a reverse scan's.
-    pub above: Option<Seq>,
+    /// A live key that is at or above all of a reverse scan's, and its run.
+    pub above: Option<(Bytes, Seq)>,
 }
 
 impl<'a> Waiting<'a> {
@@ -88,9 +90,7 @@ impl<'a> Waiting<'a> {
                 self.runs.clear();
             }
             let is_latest = listing == Listing::LatestKeys && !is_forward;
-            if listing == Listing::Nothing
-                || (is_latest && self.above.is_some_and(|it| it < run.seq))
-            {
+            if listing == Listing::Nothing || (is_latest && self.is_later(run)) {
                 continue;
             }
             let cursor =
@@ -99,6 +99,13 @@ impl<'a> Waiting<'a> {
             return Ok(Some((cursor, is_latest)));
         }
         Ok(None)
+    }
+
+    /// Whether the one table that `run` has for the scan also speaks for a key above the scan's, which
+    /// an older run has. If its keys follow the older runs', they are all beyond that one.
+    fn is_later(&self, run: &Run) -> bool {
+        let (table, above) = (&overlapping(&run.tables, &self.rest)[0], self.above.as_ref());
+        above.is_some_and(|(key, seq)| *seq < run.seq && table.span.contains(key))
     }
 
     /// Whether the one table that `run` has for the scan has a key of its owner below the scan's.

@@ -70,7 +70,7 @@ impl Rig {
 impl Chats {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let rig = Rig::new([0, 1 << 22][rng.usize(..2)], [1500, 1 << 20, 1 << 20][rng.usize(..3)]);
+        let rig = Rig::new([0, 1 << 22][rng.usize(..2)], [700, 4000, 1 << 20][rng.usize(..3)]);
         let last = std::array::from_fn(|_| rng.u64(..50_000));
         Self { rig, last, counted: [0, 3, CHATS][rng.usize(..3)], oddity: 3 << rng.u32(..5), rng }
     }
@@ -135,13 +135,27 @@ impl Chats {
         }
     }
 
+    /// A message at which a table ends or starts, if there is one.
+    fn at_edge(&mut self) -> Option<(u64, Bytes)> {
+        let (tables, _) = self.rig.tree.tables();
+        let edges = tables.tables().flat_map(|it| [&it.span.start, &it.span.end]);
+        let chat_of = |key: &Bytes| (0..CHATS).find(|&it| key.starts_with(prefix(it).as_bytes()));
+        let keys = edges.filter_map(|edge| Some((chat_of(edge.key()?)?, edge.key()?.clone())));
+        self.rng.choice(Vec::from_iter(keys))
+    }
+
     fn check(&mut self) {
-        let ((chat, key), at) = (self.near(), self.rig.back(self.rng.u64(..3)));
+        let (chat, key) = self.at_edge().filter(|_| self.rng.bool()).unwrap_or_else(|| self.near());
+        let at = self.rig.back(self.rng.u64(..3));
         let all = Scan::prefix(SHARD, prefix(if self.rng.u8(..16) == 0 { 9 } else { chat }));
         let all = all.limit(self.rng.usize(..40));
         let before = Scan { end: Some(key.clone()), ..all.clone().reverse() };
         let from = all.clone().reverse().resume(key.clone());
-        for scan in [all.clone().reverse(), before, from, all.resume(key)] {
+        let between = Scan {
+            start: message(chat, self.last[chat as usize].saturating_sub(self.rng.u64(..60))),
+            ..from.clone()
+        };
+        for scan in [all.clone().reverse(), before, from, between, all.resume(key)] {
             self.rig.check(scan, at);
         }
     }
@@ -284,4 +298,23 @@ fn a_merge_goes_on_above_a_damaged_window() {
     }
     rig.merge_newest(2);
     assert_eq!(rig.tree.tables().0.depth(), 11);
+}
+
+/// The key at which the page ends is in a run under the new table, which says nothing of that run.
+#[test]
+fn an_earlier_page_reads_a_table_that_a_merge_has_just_made() {
+    let mut rig = Rig::new(0, 1500);
+    rig.put_all([message(0, 900_000)].into_iter());
+    rig.flush(1);
+    rig.put_all((0..200).map(|id| message(1, id)));
+    rig.flush(2);
+    rig.commit_op(&[LoggedOp::DeleteRange { start: b"c/1", end: Some(b"c/2"), before_seq: 1 }]);
+    rig.flush(3);
+    let mut merge = Merge::of(&rig.tree.tables().0.runs()[..2]);
+    let stretch = rig.step(&merge).unwrap();
+    rig.apply(&mut merge, stretch);
+    for id in 0..200 {
+        let page = Scan::range(SHARD, prefix(1), message(1, id)).reverse().limit(3);
+        rig.check(page, 3);
+    }
 }
