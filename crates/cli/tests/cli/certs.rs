@@ -94,6 +94,8 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
 
     call("admin", &["compact", "--purge"]).run().success();
     logged("asks", &["Compact", "OU=admin", "127.0.0.1:"]);
+    call("write", &["retention", "set", "--keys", "caf\u{e9}\n/", "--after", "1d"]).run().success();
+    logged("asks", &["expire caf\u{e9}\\n/ after 86400s", "OU=write"]);
     call("write", &["compact"]).run().fails_with("admin");
     logged("is denied", &["/shardroot.v1.", "OU=write"]);
 
@@ -101,6 +103,7 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
     revoke("write.key").fails_with("not a certificate");
     revoke("ca.pem").fails_with("no caller's");
     // Another file that is half replaced must not keep a revocation out.
+    let key = fs::read(path("peer.key")).unwrap();
     fs::write(path("peer.key"), "").unwrap();
     revoke("write.pem").success();
     revoke("admin.pem").success();
@@ -111,17 +114,23 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
     call("read", &["status"]).run().success();
     revoke("peer.pem").success();
     call("read", &["status", "--tls-crl", &crl]).run().fails_with("evoked");
+
+    // Another authority's list would undo all that.
+    shardroot(["certs"]).dir(path("other")).run().success();
+    fs::write(path("peer.key"), key).unwrap();
+    fs::rename(path("other/crl.pem"), &crl).unwrap();
+    let is_refused = || fs::read_to_string(&log).unwrap().contains("of none of these");
+    eventually("it is refused", || is_refused().then_some(()));
+    call("write", &["status"]).run().fails_with("evoked");
 }
 
 #[test]
 fn a_list_that_would_revoke_nothing_in_silence_is_refused() {
-    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let ours = tempfile::tempdir().unwrap();
     let made = shardroot(["certs"]).dir(&ours).run().success().lines();
-    shardroot(["certs"]).dir(&theirs).run().success();
-    let [own, other] = [&ours, &theirs].map(|it| fs::read(it.path().join("crl.pem")).unwrap());
+    let own = fs::read(ours.path().join("crl.pem")).unwrap();
     let path = ours.path().join("list");
-    let cases =
-        [(own.repeat(2), "two lists"), (other, "not an authority"), (vec![], "no revocation list")];
+    let cases = [(own.repeat(2), "two lists"), (vec![], "no revocation list")];
     for (list, why) in cases {
         fs::write(&path, list).unwrap();
         let serve = shardroot(["serve", "--tls-crl", path.to_str().unwrap()]);

@@ -179,7 +179,8 @@ impl Front {
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
                 let batches = counted(request, |it| Asked::CommitBatch(it));
-                let replies = self.service.commit_stream(batches, caller.share.clone());
+                let replies =
+                    self.service.commit_stream(batches, caller.who.clone(), caller.share.clone());
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);

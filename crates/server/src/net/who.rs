@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustls_pki_types::CertificateDer;
+use shardroot_store::{Commit, Op};
 
 use super::Access;
 
@@ -55,6 +56,19 @@ impl Who {
     pub fn asks(&self, request: &str) {
         let Known { from, subject, serial, .. } = &*self.0;
         tracing::info!(target: AUDIT, request, subject, serial, %from, "a caller asks");
+    }
+
+    /// Logs the rules that `commit` would change, since one can empty a store.
+    pub fn commits(&self, commit: &Commit) {
+        for op in &commit.ops {
+            if let Op::SetRetention { pattern, after } = op {
+                let after = after.map_or("never".into(), |after| format!("after {after:?}"));
+                self.asks(&format!(
+                    "retention: expire {} {after}",
+                    String::from_utf8_lossy(pattern)
+                ));
+            }
+        }
     }
 
     /// Logs the call at `path` if only an operator may make it, unless it only looks.

@@ -20,7 +20,7 @@ use tonic::{Code, Response, Status};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
-use crate::net::{Carried, Label, Requests};
+use crate::net::{Carried, Label, Requests, Who};
 use crate::shares::{Share, Turn};
 
 /// How long a lone commit waits for its turn. A short stall of the store must refuse nothing.
@@ -123,7 +123,12 @@ impl Service {
         outcome.await.unwrap_or_else(lost)
     }
 
-    pub fn commit_stream(self: &Arc<Self>, batches: Requests<Bytes>, share: Share) -> Replies {
+    pub fn commit_stream(
+        self: &Arc<Self>,
+        batches: Requests<Bytes>,
+        who: Who,
+        share: Share,
+    ) -> Replies {
         let (outbox, replies) = Outbox::new(self.clone());
         let service = self.clone();
         tokio::spawn(async move {
@@ -131,7 +136,7 @@ impl Service {
                 biased;
                 () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
                 () = service.stopping.cancelled() => Err(stopped()),
-                end = service.pump(batches, &share, &outbox) => end,
+                end = service.pump(batches, &who, &share, &outbox) => end,
             };
             outbox.end(end.map_err(|status| service.redirect(status)));
         });
@@ -142,6 +147,7 @@ impl Service {
     async fn pump(
         self: &Arc<Self>,
         mut batches: Requests<Bytes>,
+        who: &Who,
         share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
@@ -166,8 +172,10 @@ impl Service {
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
             let recipient = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
+            let who = who.clone();
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
+                let taken = taken.inspect(|()| who.commits(commit));
                 let taken = taken.map_err(invalid).and_then(|()| placer.place(commit));
                 let answer = |error| {
                     outbox.push(position, Err(error));

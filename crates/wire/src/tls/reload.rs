@@ -32,7 +32,7 @@ pub(super) struct Loaded {
 pub(super) fn start(paths: Paths) -> io::Result<Arc<Mutex<Loaded>>> {
     let pems = paths.read()?;
     let set = Arc::new(Set::parse(&paths, &pems)?);
-    set.warn_of_expired(&paths.files);
+    set.warn_of_gaps(&paths.files);
     let (dated_at, is_for_node) = (Instant::now(), false);
     let loaded = Loaded { pems, set, dated_at, is_for_node, refused: None, reading_since: None };
     let loaded = Arc::new(Mutex::new(loaded));
@@ -71,7 +71,7 @@ impl Loaded {
             if self.set.is_outdated()
                 && let Ok(set) = Set::parse(paths, &self.pems)
             {
-                set.warn_of_expired(&paths.files);
+                set.warn_of_gaps(&paths.files);
                 self.set = Arc::new(set);
             }
             if self.reading_since.is_some_and(|since| since.elapsed() >= HUNG_AFTER) {
@@ -90,8 +90,12 @@ impl Loaded {
     fn take_up(&mut self, paths: &Paths, pems: Pems) -> io::Result<()> {
         if pems != self.pems {
             let (set, old) = (Set::parse(paths, &pems)?, self.current(paths));
+            // An old list must not keep its authority trusted, but a wrong one would undo revocations.
+            if set.has_foreign_crl && pems.crl != self.pems.crl {
+                return Err(blame(&paths.files.ca, "the new revocation list is of none of these"));
+            }
             set.may_replace(&old, self.is_for_node).map_err(|why| blame(&paths.files.cert, why))?;
-            set.warn_of_expired(&paths.files);
+            set.warn_of_gaps(&paths.files);
             (self.pems, self.set) = (pems, Arc::new(set));
             tracing::info!(cert = %paths.files.cert.display(), "reloaded the TLS certificates");
         }

@@ -6,11 +6,15 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
-/// The lists in `file`, as PEM or as one DER. Each must be of one of `issuers`.
-pub(super) fn parse(
-    file: &[u8],
-    issuers: &[CertificateDer<'_>],
-) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
+#[derive(Default)]
+pub(super) struct Revoked {
+    pub lists: Vec<CertificateRevocationListDer<'static>>,
+    /// No list is of a known authority, as after that was removed, or in a wrong file.
+    pub is_foreign: bool,
+}
+
+/// The lists in `file`, as PEM or as one DER.
+pub(super) fn parse(file: &[u8], issuers: &[CertificateDer<'_>]) -> Result<Revoked, String> {
     let lists: Vec<_> = match parse_x509_crl(file) {
         Ok(([], _)) => vec![file.to_vec().into()],
         _ => CertificateRevocationListDer::pem_slice_iter(file)
@@ -21,7 +25,7 @@ pub(super) fn parse(
         return Err("no revocation list in PEM or DER form".into());
     }
     let issuers = Vec::from_iter(issuers.iter().flat_map(|der| parse_x509_certificate(der)));
-    let mut seen = HashSet::new();
+    let (mut seen, mut is_foreign) = (HashSet::new(), true);
     for der in &lists {
         let (_, list) = parse_x509_crl(der).map_err(|error| error.to_string())?;
         let name = list.issuer();
@@ -35,15 +39,11 @@ pub(super) fn parse(
             return Err(format!("there are two lists of {name}: keep only the newer"));
         }
         let mut named = issuers.iter().filter(|(_, it)| it.subject() == name).peekable();
-        if named.peek().is_none() {
-            return Err(format!(
-                "{name} made a list, but is not an authority here: add it to them"
-            ));
-        }
+        is_foreign &= named.peek().is_none();
         // It would shut out all whom another key of that name has signed.
         if !named.all(|(_, it)| list.verify_signature(it.public_key()).is_ok()) {
             return Err(format!("an authority called {name} did not sign the list of that name"));
         }
     }
-    Ok(lists)
+    Ok(Revoked { lists, is_foreign })
 }

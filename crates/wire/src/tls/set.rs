@@ -10,9 +10,7 @@ use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{
-    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
-};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
@@ -21,11 +19,13 @@ use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 
-use super::{Paths, Pems, TlsFiles, blame, revoked};
+use super::revoked::{self, Revoked};
+use super::{Paths, Pems, TlsFiles, blame};
 
 pub(super) struct Set {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    pub has_foreign_crl: bool,
     chain: Vec<CertificateDer<'static>>,
     of_callers: Arc<dyn ClientCertVerifier>,
     of_nodes: Arc<WebPkiServerVerifier>,
@@ -54,14 +54,14 @@ impl Set {
         let issuers_end = issuers_end(&chain, &listed, &until);
         let issuers = [listed, chain.clone()].concat();
         let parse = |path| revoked::parse(crl, &issuers).map_err(|why| blame(path, why));
-        let trust = (Arc::new(roots), paths.crl.as_deref().map_or(Ok(Vec::new()), parse)?);
+        let trust = (Arc::new(roots), paths.crl.as_deref().map_or(Ok(Revoked::default()), parse)?);
         Self::new(trust, (now, until, issuers_end), chain, key).map_err(|error| {
             blame(&files.key, format!("not a usable key for {}: {error}", files.cert.display()))
         })
     }
 
     fn new(
-        (roots, crls): (Arc<RootCertStore>, Vec<CertificateRevocationListDer<'static>>),
+        (roots, Revoked { lists, is_foreign }): (Arc<RootCertStore>, Revoked),
         (parsed_at, trusted_until, issuers_end): (UnixTime, Vec<i64>, Vec<i64>),
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
@@ -75,11 +75,11 @@ impl Set {
         let offered = CryptoProvider { kx_groups: vec![x25519], ..(*provider).clone() };
         // An authority with no list has revoked nothing.
         let of_nodes = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(crls.clone())
+            .with_crls(lists.clone())
             .allow_unknown_revocation_status()
             .build()?;
         let of_callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
-            .with_crls(crls)
+            .with_crls(lists)
             .allow_unknown_revocation_status()
             .build()?;
         // A peer whose clock is behind would go by an expired intermediate, and may never look again.
@@ -108,6 +108,7 @@ impl Set {
             parsed_at,
             trusted_until,
             issuers_end,
+            has_foreign_crl: is_foreign,
         })
     }
 
@@ -134,8 +135,11 @@ impl Set {
         lost.filter(|_| self.verify(&self.chain, None, now).is_err())
     }
 
-    /// Says so if it leaves out an intermediate. Those who need that one only learn of an unknown issuer.
-    pub fn warn_of_expired(&self, files: &TlsFiles) {
+    /// Says so if it leaves out a list or an intermediate. Those who need that one only learn of an unknown issuer.
+    pub fn warn_of_gaps(&self, files: &TlsFiles) {
+        if self.has_foreign_crl {
+            tracing::warn!(ca = %files.ca.display(), "no revocation list is of these authorities");
+        }
         if self.trusted_until.iter().any(|&end| has_passed(end, self.parsed_at)) {
             let ca = files.ca.display();
             tracing::warn!(%ca, "an intermediate has expired, so what it signed is not trusted");
