@@ -56,6 +56,44 @@ def test_children_may_use_or_close_an_inherited_client_while_their_parent_does(p
     assert program(text, first) == ["False", "20", "True"]
 
 
+PARTLY = [GEVENT.replace("()", f"({it}=False)") for it in ("thread", "select")]
+
+
+@pytest.mark.parametrize("first", PARTLY)
+def test_a_feed_lets_other_greenlets_run_under_any_patch(program, first):
+    text = """
+    import gevent
+    client = Client(ADDR)
+    fed = gevent.spawn(lambda: next(it for it in client.watch(0) if it.changes))
+    gevent.sleep(0)
+    client.commit(COUNT)
+    print(fed.get().changes[0].seq)
+    """
+    assert program(text, first) == ["1"]
+
+
+def test_a_forked_child_reads_again_what_was_under_way_and_repeats_no_commit(program):
+    text = """
+    import gevent, shardroot
+    def commit():
+        try:
+            return client.commit(COUNT).seq
+        except shardroot.Error:
+            return "forked"
+    (client := Client(ADDR)).info()
+    os.kill(NODE, signal.SIGSTOP)
+    saved, read = gevent.spawn(commit), gevent.spawn(client.get, 0, "other")
+    gevent.sleep(0)
+    child = os.fork()
+    os.kill(NODE, signal.SIGCONT)
+    if child:
+        os.waitpid(child, 0)
+    print(saved.get(), read.get(), flush=True)
+    print(client.get(0, "n").value.decode()) if child else os._exit(0)
+    """
+    assert program(text, GEVENT) == ["forked", "None", "1", "None", "1"]
+
+
 @pytest.mark.parametrize("first", [GEVENT, EVENTLET])
 def test_green_threads_are_woken_at_once_and_leave_nothing_behind(program, first):
     text = """

@@ -1,14 +1,14 @@
 """Waiting under gevent or eventlet, where callers share a thread and none may park it."""
 
-import _thread
-import select
 import sys
 import threading
 from collections.abc import Callable
-from inspect import isbuiltin
+from functools import cache, partial
+from importlib import import_module
 from itertools import count
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
+from shardroot._errors import Error
 from shardroot._native import Bell, Pending
 from shardroot._process import Process, this_process
 
@@ -22,28 +22,58 @@ NOBODY = 0
 _listeners: dict[tuple[Process, int], "Listener"] = {}
 
 
-def is_green() -> bool:
-    """Whether threads and `select` are patched now, and other greenlets can still run."""
-    return not (isbuiltin(_thread.get_ident) or isbuiltin(select.select) or sys.is_finalizing())
+class Library(NamedTuple):
+    """Its own means, since a program may have patched only some of Python's."""
+
+    semaphore: Callable[[int], Any]
+    spawn: Callable[[Callable[[], None]], object]
+    wait_readable: Callable[[int], object]
 
 
-def wait_for(send: Callable[[Pending[T]], None]) -> T:
+class Forked(Error):
+    """A fork copies greenlets, and their answers go to the parent."""
+
+
+@cache
+def _gevent() -> Library:
+    lock, hub, socket = (import_module(f"gevent.{it}") for it in ("lock", "hub", "socket"))
+    return Library(lock.Semaphore, hub.spawn_raw, socket.wait_read)
+
+
+@cache
+def _eventlet() -> Library:
+    top, hubs = import_module("eventlet"), import_module("eventlet.hubs")
+    return Library(top.Semaphore, top.spawn_n, partial(hubs.trampoline, read=True))
+
+
+def patched_by() -> Library | None:
+    """The library that has patched this program, while other greenlets can still run."""
+    if sys.is_finalizing():
+        return None
+    if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_anything_patched():
+        return _gevent()
+    if (patcher := sys.modules.get("eventlet.patcher")) and patcher.already_patched:
+        return _eventlet()
+    return None
+
+
+def wait_for(library: Library, send: Callable[[Pending[T]], None]) -> T:
     """Sends a request, and lets this thread's other greenlets run until it is answered."""
     place = this_process(), threading.get_native_id()
-    return (_listeners.get(place) or Listener(place)).wait_for(send)
+    return (_listeners.get(place) or Listener(library, place)).wait_for(send)
 
 
 class Listener:
     """A greenlet that wakes one thread's callers. It ends with the last, since the thread may."""
 
-    def __init__(self, place: tuple[Process, int]) -> None:
-        self._place, self._bell, self._tags = place, Bell(), count(NOBODY + 1)
+    def __init__(self, library: Library, place: tuple[Process, int]) -> None:
+        self._library, self._place = library, place
+        self._bell, self._tags = Bell(), count(NOBODY + 1)
         self._callers: dict[int, Any] = {}
         self._is_started = False
 
     def wait_for(self, send: Callable[[Pending[T]], None]) -> T:
-        tag, woken = next(self._tags), threading.Lock()
-        woken.acquire()
+        tag, woken = next(self._tags), self._library.semaphore(0)
         pending: Pending[T] = Pending(self._bell, tag)
         try:
             self._callers[tag] = woken
@@ -52,31 +82,30 @@ class Listener:
                 self._start()
                 while not pending.is_answered():
                     woken.acquire(timeout=LOOK_SECONDS)
+                    if self._is_inherited():
+                        raise Forked(
+                            "this commit was made before a fork: its parent has the answer"
+                        )
         finally:
             self._callers.pop(tag, None)
-            if not self._callers and self._place[0] == this_process():
+            if not self._callers and not self._is_inherited():
                 self._bell.ring(NOBODY)
         return pending.outcome()
+
+    def _is_inherited(self) -> bool:
+        return self._place[0] != this_process()
 
     def _start(self) -> None:
         if not self._is_started:
             self._is_started, _listeners[self._place] = True, self
-            _thread.start_new_thread(self._listen, ())
+            self._library.spawn(self._listen)
 
     def _listen(self) -> None:
         try:
-            # A fork copies greenlets.
-            while self._callers and self._hear() and self._place[0] == this_process():
-                for tag in self._bell.take():
-                    if woken := self._callers.pop(tag, None):
+            while self._callers:
+                self._library.wait_readable(self._bell.fileno())
+                for tag in list(self._callers) if self._is_inherited() else self._bell.take():
+                    if (woken := self._callers.pop(tag, None)) is not None:
                         woken.release()
         finally:
             _listeners.pop(self._place, None)
-
-    def _hear(self) -> object:
-        # eventlet removes `poll`, and gevent's `select` takes no descriptor above 1,023.
-        if not hasattr(select, "poll"):
-            return select.select([self._bell], [], [])
-        poll = select.poll()
-        poll.register(self._bell, select.POLLIN)
-        return poll.poll()
