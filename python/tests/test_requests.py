@@ -217,3 +217,11 @@ def test_mutual_tls_and_roles(processes, tmp_path, connect):
         reader.commit(Commit().delete(0, "k"))
     with pytest.raises(Unavailable, match="certificates"):
         connect(node.addr, timeout=0.3).get(0, "k")
+
+
+def test_a_feed_keeps_the_keys_under_its_prefixes(node, connect):
+    client = connect(node.addr)
+    client.commit(Commit().put(1, "c/8/m", "other"))
+    client.commit(Commit().put(1, "c/9/m", "mine").put(2, "unread", "1"))
+    changes = next(it for it in client.watch(0, (), ["c/9/"]) if it.changes).changes
+    assert [(it.seq, [op.value for op in it.ops]) for it in changes] == [(2, [b"mine"])]

@@ -11,6 +11,7 @@ use shardroot_wire::pb::{self, store_client::StoreClient};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
+use crate::feed_lines::FeedLines;
 use crate::known::{Kin, Known};
 use crate::unnamed::Unnamed;
 use crate::{Config, Error, Result};
@@ -31,6 +32,7 @@ pub(crate) struct Fleet {
     pub runtime: Handle,
     pub known: Arc<Known>,
     pub unnamed: Arc<Unnamed>,
+    pub feed_lines: FeedLines,
     connections: Mutex<HashMap<String, Line>>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
@@ -64,13 +66,14 @@ impl Fleet {
         runtime: Handle,
         (known, unnamed): (Arc<Known>, Arc<Unnamed>),
     ) -> Arc<Self> {
-        let (connections, map_asked, refusing, slow) = Default::default();
+        let (feed_lines, connections, map_asked, refusing, slow) = Default::default();
         Arc::new(Self {
             seeds,
             config,
             runtime,
             known,
             unnamed,
+            feed_lines,
             connections,
             map_asked,
             refusing,

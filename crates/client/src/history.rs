@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_wire::{parse_all, parse_cursor, pb};
+use parking_lot::Mutex;
+use shardroot_wire::{Line, parse_all, parse_cursor, pb};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
 use crate::route::{Node, Route};
-use crate::{Change, Client, Cursor, Error, Proof, Result, Seq, ShardId};
+use crate::{Change, Client, Cursor, Error, Proof, Result, Selection, Seq, ShardId};
 
 /// A feed that misses two heartbeats looks for another node.
 const SILENCE: Duration = Duration::from_millis(500);
@@ -21,20 +22,27 @@ pub struct Watch {
     route: Arc<Route>,
     is_named: bool,
     cursor: Cursor,
-    shards: Vec<ShardId>,
+    selection: Selection,
     open: Option<Open>,
     /// It has a task of its own, so that a caller who keeps cancelling its wait still gets there.
     opening: Option<AbortOnDropHandle<(Opened, Instant)>>,
 }
 
-type Open = (Node, Streaming<pb::ChangeBatch>);
+/// The feed holds its place on the node's line for as long as its stream.
+type Open = (Node, Streaming<pb::ChangeBatch>, Arc<Line>);
 type Opened = Result<(pb::ChangeBatch, Open)>;
 
 impl Client {
     /// Follows the commits after `from` that change any of `shards`, or all if none is given.
     pub fn watch(&self, from: Cursor, shards: Vec<ShardId>) -> Watch {
+        self.watch_keys(from, Selection { shards, prefixes: Vec::new() })
+    }
+
+    /// Follows the operations after `from` that may change a key of `selection`. With prefixes, its
+    /// empty lists come less often once the node has hundreds of such feeds.
+    pub fn watch_keys(&self, from: Cursor, selection: Selection) -> Watch {
         let (route, is_named) = (self.route().clone(), self.is_named);
-        Watch { route, is_named, cursor: from, shards, open: None, opening: None }
+        Watch { route, is_named, cursor: from, selection, open: None, opening: None }
     }
 
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
@@ -82,10 +90,14 @@ impl Watch {
 
     /// The open stream's next batch. A lasting failure shows again when the stream is reopened.
     async fn receive(&mut self) -> Option<pb::ChangeBatch> {
-        self.open.take_if(|(node, _)| node.line.is_outdated());
-        let (node, batches) = self.open.as_mut()?;
+        self.open.take_if(|(node, ..)| node.line.is_outdated());
+        let (node, batches, _) = self.open.as_mut()?;
         let rival = async {
             sleep(SILENCE).await;
+            // Such feeds are often silent, and may be thousands. Their line's pings find a dead node.
+            if !self.selection.prefixes.is_empty() && self.route.fleet.config.follower_reads {
+                return std::future::pending().await;
+            }
             self.route.rival(node, self.route.reader(0)).await
         };
         let batch = tokio::select! {
@@ -102,7 +114,7 @@ impl Watch {
         let (first, open) = loop {
             let opening = self.opening.get_or_insert_with(|| {
                 let work =
-                    open(self.route.clone(), self.is_named, self.cursor, self.shards.clone());
+                    open(self.route.clone(), self.is_named, self.cursor, self.selection.clone());
                 let timed = async { (work.await, Instant::now()) };
                 AbortOnDropHandle::new(self.route.fleet.runtime.spawn(timed))
             });
@@ -118,14 +130,18 @@ impl Watch {
     }
 }
 
-async fn open(route: Arc<Route>, is_named: bool, cursor: Cursor, shards: Vec<ShardId>) -> Opened {
-    let (route, shards) = (&route, &shards);
-    let call = |node: Node| async move {
-        let (cursor, shards) = (cursor.to_string(), shards.clone());
-        let request = pb::WatchRequest { header: route.header(), cursor, shards };
-        let mut batches = node.rpc().watch(request).await?.into_inner();
-        let first = batches.message().await?;
-        Ok((first.ok_or(Error::Unavailable("the feed ended".into()))?, (node, batches)))
+async fn open(route: Arc<Route>, is_named: bool, cursor: Cursor, selection: Selection) -> Opened {
+    let (route, selection, place) = (&route, &selection, &Mutex::new(None));
+    let connect = |node: Node| {
+        let line = route.fleet.feed_line(&node.addr)?;
+        Ok(Node { line: Line::clone(place.lock().insert(line)), ..node })
     };
-    route.stream(is_named, call).await
+    let call = |node: Node| async move {
+        let (cursor, Selection { shards, prefixes }) = (cursor.to_string(), selection.clone());
+        let request = pb::WatchRequest { header: route.header(), cursor, shards, prefixes };
+        let mut batches = node.rpc().watch(request).await?.into_inner();
+        let first = batches.message().await?.ok_or(Error::Unavailable("the feed ended".into()))?;
+        Ok((first, (node, batches, place.lock().take().expect("each call follows a connect"))))
+    };
+    route.retry_on(route.reader(0), is_named, connect, call).await
 }

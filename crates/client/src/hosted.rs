@@ -4,6 +4,8 @@
 //! nothing of each other. So a [`Hosted`] has a thread of its own, and answers each request by a
 //! callback, exactly once. A commit that was cancelled or has ended never applies behind a later one.
 
+mod requests;
+
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -14,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
+pub use self::requests::{Feed, Reply, Request};
 use crate::client::contained;
 use crate::commits::{Caller, Departures, Unsaved};
 use crate::route::Backoff;
@@ -97,13 +100,11 @@ impl Hosted {
         Self(Unforked::new((client.partition(partition), host.clone())))
     }
 
-    /// For requests that are given to [`run`](Self::run).
-    pub fn client(&self) -> &Client {
+    fn client(&self) -> &Client {
         &self.0.get().0
     }
 
-    /// Saves `commit` once. It has no order with those whose callers still wait.
-    pub fn commit(
+    fn commit(
         &self,
         commit: Commit,
         done: impl FnOnce(Result<Receipt, Fault>) + Send + 'static,
@@ -115,8 +116,8 @@ impl Hosted {
         Pending(Unforked::new(Cancel::Commit(caller)))
     }
 
-    /// Runs any other request of [`client`](Self::client).
-    pub fn run<T: Send + 'static>(
+    /// Runs a request that is no commit.
+    fn run<T: Send + 'static>(
         &self,
         request: impl Future<Output = Result<T>> + Send + 'static,
         done: impl FnOnce(Result<T, Fault>) + Send + 'static,
@@ -137,7 +138,7 @@ impl Hosted {
     }
 
     /// The same for a read. One that an overload turns away is sent again, until its time is up.
-    pub fn read<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
+    fn read<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
         &self,
         read: impl Fn(Client) -> F + Send + 'static,
         done: impl FnOnce(Result<T, Fault>) + Send + 'static,
@@ -215,6 +216,13 @@ impl<T> Answering<T> {
 impl<T> Drop for Answering<T> {
     fn drop(&mut self) {
         self.answer(Err(Fault::Closed));
+    }
+}
+
+impl Fault {
+    /// For a binding that has no value for an operation of the feed.
+    pub fn unknown_operation() -> Self {
+        Self::Failed("the feed has an operation that this client lacks".into())
     }
 }
 

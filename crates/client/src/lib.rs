@@ -17,6 +17,7 @@ mod client;
 mod commits;
 mod compact;
 mod error;
+mod feed_lines;
 mod fleet;
 mod history;
 pub mod hosted;
@@ -39,7 +40,7 @@ pub use shardroot_types::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
     Outcome, Page, Read, Reads, Receipt, Retention, Root, Scan, Seq, ShardId, Versioned,
 };
-pub use shardroot_types::{Change, Cursor};
+pub use shardroot_types::{Change, Cursor, Selection};
 pub use shardroot_wire::{Tls, TlsFiles, pb};
 
 pub use client::Client;

@@ -279,7 +279,8 @@ impl Route {
         self.retry_on(self.reader(0), is_named, apart, call).await
     }
 
-    async fn retry_on<T, F>(
+    /// As [`retry`](Self::retry), on the line that `connect` gives each node.
+    pub async fn retry_on<T, F>(
         self: &Arc<Self>,
         mut want: Want,
         is_named: bool,

@@ -58,9 +58,19 @@ impl hyper::rt::Executor<Pin<Box<dyn Future<Output = ()> + Send>>> for Tasks {
 }
 
 impl Line {
+    /// A node lets every connection have this many calls, however crowded it is.
+    pub const FEEDS: usize = 16;
+
     /// As [`dial`].
     pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Self> {
         Self::new(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW)
+    }
+
+    /// One for [`Line::FEEDS`] calls, any of which may go unread while the others go on.
+    pub fn dial_for_feeds(addr: &str, tls: Option<&Tls>) -> io::Result<Self> {
+        let window = 2 * Self::FEEDS as u32 * STREAM_WINDOW;
+        let adjust = |it: Endpoint| it.initial_connection_window_size(window);
+        Self::with(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW, Arc::default(), adjust)
     }
 
     /// One for an upload, behind which a ping may wait for `patience`. Dropping the guard closes its

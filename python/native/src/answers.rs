@@ -4,24 +4,10 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use shardroot_client::hosted::Fault;
-use shardroot_client::{
-    Answer, Change, Cursor, Head, Identity, Item, Leader, Op, Page, Reads, Receipt, Seq, Versioned,
-    pb,
-};
+use shardroot_client::hosted::{Fault, Reply};
+use shardroot_client::{Answer, Change, Head, Identity, Item, Op, Receipt};
 
 type Built<'py> = PyResult<Bound<'py, PyAny>>;
-
-pub enum Reply {
-    Receipt(Receipt),
-    Value(Option<Versioned>),
-    Page(Page),
-    Reads(Reads),
-    Seq(Seq),
-    Leader(Leader),
-    Map(pb::PartitionMap),
-    Changes((Vec<Change>, Cursor)),
-}
 
 /// Calls a class of the package.
 macro_rules! new {
@@ -39,29 +25,23 @@ pub fn classes(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
     Ok(CLASSES.get_or_try_init(py, copy)?.bind(py))
 }
 
-impl Reply {
-    pub fn build(self, py: Python) -> Built {
-        match self {
-            Self::Receipt(Receipt { seq, root, root_seq }) => {
-                new!(py, Receipt(seq, &root.0[..], root_seq))
-            }
-            Self::Value(found) => answer(py, &Answer::Value(found)),
-            Self::Page(page) => answer(py, &Answer::Page(page)),
-            Self::Reads(it) => new!(py, Reads(head(py, it.head)?, each(py, &it.answers, answer)?)),
-            Self::Seq(seq) => seq.into_bound_py_any(py),
-            Self::Leader(it) => {
-                let cursor = it.cursor.to_string();
-                let origin = cursor.split_once('@').map(|(_, origin)| origin);
-                new!(py, Info(head(py, it.head)?, it.shards, it.addr, origin, it.fence))
-            }
-            // A lone node's map is empty.
-            Self::Map(map) if map.partitions.is_empty() => [0].into_bound_py_any(py),
-            Self::Map(map) => {
-                Vec::from_iter(map.partitions.iter().map(|it| it.id)).into_bound_py_any(py)
-            }
-            Self::Changes((changes, cursor)) => {
-                new!(py, Changes(each(py, &changes, change)?, cursor.to_string()))
-            }
+pub fn build(py: Python, reply: Reply) -> Built {
+    match reply {
+        Reply::Receipt(Receipt { seq, root, root_seq }) => {
+            new!(py, Receipt(seq, &root.0[..], root_seq))
+        }
+        Reply::Value(found) => answer(py, &Answer::Value(found)),
+        Reply::Page(page) => answer(py, &Answer::Page(page)),
+        Reply::Reads(it) => new!(py, Reads(head(py, it.head)?, each(py, &it.answers, answer)?)),
+        Reply::Seq(seq) => seq.into_bound_py_any(py),
+        Reply::Leader(it) => {
+            let cursor = it.cursor.to_string();
+            let origin = cursor.split_once('@').map(|(_, origin)| origin);
+            new!(py, Info(head(py, it.head)?, it.shards, it.addr, origin, it.fence))
+        }
+        Reply::Partitions(numbers) => numbers.into_bound_py_any(py),
+        Reply::Changes((changes, cursor)) => {
+            new!(py, Changes(each(py, &changes, change)?, cursor.to_string()))
         }
     }
 }
@@ -135,7 +115,7 @@ fn op<'py>(py: Python<'py>, op: &Op) -> Built<'py> {
             new!(py, Backdate(shard, of_shard, &first[..], &last[..], age.as_micros()))
         }
         Op::Add { .. } | Op::Append { .. } | Op::PutAt { .. } => {
-            Err(error(py, Fault::Failed("the feed has an operation that this client lacks".into())))
+            Err(error(py, Fault::unknown_operation()))
         }
     }
 }

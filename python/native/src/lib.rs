@@ -10,17 +10,14 @@ mod requests;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::sys::signal::{SigSet, SigmaskHow};
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
-use shardroot_client::hosted::{Fault, Hosted, Unforked};
-use shardroot_client::{Client, Config, Cursor, Error, Read, Scan, ShardId, Tls, TlsFiles, Watch};
-use tokio::sync::Mutex;
+use shardroot_client::hosted::{self, Hosted, Request};
+use shardroot_client::{Config, Error, Selection, ShardId, Tls, TlsFiles};
 
-use crate::answers::Reply;
 use crate::pending::{Bell, Pending};
 
 #[pymodule]
@@ -35,23 +32,25 @@ struct Core {
     hosted: Hosted,
 }
 
-/// A change feed. Dropping it closes its connection.
+/// A change feed. Dropping it ends its stream.
 #[pyclass(frozen)]
-struct Feed(Unforked<Arc<Mutex<Watch>>>);
+struct Feed(hosted::Feed);
 
 #[derive(FromPyObject)]
 struct Files {
     ca: PathBuf,
     cert: PathBuf,
     key: PathBuf,
+    crl: Option<PathBuf>,
 }
 
 impl Files {
     /// A file that cannot be opened is an `OSError`, and one that cannot be used a `ValueError`.
     fn load(self) -> PyResult<Tls> {
-        let Self { ca, cert, key } = self;
-        let readable = [&ca, &cert, &key].into_iter().try_for_each(|it| File::open(it).map(drop));
-        Tls::load(TlsFiles { ca, cert, key }).map_err(|error| match readable {
+        let Self { ca, cert, key, crl } = self;
+        let readable =
+            [&ca, &cert, &key].into_iter().chain(&crl).try_for_each(|it| File::open(it).map(drop));
+        Tls::load_with_crl(TlsFiles { ca, cert, key }, crl).map_err(|error| match readable {
             Ok(()) => PyValueError::new_err(error.to_string()),
             Err(cause) => io::Error::new(cause.kind(), error).into(),
         })
@@ -90,88 +89,56 @@ impl Core {
         commit: &Bound<PyAny>,
         identity: Option<&Bound<PyAny>>,
     ) -> PyResult<()> {
-        let commit = requests::commit(commit, identity)?;
-        pending.hold(self.hosted.commit(commit, pending.answerer(Reply::Receipt)));
+        pending.send(&self.hosted, Request::Commit(requests::commit(commit, identity)?));
         Ok(())
     }
 
     fn get(&self, pending: &Pending, shard: ShardId, key: requests::Data) {
-        let get = move |client: Client| {
-            let key = key.0.clone();
-            async move { client.get(shard, key).await }
-        };
-        pending.hold(self.hosted.read(get, pending.answerer(Reply::Value)));
+        pending.send(&self.hosted, Request::Get(shard, key.0));
     }
 
     fn read(&self, pending: &Pending, reads: Vec<requests::Asked>) {
-        let reads = Vec::from_iter(reads.into_iter().map(Read::from));
-        let read = move |client: Client| {
-            let reads = reads.clone();
-            async move { client.read(reads).await }
-        };
-        pending.hold(self.hosted.read(read, pending.answerer(Reply::Reads)));
+        pending.send(&self.hosted, Request::Read(reads.into_iter().map(Into::into).collect()));
     }
 
     fn scan(&self, pending: &Pending, range: requests::Range) {
-        let scan = Scan::from(range);
-        let scan = move |client: Client| {
-            let scan = scan.clone();
-            async move { client.scan(scan).await }
-        };
-        pending.hold(self.hosted.read(scan, pending.answerer(Reply::Page)));
+        pending.send(&self.hosted, Request::Scan(range.into()));
     }
 
-    /// `now` is by Python's clock, which a program may have replaced.
     fn seq_at(&self, pending: &Pending, micros: u64, now: u64) {
-        let system = || UNIX_EPOCH.elapsed().unwrap_or_default();
-        let (now, then) = (UNIX_EPOCH + Duration::from_micros(now), system());
-        let clock = move || now + system() - then;
-        self.run(
-            pending,
-            Reply::Seq,
-            |client| async move { client.seq_at_by(micros, clock).await },
-        );
+        pending.send(&self.hosted, Request::SeqAt(micros, UNIX_EPOCH + Duration::from_micros(now)));
     }
 
     fn seq_older_than(&self, pending: &Pending, micros: u64) {
-        let age = Duration::from_micros(micros);
-        self.run(pending, Reply::Seq, |client| async move { client.seq_older_than(age).await });
+        pending.send(&self.hosted, Request::SeqOlderThan(Duration::from_micros(micros)));
     }
 
     fn info(&self, pending: &Pending) {
-        self.run(pending, Reply::Leader, |client| async move { client.leader().await });
+        pending.send(&self.hosted, Request::Leader);
     }
 
     fn partitions(&self, pending: &Pending) {
-        self.run(pending, Reply::Map, |client| async move { client.map().await });
+        pending.send(&self.hosted, Request::Partitions);
     }
 
-    fn watch(&self, py: Python, after: &str, shards: Vec<ShardId>) -> PyResult<Feed> {
-        let why = || format!("{after:?} is no cursor: give a seq such as 0, or one from a feed");
-        let after: Cursor = after.parse().map_err(|_| answers::error(py, Fault::Invalid(why())))?;
-        let watch = self.hosted.client().watch(after, shards);
-        Ok(Feed(Unforked::new(Arc::new(Mutex::new(watch)))))
+    fn watch(
+        &self,
+        py: Python,
+        after: &str,
+        shards: Vec<ShardId>,
+        prefixes: Vec<requests::Data>,
+    ) -> PyResult<Feed> {
+        let prefixes = prefixes.into_iter().map(|it| it.0).collect();
+        let feed = self.hosted.watch(after, Selection { shards, prefixes });
+        feed.map(Feed).map_err(|fault| answers::error(py, fault))
     }
 
     fn next(&self, pending: &Pending, feed: &Feed) {
-        let watch = feed.0.get().clone();
-        self.run(pending, Reply::Changes, |_| async move { watch.lock().await.next().await });
+        pending.send(&self.hosted, Request::Next(feed.0.clone()));
     }
 
     fn close(&self, py: Python) {
         py.detach(|| self.hosted.close());
-    }
-}
-
-impl Core {
-    fn run<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
-        &self,
-        pending: &Pending,
-        reply: fn(T) -> Reply,
-        request: impl FnOnce(Client) -> F,
-    ) {
-        let request = request(self.hosted.client().clone());
-        pending.hold(self.hosted.run(request, pending.answerer(reply)));
     }
 }
 

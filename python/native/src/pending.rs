@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use shardroot_client::hosted::{self, Fault, Unforked};
+use shardroot_client::hosted::{self, Fault, Hosted, Reply, Request, Unforked};
 
-use crate::answers::{self, Reply};
+use crate::answers;
 
 /// A signal does not wake a parked thread, so its handler runs up to this much later.
 const PARK: Duration = Duration::from_millis(20);
@@ -82,7 +82,7 @@ impl Pending {
     /// Returns or raises the answer, once.
     fn outcome<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let answer = self.slot.answer.lock().take().expect("its caller has waited for it");
-        answer.map_err(|fault| answers::error(py, fault))?.build(py)
+        answers::build(py, answer.map_err(|fault| answers::error(py, fault))?)
     }
 
     fn cancel(&self) {
@@ -101,20 +101,16 @@ impl Pending {
 }
 
 impl Pending {
-    /// The callback that answers it.
-    pub fn answerer<T>(&self, reply: fn(T) -> Reply) -> impl FnOnce(Result<T, Fault>) + use<T> {
+    pub fn send(&self, hosted: &Hosted, request: Request) {
         let slot = self.slot.clone();
-        move |result| {
-            *slot.answer.lock() = Some(result.map(reply));
+        let request = hosted.send(request, move |answer| {
+            *slot.answer.lock() = Some(answer);
             slot.is_answered.store(true, Ordering::Release);
             match &slot.caller {
                 Caller::Thread(thread) => thread.unpark(),
                 Caller::Tag(rung, tag) => rung.ring(*tag),
             }
-        }
-    }
-
-    pub fn hold(&self, request: hosted::Pending) {
+        });
         assert!(self.request.set(request).is_ok(), "each request has its own `Pending`");
     }
 }

@@ -6,9 +6,6 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use shardroot_client::{Bytes, Commit, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId};
 
-/// In a read at one root, a scan ends after this much.
-const PAGE_BYTES: usize = 1 << 20;
-
 /// A copy of some `bytes`, so that the client's thread holds nothing of Python's.
 pub struct Data(pub Bytes);
 
@@ -42,7 +39,7 @@ impl From<Asked> for Read {
     fn from(asked: Asked) -> Self {
         match asked {
             Asked::Get(shard, Data(key)) => Self::Get { shard, key },
-            Asked::Scan(range) => Self::Scan(Scan { max_bytes: PAGE_BYTES, ..range.into() }),
+            Asked::Scan(range) => Self::Scan(range.into()),
         }
     }
 }

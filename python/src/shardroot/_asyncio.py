@@ -65,10 +65,10 @@ class AsyncClient(Handle):
         return await self._run(Core.partitions)
 
     async def watch(
-        self, after: int | str, shards: Sequence[int] = ()
+        self, after: int | str, shards: Sequence[int] = (), prefixes: Sequence[Data] = ()
     ) -> AsyncGenerator[Changes, None]:
         """See `Client.watch`."""
-        feed = Following(after, shards)
+        feed = Following(after, shards, prefixes)
         while True:
             yield feed.note(await self._run(feed.next))
 

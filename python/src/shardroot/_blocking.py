@@ -67,12 +67,15 @@ class Client(Handle):
         """The numbers of the cluster's partitions."""
         return self._run(Core.partitions)
 
-    def watch(self, after: int | str, shards: Sequence[int] = ()) -> Generator[Changes, None, None]:
+    def watch(
+        self, after: int | str, shards: Sequence[int] = (), prefixes: Sequence[Data] = ()
+    ) -> Generator[Changes, None, None]:
         """Follows the commits after a `seq` or a cursor, without end, on `shards` or on all.
 
+        With `prefixes`, it has only the operations that may change a key under one of them.
         While nothing changes, it yields an empty batch a few times a second.
         """
-        feed = Following(after, shards)
+        feed = Following(after, shards, prefixes)
         while True:
             yield feed.note(self._run(feed.next))
 
@@ -87,12 +90,19 @@ class Client(Handle):
         self.close()
 
     def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
-        core = self._links.current().core(self._partition)
-        if _green.is_green():
-            return _green.wait_for(lambda pending: request(core, pending, *args, **kwargs))
+        def send(pending: Pending[T]) -> None:
+            request(self._links.current().core(self._partition), pending, *args, **kwargs)
+
+        while library := _green.patched_by():
+            try:
+                return _green.wait_for(library, send)
+            except _green.Forked:
+                # A read may be sent again, by the child's own client.
+                if request is Core.commit:
+                    raise
         pending: Pending[T] = Pending()
         with pending:
-            request(core, pending, *args, **kwargs)
+            send(pending)
             while not pending.park():
                 pass  # Signals' handlers run here.
         return pending.outcome()

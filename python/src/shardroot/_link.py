@@ -26,12 +26,13 @@ LAST_TAG = 0
 class Tls:
     """PEM files for mutual TLS: the cluster's CA, and this client's certificate and key.
 
-    The client follows a change of the files.
+    `crl` may list revoked certificates. The client follows a change of the files.
     """
 
     ca: str | PathLike[str]
     cert: str | PathLike[str]
     key: str | PathLike[str]
+    crl: str | PathLike[str] | None = None
 
 
 Settings = tuple[list[str], int | None, float, Tls | None]

@@ -1,12 +1,14 @@
 //! `watch`: the change feed, from a directory or from a cluster.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_store::observer::{Change, Cursor, Feed, Observer, POLL_INTERVAL, Stale};
+use shardroot_store::observer::{Change, Cursor, Feed, Observer, POLL_INTERVAL, Selection, Stale};
 use shardroot_store::{Bytes, Op, Read, Seq, ShardId};
 
 use crate::args::{Place, Remote, Span, Target};
@@ -35,6 +37,9 @@ pub struct Args {
     /// Show only these shards' operations, and only commits that have some
     #[arg(long, value_name = "N", value_delimiter = ',')]
     shard: Vec<ShardId>,
+    /// Show only operations that may change a key with this prefix. Repeat it for several
+    #[arg(long, value_name = "PREFIX")]
+    prefix: Vec<OsString>,
     #[command(flatten)]
     target: Target,
 }
@@ -93,7 +98,7 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
         None => Cursor::at(observer.info(), observer.seq_at(args.since_micros())?),
     };
     let (mut warned, mut early) = (None, args.early());
-    let mut feed = observer.feed(from, early.shards(args))?;
+    let mut feed = observer.sifted_feed(from, early.selection(args).into())?;
     let until = args.last_seq(feed.status().head.seq);
     // Beyond the root, go on until the observer catches up or the feed says that it never will.
     let is_ahead = |feed: &Feed| feed.cursor().seq > feed.status().head.seq;
@@ -113,8 +118,9 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
         }
         let mut changes = feed.advance(CHUNK_BYTES)?;
         let is_caught_up = changes.is_empty() && feed.is_caught_up();
-        if let Some(seq) = early.drop_from(&mut changes).filter(|_| !args.shard.is_empty()) {
-            feed = observer.feed(Cursor { seq, ..feed.cursor() }, &args.shard)?;
+        if let Some(seq) = early.drop_from(&mut changes).filter(|_| args.is_filtered()) {
+            feed =
+                observer.sifted_feed(Cursor { seq, ..feed.cursor() }, args.selection().into())?;
             continue;
         }
         print(&mut lines, &changes, feed.cursor(), until, |seq| {
@@ -140,7 +146,7 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
     cursor.check_reached(head)?;
     let until = args.last_seq(head);
     let mut early = args.early();
-    let mut watch = client.watch(cursor, early.shards(args).to_vec());
+    let mut watch = client.watch_keys(cursor, early.selection(args));
     if cursor.seq >= until {
         // There is nothing to print, but only the node can tell whose cursor this is.
         return Ok(watch.next().await.map(drop)?);
@@ -148,9 +154,9 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
     while cursor.seq < until {
         let mut changes;
         (changes, cursor) = watch.next().await?;
-        if let Some(seq) = early.drop_from(&mut changes).filter(|_| !args.shard.is_empty()) {
+        if let Some(seq) = early.drop_from(&mut changes).filter(|_| args.is_filtered()) {
             cursor.seq = seq;
-            watch = client.watch(cursor, args.shard.clone());
+            watch = client.watch_keys(cursor, args.selection());
             continue;
         }
         print(&mut lines, &changes, cursor, until, |_| None)?;
@@ -188,8 +194,8 @@ fn print(
 
 impl Early {
     /// Dates may go back, so the first later one is looked for in all shards.
-    fn shards<'a>(&self, args: &'a Args) -> &'a [ShardId] {
-        if self.0.is_some() { &[] } else { &args.shard }
+    fn selection(&self, args: &Args) -> Selection {
+        if self.0.is_some() { Selection::default() } else { args.selection() }
     }
 
     /// Once, when it meets the first later commit, it gives the `seq` before that.
@@ -208,6 +214,15 @@ impl Args {
         self.shard
             .iter()
             .try_for_each(|&shard| Read::Get { shard, key: Bytes::new() }.validate(count))
+    }
+
+    fn selection(&self) -> Selection {
+        let prefixes = self.prefix.iter().map(|prefix| prefix.clone().into_vec().into());
+        Selection { shards: self.shard.clone(), prefixes: prefixes.collect() }
+    }
+
+    fn is_filtered(&self) -> bool {
+        self.selection() != Selection::default()
     }
 
     fn early(&self) -> Early {

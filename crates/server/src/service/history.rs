@@ -2,22 +2,22 @@
 //! directory, which pins what it reads and so never holds up commits. Like other reads they show
 //! all that is saved, and return no root.
 
-use std::convert::Infallible;
+mod fan;
+mod feeds;
+
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions, Snapshot};
+use shardroot_store::observer::{Observer, ObserverOptions, Snapshot};
 use shardroot_store::{Bytes, Memory, Seq, Store, Use};
-use shardroot_wire::{pb, repeated, status_of};
+use shardroot_wire::{pb, status_of};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::parcel::Parcel;
-use super::relay::{Copy, is_damage, is_lack, pass_on};
-use super::{Sender, Service, blocking_in_turn};
-use crate::net::frame;
+use super::relay::{Copy, is_damage};
+use super::{Service, blocking_in_turn};
 
 /// The size of a dump's chunks and of the feed's batches.
 pub(super) const CHUNK_BYTES: usize = 512 << 10;
@@ -29,8 +29,7 @@ const READERS: usize = 8;
 const BUILDERS: usize = 4;
 /// How long the observer may take to show what the store already does.
 const CATCH_UP: Duration = Duration::from_secs(2);
-/// A feed that is caught up looks again after the first of these, slowing to the second.
-const POLL: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(25));
+const POLL: Duration = Duration::from_millis(1);
 const HEARTBEAT: Duration = Duration::from_millis(250);
 
 pub(super) struct History {
@@ -44,6 +43,7 @@ struct View {
     observer: Observer,
     /// The store's fence when the observer was opened. The directory may be swapped under another.
     fence: u64,
+    door: fan::Door,
 }
 
 impl View {
@@ -69,7 +69,7 @@ impl History {
             Observer::of_saved(&store, options).inspect_err(|error| store.report_damage(error))
         };
         let observer = blocking_in_turn(&self.readers, open).await?;
-        let view = Arc::new(View { observer, fence });
+        let view = Arc::new(View { observer, fence, door: <_>::default() });
         *shared = Arc::downgrade(&view);
         Ok(view)
     }
@@ -104,48 +104,6 @@ impl Service {
     ) -> Result<Seq, Status> {
         let (view, _) = self.view(header).await?;
         self.read_history(move || view.observer.seq_at(wall_micros)).await
-    }
-
-    pub async fn watch(
-        self: &Arc<Self>,
-        pb::WatchRequest { header, cursor, shards }: pb::WatchRequest,
-    ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
-        let mut from = shardroot_wire::parse_cursor(&cursor)?;
-        let header = header.unwrap_or_default();
-        if self.serving(&header)?.info().is_pooled() {
-            return Err(Status::invalid_argument("a partition that holds groups has no feed yet"));
-        }
-        let opened = async {
-            let (view, head) = self.view(&header).await?;
-            from.check_reached(head).map_err(status_of)?;
-            let (observer, shards) = (view.observer.clone(), shards.clone());
-            Ok((view, self.read_history(move || observer.feed(from, &shards)).await?))
-        };
-        let opened = match opened.await {
-            Err(lack) if is_lack(&lack) && self.may_relay(&header) => Err(lack),
-            opened => Ok(opened?),
-        };
-        Ok(self.spawn_stream(async move |service, sender| {
-            let ended = match opened {
-                Ok((view, feed)) => {
-                    let Err(ended) = service.follow(&view, feed, &mut from, &header, &sender).await;
-                    ended
-                }
-                Err(lack) => lack,
-            };
-            if !(is_lack(&ended) && service.may_relay(&header)) {
-                return Err(ended);
-            }
-            let ask = |mut copy: Copy, header| {
-                let (cursor, shards) = (from.to_string(), shards.clone());
-                async move { copy.watch(pb::WatchRequest { header, cursor, shards }).await }
-            };
-            let store = service.for_reads(&header).await?;
-            let (batches, memory) =
-                (service.relay_stream(&store, ended, ask).await?, store.memory().clone());
-            drop(store);
-            pass_on(batches, &memory, &sender).await
-        }))
     }
 
     /// Runs an observer's `work` in its turn, and tells the store of any damage that it meets.
@@ -188,55 +146,9 @@ impl Service {
             if snapshot.head().seq >= seq {
                 return Ok(snapshot);
             }
-            sleep(POLL.0).await;
+            sleep(POLL).await;
         }
         Err(self.redirect(Status::unavailable("this replica is behind: try again, or the leader")))
-    }
-
-    /// Sends the feed until it fails. `sent` keeps up with what the caller has been given.
-    async fn follow(
-        &self,
-        view: &View,
-        mut feed: Feed,
-        sent: &mut Cursor,
-        header: &pb::Header,
-        sender: &Sender<Bytes>,
-    ) -> Result<Infallible, Status> {
-        let (mut pause, mut heartbeat) = (POLL.0, Instant::now());
-        loop {
-            // Otherwise a copy that has stopped would say that nothing is happening.
-            self.keeps_up().await?;
-            let store = self.serving(header)?;
-            if !view.is_of(&store) {
-                return Err(Status::unavailable("the leader has changed: resume from the cursor"));
-            }
-            let (memory, head, mut news) = (store.memory().clone(), store.head().seq, None);
-            drop(store);
-            let after_seq = Some(sent.seq);
-            if head > feed.cursor().seq {
-                let next = move || {
-                    let changes = repeated(feed.advance(CHUNK_BYTES)?);
-                    let cursor = feed.cursor().to_string();
-                    let batch = pb::ChangeBatch { changes, cursor, after_seq };
-                    Ok((frame(&batch), (!batch.changes.is_empty(), feed)))
-                };
-                let (batch, has_changes);
-                (batch, (has_changes, feed)) = self.build(&memory, next).await?;
-                news = has_changes.then_some(batch);
-            }
-            let caught_up = news.is_none() && (feed.cursor().seq >= head || feed.is_caught_up());
-            if news.is_some() || Instant::now() >= heartbeat {
-                let cursor = feed.cursor().to_string();
-                let empty = pb::ChangeBatch { changes: vec![], cursor, after_seq };
-                news.unwrap_or_else(|| Parcel::of(&empty, &memory)).send(sender).await?;
-                *sent = feed.cursor();
-                heartbeat = Instant::now() + HEARTBEAT;
-            }
-            if caught_up {
-                sleep(pause).await;
-            }
-            pause = if caught_up { POLL.1.min(pause * 2) } else { POLL.0 };
-        }
     }
 }
 

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use futures_util::{FutureExt, TryStreamExt};
 use http_body_util::{BodyExt, Full};
 use prost::Message;
-use shardroot_client::{Bytes, Commit, Config, Cursor};
+use shardroot_client::{Bytes, Commit, Config, Cursor, Selection};
 use shardroot_wire::pb::{self, store_client::StoreClient};
 use tonic::body::Body;
 use tower::ServiceExt;
@@ -154,4 +154,56 @@ async fn a_failure_to_open_does_not_wait_for_a_caller_that_is_long_away() {
     rig.resume().await;
     tokio::time::sleep(timeout).await;
     feed.next().await.unwrap();
+}
+
+/// Some feeds start behind and some ahead, some are not read for a while, and some changes are too
+/// large to be dealt. So each goes to and fro between the fan and reading for itself.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_feeds_each_get_their_own_keys_once_and_in_order() {
+    const ROOMS: u64 = 40;
+    const COMMITS: u64 = 1200;
+    let rig = Rig::start().await;
+    let client = rig.client();
+    let room_of = |seq: u64| seq * seq % 41 % ROOMS;
+    let (saved, progress) = tokio::sync::watch::channel(0);
+    let follow = async |room: u64| {
+        let mut progress = progress.clone();
+        progress.wait_for(|&seq| seq >= room % 4 * 200).await.unwrap();
+        let shards = if room.is_multiple_of(2) { vec![] } else { vec![1] };
+        let prefixes = vec![format!("{room}/").into(), "end".into()];
+        let mut feed = client.watch_keys(Cursor::after(0), Selection { shards, prefixes });
+        let mut seen = Vec::new();
+        while seen.last() != Some(&(COMMITS + 1)) {
+            for change in feed.next().await.unwrap().0 {
+                assert_eq!(change.ops.len(), 1);
+                seen.push(change.seq);
+            }
+            if room.is_multiple_of(5) && seen.len() > 3 {
+                progress.wait_for(|&seq| seq == COMMITS).await.unwrap();
+            }
+        }
+        let due = (1..=COMMITS).filter(|&seq| room_of(seq) == room).chain([COMMITS + 1]);
+        assert_eq!(seen, Vec::from_iter(due), "room {room}");
+    };
+    let write = async {
+        for seq in 1..=COMMITS {
+            let size = if seq % 97 == 0 { 600 << 10 } else { seq as usize % 7 * 9000 };
+            let commit = Commit::new().put(1, format!("{}/{seq}", room_of(seq)), vec![1; size]);
+            client.commit(commit.put(2, "other", "")).await.unwrap();
+            saved.send_replace(seq);
+        }
+        client.commit(Commit::new().put(1, "end", "")).await.unwrap();
+    };
+    tokio::join!(write, join_all((0..ROOMS).map(follow)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quiet_feeds_cursor_passes_the_commits_that_are_not_for_it() {
+    let rig = Rig::start().await;
+    let selection = Selection { shards: vec![], prefixes: vec!["mine/".into()] };
+    let mut feed = rig.client().watch_keys(Cursor::after(0), selection);
+    for seq in 1..=5 {
+        rig.store.commit(Commit::new().put(0, "other", "")).unwrap();
+        while feed.next().await.inspect(|it| assert_eq!(it.0, [])).unwrap().1.seq < seq {}
+    }
 }

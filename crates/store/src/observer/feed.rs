@@ -8,7 +8,7 @@ use super::batches::Stored;
 use super::pin::look_again;
 use super::source::{Source, unreadable};
 use super::status::{FRESH_FOR, is_recent};
-use super::{Cursor, Observer, Snapshot, Stale, Status};
+use super::{Cursor, Observer, Sieve, Snapshot, Stale, Status};
 use crate::format::batch::Batch;
 use crate::format::entry::{self, LoggedOp};
 use crate::format::record::{Place, Position, Record};
@@ -26,8 +26,7 @@ const STEP_BYTES: u64 = 4 << 20;
 /// [`Invalid`](crate::Error::Invalid), once the observer's lag can no longer explain that.
 pub struct Feed {
     upstream: Upstream,
-    /// Sorted. Empty for all.
-    shards: Vec<ShardId>,
+    sieve: Sieve,
     cursor: Cursor,
     status: Status,
     track: Option<Track>,
@@ -54,13 +53,9 @@ struct Track {
 }
 
 impl Feed {
-    pub(super) fn of_observer(
-        observer: Observer,
-        from: Cursor,
-        shards: &[ShardId],
-    ) -> Result<Self> {
+    pub(super) fn of_observer(observer: Observer, from: Cursor, sieve: Sieve) -> Result<Self> {
         let (info, status) = (observer.info(), observer.poll()?);
-        Self::new(Upstream::Observer(observer), info, status, from, shards)
+        Self::new(Upstream::Observer(observer), info, status, from, sieve)
     }
 
     pub(super) fn of_snapshot(
@@ -68,8 +63,8 @@ impl Feed {
         from: Cursor,
         shards: &[ShardId],
     ) -> Result<Self> {
-        let (info, status) = (snapshot.info(), snapshot.status());
-        Self::new(Upstream::Snapshot(snapshot), info, status, from, shards)
+        let (info, status, sieve) = (snapshot.info(), snapshot.status(), Sieve::of_shards(shards));
+        Self::new(Upstream::Snapshot(snapshot), info, status, from, sieve)
     }
 
     fn new(
@@ -77,15 +72,12 @@ impl Feed {
         info: Info,
         status: Status,
         from: Cursor,
-        shards: &[ShardId],
+        sieve: Sieve,
     ) -> Result<Self> {
-        shards.iter().try_for_each(|&shard| super::get(shard, b"").validate(info.shards))?;
-        let mut shards = shards.to_vec();
-        shards.sort_unstable();
-        shards.dedup();
+        sieve.check(info.shards)?;
         let (cursor, opened) = (from.within(info)?, upstream.now());
         let mut feed =
-            Self { upstream, shards, cursor, status, track: None, opened, recent: VecDeque::new() };
+            Self { upstream, sieve, cursor, status, track: None, opened, recent: VecDeque::new() };
         // A cursor that is too old is refused now, and not at the first read.
         feed.step(|track, cursor, head, _| {
             (cursor < head).then(|| track.record_after(cursor, head)).transpose()?;
@@ -95,13 +87,13 @@ impl Feed {
     }
 
     /// The next commits, until they pass `max_bytes`. It never waits, and gives none only when it
-    /// has caught up. With a shard filter, commits keep only those shards' operations, and those
+    /// has caught up. With a filter, commits keep only the operations that pass it, and those
     /// left with none are dropped.
     pub fn next(&mut self, max_bytes: usize) -> Result<Vec<Change>> {
         self.read(max_bytes, u64::MAX)
     }
 
-    /// As [`next`](Self::next), but it reads only a few megabytes of history. So with a shard filter
+    /// As [`next`](Self::next), but it reads only a few megabytes of history. So with a filter
     /// it may give none, and not have [caught up](Self::is_caught_up).
     pub fn advance(&mut self, max_bytes: usize) -> Result<Vec<Change>> {
         self.read(max_bytes, STEP_BYTES)
@@ -113,25 +105,22 @@ impl Feed {
     }
 
     fn read(&mut self, max_bytes: usize, most_read: u64) -> Result<Vec<Change>> {
-        self.step(|track, mut cursor, head, shards| {
+        self.step(|track, mut cursor, head, sieve| {
             let (mut changes, mut bytes, mut read) = (Vec::new(), 0, 0);
-            let wanted = |shard| shards.is_empty() || shards.binary_search(&shard).is_ok();
             while cursor < head && bytes <= max_bytes && read <= most_read {
                 let stored = track.record_after(cursor, head)?;
                 read += stored.memory();
-                if !stored.record.parts.iter().any(|part| wanted(part.shard)) {
+                if !stored.record.parts.iter().any(|part| sieve.has_shard(part.shard)) {
                     cursor = stored.record.header.seq;
                     continue;
                 }
                 let seen = (cursor + 1).saturating_sub(stored.record.summary.first_seq()) as usize;
                 for change in &stored.changes(track.source.files())?[seen..] {
-                    let ops: Vec<Op> =
-                        change.ops.iter().filter(|op| wanted(op.shard())).cloned().collect();
-                    bytes += ops
-                        .iter()
-                        .map(|op| OP_OVERHEAD + op.lengths().iter().sum::<usize>())
-                        .sum::<usize>();
-                    changes.extend((!ops.is_empty()).then(|| Change { ops, ..*change }));
+                    if let Some(kept) = sieve.sift(change) {
+                        let size = |op: &Op| OP_OVERHEAD + op.lengths().iter().sum::<usize>();
+                        bytes += kept.ops.iter().map(size).sum::<usize>();
+                        changes.push(kept);
+                    }
                     cursor = change.seq;
                     if bytes > max_bytes {
                         break;
@@ -142,7 +131,7 @@ impl Feed {
         })
     }
 
-    /// The whole batch that the next commit is in, and its record. It ignores the shard filter.
+    /// The whole batch that the next commit is in, and its record. It ignores the filter.
     pub fn next_batch(&mut self) -> Result<Option<(Record, Batch)>> {
         self.step(|track, cursor, head, _| {
             if cursor >= head {
@@ -152,6 +141,11 @@ impl Feed {
             let batch = batch_of(track.source.files(), &stored.record, &stored.copies)?;
             Ok((Some((stored.record.clone(), batch)), stored.record.header.seq))
         })
+    }
+
+    /// Its filter.
+    pub fn sieve(&self) -> &Sieve {
+        &self.sieve
     }
 
     /// Where to resume. It also moves past commits that the filter dropped.
@@ -184,7 +178,7 @@ impl Feed {
     /// where it got. After an error, the cursor has not moved.
     fn step<T>(
         &mut self,
-        read: impl Fn(&mut Track, Seq, Seq, &[ShardId]) -> Result<(T, Seq)>,
+        read: impl Fn(&mut Track, Seq, Seq, &Sieve) -> Result<(T, Seq)>,
     ) -> Result<T> {
         // By then, a fresh root covers all that was returned before the feed was made.
         let lag_is_over = self.upstream.now() > self.opened + FRESH_FOR;
@@ -204,7 +198,7 @@ impl Feed {
             if track.at.is_none() && tip.head.seq == self.cursor.seq {
                 track.at = Some(tip);
             }
-            let (found, cursor) = read(&mut track, self.cursor.seq, head, &self.shards)?;
+            let (found, cursor) = read(&mut track, self.cursor.seq, head, &self.sieve)?;
             if cursor != self.cursor.seq {
                 // This fails if the records may have come from a directory that was swapped in.
                 self.sight()?;

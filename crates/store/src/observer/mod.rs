@@ -22,6 +22,7 @@ mod follower;
 mod pace;
 mod pin;
 mod selection;
+mod sieve;
 mod snapshot;
 mod source;
 mod status;
@@ -40,6 +41,7 @@ pub use feed::{Change, Feed, changes_of};
 pub(crate) use pin::{look_again, pinned_through};
 pub use selection::{Selected, Selection};
 pub use shardroot_types::{Cursor, Origin};
+pub use sieve::{Sieve, Span};
 pub use snapshot::Snapshot;
 pub(crate) use source::OpenStore;
 pub use status::{Observed, Stale, Status};
@@ -184,7 +186,12 @@ impl Observer {
 
     /// The commits after `from` that changed any of `shards`, or all of them if that is empty.
     pub fn feed(&self, from: Cursor, shards: &[ShardId]) -> Result<Feed> {
-        Feed::of_observer(self.clone(), from, shards)
+        self.sifted_feed(from, Sieve::of_shards(shards))
+    }
+
+    /// The same, for the operations that `sieve` keeps.
+    pub fn sifted_feed(&self, from: Cursor, sieve: Sieve) -> Result<Feed> {
+        Feed::of_observer(self.clone(), from, sieve)
     }
 
     /// The lowest `seq` that a feed can start after.

@@ -3,7 +3,7 @@
 use crate::{Bytes, Item, Result, Scan, ShardId};
 pub use shardroot_types::Selection;
 
-use super::Snapshot;
+use super::{Sieve, Snapshot};
 
 /// Scans that give each of a selection's keys once, by shard and key. It ends after an error.
 ///
@@ -22,14 +22,12 @@ pub struct Selected {
 impl Snapshot {
     /// The scans of a selection.
     pub fn select(&self, selection: &Selection) -> Result<Selected> {
-        let Selection { mut shards, mut prefixes } = selection.clone();
-        shards.iter().try_for_each(|&shard| super::get(shard, b"").validate(self.info().shards))?;
-        shards.sort_unstable();
+        let sieve = Sieve::from(selection.clone());
+        sieve.check(self.info().shards)?;
+        let mut prefixes = sieve.prefixes().to_vec();
         prefixes.extend(prefixes.is_empty().then(Bytes::new));
-        prefixes.sort_unstable();
-        prefixes.dedup_by(|longer, shorter| longer.starts_with(shorter));
         let mut chosen = self.written_shards();
-        chosen.retain(|shard| shards.is_empty() || shards.binary_search(shard).is_ok());
+        chosen.retain(|&shard| sieve.has_shard(shard));
         chosen.reverse();
         Ok(Selected { snapshot: self.clone(), shards: chosen, prefixes, at: 0 })
     }
