@@ -36,6 +36,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [helper-process](helper-process.md) | Mapped logs again, in a process of their own |
+| [feeds](feeds.md) | Reading history once for thousands of feeds |
 | [fewer-bytes](fewer-bytes.md) | Counting bytes at the device, and logs that are flushed before they are synced |
 | [steady-state](steady-state.md) | The stalls that short runs hid |
 | [dirty-pages](dirty-pages.md) | Keeping the kernel from writing all logs at once |
@@ -97,6 +98,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [surroundings](surroundings.md) | A log that cannot be written, and callers that say nothing |
 | [client](client.md) | Keeping commits in order and applying each once, through failovers |
 | [python-client](python-client.md) | One logic for the blocking and the async client |
+| [typescript-client](typescript-client.md) | The same core for Node.js |
 
 ## Testing and measuring
 

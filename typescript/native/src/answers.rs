@@ -1,0 +1,214 @@
+//! Answers, as the types of `src/results.ts`.
+
+use napi::bindgen_prelude::*;
+use napi_derive::napi;
+use shardroot_client as client;
+use shardroot_client::hosted::{Fault, Reply};
+
+use crate::data::{Data, Exact};
+use crate::requests::{Identity, all};
+
+type Found = Either3<Versioned, Page, Null>;
+type Value = Either7<Receipt, Found, Reads, Exact, Info, Vec<u32>, Changes>;
+
+#[napi(object, object_from_js = false)]
+pub struct Letter {
+    pub tag: i64,
+    pub value: Option<Value>,
+    pub failure: Option<Failure>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Failure {
+    pub kind: &'static str,
+    pub message: String,
+    pub reason: Option<String>,
+    pub identity: Option<Identity>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Receipt {
+    pub seq: Exact,
+    pub root: String,
+    pub root_seq: Exact,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Head {
+    pub seq: Exact,
+    pub root: String,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Info {
+    pub head: Head,
+    pub shards: u32,
+    pub leader: String,
+    pub cursor: String,
+    pub fence: Exact,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Versioned {
+    pub value: Data,
+    pub version: Exact,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Entry {
+    pub key: Data,
+    pub value: Data,
+    pub version: Exact,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Page {
+    pub entries: Vec<Entry>,
+    pub cursor: Option<Data>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Reads {
+    pub head: Head,
+    pub results: Vec<Found>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Changes {
+    pub changes: Vec<Change>,
+    pub cursor: String,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Change {
+    pub seq: Exact,
+    pub time_ms: f64,
+    pub ops: Vec<Op>,
+}
+
+#[napi(object_from_js = false, discriminant = "kind", discriminant_case = "camelCase")]
+pub enum Op {
+    Put { shard: u32, key: Data, value: Data },
+    Delete { shard: u32, key: Data },
+    DeleteRange { shard: u32, start: Data, end: Option<Data>, before_seq: Option<Exact> },
+    Expire { shard: u32, pattern: Data, before_seq: Exact },
+    SetRetention { pattern: Data, after_ms: Option<f64> },
+    Backdate { shard: u32, first: Data, last: Data, age_ms: f64 },
+}
+
+impl Letter {
+    pub fn new(tag: i64, answer: std::result::Result<Reply, Fault>) -> Self {
+        match answer.and_then(value) {
+            Ok(value) => Self { tag, value: Some(value), failure: None },
+            Err(fault) => Self { tag, value: None, failure: Some(fault.into()) },
+        }
+    }
+}
+
+fn value(reply: Reply) -> std::result::Result<Value, Fault> {
+    Ok(match reply {
+        Reply::Receipt(client::Receipt { seq, root, root_seq }) => {
+            Value::A(Receipt { seq: Exact(seq), root: root.to_string(), root_seq: Exact(root_seq) })
+        }
+        Reply::Value(value) => Value::B(found(client::Answer::Value(value))),
+        Reply::Page(page) => Value::B(found(client::Answer::Page(page))),
+        Reply::Reads(client::Reads { head, answers }) => {
+            Value::C(Reads { head: head.into(), results: answers.into_iter().map(found).collect() })
+        }
+        Reply::Seq(seq) => Value::D(Exact(seq)),
+        Reply::Leader(it) => Value::E(Info {
+            head: it.head.into(),
+            shards: it.shards,
+            leader: it.addr,
+            cursor: it.cursor.to_string(),
+            fence: Exact(it.fence),
+        }),
+        Reply::Partitions(numbers) => Value::F(numbers),
+        Reply::Changes((changes, cursor)) => {
+            let change = |client::Change { seq, wall_micros, ops }| {
+                let ops = ops.into_iter().map(op).collect::<Option<_>>()?;
+                Some(Change { seq: Exact(seq), time_ms: wall_micros as f64 / 1e3, ops })
+            };
+            let changes = changes.into_iter().map(change).collect::<Option<_>>();
+            let changes = changes.ok_or_else(Fault::unknown_operation)?;
+            Value::G(Changes { changes, cursor: cursor.to_string() })
+        }
+    })
+}
+
+fn found(answer: client::Answer) -> Found {
+    match answer {
+        client::Answer::Value(Some(it)) => {
+            Found::A(Versioned { value: Data(it.value), version: Exact(it.version) })
+        }
+        client::Answer::Page(it) => {
+            Found::B(Page { entries: all(it.entries), cursor: it.cursor.map(Data) })
+        }
+        client::Answer::Value(None) => Found::C(Null),
+    }
+}
+
+fn op(op: client::Op) -> Option<Op> {
+    let ms = |span: std::time::Duration| span.as_micros() as f64 / 1e3;
+    Some(match op {
+        client::Op::Put { shard, key, value } => {
+            Op::Put { shard, key: Data(key), value: Data(value) }
+        }
+        client::Op::Delete { shard, key } => Op::Delete { shard, key: Data(key) },
+        client::Op::DeleteRange { shard, start, end, before_seq } => {
+            let (end, before_seq) = (end.map(Data), before_seq.map(Exact));
+            Op::DeleteRange { shard, start: Data(start), end, before_seq }
+        }
+        client::Op::Expire { shard, pattern, before_seq } => {
+            Op::Expire { shard, pattern: Data(pattern), before_seq: Exact(before_seq) }
+        }
+        client::Op::SetRetention { pattern, after } => {
+            Op::SetRetention { pattern: Data(pattern), after_ms: after.map(ms) }
+        }
+        client::Op::Backdate { of_shard, first, last, age } => {
+            Op::Backdate { shard: of_shard, first: Data(first), last: Data(last), age_ms: ms(age) }
+        }
+        client::Op::Add { .. } | client::Op::Append { .. } | client::Op::PutAt { .. } => {
+            return None;
+        }
+    })
+}
+
+impl From<client::Head> for Head {
+    fn from(head: client::Head) -> Self {
+        Self { seq: Exact(head.seq), root: head.root.to_string() }
+    }
+}
+
+impl From<client::Item> for Entry {
+    fn from(item: client::Item) -> Self {
+        Self { key: Data(item.key), value: Data(item.value), version: Exact(item.version) }
+    }
+}
+
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        let plain = |kind, message| Self { kind, message, reason: None, identity: None };
+        match fault {
+            Fault::Invalid(why) => plain("Invalid", why),
+            Fault::Denied(why) => plain("Denied", why),
+            Fault::TooOld(why) => plain("TooOld", why),
+            Fault::Unavailable(why) => plain("Unavailable", why),
+            Fault::Failed(why) => plain("Failed", why),
+            Fault::Conflict(why) => plain("Conflict", why),
+            Fault::Closed => plain("Failed", "the client is closed".into()),
+            Fault::Refused(cause, why) => Self {
+                reason: Some(cause.to_string()),
+                ..plain("Refused", format!("{cause}: {why}"))
+            },
+            Fault::Unknown(id, why) => {
+                let (client, number) = (Data(id.client), Exact(id.number));
+                let (since, born) = (id.since.map(Exact), id.born.map(Exact));
+                Self {
+                    identity: Some(Identity { client, number, since, born }),
+                    ..plain("Unknown", why)
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+import { Invalid } from "./errors.js";
+import { type Core, type Feed, Link } from "./native.js";
+import {
+  Commit,
+  type Data,
+  data,
+  type Get,
+  type Identity,
+  type Integer,
+  identityFields,
+  micros,
+  only,
+  readFields,
+  type Scan,
+  scanFields,
+  u32,
+} from "./requests.js";
+import type { Changes, Info, Page, Reads, Receipt, Versioned } from "./results.js";
+
+/** The paths of PEM files for mutual TLS. The client follows a change of the files. */
+export interface Tls {
+  ca: string;
+  cert: string;
+  key: string;
+  /** Revoked certificates. */
+  crl?: string;
+}
+
+export interface Settings {
+  /** With none it is 0, and requests are `Invalid` unless one of the addresses belongs to that. */
+  partition?: number;
+  /** How long one request may take, with all its retries. The default is 30 s. */
+  timeoutMs?: number;
+  /** Spreads reads over all copies. They stay linearizable. */
+  followerReads?: boolean;
+  tls?: Tls;
+}
+
+export interface Options {
+  /** Ends the wait. A commit may still be saved, but never behind a later one of this client. */
+  signal?: AbortSignal;
+}
+
+export interface WatchOptions extends Options {
+  /** Keeps only these shards' operations. */
+  shards?: readonly number[];
+  /** Keeps only the operations that may change a key with one of these prefixes. */
+  prefixes?: readonly Data[];
+}
+
+type ResultOf<Read> = Read extends Get ? Versioned | null : Page;
+
+/** A client of one partition. Its requests may overlap, and then have no order among them. */
+export class Client {
+  readonly #link: Link;
+  readonly #core: Core;
+
+  /** `addrs` are any of the cluster's nodes, as HOST:PORT, in a list or joined by commas. */
+  constructor(addrs: string | readonly string[], settings?: Settings);
+  /** See `partition`. */
+  constructor(sibling: Client, settings: { partition: number });
+  constructor(addrs: string | readonly string[] | Client, settings: Settings = {}) {
+    const { partition, timeoutMs = 30_000, followerReads = false, tls, ...rest } = settings;
+    only(rest);
+    if (partition !== undefined) u32(partition, "partition");
+    if (addrs instanceof Client) {
+      this.#link = addrs.#link;
+      this.#core = addrs.#core.partition(partition ?? 0);
+      return;
+    }
+    if (!(timeoutMs > 0)) throw new RangeError(`a timeout of ${timeoutMs} ms is none`);
+    const seeds = (typeof addrs === "string" ? addrs.split(",") : addrs).map((it) => it.trim());
+    this.#link = new Link({ addrs: seeds, partition, timeoutMs, followerReads, tls });
+    this.#core = this.#link.first;
+  }
+
+  /** A client of another partition. It shares this one's connections, and closes with it. */
+  partition(partition: number): Client {
+    return new Client(this, { partition: u32(partition, "partition") });
+  }
+
+  /** Saves `commit` exactly once, or throws `Conflict`, `Refused` or `Unknown`. */
+  commit(commit: Commit, options: Options & { identity?: Identity } = {}): Promise<Receipt> {
+    const { identity, ...rest } = options;
+    return this.#send(() => Commit.fields(commit, identity && identityFields(identity)), rest);
+  }
+
+  /** One key's value, or null if it is absent. */
+  get(shard: number, key: Data, options?: Options): Promise<Versioned | null> {
+    return this.#send(() => readFields({ shard, key }), options);
+  }
+
+  /** `scan.limit` entries, unless the range ends first. A long scan spans several roots. */
+  scan(scan: Scan, options?: Options): Promise<Page> {
+    return this.#send(() => scanFields(scan), options);
+  }
+
+  /** Reads any shards at one root. Here a scan ends at 1 MiB, with a cursor. */
+  read<const All extends readonly (Get | Scan)[]>(
+    reads: All,
+    options?: Options,
+  ): Promise<Reads<{ -readonly [At in keyof All]: ResultOf<All[At]> }>> {
+    return this.#send(() => ({ kind: "read", reads: reads.map(readFields) }), options);
+  }
+
+  /** The `seq` that the partition had reached at `time`. */
+  seqAt(time: Date, options?: Options): Promise<bigint> {
+    const times = () => ({ micros: micros(time.getTime()), nowMicros: micros(Date.now()) });
+    return this.#send(() => ({ kind: "seqAt", ...times() }), options);
+  }
+
+  /** A `seq` whose commits are all at least that old, whatever any clock says, for expiry. */
+  seqOlderThan(ms: number, options?: Options): Promise<bigint> {
+    return this.#send(() => ({ kind: "seqOlderThan", micros: micros(ms) }), options);
+  }
+
+  /** The partition's root, shard count and leader. */
+  info(options?: Options): Promise<Info> {
+    return this.#send(() => ({ kind: "info" }), options);
+  }
+
+  /** The numbers of the cluster's partitions. */
+  partitions(options?: Options): Promise<number[]> {
+    return this.#send(() => ({ kind: "partitions" }), options);
+  }
+
+  /** Follows the commits after a cursor or a `seq`, without end. While idle it gives empty batches. */
+  async *watch(after: string | Integer, options: WatchOptions = {}): AsyncGenerator<Changes, void> {
+    const { shards = [], prefixes = [], signal, ...rest } = options;
+    only(rest);
+    const filter = [shards.map((it) => u32(it, "shard")), prefixes.map(data)] as const;
+    let feed: Feed;
+    try {
+      feed = this.#core.watch(String(after), ...filter);
+    } catch (error) {
+      throw new Invalid((error as Error).message);
+    }
+    try {
+      for (;;) yield await this.#link.call<Changes>((tag) => this.#core.next(tag, feed), signal);
+    } finally {
+      feed.close();
+    }
+  }
+
+  /** Closes the connections. A commit that is under way may end as `Unknown`. */
+  close(): void {
+    this.#core.close();
+  }
+
+  /** A bad field rejects the promise, like any other failure. */
+  #send<T>(request: () => object, { signal, ...rest }: Options = {}): Promise<T> {
+    return this.#link.call((tag) => {
+      only(rest);
+      this.#core.send(tag, request());
+    }, signal);
+  }
+}

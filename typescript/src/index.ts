@@ -1,0 +1,13 @@
+export { Client, type Options, type Settings, type Tls, type WatchOptions } from "./client.js";
+export {
+  Conflict,
+  Denied,
+  Invalid,
+  Refused,
+  ShardrootError,
+  TooOld,
+  Unavailable,
+  Unknown,
+} from "./errors.js";
+export { Commit, type Data, type Get, type Identity, type Integer, type Scan } from "./requests.js";
+export type * from "./results.js";

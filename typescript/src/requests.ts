@@ -1,0 +1,210 @@
+/**
+ * What a caller asks for. Each field is checked as it is given, since the native side would round a
+ * number or mend a text in silence. It is kept in the form that `native/src/requests.rs` reads.
+ */
+
+import { isUint8Array } from "node:util/types";
+
+/** Text is taken as UTF-8. */
+export type Data = string | Uint8Array;
+/** A `number` must be exact. */
+export type Integer = bigint | number;
+
+/** Names a commit across retries. A client's numbers must rise. */
+export interface Identity {
+  client: Data;
+  number: Integer;
+  /** A `seq` that the store had reached before the commit was first sent. */
+  since?: Integer;
+  /** The `Info.fence` from before the commit was first sent. It is then safe to repeat at any time. */
+  born?: Integer;
+}
+
+/** One key, as part of a read at one root. */
+export interface Get {
+  shard: number;
+  key: Data;
+}
+
+/** The keys with a `prefix`, or those from `start` up to but not including `end`. */
+export interface Scan {
+  shard: number;
+  prefix?: Data;
+  start?: Data;
+  end?: Data;
+  reverse?: boolean;
+  limit?: number;
+  /** Goes on from an earlier `Page.cursor` of the same range. */
+  cursor?: Uint8Array;
+}
+
+/** Over 3,000 years. */
+const LONGEST_MS = 1e14;
+
+export function data(it: Data): Data {
+  if (typeof it === "string" ? it.isWellFormed() : isUint8Array(it)) return it;
+  throw new TypeError("keys and values are a Uint8Array, or text with no lone surrogate");
+}
+
+export function u32(it: number, what: string): number {
+  if (it === it >>> 0) return it;
+  throw new RangeError(`there is no ${what} ${String(it)}`);
+}
+
+function exact(it: Integer, what: string, fit: (bits: number, it: bigint) => bigint): bigint {
+  const whole = typeof it === "bigint" || Number.isSafeInteger(it) ? BigInt(it) : undefined;
+  if (whole !== undefined && fit(64, whole) === whole) return whole;
+  throw new RangeError(`${String(it)} is no exact 64-bit ${what}`);
+}
+
+const u64 = (it: Integer, what: string): bigint => exact(it, what, BigInt.asUintN);
+
+export function micros(ms: number): bigint {
+  if (typeof ms === "number" && ms >= 0 && ms <= LONGEST_MS) return BigInt(Math.round(ms * 1e3));
+  throw new RangeError(`${String(ms)} is no count of milliseconds`);
+}
+
+function optional<T, U>(it: T | undefined, check: (it: T) => U): U | undefined {
+  return it === undefined ? undefined : check(it);
+}
+
+/** Refuses a misspelled field, which would leave out a bound or an identity. */
+export function only(rest: object): void {
+  for (const name in rest) throw new TypeError(`there is no field ${name}`);
+}
+
+export function identityFields({ client, number, since, born, ...rest }: Identity): object {
+  only(rest);
+  return {
+    client: data(client),
+    number: u64(number, "number"),
+    since: optional(since, (it) => u64(it, "seq")),
+    born: optional(born, (it) => u64(it, "fence")),
+  };
+}
+
+export function readFields(read: Get | Scan): object {
+  if ("key" in read) {
+    const { shard, key, ...rest } = read;
+    only(rest);
+    return { kind: "get", shard: u32(shard, "shard"), key: data(key) };
+  }
+  return scanFields(read);
+}
+
+export function scanFields(scan: Scan): object {
+  const { shard, prefix, start, end, reverse, limit, cursor, ...rest } = scan;
+  only(rest);
+  if ("prefix" in scan && (start !== undefined || end !== undefined)) {
+    throw new TypeError("give a prefix, or a start and an end, but not both");
+  }
+  const range = {
+    shard: u32(shard, "shard"),
+    // One that is undefined by mistake must not give the whole shard.
+    prefix: "prefix" in scan ? data(prefix as Data) : undefined,
+    start: optional(start, data),
+    end: optional(end, data),
+    reverse: Boolean(reverse),
+    limit: optional(limit, (it) => u64(it, "limit")),
+    cursor: optional(cursor, data),
+  };
+  return { kind: "scan", range };
+}
+
+/** Conditions and operations on any shards of one partition, applied all or not at all. */
+export class Commit {
+  readonly #ops: object[] = [];
+  readonly #conditions: object[] = [];
+  readonly #skipUnchanged: boolean;
+
+  /** With `skipUnchanged`, puts of the same value and deletes of absent keys are dropped. */
+  constructor({ skipUnchanged = false }: { skipUnchanged?: boolean } = {}) {
+    this.#skipUnchanged = skipUnchanged;
+  }
+
+  /** Sets `key` to `value`. */
+  put(shard: number, key: Data, value: Data): this {
+    return this.#op({
+      kind: "put",
+      shard: u32(shard, "shard"),
+      key: data(key),
+      value: data(value),
+    });
+  }
+
+  /** Removes `key`. */
+  delete(shard: number, key: Data): this {
+    return this.#op({ kind: "delete", shard: u32(shard, "shard"), key: data(key) });
+  }
+
+  /**
+   * Removes the keys from `start` up to but not including `end`, or with `null` to the shard's end.
+   * With `beforeSeq`, it removes only keys whose version is lower.
+   */
+  deleteRange(shard: number, start: Data, end: Data | null, ...beforeSeq: [] | [Integer]): this {
+    return this.#op({
+      kind: "deleteRange",
+      shard: u32(shard, "shard"),
+      start: data(start),
+      end: end === null ? undefined : data(end),
+      // One that is undefined by mistake must not delete all versions.
+      beforeSeq: beforeSeq.length === 0 ? undefined : u64(beforeSeq[0], "seq"),
+    });
+  }
+
+  /** Adds to a counter: a signed 64-bit number in decimal text, 0 when absent. */
+  add(shard: number, key: Data, by: Integer): this {
+    const amount = exact(by, "amount", BigInt.asIntN);
+    return this.#op({ kind: "add", shard: u32(shard, "shard"), key: data(key), by: amount });
+  }
+
+  /** Puts `value` under `prefix` and a number of 20 digits that sorts last there. */
+  append(shard: number, prefix: Data, value: Data): this {
+    u32(shard, "shard");
+    return this.#op({ kind: "append", shard, prefix: data(prefix), value: data(value) });
+  }
+
+  /** Has the store expire keys that begin with `pattern` at that age. `null` stops that. */
+  setRetention(pattern: Data, afterMs: number | null): this {
+    const after = afterMs === null ? undefined : micros(afterMs);
+    return this.#op({ kind: "setRetention", pattern: data(pattern), micros: after });
+  }
+
+  /** Requires that `key` has no value. */
+  ifAbsent(shard: number, key: Data): this {
+    return this.#if({ kind: "absent", shard: u32(shard, "shard"), key: data(key) });
+  }
+
+  /** Requires that `key` has a value. */
+  ifPresent(shard: number, key: Data): this {
+    return this.#if({ kind: "present", shard: u32(shard, "shard"), key: data(key) });
+  }
+
+  /** Requires that `key` has a value, last written by commit `version`. */
+  ifVersion(shard: number, key: Data, version: Integer): this {
+    u32(shard, "shard");
+    return this.#if({ kind: "version", shard, key: data(key), version: u64(version, "version") });
+  }
+
+  /** Requires that `key` has this value. */
+  ifValue(shard: number, key: Data, value: Data): this {
+    u32(shard, "shard");
+    return this.#if({ kind: "value", shard, key: data(key), value: data(value) });
+  }
+
+  /** For `Client`. */
+  static fields(it: Commit, id: object | undefined): object {
+    const [ops, conditions, skipUnchanged] = [it.#ops, it.#conditions, it.#skipUnchanged];
+    return { kind: "commit", ops, conditions, skipUnchanged, id };
+  }
+
+  #op(op: object): this {
+    this.#ops.push(op);
+    return this;
+  }
+
+  #if(condition: object): this {
+    this.#conditions.push(condition);
+    return this;
+  }
+}

@@ -1,0 +1,70 @@
+/** What a caller gets back. Roots are in hexadecimal. */
+
+/** A global root, and the last `seq` that it covers. */
+export interface Head {
+  seq: bigint;
+  root: string;
+}
+
+/** A partition, as its leader describes it. */
+export interface Info {
+  head: Head;
+  shards: number;
+  leader: string;
+  /** Where a feed of the commits after `head` starts. */
+  cursor: string;
+  /** Changes with every restart and election. See `Identity.born`. */
+  fence: bigint;
+}
+
+/** Says that commit `seq` is saved, in a batch that ends at `rootSeq` with `root`. */
+export interface Receipt {
+  seq: bigint;
+  root: string;
+  rootSeq: bigint;
+}
+
+/** A value, and the `seq` that wrote it. */
+export interface Versioned {
+  value: Buffer;
+  version: bigint;
+}
+
+/** One key of a scan. */
+export interface Entry extends Versioned {
+  key: Buffer;
+}
+
+/** Entries in the scan's direction. `cursor` is set when the range has more. */
+export interface Page {
+  entries: Entry[];
+  cursor?: Buffer;
+}
+
+/** One result for each read, all at `head`. */
+export interface Reads<Results> {
+  head: Head;
+  results: Results;
+}
+
+/** An operation in the change feed. An `add` or an `append` appears as the put that it became. */
+export type Op =
+  | { kind: "put"; shard: number; key: Buffer; value: Buffer }
+  | { kind: "delete"; shard: number; key: Buffer }
+  | { kind: "deleteRange"; shard: number; start: Buffer; end?: Buffer; beforeSeq?: bigint }
+  | { kind: "expire"; shard: number; pattern: Buffer; beforeSeq: bigint }
+  | { kind: "setRetention"; pattern: Buffer; afterMs?: number }
+  | { kind: "backdate"; shard: number; first: Buffer; last: Buffer; ageMs: number };
+
+/** One saved commit. `timeMs` is by the leader's clock, since 1970. */
+export interface Change {
+  seq: bigint;
+  timeMs: number;
+  ops: Op[];
+}
+
+/** The feed's next commits, and the cursor to resume after them. */
+export interface Changes {
+  changes: Change[];
+  cursor: string;
+}

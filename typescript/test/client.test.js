@@ -1,0 +1,208 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { Client, Commit, Conflict, Denied, Invalid, Unknown } from "shardroot";
+import { connect, folder, run, serve, start, swallow } from "./nodes.js";
+
+const count = () => new Commit().add(0, "n", 1);
+const texts = (page) => page.entries.map((it) => `${it.value}`);
+
+async function program(addr, code) {
+  const prelude = `import { Client, Commit } from "shardroot"; const ADDR = "${addr}";`;
+  const args = ["--expose-gc", "--input-type=module", "--eval", prelude + code];
+  return (await promisify(execFile)(process.execPath, args, { timeout: 120_000 })).stdout.trim();
+}
+
+test("each operation, condition and read does its work", async (t) => {
+  const client = connect(t, (await serve(t)).addr);
+  for (const text of ["a", "b", "c", "żółć 🦀"]) {
+    await client.commit(new Commit().append(1, "m/", text).add(2, "unread", 1));
+  }
+  const latest = { shard: 1, prefix: "m/", reverse: true, limit: 3 };
+  const page = await client.scan(latest);
+  assert.deepEqual(texts(page), ["żółć 🦀", "c", "b"]);
+  assert.deepEqual(texts(await client.scan({ ...latest, cursor: page.cursor })), ["a"]);
+
+  const { key, version } = page.entries[1];
+  const edit = () => new Commit().ifVersion(1, key, version).put(1, key, Uint8Array.of(0, 255));
+  const receipt = await client.commit(edit().ifValue(2, "unread", "4").ifPresent(1, key));
+  await assert.rejects(client.commit(edit()), Conflict);
+  await assert.rejects(client.commit(count().ifAbsent(1, key)), Conflict);
+  const { head, results } = await client.read([{ shard: 1, key }, { shard: 3, key }, { shard: 3 }]);
+  assert.deepEqual(head, { seq: 5n, root: receipt.root });
+  assert.deepEqual(results, [{ value: Buffer.of(0, 255), version: 5n }, null, { entries: [] }]);
+
+  await client.commit(new Commit().deleteRange(1, "m/", null, 3).delete(2, "unread"));
+  assert.equal((await client.scan({ shard: 1, start: "m", end: "n" })).entries.length, 2);
+  assert.equal(await client.get(2, "unread"), null);
+  const same = new Commit({ skipUnchanged: true }).delete(2, "unread");
+  assert.equal((await client.commit(same)).seq, 6n);
+  assert.equal(await client.seqOlderThan(3_600_000), 0n);
+  assert.equal(await client.seqAt(new Date(Date.now() - 3_600_000)), 0n);
+  assert.deepEqual(await client.partitions(), [0]);
+  await assert.rejects(client.get(1 << 20, "k"), Invalid);
+});
+
+test("64-bit numbers stay exact", async (t) => {
+  const client = connect(t, (await serve(t)).addr);
+  await client.commit(new Commit().add(0, "low", -(2n ** 63n)).add(0, "high", 2n ** 63n - 1n));
+  assert.deepEqual(texts(await client.scan({ shard: 0 })), [
+    `${2n ** 63n - 1n}`,
+    `${-(2n ** 63n)}`,
+  ]);
+  const under = (number) => client.commit(count(), { identity: { client: "me", number } });
+  const seqs = [];
+  for (const number of [2n ** 53n, 2n ** 53n + 1n, 2n ** 53n + 1n])
+    seqs.push((await under(number)).seq);
+  assert.deepEqual(seqs, [2n, 3n, 3n]);
+});
+
+test("what would be changed in silence is refused", async (t) => {
+  const client = connect(t, (await serve(t)).addr);
+  const bad = [
+    () => count().add(0, "n", 2 ** 53),
+    () => count().add(0, "n", 2n ** 63n),
+    () => count().put(-1, "k", "v"),
+    () => count().put(1.5, "k", "v"),
+    () => count().put(2 ** 32, "k", "v"),
+    () => count().put(0, "\ud800", "v"),
+    () => count().put(0, "k", 7),
+    () => count().deleteRange(0, "a"),
+    () => count().deleteRange(0, "a", "b", undefined),
+    () => count().setRetention("m/", Number.NaN),
+    () => count().ifVersion(0, "k", -1),
+    () => client.scan({ shard: 0, prefx: "m/" }),
+    () => client.scan({ shard: 0, prefix: undefined }),
+    () => client.commit(count(), { client: "me", number: 1 }),
+    () => client.watch(0, { prefix: "m/" }).next(),
+    () => new Client("127.0.0.1:1", { timeout: 5 }),
+  ];
+  for (const make of bad)
+    await assert.rejects(async () => make(), /TypeError|RangeError/, `${make}`);
+  assert.throws(() => new Client("nowhere"), /HOST:PORT/);
+  await assert.rejects(client.watch("soon").next(), Invalid);
+  assert.equal((await client.info()).head.seq, 0n);
+});
+
+test("a feed gives the changes under its prefixes, and ends on an abort", async (t) => {
+  const client = connect(t, (await serve(t)).addr);
+  const { cursor } = await client.info();
+  await client.commit(new Commit().put(1, "c/8/m", "other"));
+  await client.commit(
+    new Commit().put(1, "c/9/m", "mine").deleteRange(2, "c", null).put(1, "z", ""),
+  );
+  const stop = new AbortController();
+  const seen = [];
+  await assert.rejects(async () => {
+    for await (const { changes } of client.watch(cursor, {
+      prefixes: ["c/9/"],
+      signal: stop.signal,
+    })) {
+      seen.push(...changes);
+      if (seen.length) setImmediate(() => stop.abort());
+    }
+  }, /AbortError/);
+  const put = { kind: "put", shard: 1, key: Buffer.from("c/9/m"), value: Buffer.from("mine") };
+  const ops = [put, { kind: "deleteRange", shard: 2, start: Buffer.from("c") }];
+  assert.deepEqual(
+    seen.map((it) => [it.seq, it.ops]),
+    [[2n, ops]],
+  );
+});
+
+test("an unknown commit is found out by its identity, and applies once", async (t) => {
+  const { addr } = await serve(t);
+  const proxy = await swallow(t, addr, "lost");
+  const [client, lost] = [connect(t, proxy.addr), count().put(0, "lost", "")];
+  await client.commit(count());
+  const sent = client.commit(lost).catch((error) => error);
+  await proxy.swallowed;
+  client.close();
+  const error = await sent;
+  assert(error instanceof Unknown, `${error}`);
+  const other = connect(t, addr);
+  for (const _ of [0, 1]) {
+    assert.equal((await other.commit(lost, { identity: error.identity })).seq, 2n);
+  }
+  await assert.rejects(client.get(0, "n"), /closed/);
+});
+
+test("an aborted commit that was never sent does not apply", async (t) => {
+  const { addr, child } = await serve(t);
+  child.kill("SIGSTOP");
+  const [client, stop] = [connect(t, addr), new AbortController()];
+  const aborted = client.commit(count(), { signal: stop.signal });
+  stop.abort();
+  await assert.rejects(aborted, /AbortError/);
+  child.kill("SIGCONT");
+  assert.equal((await client.commit(count())).seq, 1n);
+});
+
+test("commits apply once through the death of their leader", async (t) => {
+  const size = ["--partitions", "2", "--replicas", "3", "--shards", "16"];
+  const { nodes } = await start(t, "cluster", "up", "--dir", folder(), ...size);
+  const client = connect(
+    t,
+    nodes.map((it) => it.addr),
+    { timeoutMs: 120_000 },
+  ).partition(1);
+  const { leader } = await client.info();
+  const send = async () => {
+    for (let sent = 0; sent < 20; sent++) {
+      if ((await client.commit(count())).seq !== 500n) continue;
+      process.kill(nodes.find((it) => it.addr === leader).pid, "SIGKILL");
+    }
+  };
+  await Promise.all(Array.from({ length: 100 }, send));
+  assert.equal(`${(await client.get(0, "n")).value}`, "2000");
+  assert.notEqual((await client.info()).leader, leader);
+});
+
+test("a certificate's role holds", async (t) => {
+  const dir = folder();
+  run("certs", "--dir", dir);
+  const files = (role) => ({
+    ca: `${dir}/ca.pem`,
+    cert: `${dir}/${role}.pem`,
+    key: `${dir}/${role}.key`,
+  });
+  const flags = Object.entries(files("peer")).flatMap(([name, path]) => [`--tls-${name}`, path]);
+  const client = connect(t, (await serve(t, ...flags)).addr, { tls: files("read") });
+  assert.equal(await client.get(0, "n"), null);
+  await assert.rejects(client.commit(count()), Denied);
+});
+
+test("a process lives while it waits, and ends without closing its client", async (t) => {
+  const code = `new Client(ADDR).commit(new Commit().add(0, "n", 1)).then((it) => console.log(it.seq));
+    gc();`;
+  assert.equal(await program((await serve(t)).addr, code), "1n");
+});
+
+test("dropped clients and ended workers leave no thread", async (t) => {
+  const code = `
+    import { readdirSync, readFileSync } from "node:fs";
+    import { once } from "node:events";
+    import { Worker } from "node:worker_threads";
+    const name = (id) => { try { return readFileSync("/proc/self/task/" + id + "/comm", "utf8") } catch {} };
+    const threads = () => readdirSync("/proc/self/task").filter((id) => name(id) === "shardroot\\n").length;
+    const busy = \`import { Client, Commit } from "\${import.meta.resolve("shardroot")}";
+      import { parentPort } from "node:worker_threads";
+      const client = new Client("\${ADDR}");
+      for (let n = 0; n < 50; n++) (async () => { for (;;) parentPort.postMessage(await client.info()) })();\`;
+    for (let n = 0; n < 5; n++) {
+      await new Client(ADDR).info();
+      const worker = new Worker(new URL("data:text/javascript," + encodeURIComponent(busy)));
+      await once(worker, "message");
+      console.log(threads() > 0);
+      await worker.terminate();
+    }
+    while (threads()) { gc(); await new Promise((resolve) => setTimeout(resolve, 10)) }`;
+  assert.equal(await program((await serve(t)).addr, code), Array(5).fill(true).join("\n"));
+});
+
+test("the chat example runs", async (t) => {
+  const chat = new URL("../../examples/chat.mjs", import.meta.url).pathname;
+  const { stdout } = await promisify(execFile)(process.execPath, [chat, (await serve(t)).addr]);
+  assert.match(stdout, /pushed: hi\n(.|\n)*unread: 2\n/);
+});
