@@ -21,6 +21,8 @@ use crate::{Error, Result};
 pub(crate) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
 /// How often the leader is asked who the members are.
 const MEMBERS_POLL: Duration = Duration::from_secs(1);
+/// A leader with a crowd of clients can stretch that to this.
+const CROWDED_POLL: Duration = Duration::from_secs(20);
 
 /// A node that a search found.
 #[derive(Clone)]
@@ -159,8 +161,8 @@ impl Route {
     }
 
     /// Asks the known nodes who the members are, until the leader has answered. A lone node is
-    /// asked too, since it may grow.
-    async fn refresh_members(&self) {
+    /// asked too, since it may grow. Gives how long a node has asked to be left alone.
+    async fn refresh_members(&self) -> Option<Duration> {
         let (fleet, mut asked) = (&self.fleet, HashSet::new());
         for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
             let seen = self.seen.seq();
@@ -172,7 +174,7 @@ impl Route {
             let is_ours = self.seen.origin.get().is_none_or(|(id, _)| *id == info.store_id);
             if !(is_ours && self.includes(&info)) {
                 // Any live partition leads back to this one.
-                return;
+                return None;
             }
             self.learn_members(addr, &info);
             if self.seen.origin.get().is_some_and(|(_, epoch)| *epoch == info.epoch) {
@@ -180,12 +182,15 @@ impl Route {
                 self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
             }
             if info.role() == pb::Role::Leader {
-                if info.head.is_some_and(|head| head.seq < seen) && self.seen.check().is_ok() {
+                if info.head.as_ref().is_some_and(|head| head.seq < seen)
+                    && self.seen.check().is_ok()
+                {
                     self.look_for_rollback(addr).await;
                 }
-                return;
+                return Some(Duration::from_millis(info.poll_ms.into()));
             }
         }
+        None
     }
 
     /// A new leader may be behind for a moment. A read tells, before other commits hide a loss.
@@ -385,10 +390,11 @@ pub(crate) fn replaced(what: String) -> Error {
 /// Follows a partition's membership for as long as its client lives. Otherwise a client that is
 /// idle, or whose leader stays up, would know only retired nodes by the time that it needs another.
 async fn follow_members(route: Weak<Route>) {
+    let mut pause = MEMBERS_POLL;
     loop {
-        sleep(MEMBERS_POLL).await;
+        sleep(pause).await;
         let Some(route) = route.upgrade() else { return };
-        route.refresh_members().await;
+        pause = route.refresh_members().await.unwrap_or(pause).clamp(MEMBERS_POLL, CROWDED_POLL);
     }
 }
 

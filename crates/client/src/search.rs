@@ -95,6 +95,8 @@ pub(crate) struct Search<'a> {
     /// so this ends the search only if all have been heard, and none has shown otherwise.
     doubt: Option<Error>,
     is_there: bool,
+    /// A member will tell it of any new leader, so an address that fails need not be asked as often.
+    is_held: bool,
 }
 
 impl<'a> Search<'a> {
@@ -113,6 +115,7 @@ impl<'a> Search<'a> {
             fallback: None,
             doubt: None,
             is_there: false,
+            is_held: false,
         }
     }
 
@@ -175,7 +178,12 @@ impl<'a> Search<'a> {
         let mut known = None;
         self.unheard.remove(&addr);
         match found {
-            Err(Error::Unavailable(why)) => self.route.note_trouble(why),
+            Err(Error::Unavailable(why)) => {
+                self.route.note_trouble(why);
+                if self.is_held {
+                    pause = age.clamp(POLL[0], POLL[2]);
+                }
+            }
             Err(error) => return Err(error),
             Ok(Found::Stranger(what)) => {
                 self.route.note_trouble(what.clone());
@@ -198,6 +206,7 @@ impl<'a> Search<'a> {
                 if self.is_lost() {
                     self.try_next(self.route.fleet.known.mapped(self.route.partition));
                 }
+                self.is_held |= !node.info.members.is_empty();
                 (known, pause) = (Some(node.info.clone()), pause.min(POLL[1]));
                 self.try_next(node.info.members);
                 self.try_next(vec![node.info.leader]);

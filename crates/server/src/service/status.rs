@@ -22,6 +22,8 @@ impl Service {
             leader: standing.leader.unwrap_or_default().to_string(),
             members: standing.members.to_vec(),
             detail: standing.detail.unwrap_or_default().to_string(),
+            // So all of them together ask a thousand times a second at most.
+            poll_ms: self.metrics.connections.get() as u32,
             ..Default::default()
         };
         if let Some(store) = self.replica.store() {
