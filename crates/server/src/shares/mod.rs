@@ -192,7 +192,7 @@ impl Drop for Turn {
         let (has_run, spares_the_light) = (self.call.is_none(), now < gate.light_until);
         if has_run && ticket.cost < LARGE {
             let held = gate.small.in_store();
-            gate.window.answered(self.began, now, held, spares_the_light);
+            gate.window.answered(ticket.cost, self.began, now, held, spares_the_light);
         } else if has_run && spares_the_light {
             let (shares, took) = (self.shares.clone(), now - self.began);
             drop(gate);

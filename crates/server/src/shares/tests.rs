@@ -176,3 +176,19 @@ async fn the_queue_gets_short_again_after_the_disk_was_slow() {
     let wait = store.polite_wait().await;
     assert!(wait <= ms(25), "{wait:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_that_are_answered_at_once_neither_open_nor_shut_the_window() {
+    for (delay, longest) in [(2, 25), (50, 110)] {
+        let store = Store::new(ms(delay));
+        let (flood, share) = (store.flood(128 * COMMIT), store.shares.open(0_u8));
+        let _invalid = spawn(async move {
+            loop {
+                drop(share.join(COMMIT, ROOM).come().await);
+                sleep(ms(3)).await;
+            }
+        });
+        let (wait, part) = (store.polite_wait().await, flood.await);
+        assert!(wait <= ms(longest) && part > 0.85, "{wait:?}, {part}");
+    }
+}

@@ -1,7 +1,7 @@
 //! How much work the store may hold: as much as it answers within a target.
 //!
 //! The target lies above what a commit takes with no queue, so a slow disk or a long link costs no
-//! throughput. Each spell is judged by its quickest answer, since only a standing queue raises that.
+//! throughput. Waits are weighed by cost, since a commit that is invalid or empty waits for little.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 /// The queue that a commit may meet beside a light caller, and among equals. Longer ones make for
 /// larger batches, which cost less a commit.
-const SHORT_QUEUE: Duration = Duration::from_millis(6);
+const SHORT_QUEUE: Duration = Duration::from_millis(8);
 const LONG_QUEUE: Duration = Duration::from_millis(100);
 
 const SPELL: Duration = Duration::from_millis(10);
@@ -26,48 +26,61 @@ pub(super) struct Window {
     size: u64,
     /// What a commit takes with no queue.
     bare: Duration,
-    /// When this spell began, its quickest answer, and the most that the store has held in it.
-    began: Instant,
-    quickest: Duration,
-    most: u64,
+    spell: Spell,
     spells: u32,
+}
+
+struct Spell {
+    began: Instant,
+    /// The most that the store has held.
+    most: u64,
+    /// Of the work that was taken and answered in it: the cost, and the sum of each cost times its wait.
+    cost: u64,
+    waits: f64,
+}
+
+impl Spell {
+    fn new(began: Instant) -> Self {
+        Self { began, most: 0, cost: 0, waits: 0.0 }
+    }
 }
 
 impl Window {
     pub fn new(now: Instant) -> Self {
-        let (bare, quickest) = (Duration::MAX, Duration::MAX);
-        Self { size: RESTING, bare, began: now, quickest, most: 0, spells: 0 }
+        Self { size: RESTING, bare: Duration::MAX, spell: Spell::new(now), spells: 0 }
     }
 
     pub fn size(&self) -> u64 {
         self.size
     }
 
-    /// Notes the answer to work that was `taken` then. With it the store has `held` so much.
-    pub fn answered(&mut self, taken: Instant, now: Instant, held: u64, is_short: bool) {
-        self.most = self.most.max(held);
+    /// Notes the answer to work of `cost` that was `taken` then. With it the store has `held` so much.
+    pub fn answered(&mut self, cost: u64, taken: Instant, now: Instant, held: u64, is_short: bool) {
+        let spell = &mut self.spell;
+        spell.most = spell.most.max(held);
         // Earlier work says nothing of the present size.
-        if taken < self.began {
+        if taken < spell.began {
             return;
         }
-        self.quickest = self.quickest.min(now - taken);
-        if now >= self.began + SPELL {
-            self.resize(if is_short { SHORT_QUEUE } else { LONG_QUEUE });
-            self.spells = (self.spells + 1) % PROBE_EVERY;
-            if is_short && self.spells == 0 && self.bare > SHORT_QUEUE {
-                self.size = SMALLEST.max(self.size / 3);
-            }
-            tracing::trace!(self.size, self.most, ?self.quickest, ?self.bare, is_short);
-            (self.began, self.quickest, self.most) = (now + FILLING, Duration::MAX, 0);
+        spell.cost += cost;
+        spell.waits += cost as f64 * (now - taken).as_secs_f64();
+        if now >= spell.began + SPELL && spell.cost >= held / 8 {
+            let Spell { most, cost, waits, .. } =
+                std::mem::replace(spell, Spell::new(now + FILLING));
+            self.resize(Duration::from_secs_f64(waits / cost as f64), most, is_short);
         }
     }
 
-    fn resize(&mut self, queue: Duration) {
-        if self.quickest < self.bare || self.most.min(self.size) <= SMALLEST {
-            self.bare = self.quickest;
+    fn resize(&mut self, wait: Duration, most: u64, is_short: bool) {
+        if wait < self.bare || most.min(self.size) <= SMALLEST {
+            self.bare = wait;
         }
-        let factor = (self.bare * 3 / 2 + queue).div_duration_f64(self.quickest).clamp(0.25, 2.0);
-        let used = if factor < 1.0 { self.size.min(self.most) } else { self.size };
-        self.size = ((used as f64 * factor) as u64).clamp(SMALLEST, RESTING.max(2 * self.most));
+        let target = self.bare * 3 / 2 + if is_short { SHORT_QUEUE } else { LONG_QUEUE };
+        self.spells = (self.spells + 1) % PROBE_EVERY;
+        let is_probe = is_short && self.spells == 0 && self.bare > SHORT_QUEUE;
+        let factor = if is_probe { 0.33 } else { target.div_duration_f64(wait).clamp(0.25, 2.0) };
+        let used = if factor < 1.0 { self.size.min(most) } else { self.size };
+        self.size = ((used as f64 * factor) as u64).clamp(SMALLEST, RESTING.max(2 * most));
+        tracing::trace!(self.size, most, ?wait, ?self.bare, is_short);
     }
 }
