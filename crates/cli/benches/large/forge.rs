@@ -107,9 +107,9 @@ impl Forge {
         let (model, count) = (Model::new(ids, mean), MOMENTS.min(shards - 1));
         let least = mean as f64 * 10f64.ln() / 9.0;
         let size = |at| (least * 10f64.powf((f64::from(at) + 0.5) / f64::from(count))) as u64;
-        // One of 4,096 shards of 440 MB, on 8 GiB, is flushed at 1.5 MB.
+        // One of 4,096 shards of 440 MB, on 8 GiB, is flushed at 0.6 MB.
         let (log_bytes, largest_table) =
-            ((mean / 300).max(128 << 10), Options::default().largest_table);
+            ((mean / 720).max(128 << 10), Options::default().largest_table);
         let usual = Growth { sizes: (0..count).map(size).collect(), log_bytes, largest_table };
         let padding = (bytes / 10 / size(count - 1)).max(1);
         let largest = Growth {

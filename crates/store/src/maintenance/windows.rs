@@ -1,4 +1,4 @@
-//! Which runs to merge in a shard whose ids rise with time.
+//! Which runs to merge in a shard whose ids rise with time, or count.
 //!
 //! There a get finds its run from the id, so many runs need no more memory than few. A merge that
 //! makes a large enough run *seals* it, as a *window* of time. A window is not merged again while
@@ -14,8 +14,9 @@ use crate::tree::{TableSet, Totals};
 const GROWTH: f64 = 20.0;
 
 /// A shard is from so few to so many windows. One that is expiring holds its space until the end.
+/// Smaller ones would save a merge, and cost each scan more blocks: journal/directory.md.
 const FEWEST: u64 = 10;
-const MOST: u64 = 48;
+const MOST: u64 = 24;
 
 /// In a small shard, a window is at least so many flushes. Twice as many fill it.
 const LEAST_FLUSHES: u64 = 4;
@@ -37,9 +38,13 @@ pub(super) struct Windows {
 
 impl Windows {
     /// `None` if too many keys are strays. The oldest run's do not count, since it needs no filter.
+    /// Runs of a window's size decide if there are any: a merge makes few of a smaller run's
+    /// counters, and joins its counted ids.
     pub fn of(tables: &TableSet, flush_bytes: u64) -> Option<Self> {
-        let Totals { strays, records, .. } = Totals::of(tables.runs().split_last()?.1);
-        (strays * KEYS_PER_STRAY < records).then(|| Self::sized(tables.bytes(), flush_bytes))
+        let (upper, windows) = (tables.runs().split_last()?.1, Self::sized(tables.bytes(), flush_bytes));
+        let sealed = Totals::of(upper.iter().filter(|run| windows.seals(run.bytes())));
+        let Totals { strays, records, .. } = if sealed.records > 0 { sealed } else { Totals::of(upper) };
+        (strays * KEYS_PER_STRAY < records).then_some(windows)
     }
 
     fn sized(shard_bytes: u64, flush_bytes: u64) -> Self {
@@ -97,7 +102,7 @@ mod tests {
 
     #[test]
     fn a_byte_is_merged_once_or_in_a_very_large_shard_twice() {
-        for (kept, most) in [(10, 1.3), (100, 1.1), (800, 1.1), (1500, 2.1), (7000, 2.1)] {
+        for (kept, most) in [(10, 1.3), (100, 1.1), (400, 1.1), (1500, 2.1), (7000, 2.1)] {
             let (merged, deepest) = steady(kept);
             assert!(merged < most && deepest < 70, "{kept}: {merged} {deepest}");
         }

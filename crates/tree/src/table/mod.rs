@@ -80,8 +80,7 @@ pub struct TableMeta {
     pub records: u64,
     /// Keys that are marked as deleted.
     pub tombstones: u64,
-    /// What a get needs in memory for the keys in none of its `bands`: one for each stray, and one
-    /// for each stretch.
+    /// Keys that cost memory: those in none of its `bands`, unless they are in a long stretch.
     pub strays: u64,
     /// The bands of ids that it covers.
     pub bands: Bands,

@@ -29,13 +29,9 @@ const SHORT_BOUND: usize = 128;
 const LEAST_FAN_OUT: usize = 12;
 const _: () = assert!(LEAST_FAN_OUT * (limits::KEY_BYTES + 1) <= block::LIMIT);
 
-/// The top block holds indexes up to the size of this many data blocks.
-const TOP_BLOCKS: usize = 4;
-
-/// A directory lists this many owners for each byte of a data block, up to a limit that keeps it a
-/// small block. In practice only the limit counts.
-const OWNERS_PER_BYTE: usize = 16;
-const MOST_OWNERS: usize = 64 << 10;
+/// The top block holds this many bytes of index, and the directory lists this many owners. Both so
+/// stay small blocks.
+const GUIDE: usize = 64 << 10;
 
 /// After a block that would not compress, this many are stored without trying.
 const PLAIN_STREAK: u32 = 7;
@@ -119,7 +115,6 @@ impl<'a> Writer<'a> {
             hasher: blake3::Hasher::new(),
             plain_streak: 0,
         };
-        let most_owners = MOST_OWNERS.min(OWNERS_PER_BYTE * block_bytes);
         Self {
             output,
             meta,
@@ -129,7 +124,7 @@ impl<'a> Writer<'a> {
             top: Builder::default(),
             partitions: 0,
             top_indexes: TopIndexes::default(),
-            directory: directory::Builder::new(backdrop, is_above_older, most_owners),
+            directory: directory::Builder::new(backdrop, is_above_older, guide(block_bytes)),
             forms: backdrop.forms,
             ceilings: Ceilings::new(backdrop.forms),
             ranges: Ranges::default(),
@@ -269,7 +264,7 @@ impl<'a> Writer<'a> {
             let filter = self.output.frame(&mut self.body, false)?;
             self.index.finish(&mut self.body);
             let mut index = Location { offset: filter.end(), len: 0 };
-            if !self.top_indexes.add(self.partitions, &self.body, TOP_BLOCKS * self.block_bytes) {
+            if !self.top_indexes.add(self.partitions, &self.body, guide(self.block_bytes)) {
                 index = self.output.frame(&mut self.body, false)?;
             }
             self.body.clear();
@@ -282,6 +277,11 @@ impl<'a> Writer<'a> {
         }
         Ok(())
     }
+}
+
+/// [`GUIDE`], or less where a budget is so small that its data blocks are under a page.
+fn guide(block_bytes: usize) -> usize {
+    GUIDE / PAGE * block_bytes.min(PAGE)
 }
 
 /// The size below which a block must not end, if its parent would then keep `bound` for it. Long keys

@@ -35,7 +35,7 @@ pub struct Totals {
     pub records: u64,
     /// Those of the keys that are deletions.
     pub tombstones: u64,
-    /// Their strays and stretches.
+    /// Those of the keys that cost memory.
     pub strays: u64,
     /// The highest of them.
     pub ahead: Seq,
@@ -45,8 +45,8 @@ pub struct Totals {
 
 impl Totals {
     /// The totals of all tables in `runs`.
-    pub fn of(runs: &[Run]) -> Self {
-        runs.iter().fold(Self::default(), |sum, run| sum.and(run.totals))
+    pub fn of<'r>(runs: impl IntoIterator<Item = &'r Run>) -> Self {
+        runs.into_iter().fold(Self::default(), |sum, run| sum.and(run.totals))
     }
 
     fn of_table(table: &TableMeta) -> Self {

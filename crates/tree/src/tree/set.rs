@@ -74,7 +74,7 @@ impl TableSet {
 
     /// The totals of all its runs.
     pub fn totals(&self) -> Totals {
-        Totals::of(&self.runs)
+        Totals::of(self.runs())
     }
 
     /// The forms of the newest table, which the next one starts from.

@@ -8,8 +8,9 @@ use crate::table::outline::Outline;
 use crate::table::ribbon::Ribbon;
 use crate::table::shapes::ShapeSet;
 
-/// Older runs are looked into only for an owner with so long a stretch. That costs a block.
-const WORTH_A_LOOK: u64 = 4;
+/// So long a stretch takes less memory than as many strays, and is worth a look into older runs,
+/// which costs a block.
+const LONG: u64 = 4;
 
 /// Given an owner and one of its keys, says true only if older runs have no live key of the owner
 /// from that one on.
@@ -31,7 +32,7 @@ pub(in crate::table) struct Builder<'a> {
     most_entries: usize,
     /// The hashes for the partition's filter.
     pub strays: Vec<u64>,
-    /// The stretches, and the strays of finished partitions.
+    /// The keys of short stretches, and the strays of finished partitions.
     count: u64,
 }
 
@@ -129,11 +130,11 @@ impl<'a> Builder<'a> {
             owner.settle(&mut self.strays);
             let (Stretch { first, last, keys }, name) = (owner.stretch, &owner.lowest[..owner.len]);
             let stretch = if keys > 0 { Entry::of_stretch(first, last) } else { Entry::default() };
-            let follows = keys >= WORTH_A_LOOK && (self.is_above_older)(name, &owner.lowest);
+            let follows = keys >= LONG && (self.is_above_older)(name, &owner.lowest);
             let entry = Entry { has_strays: owner.has_strays, follows, ..stretch };
             self.entries.push((key_hash(name), entry));
             self.has_stretches |= keys > 0;
-            self.count += u64::from(keys > 0);
+            self.count += if keys < LONG { keys } else { 0 };
             self.spare.push(owner);
         }
     }
@@ -187,7 +188,7 @@ impl<'a> Builder<'a> {
         self.count += self.strays.len() as u64;
     }
 
-    /// Appends the directory to `out`, unless it is empty. Also counts the strays and stretches.
+    /// Appends the directory to `out`, unless it is empty. Also gives the count for [`TableMeta::strays`](crate::table::TableMeta::strays).
     pub fn finish(mut self, out: &mut Vec<u8>) -> (Bands, Outline, u64) {
         assert!(self.open.is_empty() && self.strays.is_empty(), "the last partition has ended");
         self.entries.sort_unstable_by_key(|&(hash, _)| hash);
