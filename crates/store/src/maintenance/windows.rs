@@ -21,9 +21,6 @@ const MOST: u64 = 24;
 /// In a small shard, a window is at least so many flushes. Twice as many fill it.
 const LEAST_FLUSHES: u64 = 4;
 
-/// Strays need filters, so at most one key in this many may be one.
-const KEYS_PER_STRAY: u64 = 5;
-
 /// Beyond this many runs the cheapest few merge, sealed or not.
 const MOST_RUNS: usize = 96;
 
@@ -41,10 +38,11 @@ impl Windows {
     /// Runs of a window's size decide if there are any: a merge makes few of a smaller run's
     /// counters, and joins its counted ids.
     pub fn of(tables: &TableSet, flush_bytes: u64) -> Option<Self> {
-        let (upper, windows) = (tables.runs().split_last()?.1, Self::sized(tables.bytes(), flush_bytes));
+        let (upper, windows) =
+            (tables.runs().split_last()?.1, Self::sized(tables.bytes(), flush_bytes));
         let sealed = Totals::of(upper.iter().filter(|run| windows.seals(run.bytes())));
-        let Totals { strays, records, .. } = if sealed.records > 0 { sealed } else { Totals::of(upper) };
-        (strays * KEYS_PER_STRAY < records).then_some(windows)
+        let judged = if sealed.records > 0 { sealed } else { Totals::of(upper) };
+        judged.has_few_strays().then_some(windows)
     }
 
     fn sized(shard_bytes: u64, flush_bytes: u64) -> Self {

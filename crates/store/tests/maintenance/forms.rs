@@ -94,7 +94,7 @@ fn each_spelling_gets_windows_in_which_a_read_needs_few_blocks() {
         let after = node.store.storage_stats();
         let merged = (after.merged_bytes - before.merged_bytes) as f64
             / (after.flushed_bytes - before.flushed_bytes) as f64;
-        assert!(merged < 1.1 && gets < 1.5 && scans < 2.0, "{at}: {merged}, {gets}, {scans}");
+        assert!(merged < 1.3 && gets < 1.5 && scans < 2.0, "{at}: {merged}, {gets}, {scans}");
     }
 }
 

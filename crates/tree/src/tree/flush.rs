@@ -43,7 +43,7 @@ impl Tree {
         let mut expiry = view.tables.expiry.clone();
         let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
         let mut backdrop = Backdrop::new(view.tables.forms(), view.tables.tables());
-        if view.tables.depth() % LEARN_EVERY == LEARN_FIRST {
+        if view.tables.depth() % LEARN_EVERY == LEARN_FIRST && !view.tables.counts_well() {
             backdrop.learn(&sorted.sample(SAMPLE_KEYS));
         }
         let sorted: Box<dyn Source> = Box::new(sorted);

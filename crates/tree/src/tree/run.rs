@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::Seq;
 use crate::table::{Edge, Sketch, Span, TableMeta};
 
+const KEYS_PER_STRAY: u64 = 5;
+
 /// Tables in key order, with disjoint spans. A run's range deletes never hide its own keys.
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
@@ -47,6 +49,11 @@ impl Totals {
     /// The totals of all tables in `runs`.
     pub fn of<'r>(runs: impl IntoIterator<Item = &'r Run>) -> Self {
         runs.into_iter().fold(Self::default(), |sum, run| sum.and(run.totals))
+    }
+
+    /// Whether so few keys are strays that their filters fit in memory.
+    pub fn has_few_strays(self) -> bool {
+        self.strays.saturating_mul(KEYS_PER_STRAY) < self.records
     }
 
     fn of_table(table: &TableMeta) -> Self {

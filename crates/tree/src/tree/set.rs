@@ -82,6 +82,12 @@ impl TableSet {
         self.tables().next().map(|table| table.bands.forms).unwrap_or_default()
     }
 
+    /// Whether its ids count, and few keys are strays. Other forms could then only seem better: a
+    /// sample of keys can show that ids rise, but not that they count.
+    pub(super) fn counts_well(&self) -> bool {
+        self.totals().has_few_strays() && self.runs.iter().any(Run::has_stretches)
+    }
+
     /// Its tables that the `later` set has not. It looks only into the runs that differ.
     pub fn lost_by<'a>(&'a self, later: &TableSet) -> impl Iterator<Item = &'a TableMeta> {
         let kept: BTreeSet<u64> = later.outside(self).map(|table| table.id).collect();

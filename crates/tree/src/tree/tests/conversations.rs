@@ -210,15 +210,49 @@ fn a_window_that_follows_a_peers_runs_hides_nothing_of_an_older_copy() {
         peer.flush(peer.last());
     }
     peer.merge_newest(2);
-    let both = own.tree.tables().0.overlaid(2, &peer.tree.tables().0).unwrap();
+    check_overlaid(&own, peer);
+}
+
+/// The peer's window has the older copy's messages too, which must not come a second time.
+#[test]
+fn a_window_that_overlaps_an_older_copy_gives_each_key_once() {
+    let (mut own, mut peer) = (Rig::new(0, 1 << 20), Rig::new(0, 1 << 20));
+    own.ids.set(1 << 32);
+    for (at, first) in [0, 8, 16].into_iter().enumerate() {
+        for rig in [&mut peer, &mut own].into_iter().take(if at < 2 { 2 } else { 1 }) {
+            let others = [message(0, 900_000 - first), message(2, first)];
+            rig.put_all((first..first + 8).map(|id| message(1, id)).chain(others));
+            rig.flush(rig.last());
+        }
+    }
+    peer.merge_newest(2);
+    check_overlaid(&own, peer);
+}
+
+fn check_overlaid(own: &Rig, mut peer: Rig) {
+    let both = own.tree.tables().0.overlaid(own.last(), &peer.tree.tables().0).unwrap();
     for path in own.table_paths() {
-        std::fs::copy(&path, peer.dir.path().join("tables").join(path.file_name().unwrap()))
-            .unwrap();
+        let copy = peer.dir.path().join("tables").join(path.file_name().unwrap());
+        std::fs::copy(&path, copy).unwrap();
     }
     peer.tree = Tree::new(SHARD, both, peer.last(), None);
     let all = Scan::prefix(SHARD, prefix(1)).reverse();
     peer.check(all.clone(), peer.last());
     (0..60).for_each(|id| peer.check(all.clone().resume(message(1, id)), peer.last()));
+}
+
+/// Conversations post in the order of their names, which a form could take for rising ids.
+#[test]
+fn counted_ids_keep_their_form() {
+    let mut rig = Rig::new(0, 1 << 20);
+    for first in (0..16).step_by(4) {
+        for chat in 0..50 {
+            let key = |kind, id| format!("{kind}/{chat:03}/{:06}", (50 - chat) * 100 + id).into();
+            rig.put_all((first..first + 4).map(|id| key(['c', 'f'][chat as usize % 2], id)));
+        }
+        rig.flush(rig.last());
+    }
+    assert_eq!(rig.tree.tables().0.forms(), <_>::default());
 }
 
 /// Ten windows, in each of which 40 conversations have counted 8 more messages and a counter.
