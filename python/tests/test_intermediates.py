@@ -66,7 +66,7 @@ def test_a_connection_ends_with_one_that_only_the_client_knows(site, processes, 
         tls = site.trusting(site.issue(1, "upper"), site.issue(9, by="upper"))
     else:
         tls = site.trusting(site.issue(1))
-    argv = [*clock.wrap, sys.executable, "-uc", READER, site.addr, *vars(tls).values()]
+    argv = [*clock.wrap, sys.executable, "-uc", READER, site.addr, tls.ca, tls.cert, tls.key]
     reader = processes.start(argv, stdin=subprocess.PIPE)
     assert reader.stdout.readline() == "None\n"
     clock.shift(2 * DAY)

@@ -208,7 +208,7 @@ def test_mutual_tls_and_roles(processes, tmp_path, connect):
     def tls(role):
         return Tls(tmp_path / "ca.pem", tmp_path / f"{role}.pem", tmp_path / f"{role}.key")
 
-    flags = [f"--tls-{name}={path}" for name, path in vars(tls("peer")).items()]
+    flags = [f"--tls-{name}={path}" for name, path in vars(tls("peer")).items() if path]
     node = Node(processes, tmp_path / "store", *flags)
     connect(node.addr, tls=tls("write")).commit(Commit().put(0, "k", "v"))
     reader = connect(node.addr, tls=tls("read"))

@@ -109,6 +109,13 @@ impl Fleet {
         Ok(line)
     }
 
+    /// Gives later calls to `addr` a new connection.
+    pub fn redial(&self, addr: &str) -> Result<()> {
+        let fresh = self.dial(addr)?;
+        self.connections.lock().insert(addr.to_owned(), fresh);
+        Ok(())
+    }
+
     /// A connection for one stream that its caller reads at its own pace. On a shared one, a few such
     /// would fill the window, and many would use up the calls.
     pub fn dial(&self, addr: &str) -> Result<Line> {
@@ -174,8 +181,7 @@ impl Fleet {
             !info.members.is_empty() && info.addr != addr && self.known.is_member(&addr.to_owned());
         if is_misdirected || !is_ours {
             // The name may lead elsewhere by now, and a connection that works never looks it up again.
-            let fresh = self.dial(addr)?;
-            self.connections.lock().insert(addr.to_owned(), fresh);
+            self.redial(addr)?;
         }
         if !is_ours {
             let pb::NodeInfo { store_id, epoch, detail, .. } = &info;

@@ -20,6 +20,8 @@ use crate::{Error, Result};
 const WIDEN_AFTER: Duration = Duration::from_millis(10);
 /// How long to hold out for the preferred replica when another will do.
 const PREFER_FOR: Duration = Duration::from_millis(50);
+/// How long to wait for a member to answer at its own address, when one has at another.
+const DIRECT_FOR: Duration = Duration::from_millis(100);
 /// The pause before an address is asked again doubles from the first of these to the second. After
 /// that it is a small share of the search's age, up to the third.
 const POLL: [Duration; 3] =
@@ -95,6 +97,8 @@ pub(crate) struct Search<'a> {
     /// so this ends the search only if all have been heard, and none has shown otherwise.
     doubt: Option<Error>,
     is_there: bool,
+    /// A member has answered at its own address.
+    is_direct: bool,
     /// A member will tell it of any new leader, so an address that fails need not be asked as often.
     is_held: bool,
 }
@@ -115,6 +119,7 @@ impl<'a> Search<'a> {
             fallback: None,
             doubt: None,
             is_there: false,
+            is_direct: false,
             is_held: false,
         }
     }
@@ -207,7 +212,13 @@ impl<'a> Search<'a> {
                     self.try_next(self.route.fleet.known.mapped(self.route.partition));
                 }
                 self.is_held |= !node.info.members.is_empty();
-                (known, pause) = (Some(node.info.clone()), pause.min(POLL[1]));
+                self.is_direct |= node.info.addr == addr || node.info.members.is_empty();
+                if self.is_direct || !matches!(self.want, Want::Leader { .. }) {
+                    (known, pause) = (Some(node.info.clone()), pause.min(POLL[1]));
+                } else if age >= DIRECT_FOR {
+                    // It may be a balancer, and the only way in. Its next connection leads elsewhere.
+                    self.route.fleet.redial(&addr)?;
+                }
                 self.try_next(node.info.members);
                 self.try_next(vec![node.info.leader]);
             }
