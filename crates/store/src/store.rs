@@ -186,6 +186,21 @@ impl Store {
         self.read_within(reads, Reach::Light)
     }
 
+    /// If `read` is a get of a small value that was written lately, lends that and its version to
+    /// `take`, which must be quick. No copy is made. Otherwise it says false, and that tells nothing.
+    pub fn peek(&self, read: &Read, take: impl FnOnce(Head, &[u8], Seq)) -> bool {
+        const SMALL_VALUE: usize = 16 << 10;
+        let (Read::Get { shard, key }, core, None) = (read, &self.core, &self.deed) else {
+            return false;
+        };
+        let (tree, head) = (core.trees.get(*shard as usize).and_then(|it| it.get()), self.head());
+        let take = |value: &[u8], version| {
+            let stands = self.check_open().and_then(|()| self.check_epoch()).is_ok();
+            (stands && value.len() <= SMALL_VALUE).then(|| take(head, value, version))
+        };
+        tree.and_then(|tree| tree.peek(&core.forest, key, head.seq, take)).is_some()
+    }
+
     /// Says that `reads` are about to be made, so that their waits for memory can overlap. A few
     /// dozen at a time gain the most.
     pub fn prefetch(&self, reads: &[Read]) {

@@ -7,7 +7,7 @@ use prost::Message;
 use prost::encoding::{
     DecodeContext, WireType, decode_key, encoded_len_varint, message, skip_field,
 };
-use shardroot_types::{Answer, Bytes, Head, Item, Page, Reads, Versioned};
+use shardroot_types::{Answer, Bytes, Head, Item, Page, Reads};
 use tonic::Status;
 
 use crate::codec::{check_parts, malformed};
@@ -97,21 +97,26 @@ pub fn put_failure(out: &mut Vec<u8>, tag: u64, status: Status) {
     message::encode(1, &pb::Reply { tag, result }, out);
 }
 
+/// Appends a whole reply to a query of one get, which found `value`.
+pub fn put_value_reply(out: &mut Vec<u8>, tag: u64, head: &Head, value: &[u8], version: u64) {
+    let len = value_len(value, version);
+    start_reply(out, tag, nested_len(head_len(head)) + nested_len(nested_len(len)));
+    put_head(out, head);
+    start_nested(out, 2, nested_len(len));
+    start_nested(out, 1, len);
+    put_value(out, value, version);
+}
+
 /// Appends `reads` as a [`pb::ReadResponse`].
 pub fn put_response(out: &mut Vec<u8>, Reads { head, answers }: &Reads) {
-    start_nested(out, 1, head_len(head));
-    put_number(out, 1, head.seq);
-    put_bytes(out, 2, &head.root.0);
+    put_head(out, head);
     for answer in answers {
         let len = answer_len(answer);
         start_nested(out, 2, nested_len(len));
         match answer {
             Answer::Value(found) => {
                 start_nested(out, 1, len);
-                if let Some(Versioned { value, version }) = found {
-                    put_bytes(out, 1, value);
-                    put_number(out, 2, *version);
-                }
+                found.iter().for_each(|found| put_value(out, &found.value, found.version));
             }
             Answer::Page(Page { entries, cursor }) => {
                 start_nested(out, 2, len);
@@ -127,6 +132,21 @@ pub fn put_response(out: &mut Vec<u8>, Reads { head, answers }: &Reads) {
     }
 }
 
+fn put_head(out: &mut Vec<u8>, head: &Head) {
+    start_nested(out, 1, head_len(head));
+    put_number(out, 1, head.seq);
+    put_bytes(out, 2, &head.root.0);
+}
+
+fn put_value(out: &mut Vec<u8>, value: &[u8], version: u64) {
+    put_bytes(out, 1, value);
+    put_number(out, 2, version);
+}
+
+fn value_len(value: &[u8], version: u64) -> usize {
+    nested_len(value.len()) + number_len(version)
+}
+
 fn head_len(head: &Head) -> usize {
     number_len(head.seq) + nested_len(head.root.0.len())
 }
@@ -135,7 +155,7 @@ fn head_len(head: &Head) -> usize {
 fn answer_len(answer: &Answer) -> usize {
     match answer {
         Answer::Value(None) => 0,
-        Answer::Value(Some(found)) => nested_len(found.value.len()) + number_len(found.version),
+        Answer::Value(Some(found)) => value_len(&found.value, found.version),
         Answer::Page(Page { entries, cursor }) => {
             let cursor = cursor.as_ref().map_or(0, |cursor| nested_len(cursor.len()));
             entries.iter().map(|item| nested_len(item_len(item))).sum::<usize>() + cursor
@@ -186,7 +206,7 @@ fn put_bytes(out: &mut Vec<u8>, field: u8, bytes: &[u8]) {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_types::{Read, Root, Scan};
+    use shardroot_types::{Read, Root, Scan, Versioned};
 
     use super::*;
 
@@ -212,6 +232,12 @@ mod tests {
             start_reply(&mut out, tag, response_len(&reads));
             put_response(&mut out, &reads);
             replies.push((tag, pb::reply::Result::Response(reads.into())));
+        }
+        for (tag, value) in (0..).zip(SIZES.map(bytes)) {
+            let head = Head { seq: tag, root: Root([1; 32]) };
+            put_value_reply(&mut out, tag, &head, &value, 300);
+            let answers = vec![Answer::Value(Some(Versioned { value, version: 300 }))];
+            replies.push((tag, pb::reply::Result::Response(Reads { head, answers }.into())));
         }
         put_failure(&mut out, 9, Status::not_found("why"));
         replies.push((9, pb::reply::Result::Failure(Status::not_found("why").into())));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use quick_cache::sync::GuardResult;
@@ -17,6 +17,11 @@ const AT_ONCE: usize = 64;
 const PATIENCE: Duration = Duration::from_millis(1);
 const IDLE_KITS: usize = 4;
 
+/// A suspended read keeps its file open though the cache drops it. So no ring opens another while
+/// as many are suspended as this share of the cache's descriptors.
+const OVERDRAFT: u64 = 8;
+const LEAST_OVERDRAFT: u64 = 16;
+
 /// How a cached descriptor reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Way {
@@ -30,7 +35,7 @@ impl Files {
     /// The bytes `wanted` of a file that never changes. The read is suspended while they come, with
     /// those that they are `among`, which later calls of the same read then find at hand.
     ///
-    /// It gives `None` off a ring, and after any failure.
+    /// It gives `None` off a ring, after any failure, and while descriptors are short.
     pub fn fetch(
         &self,
         name: Name,
@@ -39,9 +44,12 @@ impl Files {
         way: Way,
     ) -> Option<Vec<u8>> {
         ring::at_hand(name, &wanted).or_else(|| {
-            let file = self.reader_on_ring(name, way)?;
             let all = among.start.min(wanted.start)..among.end.max(wanted.end);
-            self.reads.during(|| ring::read(file, all))?;
+            let others = self.fetching.fetch_add(1, Relaxed);
+            let file = self.reader_on_ring(name, way, others);
+            let read = file.and_then(|file| self.reads.during(|| ring::read(file, all)));
+            self.fetching.fetch_sub(1, Relaxed);
+            read?;
             ring::at_hand(name, &wanted)
         })
     }
@@ -71,9 +79,11 @@ impl Files {
         }
     }
 
-    fn reader_on_ring(&self, name: Name, way: Way) -> Option<Arc<Handle>> {
+    fn reader_on_ring(&self, name: Name, way: Way, others: u64) -> Option<Arc<Handle>> {
         if let Some(handle) = self.readers.get(&(name, way)) {
             return Some(handle);
+        } else if others >= (self.readers.capacity() / OVERDRAFT).max(LEAST_OVERDRAFT) {
+            return None;
         }
         let (disk, path, forgotten) = (self.disk(), name.path(), self.forgotten.load(SeqCst));
         let file = disk.open_resident(&path).or_else(|| {

@@ -30,6 +30,8 @@ pub struct Files {
     pub(super) readers: Readers,
     /// How often it has been told to drop some of those.
     pub(super) forgotten: AtomicU64,
+    /// Reads that are suspended on a ring.
+    pub(super) fetching: AtomicU64,
     pub(super) kits: parking_lot::Mutex<Vec<Kit>>,
     pub(super) relief: Arc<Relief>,
     /// The calls that read the disk.
@@ -69,9 +71,21 @@ impl Files {
             hasher,
             DefaultLifecycle::default(),
         );
-        let (relief, reads, writes, watch, disturbance, noting, forgotten, kits) =
+        let (relief, reads, writes, watch, disturbance, noting, forgotten, fetching, kits) =
             Default::default();
-        Self { disk, readers, forgotten, kits, relief, reads, writes, watch, disturbance, noting }
+        Self {
+            disk,
+            readers,
+            forgotten,
+            fetching,
+            kits,
+            relief,
+            reads,
+            writes,
+            watch,
+            disturbance,
+            noting,
+        }
     }
 
     /// The disk underneath.

@@ -17,9 +17,9 @@ fn bytes(id: u64, range: std::ops::Range<u64>) -> Vec<u8> {
     range.map(|at| (at % 251 + id) as u8).collect()
 }
 
-/// Makes many reads at once, of more files than may be open, on a thread that has been `restricted`.
+/// Makes many reads at once, on a thread that has been `restricted`.
 fn read_many(dir: &Path, restricted: fn()) {
-    let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir)), 4));
+    let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir)), 4096));
     std::fs::create_dir(dir.join(Dir::Tables.path())).unwrap();
     (0..8).for_each(|id| std::fs::write(dir.join(table(id).path()), bytes(id, 0..LEN)).unwrap());
     let read = move || {
@@ -59,6 +59,21 @@ fn read_many(dir: &Path, restricted: fn()) {
 fn suspended_reads_get_their_own_bytes() {
     read_many(tempfile::tempdir().unwrap().path(), || {});
     read_many(tempfile::tempdir_in("/dev/shm").unwrap().path(), || {});
+}
+
+#[test]
+fn suspended_reads_keep_few_files_open_beyond_the_cache() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 4));
+    std::fs::create_dir(dir.path().join(Dir::Tables.path())).unwrap();
+    let reads = (0..40).map(|id| {
+        std::fs::write(dir.path().join(table(id).path()), "x").unwrap();
+        let files = files.clone();
+        move || files.fetch(table(id), 0..1, 0..1, Way::Direct)
+    });
+    let mut served = 0;
+    files.run_on_ring(reads, |read| served += usize::from(read.is_some()));
+    assert_eq!(served, 16);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 //! waits for the disk. Long ones take turns behind the others.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,10 +15,6 @@ use super::read_stream::Later;
 use super::read_threads::Inbox;
 use super::reads::{Found, PATIENCE, Reply, disk_is_behind, found};
 use super::replies::Outgoing;
-
-/// How many reads a thread may have suspended. Each can hold about a megabyte.
-const SUSPENDED: RangeInclusive<u64> = 16..=128;
-const MEMORY_PER_READ: u64 = 4 << 20;
 
 /// Requests to the disk and replies gather for this long, since each batch of either has a price.
 const TURN: Duration = Duration::from_micros(300);
@@ -79,10 +74,9 @@ impl Job {
 }
 
 impl Answerer {
-    pub fn new(inbox: Arc<Inbox>, memory: u64, cold_reads: Counter) -> Self {
-        let most = (memory / MEMORY_PER_READ).clamp(*SUSPENDED.start(), *SUSPENDED.end());
+    pub fn new(inbox: Arc<Inbox>, most_suspended: usize, cold_reads: Counter) -> Self {
         let (ring, lone, outgoing) = Default::default();
-        Self { inbox, most_suspended: most as usize, ring, lone, outgoing, cold_reads }
+        Self { inbox, most_suspended, ring, lone, outgoing, cold_reads }
     }
 
     pub fn run(mut self) {
@@ -202,8 +196,11 @@ impl Answerer {
                 break;
             }
             match share.queries.next() {
-                Ok(Some(query)) if is_long(query.reads()) => share.long.push_back((query, false)),
-                Ok(Some(query)) => share.long.extend(self.answer(query).map(|it| (it, true))),
+                Ok(Some(query)) if is_long(query.reads()) => {
+                    share.long.push_back((query.clone(), false));
+                }
+                Ok(Some(query)) if self.answer(query) => {}
+                Ok(Some(query)) => share.long.push_back((query.clone(), true)),
                 Ok(None) => break,
                 Err(malformed) => return cleared.outlet.fail(malformed),
             }
@@ -220,13 +217,13 @@ impl Answerer {
         });
     }
 
-    /// Gives the query back if it is too much for the ring.
-    fn answer(&mut self, query: Query) -> Option<Query> {
-        if let Some(malformed) = query.malformed() {
-            self.outgoing.add(&query, Err(malformed), false);
-            return None;
-        } else if self.outgoing.repeat(&query) {
-            return None;
+    /// False if the query is too much for the ring.
+    fn answer(&mut self, query: &Query) -> bool {
+        if self.outgoing.copy(query) {
+            return true;
+        } else if let Some(malformed) = query.malformed() {
+            self.outgoing.add(query, Err(malformed), false);
+            return true;
         }
         if !self.ring(query.store()).has_room() {
             self.turn(Duration::ZERO);
@@ -242,17 +239,17 @@ impl Answerer {
         };
         match found.flatten().map(|(_, found)| found.transpose()) {
             None => _ = self.cold_reads.inc(),
-            Some(Some(answer)) => self.outgoing.add(&query, answer, true),
-            Some(None) if has_room => return Some(query),
+            Some(Some(answer)) => self.outgoing.add(query, answer, true),
+            Some(None) if has_room => return false,
             Some(None) => query.answer_later(Later::OnARing),
         }
-        None
+        true
     }
 
     fn answer_long(&mut self, (query, was_too_much): (Query, bool)) {
-        let Some(query) = (if was_too_much { Some(query) } else { self.answer(query) }) else {
+        if !was_too_much && self.answer(&query) {
             return;
-        };
+        }
         match found(query.store().read_cached(query.reads())).transpose() {
             Some(answer) => self.outgoing.add(&query, answer, true),
             None => query.answer_later(Later::OnAThread),

@@ -34,7 +34,7 @@ pub(super) struct Queries {
     groups: IntoIter<EncodedQueries>,
     /// Kept for its allocation.
     query: pb::Query,
-    next: Option<Query>,
+    last: Option<Query>,
 }
 
 /// Queries that were decoded together.
@@ -62,7 +62,7 @@ impl Drop for Cleared {
 impl Queries {
     pub fn new(cleared: Arc<Cleared>, groups: Vec<EncodedQueries>) -> Self {
         let left = groups.iter().map(EncodedQueries::count).sum();
-        Self { cleared, left, groups: groups.into_iter(), query: pb::Query::default(), next: None }
+        Self { cleared, left, groups: groups.into_iter(), query: pb::Query::default(), last: None }
     }
 
     pub fn left(&self) -> usize {
@@ -70,15 +70,16 @@ impl Queries {
     }
 
     /// After an error the stream must end.
-    pub fn next(&mut self) -> Result<Option<Query>, Status> {
-        if self.next.is_none() && self.left > 0 {
-            self.next = Some(Query { among: Arc::new(self.decode()?), at: 0 });
+    pub fn next(&mut self) -> Result<Option<&Query>, Status> {
+        if self.left == 0 {
+            return Ok(None);
         }
-        let Some(query) = self.next.take() else { return Ok(None) };
-        let (among, at) = (&query.among, query.at + 1);
-        self.next = (at < among.tags.len()).then(|| Query { among: among.clone(), at });
+        match &mut self.last {
+            Some(last) if last.at + 1 < last.among.tags.len() => last.at += 1,
+            _ => self.last = Some(Query { among: Arc::new(self.decode()?), at: 0 }),
+        }
         self.left -= 1;
-        Ok(Some(query))
+        Ok(self.last.as_ref())
     }
 
     fn decode(&mut self) -> Result<Decoded, Status> {

@@ -170,7 +170,7 @@ fn answer_at_hand(mut queries: Queries) -> Option<()> {
     while let Some(query) = queries.next().ok()? {
         let read = || found(query.store().read_at_hand(query.reads())).transpose();
         let answer = query.malformed().map(Err).or_else(read)?;
-        answers.push((query, answer));
+        answers.push((query.clone(), answer));
     }
     answers.into_iter().for_each(|(query, answer)| outgoing.add(&query, answer, false));
     outgoing.send_all();

@@ -16,6 +16,12 @@ pub(super) const SHARE_QUERIES: usize = 128;
 /// So it is once a thread that should have come for them is this late.
 const LATE: Duration = Duration::from_millis(1);
 
+/// A suspended read can hold about a megabyte, so there is one for each so much of the budget.
+const MEMORY_PER_READ: u64 = 8 << 20;
+/// But a node may have this many, and a thread has no more than that.
+const LEAST_SUSPENDED: usize = 32;
+const MOST_SUSPENDED: usize = 128;
+
 pub(super) struct ReadThreads {
     inbox: Arc<Inbox>,
     count: usize,
@@ -42,14 +48,15 @@ impl ReadThreads {
     /// Half the cores. The rest are for commits.
     pub fn start(memory: u64, cold_reads: &Counter) -> Self {
         let count = thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, 16);
-        let inbox = Arc::<Inbox>::default();
+        let suspended = ((memory / MEMORY_PER_READ) as usize).max(LEAST_SUSPENDED);
+        let (inbox, suspended) = (Arc::<Inbox>::default(), (suspended / count).min(MOST_SUSPENDED));
         for _ in 0..count {
             let (inbox, runtime, cold_reads) =
                 (inbox.clone(), Handle::current(), cold_reads.clone());
             let answer = move || {
                 let _runtime = runtime.enter();
                 never_preempt();
-                Answerer::new(inbox, memory / count as u64, cold_reads).run();
+                Answerer::new(inbox, suspended, cold_reads).run();
             };
             let thread = thread::Builder::new().name("read".into());
             thread.spawn(answer).expect("the system refuses to start threads");

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use futures_util::FutureExt;
 use shardroot_store::{Bytes, Memory, Read, Reads};
-use shardroot_wire::read_stream::{put_failure, put_response, response_len, start_reply};
+use shardroot_wire::read_stream::{
+    put_failure, put_response, put_value_reply, response_len, start_reply,
+};
 use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
 
@@ -117,19 +119,26 @@ impl Outgoing {
         self.send_if_full(at);
     }
 
-    /// Answers `query` with a copy of an earlier response, if there is one.
-    pub fn repeat(&mut self, query: &Query) -> bool {
-        let [Read::Scan(_)] = query.reads() else { return false };
-        let at = self.place(query.cleared());
+    /// Answers `query` with a mere copy, if it can: of a recent value, or of an earlier response.
+    pub fn copy(&mut self, query: &Query) -> bool {
+        let [read] = query.reads() else { return false };
+        let (at, tag) = (self.place(query.cleared()), query.tag());
         let Message { framed, scans, .. } = &mut self.messages[at];
-        let mut recent = scans.iter().rev().take(RECENT_SCANS);
-        let Some((_, response)) = recent.find(|(earlier, _)| earlier.asks_as(query)) else {
-            return false;
+        let out = framed.buffer();
+        let is_copied = if let Read::Get { .. } = read {
+            let put =
+                |head, value: &[u8], version| put_value_reply(out, tag, &head, value, version);
+            query.store().peek(read, put)
+        } else {
+            let mut recent = scans.iter().rev().take(RECENT_SCANS);
+            let repeat = |(_, response): &(_, Range<usize>)| {
+                start_reply(out, tag, response.len());
+                out.extend_from_within(response.clone());
+            };
+            recent.find(|(earlier, _)| earlier.asks_as(query)).map(repeat).is_some()
         };
-        start_reply(framed.buffer(), query.tag(), response.len());
-        framed.buffer().extend_from_within(response.clone());
         self.send_if_full(at);
-        true
+        is_copied
     }
 
     fn send_if_full(&mut self, at: usize) {

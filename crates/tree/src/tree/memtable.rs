@@ -180,7 +180,7 @@ pub(super) fn indexed<'a>(
 }
 
 /// The lock is handed on between slices, so that an append never waits for more than one.
-fn ready<'a>(
+pub(super) fn ready<'a>(
     memtable: &'a RwLock<Memtable>,
     forest: &Forest,
     (shard, access): (ShardId, Access),

@@ -18,6 +18,7 @@ mod latest;
 mod loading;
 mod log;
 mod log_cursor;
+mod logged;
 mod memtable;
 mod merge;
 mod merged;

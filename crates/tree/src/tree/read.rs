@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 
+use super::logged::Logged;
 use super::memtable::{Memtable, indexed};
 use super::prefetch::prefetched_tables;
 use super::{Forest, Run, TableSet};
-use crate::table::{Moment, Reader, Record, Sought, Step, key_hash};
+use crate::table::{Moment, Reader, Sought, Step, key_hash};
 use crate::{Seq, Versioned};
 
 /// A get prefetches for this many runs at a time.
@@ -38,21 +39,15 @@ impl View<'_> {
         at: Seq,
         runs: &[Run],
     ) -> Step<Option<(Versioned, Option<Seq>)>> {
-        let (hash, mut below) = (key_hash(key), Moment::default());
-        let memtable = self.listed(at)?;
-        if let Some(index) = memtable.index() {
-            let log = &memtable.log;
-            below = Moment::of(index.floors.below(key, at));
-            if let Some(place) = index.find(log, key, hash, at) {
-                let (moment, Record { seq: version, value }) = log.record(place);
-                let is_live = moment >= below && !index.deletes.hides(key, moment, at);
-                let value = value.filter(|_| is_live);
-                return Ok(
-                    value.map(|it| (Versioned { value: log.keep(place, it), version }, None))
-                );
+        let (hash, memtable) = (key_hash(key), self.listed(at)?);
+        let mut below = match memtable.look_up(key, hash, at) {
+            Logged::Live(place, value, version) => {
+                let value = memtable.log.keep(place, value);
+                return Ok(Some((Versioned { value, version }, None)));
             }
-            below = below.max(index.deletes.below(key, at));
-        }
+            Logged::Deleted => return Ok(None),
+            Logged::Older(below) => below,
+        };
         drop(memtable);
 
         below = below.max(Moment::of(self.tables.expiry.below(key)));

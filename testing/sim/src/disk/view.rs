@@ -117,6 +117,11 @@ impl Disk for View {
         self.open(path, Mode::Read).ok()
     }
 
+    /// None is left for the kernel's cache, so rings read as they do in a very large store.
+    fn memory(&self) -> u64 {
+        0
+    }
+
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         self.call(CallKind::CreateDir, path, |disk| disk.volume().create_dir(path))
     }
