@@ -6,6 +6,7 @@ pub mod allocator;
 pub mod args;
 mod commands;
 mod config;
+mod groups;
 pub mod json;
 mod local_cluster;
 mod logging;

@@ -6,8 +6,10 @@ use anyhow::Result;
 use futures_util::future::{BoxFuture, ready};
 use futures_util::{FutureExt, TryFutureExt};
 use parking_lot::{Condvar, Mutex};
-use shardroot_client::{Client, Error};
-use shardroot_store::{Answer, Cause, Commit, CommitError, Outcome, Read, Reads, Store, Stream};
+use shardroot_client::{Client, Error, GroupReader};
+use shardroot_store::{
+    Answer, Cause, Commit, CommitError, Group, Outcome, Read, Reads, Store, Stream,
+};
 use tokio::sync::oneshot;
 
 use crate::args::{Create, Place, StoreArgs, Target};
@@ -31,8 +33,12 @@ pub struct WriterArgs {
 #[derive(Clone)]
 pub enum Writer {
     Store(Store, Arc<Streams>),
-    Client { client: Client, shards: u32 },
+    Client { client: Client, shards: u32, group: Option<InGroup> },
 }
+
+/// The group that a writer's reads are of, and the partition that answered the last.
+#[derive(Clone)]
+pub struct InGroup(GroupReader, Arc<Mutex<Option<u32>>>);
 
 /// A store's streams, one after another.
 ///
@@ -78,6 +84,15 @@ impl Streams {
 impl WriterArgs {
     /// Runs `work` with the store open or the cluster reached. The store closes cleanly either way.
     pub fn with<T>(&self, work: impl FnOnce(&Writer) -> Result<T>) -> Result<T> {
+        self.with_groups(false, work)
+    }
+
+    /// The same for work that `is_for_groups`, and so needs no one partition.
+    pub fn with_groups<T>(
+        &self,
+        is_for_groups: bool,
+        work: impl FnOnce(&Writer) -> Result<T>,
+    ) -> Result<T> {
         match self.target.place() {
             Place::Dir(dir) => {
                 let store = self.store.open(dir, self.create)?;
@@ -87,11 +102,18 @@ impl WriterArgs {
             }
             Place::Remote(remote) => {
                 let client = runtime::block_on(remote.connect())?;
-                let shards = runtime::block_on(client.shards())?;
+                let is_pool = || {
+                    remote.partition.is_none()
+                        && runtime::block_on(client.is_given_a_pool()).unwrap_or(false)
+                };
+                let shards = match is_for_groups || is_pool() {
+                    true => u32::MAX,
+                    false => runtime::block_on(client.shards())?,
+                };
                 // A command would rather wait for a slow partition than be refused.
                 runtime::block_on(client.ready());
                 let _entered = runtime::get().enter();
-                work(&Writer::Client { client, shards })
+                work(&Writer::Client { client, shards, group: None })
             }
         }
     }
@@ -117,10 +139,34 @@ impl Writer {
         }
     }
 
+    /// As [`commit`](Self::commit), with the partition that answered if it is a group's.
+    pub fn commit_located(&self, commit: Commit) -> BoxFuture<'static, (Outcome, Option<u32>)> {
+        let (Self::Client { client, .. }, Some(_)) = (self, &commit.group) else {
+            return self.commit(commit).map(|outcome| (outcome, None)).boxed();
+        };
+        let (done, outcome) = oneshot::channel();
+        client.submit_located(commit, |outcome, partition| drop(done.send((outcome, partition))));
+        outcome.map(|outcome| outcome.expect("a client answers every commit")).boxed()
+    }
+
+    /// One whose reads are of `group`. A directory has none.
+    pub fn reading(&self, group: Group) -> Option<Self> {
+        let Self::Client { client, shards, .. } = self.clone() else { return None };
+        let group = Some(InGroup(client.group(group), Arc::default()));
+        Some(Self::Client { client, shards, group })
+    }
+
+    /// The partition that has answered its group's last [`submit_read`](Self::submit_read).
+    pub fn partition(&self) -> Option<u32> {
+        let Self::Client { group: Some(InGroup(_, partition)), .. } = self else { return None };
+        *partition.lock()
+    }
+
     /// Reads at one root.
     pub fn read(&self, reads: Vec<Read>) -> BoxFuture<'static, Result<Reads, Failure>> {
         match self {
             Self::Store(store, _) => ready(store.read(&reads).map_err(failure)).boxed(),
+            Self::Client { group: Some(group), .. } => group.0.read(reads).map_err(failure).boxed(),
             Self::Client { client, .. } => client.read(reads).map_err(failure).boxed(),
         }
     }
@@ -133,6 +179,13 @@ impl Writer {
     ) {
         match self {
             Self::Store(store, _) => done(store.read(&reads).map_err(failure)),
+            Self::Client { group: Some(group), .. } => {
+                let InGroup(reader, answered) = group.clone();
+                reader.submit_read(reads, move |found, partition| {
+                    *answered.lock() = partition;
+                    done(found.map_err(failure));
+                });
+            }
             Self::Client { client, .. } => {
                 client.submit_read(reads, |it| done(it.map_err(failure)))
             }
@@ -142,8 +195,13 @@ impl Writer {
     /// One read. A scan runs to its limit, even if that is more than fits in one reply.
     pub fn answer(&self, read: Read) -> BoxFuture<'static, Result<Answer, Failure>> {
         match (self.clone(), read) {
-            (Self::Client { client, .. }, Read::Scan(scan)) => {
-                let page = runtime::get().spawn(async move { client.scan(scan).await });
+            (Self::Client { client, group, .. }, Read::Scan(scan)) => {
+                let page = runtime::get().spawn(async move {
+                    match group {
+                        Some(InGroup(reader, _)) => reader.scan(scan).await,
+                        None => client.scan(scan).await,
+                    }
+                });
                 page.map(|page| {
                     page.expect("scans do not panic").map(Answer::Page).map_err(failure)
                 })

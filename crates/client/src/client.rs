@@ -9,15 +9,16 @@ use shardroot_wire::Malformed;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::commits::{Commits, Unsaved};
+use crate::commits::Commits;
 use crate::fleet::Fleet;
+use crate::groups::Routing;
 use crate::lane::Lane;
 use crate::readers::Readers;
 use crate::route::{Failure, Node, Route};
 use crate::search::Want;
 use crate::{
-    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Outcome, Page, Read, Reads, Result,
-    Scan, ShardId, Versioned,
+    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Group, Outcome, Page, Read, Reads,
+    Result, Scan, ShardId, Versioned,
 };
 
 /// The size of the pages that a long scan is fetched in.
@@ -30,6 +31,7 @@ pub struct Client {
     sessions: Sessions,
     /// Whether the caller named the partition. If not, it is 0.
     pub(crate) is_named: bool,
+    pub(crate) routing: Arc<Routing>,
 }
 
 /// By partition.
@@ -68,7 +70,8 @@ impl Client {
 
     /// A client of another partition, with the same connections and map.
     pub fn partition(&self, partition: u32) -> Self {
-        Self::open(self.route().fleet.clone(), self.sessions.clone(), Some(partition))
+        let client = Self::open(self.route().fleet.clone(), self.sessions.clone(), Some(partition));
+        Self { routing: self.routing.clone(), ..client }
     }
 
     /// A client of the same partition, with its own connections and its own order of commits.
@@ -83,6 +86,9 @@ impl Client {
     ///
     /// It ends as unknown only when time runs out. To be able to ask again after that, or after
     /// this process has died, give the commit an identity.
+    ///
+    /// A commit [of a group](Commit::in_group) goes to whichever partition has that, and follows it
+    /// when it moves. It keeps its order only with that group's commits.
     pub fn commit(&self, commit: Commit) -> impl Future<Output = Outcome> + Send + use<> {
         let (done, outcome) = oneshot::channel();
         self.submit(commit, move |outcome| drop(done.send(outcome)));
@@ -93,8 +99,7 @@ impl Client {
     /// Like [`commit`](Self::commit), with a callback. It must be quick, and must not block.
     /// If it panics, other requests go on.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        let done = |outcome: Result<_, Unsaved>| done(outcome.map_err(|it| it.error));
-        self.commits().submit(commit, self.is_named, None, contained(done));
+        self.submit_located(commit, |outcome, _| done(outcome));
     }
 
     /// Waits until the queue has room for a commit. A full queue turns commits away as overloaded.
@@ -103,6 +108,7 @@ impl Client {
     /// this is a bulk loader, and keeps all of [`Config::queue_bytes`] from then on. Its requests run
     /// out of time only when its queue has not moved for all of [`Config::timeout`].
     pub async fn ready(&self) {
+        self.routing.note_loader();
         self.commits().ready().await;
     }
 
@@ -116,7 +122,17 @@ impl Client {
 
     /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
     pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        self.session.readers.submit(reads, self.is_named, contained(done));
+        self.session.readers.submit(reads, None, self.is_named, contained(done));
+    }
+
+    /// The same for a `group` that is thought to be in this partition.
+    pub(crate) fn submit_read_of(
+        &self,
+        group: Group,
+        reads: Vec<Read>,
+        done: impl FnOnce(Result<Reads>) + Send + 'static,
+    ) {
+        self.session.readers.submit(reads, Some(group), true, done);
     }
 
     /// Reads one key.
@@ -129,24 +145,8 @@ impl Client {
 
     /// Reads a range up to the scan's limits. Past 1 MiB it takes several requests, each at the
     /// latest root; [`read`](Self::read) and [`dump`](Self::dump) stay at one.
-    pub async fn scan(&self, mut rest: Scan) -> Result<Page> {
-        let mut entries = Vec::new();
-        loop {
-            let next = Scan { max_bytes: rest.max_bytes.min(PAGE_BYTES), ..rest.clone() };
-            let Some(Answer::Page(page)) = self.read(vec![Read::Scan(next)]).await?.answers.pop()
-            else {
-                return Err(Malformed("a scan needs a page").into());
-            };
-            let bytes = page.entries.iter().map(|item| item.key.len() + item.value.len()).sum();
-            let full = page.entries.len() >= rest.limit || bytes > rest.max_bytes;
-            rest.limit = rest.limit.saturating_sub(page.entries.len());
-            rest.max_bytes = rest.max_bytes.saturating_sub(bytes);
-            entries.extend(page.entries);
-            match page.cursor {
-                Some(cursor) if !full => rest = rest.resume(cursor),
-                cursor => return Ok(Page { entries, cursor }),
-            }
-        }
+    pub async fn scan(&self, scan: Scan) -> Result<Page> {
+        scan_in_pages(scan, |reads| self.read(reads)).await
     }
 
     pub(crate) fn route(&self) -> &Arc<Route> {
@@ -165,6 +165,10 @@ impl Client {
         self.session.commits.get_or_init(|| Lane::start(self.route(), Want::LEADER, Commits::new()))
     }
 
+    pub(crate) fn without_routing(&self) -> Self {
+        Self { routing: Arc::default(), ..self.clone() }
+    }
+
     fn open(fleet: Arc<Fleet>, sessions: Sessions, named: Option<u32>) -> Self {
         let partition = named.unwrap_or(0);
         let new = || {
@@ -173,7 +177,29 @@ impl Client {
             Arc::new(Session { route, commits: OnceLock::new(), readers })
         };
         let session = sessions.lock().entry(partition).or_insert_with(new).clone();
-        Self { session, sessions, is_named: named.is_some() }
+        Self { session, sessions, is_named: named.is_some(), routing: Arc::default() }
+    }
+}
+
+pub(crate) async fn scan_in_pages<F: Future<Output = Result<Reads>>>(
+    mut rest: Scan,
+    read: impl Fn(Vec<Read>) -> F,
+) -> Result<Page> {
+    let mut entries = Vec::new();
+    loop {
+        let next = Scan { max_bytes: rest.max_bytes.min(PAGE_BYTES), ..rest.clone() };
+        let Some(Answer::Page(page)) = read(vec![Read::Scan(next)]).await?.answers.pop() else {
+            return Err(Malformed("a scan needs a page").into());
+        };
+        let bytes = page.entries.iter().map(|item| item.key.len() + item.value.len()).sum();
+        let full = page.entries.len() >= rest.limit || bytes > rest.max_bytes;
+        rest.limit = rest.limit.saturating_sub(page.entries.len());
+        rest.max_bytes = rest.max_bytes.saturating_sub(bytes);
+        entries.extend(page.entries);
+        match page.cursor {
+            Some(cursor) if !full => rest = rest.resume(cursor),
+            cursor => return Ok(Page { entries, cursor }),
+        }
     }
 }
 

@@ -112,7 +112,7 @@ impl Hosted {
         let (client, host) = self.0.get();
         let caller = Caller::new(&host.departures);
         let done = contained(|outcome: Result<_, Unsaved>| done(outcome.map_err(Fault::from)));
-        client.commits().submit(commit, client.is_named, Some(caller.clone()), done);
+        client.send(commit, Some(caller.clone()), |outcome, _| done(outcome));
         Pending(Unforked::new(Cancel::Commit(caller)))
     }
 

@@ -19,6 +19,7 @@ mod compact;
 mod error;
 mod feed_lines;
 mod fleet;
+mod groups;
 mod history;
 pub mod hosted;
 mod inspect;
@@ -35,16 +36,17 @@ mod window;
 
 use std::time::Duration;
 
-pub use shardroot_types::Proof;
+pub use shardroot_groups::Position;
 pub use shardroot_types::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
     Outcome, Page, Read, Reads, Receipt, Retention, Root, Scan, Seq, ShardId, Versioned,
 };
-pub use shardroot_types::{Change, Cursor, Selection};
+pub use shardroot_types::{Change, Cursor, Group, Proof, Selection};
 pub use shardroot_wire::{Tls, TlsFiles, pb};
 
 pub use client::Client;
 pub use error::{Error, Result};
+pub use groups::{GroupDump, GroupReader, LaneEntries, Location};
 pub use history::Watch;
 pub use inspect::{Dump, Leader, NodeStatus, PartitionStatus};
 

@@ -17,7 +17,7 @@ use crate::lane::{Lane, TICK, Traffic};
 use crate::readers::Readers;
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
-use crate::{Error, Read, Reads, Result};
+use crate::{Error, Group, Read, Reads, Result};
 
 /// Roughly what a query and each of its reads hold besides keys.
 const OVERHEAD: usize = 100;
@@ -37,6 +37,7 @@ pub(crate) struct Queries {
 
 pub(crate) struct Request {
     reads: Vec<pb::Read>,
+    group: Option<Box<pb::Group>>,
     done: Done,
     queued: Instant,
     /// Whether its wait counts toward its replica's speed.
@@ -61,7 +62,14 @@ impl Request {
             }
         });
         let (reads, queued) = (self.reads.clone(), Instant::now());
-        Request { reads, done, queued, is_timed: self.is_timed, is_hedge: true }
+        Request {
+            reads,
+            group: self.group.clone(),
+            done,
+            queued,
+            is_timed: self.is_timed,
+            is_hedge: true,
+        }
     }
 }
 
@@ -79,6 +87,7 @@ impl Lane<Queries> {
     pub fn query(
         &self,
         reads: Vec<Read>,
+        group: Option<Group>,
         is_timed: bool,
         is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
@@ -88,7 +97,12 @@ impl Lane<Queries> {
             Err(error) => return done(Err(error)),
         };
         let (reads, done, queued) = (repeated(reads), Box::new(done), Instant::now());
-        self.push(Request { reads, done, queued, is_timed, is_hedge: false }, cost, is_named);
+        let group = group.map(|group| Box::new(group.into()));
+        self.push(
+            Request { reads, group, done, queued, is_timed, is_hedge: false },
+            cost,
+            is_named,
+        );
     }
 
     /// What `reads` cost the queue, if it can take them.
@@ -162,7 +176,11 @@ impl Traffic for Queries {
 
     fn add(&mut self, window: &mut Window<Request>, batch: &mut pb::ReadBatch) {
         if let Some((_, tag, request)) = window.advance() {
-            batch.queries.push(pb::Query { tag, reads: request.reads.clone(), group: None });
+            batch.queries.push(pb::Query {
+                tag,
+                reads: request.reads.clone(),
+                group: request.group.as_deref().cloned(),
+            });
         }
     }
 

@@ -10,10 +10,27 @@
 //! 5. The catalogue lists a store before it gets a copy, and until it has dropped or cancelled it.
 //! 6. A copy from an earlier epoch of its store does nothing until it is reconciled.
 
+mod ages;
+mod catalogue;
+mod edits;
+pub mod fleet;
+#[cfg(feature = "host")]
+mod host;
+mod keeper;
 pub mod keys;
+mod mover;
+mod opening;
 mod positions;
+mod reconcile;
 pub mod records;
 mod request;
 
+pub use ages::Ages;
+pub use catalogue::{Catalogue, Listing};
+pub use fleet::{CATALOGUE, Fault, Fleet, Pool, Result};
+#[cfg(feature = "host")]
+pub use host::Host;
+pub use keeper::Patience;
 pub use positions::{Position, Positions};
+pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};

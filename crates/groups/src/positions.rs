@@ -33,10 +33,22 @@ impl Positions {
         Self::from_iter(Some(0..END))
     }
 
-    /// The `index`th of `count` equal shares of them.
-    pub fn share(index: usize, count: usize) -> Self {
-        let edge = |index: usize| (u128::from(END) * index as u128 / count as u128) as u64;
-        Self::from_iter(Some(edge(index)..edge(index + 1)))
+    /// The same in `count` equal shares, or fewer if it has too few.
+    pub fn split(&self, count: u32) -> Vec<Self> {
+        let total: u64 = self.intervals().map(|it| it.end - it.start).sum();
+        // The position that has `rank` others below it.
+        let at = |mut rank: u64| {
+            let within = |it: Range<u64>| {
+                let found = Some(it.start + rank).filter(|position| it.contains(position));
+                rank = rank.saturating_sub(it.end - it.start);
+                found
+            };
+            self.intervals().find_map(within).unwrap_or(END)
+        };
+        let edge =
+            |index: u32| at((u128::from(total) * u128::from(index) / u128::from(count)) as u64);
+        let share = |index| self.common(&Self::from_iter(Some(edge(index)..edge(index + 1))));
+        (0..count).map(share).filter(|share| !share.is_empty()).collect()
     }
 
     /// Its intervals, in order. No two touch.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_types::{DEEDS_SHARD, Error, Item, Origin, Result, Scan, Seq};
 
 use crate::keys::Copy;
-use crate::{Positions, Seat};
+use crate::{Fault, Positions, Seat};
 
 /// The first byte of every record.
 const FORMAT: u8 = 1;
@@ -107,6 +107,63 @@ pub struct Hold {
     pub positions: Positions,
 }
 
+/// How a move stands at its target.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It has an incoming part.
+    Copying(Progress),
+    /// That has become a deed.
+    Taken(Taken),
+    /// It never will, for this reason.
+    Cancelled(String),
+}
+
+/// How far a mover has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// What it is doing.
+    pub pass: Pass,
+    /// What its pages have had.
+    pub bytes: u64,
+    /// The source's changes up to this one are applied, and so many `ops` of the next. 0 at first.
+    pub(crate) feed: Seq,
+    pub(crate) ops: usize,
+    /// The copy's clients are handed over as of this.
+    pub(crate) clients: Seq,
+    /// The latest root that was read at the source.
+    pub(crate) read: Seq,
+}
+
+/// What a mover is doing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pass {
+    /// It copies pages.
+    Copy(Place),
+    /// It compares them.
+    Check(Place),
+    /// It follows the feed, up to the seal.
+    #[default]
+    Follow,
+}
+
+/// Where a pass goes on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// Among those of the source's copy, from 0.
+    pub shard: u32,
+    pub(crate) key: Bytes,
+}
+
+/// What is known of a move that succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    /// What its pages had.
+    pub bytes: u64,
+    /// Its tenure, and the time from the seal to the take if one mover did both. They are added just
+    /// after the take. Until then the tenure is this record's version.
+    pub report: Option<(Seq, Option<Duration>)>,
+}
+
 /// A record, and the `seq` that wrote it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Saved<T> {
@@ -142,6 +199,12 @@ impl Default for Pace {
     }
 }
 
+impl Stage {
+    pub(crate) fn key(id: u64) -> Bytes {
+        format!("m/{id:016x}").into()
+    }
+}
+
 impl Part {
     /// Its key.
     pub fn key(&self) -> Bytes {
@@ -173,18 +236,15 @@ impl Survey {
 
     /// From the `entries` that this gave at `seq`.
     pub fn new(site: Site, seq: Seq, entries: &[Item]) -> Result<Self> {
-        fn one<T: DeserializeOwned>(entries: &[Item], key: &str) -> Result<Option<Saved<T>>> {
-            entries.iter().find(|item| item.key == key).map(saved).transpose()
-        }
         let parts = entries.iter().filter(|item| item.key.starts_with(PARTS.as_bytes()));
         Ok(Self {
             site,
             seq,
-            parts: parts.map(saved).collect::<Result<_>>()?,
-            hold: one(entries, HOLD)?,
-            census: one(entries, CENSUS)?,
-            copies: one(entries, COPIES)?,
-            founders: one(entries, FOUNDERS)?,
+            parts: parts.map(|item| saved(&item.value, item.version)).collect::<Result<_>>()?,
+            hold: find(entries, HOLD)?,
+            census: find(entries, CENSUS)?,
+            copies: find(entries, COPIES)?,
+            founders: find(entries, FOUNDERS)?,
         })
     }
 
@@ -202,10 +262,47 @@ impl Survey {
     pub fn deeds(&self) -> impl Iterator<Item = &Saved<Part>> {
         self.parts.iter().filter(|part| self.serves(&part.value))
     }
+
+    /// The part that is moving here, and its move. A store takes one at a time.
+    pub fn incoming(&self) -> Option<(&Saved<Part>, &Move)> {
+        self.parts.iter().find_map(|part| match &part.value.state {
+            State::Incoming(booked) => Some((part, booked)),
+            _ => None,
+        })
+    }
+
+    /// The positions of its hold and of its stale parts. While there are any, it is *held*.
+    pub fn unsettled(&self) -> Positions {
+        let stale = self.parts.iter().map(|it| &it.value).filter(|part| self.is_stale(part));
+        let held = self.hold.as_ref().map(|hold| &hold.value.positions);
+        stale.map(|part| &part.positions).chain(held).collect()
+    }
+
+    /// Fails while it is held.
+    pub(crate) fn check_settled(&self) -> Result<(), Fault> {
+        if self.unsettled().is_empty() {
+            return Ok(());
+        }
+        Err(Fault::Unavailable(format!(
+            "partition {} waits to be reconciled: see `cluster reconcile`",
+            self.site.partition
+        )))
+    }
 }
 
-pub(crate) fn saved<T: DeserializeOwned>(item: &Item) -> Result<Saved<T>> {
-    Ok(Saved { value: decode(&item.value)?, version: item.version })
+/// The key of the [`Ages`](crate::Ages) that came with `copy`.
+pub fn ages_key(copy: Copy) -> Bytes {
+    format!("a/{:x}", copy.number).into()
+}
+
+/// The record in `value`, which has `version`.
+pub fn saved<T: DeserializeOwned>(value: &[u8], version: Seq) -> Result<Saved<T>> {
+    Ok(Saved { value: decode(value)?, version })
+}
+
+pub(crate) fn find<T: DeserializeOwned>(entries: &[Item], key: &str) -> Result<Option<Saved<T>>> {
+    let found = entries.iter().find(|item| item.key == key);
+    found.map(|item| saved(&item.value, item.version)).transpose()
 }
 
 /// A record as it is stored.

@@ -43,7 +43,8 @@ pub fn run(
     let now = SystemTime::now();
     let delay = control.start_at.and_then(|at| at.duration_since(now).ok()).unwrap_or_default();
     let (start, warmup) = (Instant::now() + delay, control.warmup);
-    let course = Course { start, warmup, numbered: target.numbers_commits(), stop: &control.stop };
+    let (numbered, is_one_store) = (target.numbers_commits(), target.is_one_store());
+    let course = Course { start, warmup, numbered, is_one_store, stop: &control.stop };
     let (timed_from, timed_from_wall) = (start + warmup, now + delay + warmup);
 
     let mut total = Tally::default();

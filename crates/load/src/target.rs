@@ -20,6 +20,11 @@ pub trait Target: Sync {
         true
     }
 
+    /// Whether all of its commits are in one order. Otherwise receipts are not compared.
+    fn is_one_store(&self) -> bool {
+        true
+    }
+
     /// Whether its data is kept by other processes.
     fn has_servers(&self) -> bool {
         false

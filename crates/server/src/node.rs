@@ -12,7 +12,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use crate::service::Service;
-use crate::{Backups, Replica, Scrub, monitor, net};
+use crate::{Backups, Replica, Scrub, monitor, net, pool};
 
 /// How long a stopping node waits for the commits that it has taken.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -125,9 +125,13 @@ impl Listener {
             connections.clone(),
         ));
         tokio::spawn(cut.clone().run_until_cancelled_owned(self.scrub.run(service.clone())));
+        let is_backed_up = self.backups.is_some();
         if let Some(backups) = self.backups {
             backups.start(service.clone(), cut.clone());
         }
+        tokio::spawn(
+            cut.clone().run_until_cancelled_owned(pool::keep(service.clone(), is_backed_up)),
+        );
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());
             tokio::spawn(cut.clone().run_until_cancelled_owned(monitor));

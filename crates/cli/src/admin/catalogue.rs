@@ -13,7 +13,7 @@ use super::judges::Judges;
 use super::topology::{Machine, Topology};
 
 /// Unless its first node was started with `--shards`.
-const SHARDS: Shards = Shards { asked: None, usual: Some(16) };
+const SHARDS: Shards = Shards { asked: None, usual: Some(16), are_pooled: false };
 
 /// Checks, before anything is created, that any nodes which `topology` has for a catalogue are ready.
 pub async fn check(

@@ -249,6 +249,8 @@ pub struct Shards {
     pub asked: Option<u32>,
     /// What the cluster's other partitions have.
     pub usual: Option<u32>,
+    /// They are for groups.
+    pub are_pooled: bool,
 }
 
 /// Creates each listed partition from what its founder said that it holds, waits until all its
@@ -274,7 +276,8 @@ pub async fn create(
             let expected =
                 Some(Expected { seed: founder.seed, usual_shards: shards.usual, lost_epoch });
             let map = Some(map.clone());
-            let request = CreateRequest { map, partition, shards: shards.asked, expected };
+            let (shards, pooled) = (shards.asked, shards.are_pooled);
+            let request = CreateRequest { map, partition, shards, expected, pooled };
             create_one(fleet, &founder.addr, request, patience)
         });
         let placements = creations.buffer_unordered(64).inspect(|_| bar.inc(1));

@@ -150,6 +150,11 @@ impl Fleet {
         }
     }
 
+    /// A connection for the calls of another service.
+    pub fn channel(&self, addr: &str) -> Result<Channel> {
+        Ok(dial(addr, self.tls.as_ref())?)
+    }
+
     pub async fn describe(&self, addr: &str, within: Duration) -> Result<Description, Status> {
         let request = DescribeRequest { with_map: false };
         self.call(addr, within, |mut node| async move { node.describe(request).await }).await

@@ -69,10 +69,17 @@ pub async fn init_as(
     if earlier.is_some_and(|earlier| earlier != map) {
         fleet.spread(&map).await;
     }
-    let shards = Shards { asked: topology.shards, usual: nodes.iter().find_map(create::shards_of) };
+    let shards = Shards {
+        asked: topology.shards,
+        usual: nodes.iter().find_map(create::shards_of),
+        are_pooled: topology.groups,
+    };
     create::create(fleet, &mut map, &founders, shards, overrides.renumber, patience).await?;
     if !topology.catalogue.is_empty() {
         catalogue::add(fleet, &mut map, &topology.catalogue, false, patience).await?;
+    }
+    if topology.groups {
+        super::pool::found(fleet, &map, patience).await?;
     }
     Ok(map)
 }

@@ -9,6 +9,7 @@ pub mod health;
 pub mod init;
 pub mod judges;
 pub mod number;
+pub mod pool;
 pub mod restore;
 pub mod seeding;
 mod silence;

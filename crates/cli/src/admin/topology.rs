@@ -20,6 +20,8 @@ pub struct Topology {
     pub listed: usize,
     /// The catalogue's nodes, or none.
     pub catalogue: Vec<Machine>,
+    /// The partitions are to hold groups.
+    pub groups: bool,
 }
 
 /// One node of a topology.
@@ -117,7 +119,7 @@ impl Topology {
             return Err((line(file.zones.span()), "the zones have no nodes".into()));
         }
         let (cluster, shards) = (file.cluster.into_inner(), file.shards.map(Spanned::into_inner));
-        Ok(Self { cluster, shards, partitions, listed, catalogue })
+        Ok(Self { cluster, shards, partitions, listed, catalogue, groups: false })
     }
 }
 

@@ -11,6 +11,7 @@ use shardroot_store::observer::{Cursor, Observer, Selection, give_way};
 use shardroot_store::{Bytes, Item, Seq, ShardId};
 
 use crate::args::{Place, Remote, Target};
+use crate::groups::{self, GroupArgs};
 use crate::json::{DumpSource, Field, HeadLine, key_mark};
 use crate::output::{Output, ReaderGone};
 use crate::{progress, runtime};
@@ -21,7 +22,7 @@ const PART_BYTES: u64 = 1 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     /// Only these shards
-    #[arg(long, value_name = "N", value_delimiter = ',')]
+    #[arg(long, value_name = "N", value_delimiter = ',', conflicts_with = "group")]
     shard: Vec<ShardId>,
     /// Only keys that begin with this; it may be given more than once
     #[arg(long)]
@@ -35,10 +36,12 @@ pub struct Args {
     #[arg(long)]
     allow_stale: bool,
     /// Give in the first line the `cursor` from which `watch` goes on, and each key's `version`
-    #[arg(long)]
+    #[arg(long, conflicts_with = "group")]
     cursor: bool,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    tenant: GroupArgs,
 }
 
 #[derive(Serialize)]
@@ -117,6 +120,11 @@ impl Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     match args.target.place() {
+        Place::Remote(remote) if let Some(mut group) = args.tenant.group() => {
+            group.lanes.extend(args.tenant.lane());
+            let selection = (&args.selection().prefixes[..], args.ages);
+            end(runtime::block_on(groups::dump::print(remote, group, selection, out)), out)
+        }
         Place::Dir(dir) => dump_dir(dir, &args, out),
         Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),
     }

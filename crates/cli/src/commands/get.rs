@@ -6,9 +6,10 @@ use std::os::unix::ffi::OsStringExt;
 use anyhow::Result;
 use serde::Serialize;
 use shardroot_store::observer::Observer;
-use shardroot_store::{Answer, Bytes, Read, Scan, ShardId};
+use shardroot_store::{Answer, Bytes, Group, Read, Scan, ShardId};
 
 use crate::args::{Place, Target};
+use crate::groups::GroupArgs;
 use crate::json::{AnswerLine, HeadLine};
 use crate::output::Output;
 use crate::runtime;
@@ -16,19 +17,21 @@ use crate::runtime;
 #[derive(clap::Args)]
 pub struct GetArgs {
     /// The key's shard
-    #[arg(long, value_name = "N")]
-    shard: ShardId,
+    #[arg(long, value_name = "N", required_unless_present = "group", conflicts_with = "group")]
+    shard: Option<ShardId>,
     /// The key
     key: OsString,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    tenant: GroupArgs,
 }
 
 #[derive(clap::Args)]
 pub struct ScanArgs {
     /// The shard to scan
-    #[arg(long, value_name = "N")]
-    shard: ShardId,
+    #[arg(long, value_name = "N", required_unless_present = "group", conflicts_with = "group")]
+    shard: Option<ShardId>,
     /// Only keys that begin with this
     #[arg(long, conflicts_with_all = ["start", "end"])]
     prefix: Option<OsString>,
@@ -49,6 +52,8 @@ pub struct ScanArgs {
     cursor: Option<OsString>,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    tenant: GroupArgs,
 }
 
 #[derive(Serialize)]
@@ -60,27 +65,30 @@ struct Line<'a> {
 }
 
 pub fn get(args: GetArgs, out: Output) -> Result<()> {
-    print(&args.target, Read::Get { shard: args.shard, key: bytes(args.key) }, out)
+    let (group, shard) = args.tenant.or_shard(args.shard);
+    print(&args.target, group, Read::Get { shard, key: bytes(args.key) }, out)
 }
 
 pub fn scan(args: ScanArgs, out: Output) -> Result<()> {
+    let (group, shard) = args.tenant.or_shard(args.shard);
     let range = match args.prefix {
-        Some(prefix) => Scan::prefix(args.shard, bytes(prefix)),
+        Some(prefix) => Scan::prefix(shard, bytes(prefix)),
         None => {
             let (start, end) = (bytes(args.start.unwrap_or_default()), args.end.map(bytes));
-            Scan { start, end, ..Scan::all(args.shard) }
+            Scan { start, end, ..Scan::all(shard) }
         }
     };
     let scan = Scan { reverse: args.reverse, limit: args.limit, ..range };
     let scan = args.cursor.map(bytes).into_iter().fold(scan, Scan::resume);
-    print(&args.target, Read::Scan(scan), out)
+    print(&args.target, group, Read::Scan(scan), out)
 }
 
 fn bytes(argument: OsString) -> Bytes {
     argument.into_vec().into()
 }
 
-fn print(target: &Target, read: Read, out: Output) -> Result<()> {
+fn print(target: &Target, group: Option<Group>, read: Read, out: Output) -> Result<()> {
+    let mut partition = target.partition();
     let (head, answers): (_, Vec<Answer>) = match target.place() {
         Place::Dir(dir) => {
             let observed = Observer::open(dir)?.read(&[read])?;
@@ -88,9 +96,18 @@ fn print(target: &Target, read: Read, out: Output) -> Result<()> {
         }
         Place::Remote(remote) => {
             let client = runtime::block_on(remote.connect())?;
-            let reads = runtime::block_on(client.read(vec![read]))?;
+            let reads = match group {
+                Some(group) => {
+                    let (done, found) = tokio::sync::oneshot::channel();
+                    client.group(group).submit_read(vec![read], |it, at| drop(done.send((it, at))));
+                    let reads;
+                    (reads, partition) = runtime::block_on(found)?;
+                    reads?
+                }
+                None => runtime::block_on(client.read(vec![read]))?,
+            };
             (HeadLine::new(reads.head), reads.answers)
         }
     };
-    out.in_partition(target.partition()).line(&Line { head, answer: AnswerLine(&answers[0]) })
+    out.in_partition(partition).line(&Line { head, answer: AnswerLine(&answers[0]) })
 }

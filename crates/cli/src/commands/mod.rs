@@ -14,6 +14,7 @@ mod load;
 mod observe;
 mod prove;
 mod put;
+mod ranges;
 mod restore;
 mod retention;
 mod salvage;
@@ -55,6 +56,10 @@ pub enum Command {
     Dump(dump::Args),
     /// Save what `dump` printed, from standard input, with its ages
     Load(load::Args),
+    /// Show which partition serves a group
+    Locate(ranges::LocateArgs),
+    /// List the ranges of groups that each partition holds
+    Ranges(ranges::RangesArgs),
     /// Show the root, and how each node is doing
     Status(status::Args),
     /// Name the callers, groups and shards that take the most commits, reads and bytes now
@@ -107,6 +112,8 @@ impl Command {
             Self::Scan(args) => get::scan(args, out),
             Self::Dump(args) => dump::run(args, out),
             Self::Load(args) => load::run(args, out),
+            Self::Locate(args) => ranges::locate(args, out),
+            Self::Ranges(args) => ranges::ranges(args, out),
             Self::Retention(command) => retention::run(command, out),
             Self::Compact(args) => compact::run(args, out),
             Self::Status(args) => status::run(args, out),

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStringExt;
 use anyhow::{Context, Result};
 use shardroot_store::{Bytes, Commit, Expect, Seq, ShardId, limits};
 
+use crate::groups::GroupArgs;
 use crate::json::{Failure, ResultLine};
 use crate::output::Output;
 use crate::runtime;
@@ -27,8 +28,8 @@ pub struct PutArgs {
 #[derive(clap::Args)]
 pub struct Change {
     /// The key's shard
-    #[arg(long, value_name = "N")]
-    shard: ShardId,
+    #[arg(long, value_name = "N", required_unless_present = "group", conflicts_with = "group")]
+    shard: Option<ShardId>,
     /// The key
     key: OsString,
     /// Only if this `seq` last wrote the key
@@ -36,17 +37,19 @@ pub struct Change {
     if_version: Option<Seq>,
     #[command(flatten)]
     writer: WriterArgs,
+    #[command(flatten)]
+    tenant: GroupArgs,
 }
 
 pub fn put(args: PutArgs, out: Output) -> Result<()> {
     let value = args.value.map_or_else(read_value, |value| Ok(value.into_vec()))?;
-    let (shard, key) = (args.change.shard, args.change.key());
+    let (shard, key) = (args.change.shard(), args.change.key());
     let put = Commit::new().put(shard, key.clone(), value);
     args.change.save(if args.if_absent { put.when(shard, key, Expect::Absent) } else { put }, out)
 }
 
 pub fn delete(change: Change, out: Output) -> Result<()> {
-    change.save(Commit::new().delete(change.shard, change.key()), out)
+    change.save(Commit::new().delete(change.shard(), change.key()), out)
 }
 
 fn read_value() -> Result<Vec<u8>> {
@@ -57,23 +60,27 @@ fn read_value() -> Result<Vec<u8>> {
 }
 
 impl Change {
+    fn shard(&self) -> ShardId {
+        self.tenant.or_shard(self.shard).1
+    }
+
     fn key(&self) -> Bytes {
         self.key.clone().into_vec().into()
     }
 
     fn save(&self, mut commit: Commit, out: Output) -> Result<()> {
         if let Some(version) = self.if_version {
-            commit = commit.when(self.shard, self.key(), Expect::Version(version));
+            commit = commit.when(self.shard(), self.key(), Expect::Version(version));
         }
-        let out = out.in_partition(self.writer.target.partition());
-        self.writer.with(|writer| match runtime::block_on(writer.commit(commit)) {
-            Ok(receipt) => out.line(&ResultLine::Saved(receipt)),
-            Err(error) => {
-                let failure = Failure::from(error);
-                if out.is_json() {
-                    out.line(&failure)?;
-                }
-                Err(failure.into())
+        commit.group = self.tenant.or_shard(self.shard).0.map(Box::new);
+        let named = self.writer.target.partition().filter(|_| commit.group.is_none());
+        self.writer.with_groups(commit.group.is_some(), |writer| {
+            let (outcome, found) = runtime::block_on(writer.commit_located(commit));
+            let out = out.in_partition(found.or(named));
+            match outcome.map_err(Failure::from) {
+                Ok(receipt) => out.line(&ResultLine::Saved(receipt)),
+                Err(failure) if out.is_json() => out.line(&failure).and(Err(failure.into())),
+                Err(failure) => Err(failure.into()),
             }
         })
     }

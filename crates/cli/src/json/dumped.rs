@@ -8,6 +8,10 @@ use shardroot_store::{Bytes, ShardId};
 
 use super::request::{Spelled, in_plain_words};
 
+/// What `load` says of a dump that has ended early.
+pub const CUT_SHORT: &str = "the dump lacks its last line, so the load is incomplete: make the dump \
+    again. To load only some of its lines, leave out the first too";
+
 /// One line of a dump.
 pub struct DumpLine {
     /// The first line has none.
@@ -73,11 +77,18 @@ struct FirstLine {
     reason: IgnoredAny,
     cursor: IgnoredAny,
     last: IgnoredAny,
+    #[serde(alias = "group_base64")]
+    group: IgnoredAny,
     store: Option<String>,
     shards: Option<u32>,
     partition: Option<u32>,
     clock: String,
     ends_at: Option<String>,
+}
+
+/// Whether a line with a root is a dump's. The results of `scan`, `get` and `status` have one too.
+pub fn is_first_of_a_dump(text: &[u8]) -> bool {
+    serde_json::from_slice::<FirstLine>(text).is_ok()
 }
 
 /// Stands for a key. It is a hash, so that a search for the key finds only its own line.

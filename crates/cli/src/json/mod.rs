@@ -5,7 +5,8 @@ mod input;
 mod request;
 mod result;
 
-pub use dumped::{DumpLine, DumpSource, Dumped, key_mark};
+pub use dumped::{CUT_SHORT, DumpLine, DumpSource, Dumped, is_first_of_a_dump, key_mark};
 pub use input::{Input, Mistake};
 pub use request::{Asked, Line};
+pub(crate) use request::{Spelled, in_plain_words};
 pub use result::{AnswerLine, Failure, Field, HeadLine, ItemLine, ResultLine};

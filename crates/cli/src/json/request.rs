@@ -6,7 +6,7 @@ use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Deserializer};
 use serde_path_to_error::Segment;
 use shardroot_store::{
-    Bytes, Commit, CommitError, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId,
+    Bytes, Commit, CommitError, Condition, Expect, Group, Identity, Op, Read, Scan, Seq, ShardId,
 };
 
 use crate::args::Span;
@@ -36,6 +36,10 @@ pub enum Asked {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a request")]
 struct RawLine {
+    #[serde(default, deserialize_with = "not_null")]
+    group: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    group_base64: Option<String>,
     ops: Option<Vec<RawOp>>,
     #[serde(rename = "if", default, deserialize_with = "not_null")]
     conditions: Option<Vec<RawCondition>>,
@@ -65,7 +69,12 @@ enum Kind {
 #[serde(deny_unknown_fields, expecting = "an operation")]
 struct RawOp {
     op: Kind,
-    shard: ShardId,
+    #[serde(default, deserialize_with = "not_null")]
+    shard: Option<ShardId>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane_base64: Option<String>,
     key: Option<String>,
     key_base64: Option<String>,
     value: Option<String>,
@@ -95,7 +104,12 @@ struct RawOp {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a condition")]
 struct RawCondition {
-    shard: ShardId,
+    #[serde(default, deserialize_with = "not_null")]
+    shard: Option<ShardId>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane_base64: Option<String>,
     key: Option<String>,
     key_base64: Option<String>,
     absent: Option<bool>,
@@ -126,7 +140,12 @@ enum RawRead {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a get: `shard` and `key`")]
 struct RawGet {
-    shard: ShardId,
+    #[serde(default, deserialize_with = "not_null")]
+    shard: Option<ShardId>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane_base64: Option<String>,
     key: Option<String>,
     key_base64: Option<String>,
 }
@@ -134,7 +153,12 @@ struct RawGet {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a scan")]
 struct RawScan {
-    shard: ShardId,
+    #[serde(default, deserialize_with = "not_null")]
+    shard: Option<ShardId>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    lane_base64: Option<String>,
     start: Option<String>,
     start_base64: Option<String>,
     end: Option<String>,
@@ -150,11 +174,23 @@ struct RawScan {
 }
 
 /// A field that holds bytes, as text or as base64.
-pub(super) struct Spelled(&'static str, Option<Bytes>);
+pub(crate) struct Spelled(&'static str, Option<Bytes>);
 
 impl Line {
-    /// Parses one line. The error names the cause.
+    /// Parses one line that names no group. The error names the cause.
     pub fn parse(text: &[u8]) -> Result<Self> {
+        match Self::parse_in(text, None, None)? {
+            (line, None) => Ok(line),
+            _ => Err("only `apply` takes a `group`".into()),
+        }
+    }
+
+    /// Parses any line, and gives its group too. `group` and `lane` stand in for those that it lacks.
+    pub fn parse_in(
+        text: &[u8],
+        group: Option<Group>,
+        lane: Option<Bytes>,
+    ) -> Result<(Self, Option<Group>)> {
         let text = str::from_utf8(text).map_err(|error| {
             let column = error.valid_up_to() + 1;
             format!("not UTF-8 at column {column}: save the file as UTF-8, or use `value_base64`")
@@ -162,8 +198,39 @@ impl Line {
         if !text.trim_start().starts_with('{') {
             return Err("not a request: each line must be one whole JSON object".into());
         }
-        let raw: RawLine = serde_json::from_str(text).map_err(|error| explain(text, &error))?;
-        Ok(Self { at_us: raw.at_us, asked: raw.asked()? })
+        let mut raw: RawLine = serde_json::from_str(text).map_err(|error| explain(text, &error))?;
+        let named = Spelled::new("group", raw.group.take(), raw.group_base64.take())?.1;
+        let mut places = Places { group: named.map(Group::new).or(group), lane };
+        let line = Self { at_us: raw.at_us, asked: raw.asked(&mut places)? };
+        places.group.iter().try_for_each(Group::check)?;
+        Ok((line, places.group))
+    }
+}
+
+/// A line's group, and the lane of its parts that name none.
+struct Places {
+    group: Option<Group>,
+    lane: Option<Bytes>,
+}
+
+impl Places {
+    /// A part's shard, or in a group the number of its lane.
+    fn number(
+        &mut self,
+        shard: Option<ShardId>,
+        lane: Option<String>,
+        lane_base64: Option<String>,
+    ) -> Result<ShardId> {
+        match (&mut self.group, shard, Spelled::new("lane", lane, lane_base64)?.1) {
+            (Some(group), None, lane) => {
+                Ok(group.lane(lane.or(self.lane.clone()).unwrap_or_default()))
+            }
+            (Some(_), Some(_), _) => {
+                Err("a group has no `shard`: give a `lane`, or neither".into())
+            }
+            (None, _, Some(_)) => Err("a `lane` needs a `group`".into()),
+            (None, shard, None) => shard.ok_or_else(|| "missing field `shard`".into()),
+        }
     }
 }
 
@@ -180,7 +247,7 @@ impl Asked {
 }
 
 impl RawLine {
-    fn asked(self) -> Result<Asked> {
+    fn asked(self, places: &mut Places) -> Result<Asked> {
         let is_commit = self.ops.is_some()
             || self.conditions.is_some()
             || self.id.is_some()
@@ -188,19 +255,17 @@ impl RawLine {
         match (is_commit, self.get, self.scan, self.reads) {
             (true, None, None, None) => Ok(Asked::Commit(Commit {
                 id: self.id.map(RawId::identity).transpose()?,
-                conditions: each("if", self.conditions.unwrap_or_default(), RawCondition::build)?,
-                ops: each(
-                    "ops",
-                    self.ops.ok_or("a commit needs `ops`, even if empty")?,
-                    RawOp::build,
-                )?,
+                conditions: each("if", self.conditions.unwrap_or_default(), |it| it.build(places))?,
+                ops: each("ops", self.ops.ok_or("a commit needs `ops`, even if empty")?, |it| {
+                    it.build(places)
+                })?,
                 skip_unchanged: self.skip_unchanged.unwrap_or(false),
                 group: None,
             })),
-            (false, Some(get), None, None) => RawRead::Get(get).build().map(Asked::Read),
-            (false, None, Some(scan), None) => RawRead::Scan(scan).build().map(Asked::Read),
+            (false, Some(get), None, None) => RawRead::Get(get).build(places).map(Asked::Read),
+            (false, None, Some(scan), None) => RawRead::Scan(scan).build(places).map(Asked::Read),
             (false, None, None, Some(reads)) => {
-                each("reads", reads, RawRead::build).map(Asked::Reads)
+                each("reads", reads, |it| it.build(places)).map(Asked::Reads)
             }
             _ => {
                 Err("a request is exactly one of a commit (`ops`), `get`, `scan` and `reads`"
@@ -226,7 +291,7 @@ fn explain(text: &str, error: &serde_json::Error) -> String {
 }
 
 /// The parser's message, without its jargon, or the line number that it counts from this line.
-pub(super) fn in_plain_words(error: &serde_json::Error) -> String {
+pub(crate) fn in_plain_words(error: &serde_json::Error) -> String {
     [
         (" at line 1 column ", " at column "),
         ("trailing characters", "more after the request, where LF or CRLF should end the line,"),
@@ -253,7 +318,7 @@ fn not_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     T::deserialize(field).map(Some)
 }
 
-fn each<R, T>(list: &str, raw: Vec<R>, build: impl Fn(R) -> Result<T>) -> Result<Vec<T>> {
+fn each<R, T>(list: &str, raw: Vec<R>, mut build: impl FnMut(R) -> Result<T>) -> Result<Vec<T>> {
     let mut built = Vec::with_capacity(raw.len());
     for (index, item) in raw.into_iter().enumerate() {
         built.push(build(item).map_err(|cause| format!("{list}[{index}]: {cause}"))?);
@@ -262,8 +327,8 @@ fn each<R, T>(list: &str, raw: Vec<R>, build: impl Fn(R) -> Result<T>) -> Result
 }
 
 impl RawOp {
-    fn build(mut self) -> Result<Op> {
-        let shard = self.shard;
+    fn build(mut self, places: &mut Places) -> Result<Op> {
+        let shard = places.number(self.shard, self.lane, self.lane_base64)?;
         let mut key = Spelled::new("key", self.key, self.key_base64)?;
         let mut value = Spelled::new("value", self.value, self.value_base64)?;
         let mut start = Spelled::new("start", self.start, self.start_base64)?;
@@ -292,7 +357,7 @@ impl RawOp {
                 let before_seq = self.before_seq.take().ok_or("missing field `before_seq`")?;
                 Op::Expire { shard, pattern: keys.take()?, before_seq }
             }
-            Kind::SetRetention | Kind::Backdate if shard != 0 => {
+            Kind::SetRetention | Kind::Backdate if shard != 0 && places.group.is_none() => {
                 return Err("this operation is logged in shard 0, so give that as `shard`".into());
             }
             Kind::Backdate => Op::Backdate {
@@ -325,7 +390,8 @@ impl RawOp {
 }
 
 impl RawCondition {
-    fn build(self) -> Result<Condition> {
+    fn build(self, places: &mut Places) -> Result<Condition> {
+        let shard = places.number(self.shard, self.lane, self.lane_base64)?;
         let key = Spelled::new("key", self.key, self.key_base64)?.take()?;
         let value = Spelled::new("value", self.value, self.value_base64)?.1;
         let expect = match (self.absent, self.version, value) {
@@ -337,7 +403,7 @@ impl RawCondition {
                 return Err("a condition has exactly one of `absent`, `version` and `value`".into());
             }
         };
-        Ok(Condition { shard: self.shard, key, expect })
+        Ok(Condition { shard, key, expect })
     }
 }
 
@@ -351,26 +417,27 @@ impl RawId {
 }
 
 impl RawRead {
-    fn build(self) -> Result<Read> {
+    fn build(self, places: &mut Places) -> Result<Read> {
         match self {
             Self::Get(get) => {
                 let key = Spelled::new("key", get.key, get.key_base64)?.take()?;
-                Ok(Read::Get { shard: get.shard, key })
+                Ok(Read::Get { shard: places.number(get.shard, get.lane, get.lane_base64)?, key })
             }
-            Self::Scan(scan) => scan.build().map(Read::Scan),
+            Self::Scan(scan) => scan.build(places).map(Read::Scan),
         }
     }
 }
 
 impl RawScan {
-    fn build(self) -> Result<Scan> {
+    fn build(self, places: &mut Places) -> Result<Scan> {
+        let shard = places.number(self.shard, self.lane, self.lane_base64)?;
         let start = Spelled::new("start", self.start, self.start_base64)?.1;
         let end = Spelled::new("end", self.end, self.end_base64)?.1;
         let range = match (Spelled::new("prefix", self.prefix, self.prefix_base64)?.1, start, end) {
             (None, start, end) => {
-                Scan { start: start.unwrap_or_default(), end, ..Scan::all(self.shard) }
+                Scan { start: start.unwrap_or_default(), end, ..Scan::all(shard) }
             }
-            (Some(prefix), None, None) => Scan::prefix(self.shard, prefix),
+            (Some(prefix), None, None) => Scan::prefix(shard, prefix),
             _ => return Err("a scan has `prefix`, or `start` and `end`, but not both".into()),
         };
         let (reverse, limit) = (self.reverse.unwrap_or(false), self.limit.unwrap_or(usize::MAX));

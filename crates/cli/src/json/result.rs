@@ -26,6 +26,10 @@ pub enum Field<'a> {
     Keys(&'a [u8]),
     /// `cursor`
     Cursor(&'a [u8]),
+    /// `group`
+    Group(&'a [u8]),
+    /// `lane`
+    Lane(&'a [u8]),
 }
 
 /// `seq` and `root`, and for an observer `stale` and its `reason`.
@@ -87,6 +91,8 @@ impl Field<'_> {
             Field::Last(bytes) => ("last", "last_base64", bytes),
             Field::Keys(bytes) => ("keys", "keys_base64", bytes),
             Field::Cursor(bytes) => ("cursor", "cursor_base64", bytes),
+            Field::Group(bytes) => ("group", "group_base64", bytes),
+            Field::Lane(bytes) => ("lane", "lane_base64", bytes),
         };
         match str::from_utf8(bytes) {
             Ok(text) => map.serialize_entry(name, text),

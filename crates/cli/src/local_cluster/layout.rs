@@ -25,6 +25,8 @@ pub struct Layout {
     pub partitions: Vec<Vec<String>>,
     #[serde(default)]
     pub catalogue: Vec<String>,
+    #[serde(default)]
+    pub groups: bool,
     /// Whether the stores were made. From then on an empty directory is a lost disk.
     pub created: bool,
 }
@@ -43,6 +45,9 @@ pub struct Shape {
     // Turn it on to test faults: journal/catalogue.md.
     #[arg(long)]
     catalogue: bool,
+    /// Make the partitions a pool that holds groups, with a catalogue
+    #[arg(long)]
+    groups: bool,
 }
 
 fn replicas(text: &str) -> Result<usize, &'static str> {
@@ -72,18 +77,24 @@ impl Layout {
                 dir.display()
             );
         }
-        ensure!(
-            !shape.catalogue || !layout.catalogue.is_empty(),
-            "the cluster in {} was made without --catalogue: leave that out, or use another --dir",
-            dir.display()
-        );
+        for (flag, wanted, has) in [
+            ("catalogue", shape.catalogue, !layout.catalogue.is_empty()),
+            ("groups", shape.groups, layout.groups),
+        ] {
+            ensure!(
+                has || !wanted,
+                "the cluster in {} was made without --{flag}: leave that out, or use another --dir",
+                dir.display()
+            );
+        }
         Ok(layout)
     }
 
     fn create(dir: &Path, shape: Shape, shards: Option<u32>) -> Result<Self> {
+        ensure!(!shape.groups || shards != Some(1), "--groups needs at least 2 shards");
         let replicas = shape.replicas.unwrap_or(DEFAULT_REPLICAS);
         let copies = usize::from(shape.partitions.unwrap_or(1)) * replicas;
-        let count = copies + if shape.catalogue { DEFAULT_REPLICAS } else { 0 };
+        let count = copies + if shape.catalogue || shape.groups { DEFAULT_REPLICAS } else { 0 };
         let mut ports: Vec<_> = PORTS.collect();
         ports.shuffle(&mut rand::rng());
         let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok();
@@ -95,6 +106,7 @@ impl Layout {
             shards: shards.unwrap_or(Options::DEFAULT_SHARDS),
             catalogue: addrs[copies..].to_vec(),
             partitions: addrs[..copies].chunks(replicas).map(<[_]>::to_vec).collect(),
+            groups: shape.groups,
             created: false,
         };
         layout.save(dir).map(|()| layout)
@@ -112,6 +124,7 @@ impl Layout {
             cluster: self.name.clone(),
             shards: Some(self.shards),
             partitions: self.partitions.iter().map(partition).collect(),
+            groups: self.groups,
             listed: self.partitions.len(),
             catalogue: partition(&self.catalogue),
         }

@@ -18,10 +18,10 @@ pub struct Output {
 }
 
 #[derive(Serialize)]
-struct InPartition<'a, T> {
+pub(crate) struct InPartition<'a, T> {
     #[serde(flatten)]
-    result: &'a T,
-    partition: u32,
+    pub result: &'a T,
+    pub partition: u32,
 }
 
 /// Prints many lines with few system calls. Flush it before waiting for anything, and at the end.

@@ -22,7 +22,7 @@ impl From<Client> for Remote {
 }
 
 /// For what a run can do without, so that a dead node does not cost a whole timeout for each.
-fn briefly<T>(call: impl Future<Output = T>) -> Option<T> {
+pub(crate) fn briefly<T>(call: impl Future<Output = T>) -> Option<T> {
     runtime::block_on(async { tokio::time::timeout(Duration::from_secs(5), call).await.ok() })
 }
 

@@ -8,6 +8,7 @@ mod bench;
 mod certs;
 mod erasure;
 mod fleet;
+mod groups;
 mod local_cluster;
 mod logs;
 mod manual;

@@ -55,6 +55,8 @@ pub struct Cluster {
     pub process: Running,
     /// Its nodes, as it printed them.
     pub nodes: Vec<Value>,
+    /// The same for its catalogue.
+    pub catalogue: Vec<Value>,
     /// Every node's address, for `--addr`.
     pub addr: String,
 }
@@ -246,9 +248,11 @@ impl Cluster {
     pub fn start(dir: impl AsRef<Path>, partitions: u32, replicas: u32, flags: &[&str]) -> Self {
         let size = [format!("--partitions={partitions}"), format!("--replicas={replicas}")];
         let process = shardroot(["cluster", "up"]).dir(dir).args(size).args(flags).spawn();
-        let nodes = process.line()["nodes"].as_array().unwrap().clone();
+        let line = process.line();
+        let [nodes, catalogue] =
+            ["nodes", "catalogue"].map(|it| line[it].as_array().cloned().unwrap_or_default());
         let addrs: Vec<_> = nodes.iter().map(|node| node["addr"].as_str().unwrap()).collect();
-        Self { process, addr: addrs.join(","), nodes }
+        Self { process, addr: addrs.join(","), nodes, catalogue }
     }
 
     /// Runs a command against this cluster.

@@ -31,7 +31,7 @@ impl Service {
     async fn found(
         shared: Arc<Shared>,
         seat: Seat,
-        pb::CreateRequest { map, shards, expected, .. }: pb::CreateRequest,
+        pb::CreateRequest { map, shards, expected, pooled, .. }: pb::CreateRequest,
     ) -> Result<(), Status> {
         let (shared, map) = (&shared, map.unwrap_or_default());
         let (env, own) = (shared.env.clone(), &shared.options);
@@ -45,7 +45,9 @@ impl Service {
         let prepare = async |seat: &mut Seat| {
             // A store gets its identity here and nowhere else, so a lost one is never made again.
             let recreated = seat.generation > 0;
-            let found = blocking(move || founding::first_store(&env, options, expected, recreated));
+            let found = blocking(move || {
+                founding::first_store(&env, options, expected, (recreated, pooled))
+            });
             seat::found_on(shared, seat, found.await.map_err(status_of)?).await?;
             shared.absorb_map(map).await.map(drop)
         };

@@ -109,12 +109,15 @@ pub(super) fn first_store(
     env: &Env,
     mut options: Options,
     expected: Option<Expected>,
-    recreated: bool,
+    (recreated, pooled): (bool, bool),
 ) -> Result<(Info, u64)> {
     if let Some(Expected { seed, usual_shards, .. }) = expected {
         let found = find(env)?.map(|found| found.seed);
         check(seed, found)?;
         options.shards = options.shards.or(usual_shards.filter(|_| found.is_none()));
+    }
+    if pooled {
+        options.identity = pooled_identity(env, &options)?;
     }
     let open_and_close = || {
         let store = Store::open_in(env.clone(), options.clone())?;
@@ -128,6 +131,22 @@ pub(super) fn first_store(
         None => return Ok((came, came.epoch)),
     }
     Ok((open_and_close()?, left.unwrap_or(came.epoch)))
+}
+
+/// That of a new store for groups. A store that is there must hold groups already.
+fn pooled_identity(env: &Env, options: &Options) -> Result<Option<Info>> {
+    let shards = options.shards.unwrap_or(Options::DEFAULT_SHARDS);
+    let why = match Snapshot::durable(env.clone(), Default::default()) {
+        Ok(found) if found.info().is_pooled() => return Ok(None),
+        Ok(_) => "it holds a plain store, which cannot take groups: empty its directory",
+        Err(Error::NoStore(_)) if shards < 2 => "groups need a store of at least 2 shards",
+        Err(Error::NoStore(_)) => {
+            let id = u128::from((env.random)()) << 64 | u128::from((env.random)());
+            return Ok(Some(Info { id, epoch: 1, shards }.pooled()));
+        }
+        Err(error) => return Err(error),
+    };
+    Err(Error::Invalid(why.into()))
 }
 
 /// The directory may have changed since the command looked at it. An earlier try that failed later

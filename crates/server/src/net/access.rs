@@ -45,6 +45,8 @@ impl Access {
                 "/Get" | "/Scan" | "/Read" | "/ReadStream" | "/Dump" | "/Watch" | "/Prove"
                 | "/SeqAt" | "/ListRetention" | "/Locate" | "/Map" | "/Status",
             ) => Access::Read,
+            ("/shardroot.v1.Groups", "/Routes" | "/Ranges" | "/Dump") => Access::Read,
+            ("/shardroot.v1.Pool", _) => Access::Peer,
             (
                 "/grpc.health.v1.Health"
                 | "/grpc.reflection.v1.ServerReflection"

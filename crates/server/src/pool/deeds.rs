@@ -18,7 +18,7 @@ use tonic::Status;
 
 use crate::service::blocking;
 
-const PLAIN: &str = "this partition is plain, and holds no groups: name a shard, or use a \
+pub(super) const PLAIN: &str = "this partition is plain, and holds no groups: name a shard, or use a \
                      partition that was made with --groups";
 const POOLED: &str = "this partition holds groups, so its shards have no numbers: name a group";
 
@@ -83,7 +83,7 @@ impl Deeds {
         Ok(Some(store.clone().under_deed(deed.clone())))
     }
 
-    fn last(&self, store: &Store) -> Option<Arc<View>> {
+    pub(super) fn last(&self, store: &Store) -> Option<Arc<View>> {
         store.info().is_pooled().then(|| self.0.read().clone().expect("the caller refreshed it"))
     }
 }
@@ -108,7 +108,9 @@ impl View {
         let position = Position::of(&group.name);
         let seat = self.find(group, position).ok_or_else(|| {
             let name = group.name.escape_ascii();
-            Error::Moved(format!("group \"{name}\" is not served here so: find the new route"))
+            Error::Moved(format!(
+                "group \"{name}\" is not here under that tenure: find the new route"
+            ))
         })?;
         Ok((position, seat))
     }

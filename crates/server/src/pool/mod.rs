@@ -1,5 +1,38 @@
 //! A node's part in a pool of partitions that hold groups. `shardroot-groups` has the rules.
+//!
+//! | File | Job |
+//! |---|---|
+//! | `deeds` | Places a group's commits and reads |
+//! | `queries` | Routes, ranges, and a group's dump and ages |
+//! | `links`, `calls` | Carries the rules' calls to other partitions, and answers theirs |
+//! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
+//! | `rpc` | The operator's requests |
 
+mod calls;
 mod deeds;
+mod keeper;
+mod links;
+mod queries;
+mod rpc;
+
+use std::sync::OnceLock;
+use std::time::SystemTime;
+
+use shardroot_groups::Host;
+use tokio::sync::watch;
 
 pub(crate) use deeds::{Deeds, check_plain};
+pub(crate) use keeper::keep;
+pub(crate) use rpc::add_services;
+
+/// What a node's calls and tasks share.
+#[derive(Default)]
+pub(crate) struct Pooling {
+    host: Host,
+    lines: links::Lines,
+    hints: queries::Hints,
+    /// When its schedule of backups had begun, or `None` if it has none.
+    scheduled: OnceLock<Option<SystemTime>>,
+    /// Told when this node has changed a copy's state.
+    news: watch::Sender<()>,
+}

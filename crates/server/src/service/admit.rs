@@ -140,7 +140,7 @@ impl Service {
     }
 
     /// Adds the leader's address to a failure, if another node leads.
-    pub(super) fn redirect(&self, mut status: Status) -> Status {
+    pub(crate) fn redirect(&self, mut status: Status) -> Status {
         let Standing { leader, addr, .. } = self.replica.standing();
         if let Some(Ok(leader)) = leader.filter(|leader| *leader != addr).map(|to| to.parse()) {
             status.metadata_mut().insert(trailers::LEADER, leader);

@@ -65,6 +65,7 @@ pub(crate) struct Service {
     pub top: Top,
     pub shares: Arc<Shares>,
     pub deeds: crate::pool::Deeds,
+    pub pooling: crate::pool::Pooling,
 }
 
 impl Service {
@@ -86,6 +87,7 @@ impl Service {
             top: Top::default(),
             shares: Shares::new(),
             deeds: Default::default(),
+            pooling: Default::default(),
         })
     }
 
@@ -103,6 +105,7 @@ impl Service {
             .add_service(HealthServer::new(health::Health(self.clone())))
             .add_service(reflection().build_v1().expect("the build wrote the descriptors"))
             .add_service(reflection().build_v1alpha().expect("the build wrote the descriptors"));
+        crate::pool::add_services(self, &mut routes);
         self.replica.add_services(&mut routes);
         routes.routes().prepare()
     }
@@ -113,7 +116,7 @@ impl Service {
     }
 
     /// A response stream that `work` fills, until it ends, the caller leaves or the node stops.
-    fn spawn_stream<T, F>(
+    pub fn spawn_stream<T, F>(
         self: &Arc<Self>,
         work: impl FnOnce(Arc<Self>, Sender<T>) -> F,
     ) -> ReceiverStream<Result<T, Status>>

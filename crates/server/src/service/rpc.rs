@@ -86,7 +86,10 @@ impl store_server::Store for Rpc {
     ) -> Result<Response<pb::SeqAtResponse>> {
         let pb::SeqAtRequest { header, time_micros, age_micros, from_history, time_ago_micros } =
             request.into_inner();
-        let header = header.unwrap_or_default();
+        let mut header = header.unwrap_or_default();
+        if let Some(seq) = self.0.seq_of_group(&mut header, age_micros).await? {
+            return Ok(Response::new(pb::SeqAtResponse { seq }));
+        }
         if from_history {
             match self.0.seq_in_history(&header, time_micros).await {
                 // A time that dates went back over has no right answer.

@@ -13,13 +13,14 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::FutureExt;
-use futures_util::future::ready;
-use shardroot_store::Read;
+use futures_util::future::{BoxFuture, ready};
+use shardroot_store::{Group, Outcome, Read};
 use tokio::sync::Semaphore;
 
 use self::unprinted::{Pending, Unprinted, line};
-use crate::json::{Asked, Failure, Input, ResultLine};
-use crate::output::Output;
+use crate::groups::GroupArgs;
+use crate::json::{Asked, Failure, Input, Line, ResultLine};
+use crate::output::{InPartition, Output};
 use crate::runtime;
 use crate::writer::{Writer, WriterArgs};
 
@@ -42,16 +43,22 @@ pub struct Args {
     stop_on_error: bool,
     #[command(flatten)]
     writer: WriterArgs,
+    #[command(flatten)]
+    tenant: GroupArgs,
 }
+
+/// A result, and for a group's the partition that gave it.
+type Located = BoxFuture<'static, (ResultLine, Option<u32>)>;
 
 enum Event {
     /// A request's result, and its share of the window.
-    Started(Pending, u32),
+    Started(Located, u32),
     Ended(Result<()>),
 }
 
 struct Starter {
     writer: Writer,
+    tenant: GroupArgs,
     /// Has `size` permits when nothing is in flight.
     window: Arc<Semaphore>,
     size: u32,
@@ -61,13 +68,14 @@ struct Starter {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    args.writer.with(|writer| {
+    args.writer.with_groups(args.tenant.group().is_some(), |writer| {
         let (events, queue) = channel();
         let size = if args.stop_on_error { 1 } else { args.in_flight };
         let window = Arc::new(Semaphore::new(size as usize));
         let (stop, stopped) = (runtime::stop_signal()?, events.clone());
         let mut starter = Starter {
             writer: writer.clone(),
+            tenant: args.tenant.clone(),
             window: window.clone(),
             size,
             reading: false,
@@ -107,11 +115,14 @@ fn print(queue: Receiver<Event>, window: &Semaphore, stops: bool, out: Output) -
             Event::Started(pending, share) => (pending, share),
             Event::Ended(ended) => break ended,
         };
-        let result = match (&mut pending).now_or_never() {
+        let (result, partition) = match (&mut pending).now_or_never() {
             Some(result) => result,
             None => lines.flush().map(|()| runtime::block_on(pending))?,
         };
-        lines.push(&result)?;
+        match partition {
+            Some(partition) => lines.push(&InPartition { result: &result, partition })?,
+            None => lines.push(&result)?,
+        }
         total += 1;
         if let ResultLine::Failed(failure) = result {
             if stops {
@@ -136,19 +147,19 @@ fn print(queue: Receiver<Event>, window: &Semaphore, stops: bool, out: Output) -
 impl Starter {
     fn start_all(&mut self) -> Result<()> {
         let mut input = Input::new(stdin());
-        while let Some(line) = input.read().context("cannot read standard input")? {
-            let shards = self.writer.shards();
-            let checked = line.and_then(|line| match line.asked.validate(shards) {
-                Ok(()) => Ok(line.asked),
-                Err(cause) => Err(input.mistake(cause)),
+        let (group, lane) = (self.tenant.group(), self.tenant.lane());
+        let parse = |text: &[u8]| Line::parse_in(text, group.clone(), lane.clone());
+        while let Some(line) = input.read_with(parse).context("cannot read standard input")? {
+            let checked = line.and_then(|(Line { asked, .. }, group)| {
+                let shards = if group.is_some() { u32::MAX } else { self.writer.shards() };
+                asked.validate(shards).map_err(|cause| input.mistake(cause))?;
+                Ok((asked, group))
             });
-            let share = self.admit(checked.as_ref().ok())?;
+            let share = self.admit(checked.as_ref().ok().map(|(asked, _)| asked))?;
             let result = match checked {
-                Ok(asked) => self.start(asked),
-                Err(mistake) => {
-                    let failure = Failure { error: "invalid", message: mistake.to_string() };
-                    ready(ResultLine::Failed(failure)).boxed()
-                }
+                Ok((asked, None)) => self.start(&self.writer, asked).map(|it| (it, None)).boxed(),
+                Ok((asked, Some(group))) => self.start_in(group, asked),
+                Err(mistake) => invalid(mistake.to_string()),
             };
             self.events.send(Event::Started(result, share)).ok();
         }
@@ -185,14 +196,33 @@ impl Starter {
         self.unprinted.expected().max(PART_BYTES + asked)
     }
 
-    fn start(&self, asked: Asked) -> Pending {
-        match asked {
-            Asked::Commit(commit) => {
-                let outcome = self.writer.commit(commit);
-                line(async { outcome.await.map(ResultLine::Saved).map_err(Into::into) })
+    fn start_in(&self, group: Group, asked: Asked) -> Located {
+        if let Asked::Commit(commit) = asked {
+            let result =
+                |it: Outcome| it.map_or_else(|it| ResultLine::Failed(it.into()), ResultLine::Saved);
+            let outcome = self.writer.commit_located(commit.in_group(group));
+            return outcome.map(move |(outcome, partition)| (result(outcome), partition)).boxed();
+        }
+        match self.writer.reading(group) {
+            Some(reader) => {
+                self.start(&reader, asked).map(move |it| (it, reader.partition())).boxed()
             }
-            Asked::Read(read) => self.unprinted.answer(&self.writer, read),
-            Asked::Reads(reads) => self.unprinted.read(&self.writer, reads),
+            None => invalid("only a cluster can place a group".into()),
         }
     }
+
+    fn start(&self, writer: &Writer, asked: Asked) -> Pending {
+        match asked {
+            Asked::Commit(commit) => {
+                let outcome = writer.commit(commit);
+                line(async { outcome.await.map(ResultLine::Saved).map_err(Into::into) })
+            }
+            Asked::Read(read) => self.unprinted.answer(writer, read),
+            Asked::Reads(reads) => self.unprinted.read(writer, reads),
+        }
+    }
+}
+
+fn invalid(message: String) -> Located {
+    ready((ResultLine::Failed(Failure { error: "invalid", message }), None)).boxed()
 }

@@ -10,9 +10,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
-use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target};
+use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target, Workload};
 
 use self::trace::Trace;
+use crate::groups::traffic::{self, Tenants};
 use crate::output::Output;
 use crate::remote::{Remote, Roots};
 use crate::writer::{Writer, WriterArgs};
@@ -38,6 +39,9 @@ pub struct Args {
     /// Also print one in N of the roots that were returned: those whose first two bytes N divides
     #[arg(long, value_name = "N", requires = "addr")]
     print_roots: Option<NonZeroU16>,
+    /// Spread the conversations over this many groups of a pool, unevenly
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1 << 24), conflicts_with_all = ["dir", "partition", "trace", "print_roots"])]
+    groups: Option<u32>,
     #[command(flatten)]
     writer: WriterArgs,
     #[command(flatten)]
@@ -58,6 +62,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     if start_at.is_some_and(|at| at < SystemTime::now()) {
         bail!("--start-at has passed; give a later time, such as $(($(date +%s) + 5))");
     }
+    ensure!(
+        args.groups.is_none() || args.load.workload != Workload::Crowd,
+        "this workload's conversations share keys, so they cannot be in different groups"
+    );
     let stop = Arc::new(AtomicBool::new(false));
     let (signal, stopping) = (runtime::stop_signal()?, stop.clone());
     runtime::get().spawn(async move {
@@ -71,8 +79,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     });
 
     let roots = Arc::new(Roots::new(args.print_roots));
-    let report = args.writer.with(|writer| {
+    let report = args.writer.with_groups(args.groups.is_some(), |writer| {
+        let shards = args.groups.map_or(writer.shards(), |_| traffic::LANES);
         let target: Box<dyn Target> = match writer {
+            Writer::Client { client, .. } if let Some(groups) = args.groups => {
+                Box::new(Tenants::new(client.clone(), groups)?)
+            }
             Writer::Store(store, _) => {
                 let readers = if args.load.reads_inline() { 0 } else { READERS };
                 Box::new(Library::new(store.clone(), readers))
@@ -88,8 +100,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let (warmup, stop) = (args.warmup, stop.clone());
         let control = Control { start_at, warmup, stop, each_second: Some(&mut each_second) };
         match trace {
-            Some(trace) => trace.replay(&*target, writer.shards(), control),
-            None => Ok(args.load.run(&*target, writer.shards(), control)),
+            Some(trace) => trace.replay(&*target, shards, control),
+            None => Ok(args.load.run(&*target, shards, control)),
         }
     })?;
 

@@ -10,7 +10,7 @@ use crate::admin::fleet::{Fleet, Patience, Report, Seeds};
 use crate::admin::judges::Judges;
 use crate::admin::seeding::{self, Overrides};
 use crate::admin::topology::{Machine, check_partition, parse_machine};
-use crate::admin::{census, succession};
+use crate::admin::{census, pool, succession};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -26,6 +26,9 @@ pub struct Args {
     /// whatever they saved that the new nodes lack is gone
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(..i64::from(map::CATALOGUE)))]
     recreate: Option<u32>,
+    /// Make it part of the pool that holds groups. Unless it is the first, it starts with none
+    #[arg(long)]
+    groups: bool,
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
@@ -44,10 +47,19 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn add(args: &Args) -> Result<Placement> {
     let (fleet, map) = args.seeds.connect().await?;
     let add = async |judges: &Judges| add_before(judges, fleet.clone(), map.clone(), args).await;
-    match args.recreate {
+    if args.groups {
+        pool::check_catalogue(&map)?;
+    }
+    let placement = match args.recreate {
         Some(number) => Judges::while_recreating(&fleet, &map, (number, &args.nodes), add).await,
         None => add(&Judges::of_numbers(&map)).await,
+    }?;
+    if args.groups && args.recreate.is_none() {
+        let mut map = map.clone();
+        map::merge(&mut map, [placement.clone()]);
+        pool::found(&fleet, &map, args.patience).await?;
     }
+    Ok(placement)
 }
 
 async fn add_before(
@@ -104,7 +116,11 @@ async fn add_before(
     seeding::check_number(number, founder, args.overrides)?;
     seeding::check_store((cluster.nonce, number, recreated), founder, &seats, args.overrides)?;
     let usual = seats.iter().min_by_key(|seat| seat.partition != number).and_then(|it| it.store);
-    let shards = Shards { asked: args.shards, usual: usual.map(|store| store.shards) };
+    let shards = Shards {
+        asked: args.shards,
+        usual: usual.map(|store| store.shards),
+        are_pooled: args.groups,
+    };
 
     map::merge(&mut map, [plan.clone()]);
     // A recreation's plan stops the old nodes, so only a founder that is ready may spread it.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::admin::create;
 use crate::admin::fleet::{Fleet, Patience};
@@ -38,6 +38,9 @@ pub struct Args {
     /// Check the file and print the placement, without calling any node
     #[arg(long)]
     dry_run: bool,
+    /// Make the partitions a pool that holds groups. The topology must have a catalogue
+    #[arg(long)]
+    groups: bool,
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
@@ -47,7 +50,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let topology = Topology::read(&args.topology)?;
+    let topology = Topology { groups: args.groups, ..Topology::read(&args.topology)? };
+    ensure!(
+        !args.groups || !topology.catalogue.is_empty(),
+        "--groups needs a catalogue: add `catalogue = [ADDR, ADDR, ADDR]` to the topology"
+    );
     let map = if args.dry_run {
         with_catalogue(plan(&topology), &topology)
     } else {

@@ -7,6 +7,8 @@ mod confirm;
 mod drain;
 mod force_recover;
 mod init;
+mod move_range;
+mod reconcile;
 mod replace;
 mod restore;
 mod status;
@@ -32,9 +34,13 @@ pub enum Command {
     Replace(replace::Args),
     /// Add a partition on new machines
     AddPartition(add_partition::Args),
+    /// Move a group or a range to another partition, while it is in use
+    Move(move_range::Args),
+    /// Decide which copy of a range serves, after a restore or a forced recovery
+    Reconcile(reconcile::Args),
     /// Give a serving lone node two more copies
     AddReplicas(add_replicas::Args),
-    /// Give the cluster a catalogue of voters
+    /// Give the cluster a catalogue, of voters and of groups
     AddCatalogue(add_catalogue::Args),
     /// Let a doubtful election go on, where there is no catalogue to ask
     Confirm(confirm::Args),
@@ -51,6 +57,8 @@ pub fn run(command: Command, out: Output) -> Result<()> {
         Command::Drain(args) => drain::run(args, out),
         Command::Replace(args) => replace::run(args, out),
         Command::AddPartition(args) => add_partition::run(args, out),
+        Command::Move(args) => move_range::run(args, out),
+        Command::Reconcile(args) => reconcile::run(args, out),
         Command::AddReplicas(args) => add_replicas::run(args, out),
         Command::AddCatalogue(args) => add_catalogue::run(args, out),
         Command::Confirm(args) => confirm::run(args, out),

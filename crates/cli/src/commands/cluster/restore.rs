@@ -106,6 +106,7 @@ fn topology_of(Archive { map, catalogue, .. }: &Archive) -> Result<Topology> {
         Ok(machines)
     };
     Ok(Topology {
+        groups: false,
         cluster: map.cluster.clone().unwrap_or_default().name,
         shards: None,
         partitions: map.placements.iter().map(machines).collect::<Result<_>>()?,

@@ -16,7 +16,8 @@ use serde::Serialize;
 use shardroot_store::{Bytes, Commit, CommitError, Expect, Op, Seq, ShardId};
 
 use self::seal::Seal;
-use crate::json::{DumpLine, DumpSource, Dumped, Failure, Input, key_mark};
+use crate::groups::{self, GroupArgs};
+use crate::json::{CUT_SHORT, DumpLine, DumpSource, Dumped, Failure, Input, key_mark};
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
@@ -31,9 +32,6 @@ const ENTRY_BYTES: usize = 256;
 const READ_KEYS: usize = 1024;
 /// Keys share a commit if their ages agree in this many leading bits, and so within 1/32.
 const AGE_BITS: u32 = 6;
-
-const CUT_SHORT: &str = "the dump lacks its last line, so the load is incomplete: make the dump again. \
-    To load only some of its lines, leave out the first too";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,6 +51,8 @@ pub struct Args {
     other_shards: bool,
     #[command(flatten)]
     writer: WriterArgs,
+    #[command(flatten)]
+    tenant: GroupArgs,
 }
 
 #[derive(Default, Serialize)]
@@ -87,6 +87,10 @@ impl Put<'_> {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    if let Some(group) = args.tenant.group() {
+        let (remote, place) = (&args.writer.target.remote, (group, args.tenant.lane()));
+        return runtime::block_on(groups::load::run(remote, place, args.overwrite, out));
+    }
     let line = args.writer.with(|writer| {
         let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
         let (mut line, mut chunk, mut bytes) = (Line::default(), BTreeMap::new(), 0);

@@ -1,0 +1,123 @@
+//! `shardroot locate` and `shardroot ranges`
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use shardroot_client::{Client, Location};
+use shardroot_store::Group;
+use shardroot_wire::pb::RangeState;
+
+use crate::args::{Place, Target};
+use crate::json::Field;
+use crate::output::Output;
+use crate::runtime;
+
+#[derive(clap::Args)]
+pub struct LocateArgs {
+    /// The group's name
+    #[arg(long, value_name = "G", conflicts_with = "partition")]
+    group: OsString,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct RangesArgs {
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Serialize)]
+struct Located<'a> {
+    #[serde(flatten)]
+    group: Field<'a>,
+    position: String,
+    partition: u32,
+    tenure: u64,
+}
+
+#[derive(Serialize)]
+struct Range<'a> {
+    positions: &'a str,
+    partition: u32,
+    shards: u32,
+    tenure: u64,
+    state: &'static str,
+    bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    to: Option<u32>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    stale: bool,
+}
+
+pub fn locate(args: LocateArgs, out: Output) -> Result<()> {
+    let name = args.group.into_vec();
+    let reader = connect(&args.target)?.group(Group::new(name.clone()));
+    let Location { position, partition, tenure } = runtime::block_on(reader.locate())?;
+    out.line(&Located {
+        group: Field::Group(&name),
+        position: position.to_string(),
+        partition,
+        tenure,
+    })
+}
+
+pub fn ranges(args: RangesArgs, out: Output) -> Result<()> {
+    let client = connect(&args.target)?;
+    runtime::block_on(async {
+        let partitions = match args.target.remote.partition {
+            Some(only) => vec![only],
+            None => client.map().await?.partitions.iter().map(|it| it.id).collect(),
+        };
+        let ask = async |partition| (partition, client.partition(partition).ranges(true).await);
+        let (mut lists, mut failure, mut has_pool) =
+            (stream::iter(partitions).map(ask).buffered(64), None, false);
+        while let Some((partition, list)) = lists.next().await {
+            let Ok(mut list) = list.map_err(|error| failure = failure.take().or(Some(error)))
+            else {
+                continue;
+            };
+            has_pool |= !list.plain;
+            list.ranges.sort_by(|left, right| left.positions.cmp(&right.positions));
+            for range in &list.ranges {
+                let (state, from, to) = match range.state() {
+                    RangeState::Incoming => ("incoming", range.peer, None),
+                    RangeState::Owned => ("owned", None, None),
+                    RangeState::Sealed => ("sealed", None, range.peer),
+                    RangeState::Left => ("left", None, None),
+                };
+                let (positions, shards, tenure) = (&range.positions, range.shards, range.tenure);
+                let (bytes, stale) = (range.bytes, range.stale);
+                out.line(&Range {
+                    positions,
+                    partition,
+                    shards,
+                    tenure,
+                    state,
+                    bytes,
+                    from,
+                    to,
+                    stale,
+                })?;
+            }
+        }
+        failure.map_or(Ok(()), Err)?;
+        ensure!(
+            has_pool,
+            "no groups are held here: they need partitions that were made with --groups"
+        );
+        Ok(())
+    })
+}
+
+fn connect(target: &Target) -> Result<Client> {
+    let Place::Remote(remote) = target.place() else {
+        bail!("a directory cannot be asked about groups yet: give --addr");
+    };
+    runtime::block_on(remote.connect())
+}

@@ -1,0 +1,61 @@
+//! All of a group's keys at one root.
+
+use std::time::Duration;
+
+use shardroot_wire::{parse_head, pb};
+use tonic::Streaming;
+
+use super::{GroupReader, rpc};
+use crate::{Bytes, Error, Head, Item, Result};
+
+/// A group's entries, lane by lane.
+pub struct GroupDump {
+    /// The root.
+    pub head: Head,
+    /// The partition that it is of.
+    pub partition: u32,
+    /// `None` after the last.
+    chunks: Option<Streaming<pb::GroupChunk>>,
+}
+
+/// Some entries of one lane, in order.
+pub struct LaneEntries {
+    /// Its name.
+    pub lane: Bytes,
+    /// Each with its least age.
+    pub entries: Vec<(Item, Duration)>,
+}
+
+impl GroupReader {
+    /// Starts a dump of the lanes that the group lists, or of all if it lists none.
+    pub async fn dump(&self) -> Result<GroupDump> {
+        let open = |node, header, group| async move {
+            let request = pb::GroupDumpRequest { header: Some(header), group: Some(group) };
+            let mut chunks = rpc(&node).dump(request).await?.into_inner();
+            let first = chunks.message().await?.ok_or_else(cut_short)?;
+            Ok((parse_head(first.head.as_ref())?, Some(chunks)))
+        };
+        let ((head, chunks), partition) = self.call(true, open).await?;
+        Ok(GroupDump { head, partition, chunks })
+    }
+}
+
+impl GroupDump {
+    /// The next entries, or `None` once all have been given. After an error, start a new dump.
+    pub async fn next(&mut self) -> Result<Option<LaneEntries>> {
+        let Some(chunks) = &mut self.chunks else { return Ok(None) };
+        let pb::GroupChunk { lane, entries, ages, last, .. } =
+            chunks.message().await?.ok_or_else(cut_short)?;
+        if last {
+            self.chunks = None;
+            return Ok(None);
+        }
+        let entries =
+            entries.into_iter().map(Item::from).zip(ages.into_iter().map(Duration::from_secs));
+        Ok(Some(LaneEntries { lane, entries: entries.collect() }))
+    }
+}
+
+fn cut_short() -> Error {
+    Error::Unavailable("the dump ended early: start it again".into())
+}

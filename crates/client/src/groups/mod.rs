@@ -1,0 +1,200 @@
+//! Requests of groups, which find their own partitions.
+
+mod dump;
+mod router;
+mod routes;
+mod seeker;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use shardroot_groups::Position;
+use shardroot_wire::pb::groups_client::GroupsClient;
+use shardroot_wire::{Malformed, pb};
+use tokio::sync::oneshot;
+use tonic::transport::Channel;
+
+pub use self::dump::{GroupDump, LaneEntries};
+use self::router::{Job, Router};
+use crate::client::{contained, scan_in_pages};
+use crate::commits::{Caller, Unsaved};
+use crate::route::{Failure, Node};
+use crate::{
+    Answer, Bytes, Client, Commit, Error, Group, Outcome, Page, Read, Reads, Receipt, Result, Scan,
+    Seq, ShardId, Versioned,
+};
+
+/// What a client and its siblings share. One that uses no group starts nothing.
+#[derive(Default)]
+pub(crate) struct Routing {
+    router: OnceLock<Arc<Router>>,
+    /// See [`Client::ready`].
+    is_loader: Arc<AtomicBool>,
+}
+
+/// Reads one group, wherever it is. Its shards are the numbers of that group's lanes.
+#[derive(Clone)]
+pub struct GroupReader {
+    router: Arc<Router>,
+    group: Group,
+}
+
+/// Where a group is served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    /// What its name hashes to.
+    pub position: Position,
+    /// Its partition.
+    pub partition: u32,
+    /// Changes when it moves, and when another group leaves its range.
+    pub tenure: Seq,
+}
+
+impl Routing {
+    pub fn note_loader(&self) {
+        self.is_loader.store(true, Relaxed);
+    }
+}
+
+impl Client {
+    /// A reader of `group`. To commit to one, see [`Commit::in_group`].
+    pub fn group(&self, group: Group) -> GroupReader {
+        GroupReader { router: self.router().clone(), group }
+    }
+
+    /// As [`submit`](Self::submit), and says which partition answered a commit of a group.
+    pub fn submit_located(
+        &self,
+        commit: Commit,
+        done: impl FnOnce(Outcome, Option<u32>) + Send + 'static,
+    ) {
+        let done = contained(|(outcome, partition)| done(outcome, partition));
+        self.send(commit, None, |outcome, partition| {
+            done((outcome.map_err(|it| it.error), partition))
+        });
+    }
+
+    /// What this client's partition holds of the pool, with sizes if asked.
+    pub async fn ranges(&self, sizes: bool) -> Result<pb::RangeList> {
+        let route = self.route();
+        let call = |node: Node| async move {
+            let request = pb::RangesRequest { header: route.header(), sizes };
+            let list = rpc(&node).ranges(request).await?.into_inner();
+            // So no leader that has yet to see these tenures judges a commit under them.
+            route.seen.saw(list.seq);
+            Ok(list)
+        };
+        self.retry(route.reader(0), call).await
+    }
+
+    /// Whether the first of the given addresses that answers is a node of a pooled partition.
+    pub async fn is_given_a_pool(&self) -> Result<bool> {
+        let fleet = &self.route().fleet;
+        let info = fleet.locate(&fleet.any_seed().await?).await?;
+        let id = u128::from_str_radix(&info.store_id, 16).unwrap_or(0);
+        Ok(shardroot_types::Info { id, ..<_>::default() }.is_pooled())
+    }
+
+    /// Queues `commit` for its group's partition, or with none for this client's.
+    pub(crate) fn send(
+        &self,
+        commit: Commit,
+        caller: Option<Arc<Caller>>,
+        done: impl FnOnce(Result<Receipt, Unsaved>, Option<u32>) + Send + 'static,
+    ) {
+        match commit.group {
+            Some(_) => self.router().submit(Job::Commit { commit, caller, done: Box::new(done) }),
+            None => self.commits().submit(commit, self.is_named, caller, |it| done(it, None)),
+        }
+    }
+
+    fn router(&self) -> &Arc<Router> {
+        let Routing { router, is_loader } = &*self.routing;
+        // Its own client has no router, so that neither keeps the other alive.
+        router.get_or_init(|| Router::new(self.without_routing(), is_loader.clone()))
+    }
+}
+
+impl GroupReader {
+    /// As [`Client::read`].
+    pub fn read(&self, reads: Vec<Read>) -> impl Future<Output = Result<Reads>> + Send + use<> {
+        let (done, answers) = oneshot::channel();
+        self.clone().submit_read(reads, move |answers, _| drop(done.send(answers)));
+        async { answers.await.unwrap_or_else(|_| Err(Error::stopped())) }
+    }
+
+    /// As [`Client::submit_read`], and says which partition answered.
+    pub fn submit_read(
+        self,
+        reads: Vec<Read>,
+        done: impl FnOnce(Result<Reads>, Option<u32>) + Send + 'static,
+    ) {
+        let done = contained(|(answers, partition)| done(answers, partition));
+        let done = Box::new(|answers, partition| done((answers, partition)));
+        self.router.submit(Job::Read { group: self.group, reads, done });
+    }
+
+    /// Reads one key.
+    pub async fn get(&self, lane: ShardId, key: impl Into<Bytes>) -> Result<Option<Versioned>> {
+        match self.read(vec![Read::Get { shard: lane, key: key.into() }]).await?.answers.pop() {
+            Some(Answer::Value(value)) => Ok(value),
+            _ => Err(Malformed("a get needs a value").into()),
+        }
+    }
+
+    /// As [`Client::scan`].
+    pub async fn scan(&self, scan: Scan) -> Result<Page> {
+        scan_in_pages(scan, |reads| self.read(reads)).await
+    }
+
+    /// Where the group is served now.
+    pub async fn locate(&self) -> Result<Location> {
+        let (done, found) = oneshot::channel();
+        self.router.submit(Job::Locate { group: self.group.clone(), done });
+        found.await.unwrap_or_else(|_| Err(Error::stopped()))
+    }
+
+    /// A `seq` up to which all of the group's versions are at least `age` old, wherever they were
+    /// written. Expire by this.
+    pub async fn seq_older_than(&self, age: Duration) -> Result<Seq> {
+        let age_micros = Some(age.as_micros().try_into().unwrap_or(u64::MAX));
+        let call = |node: Node, header: pb::Header, group| async move {
+            let header = Some(pb::Header { group: Some(group), ..header });
+            let request = pb::SeqAtRequest { header, age_micros, ..<_>::default() };
+            Ok(node.rpc().seq_at(request).await?.into_inner().seq)
+        };
+        Ok(self.call(false, call).await?.0)
+    }
+
+    /// Makes a call that is safe to repeat, where the group is served. A `stream` gets a connection of
+    /// its own.
+    async fn call<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        is_stream: bool,
+        call: impl Fn(Node, pb::Header, pb::Group) -> F,
+    ) -> Result<(T, u32)> {
+        loop {
+            let Location { partition, tenure, .. } = self.locate().await?;
+            let (client, group) =
+                (self.router.client.partition(partition), Group { tenure, ..self.group.clone() });
+            let route = client.route();
+            let call = |node| call(node, route.header().unwrap_or_default(), group.clone().into());
+            let answer = match is_stream {
+                true => route.stream(true, call).await,
+                false => client.retry(route.reader(0), call).await,
+            };
+            if !answer.as_ref().is_err_and(is_moved) {
+                return answer.map(|answer| (answer, partition));
+            }
+        }
+    }
+}
+
+fn rpc(node: &Node) -> GroupsClient<Channel> {
+    GroupsClient::new(node.line.channel.clone()).max_decoding_message_size(usize::MAX)
+}
+
+fn is_moved(error: &Error) -> bool {
+    matches!(error, Error::Failed(why) if why.starts_with("moved"))
+}

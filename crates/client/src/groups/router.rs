@@ -1,0 +1,242 @@
+//! Sends groups' requests on their [ways](super::routes), and again when a way has ended.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::{Mutex, MutexGuard};
+use shardroot_groups::Position;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::routes::{Fate, Out, Routes, Ticket, WayId};
+use super::seeker::{self, Knowledge};
+use super::{Location, is_moved};
+use crate::commits::{Caller, Unsaved};
+use crate::lane::TOO_FAST;
+use crate::{
+    Cause, Client, Commit, CommitError, Error, Group, Identity, Read, Reads, Receipt, Result, Seq,
+};
+
+/// Roughly what a waiting request holds besides its keys and values.
+const OVERHEAD: usize = 500;
+
+/// Gets a result, and the partition that gave it.
+type Done<T> = Box<dyn FnOnce(T, Option<u32>) + Send>;
+
+pub(super) enum Job {
+    Commit { commit: Commit, caller: Option<Arc<Caller>>, done: Done<Result<Receipt, Unsaved>> },
+    Read { group: Group, reads: Vec<Read>, done: Done<Result<Reads>> },
+    Locate { group: Group, done: oneshot::Sender<Result<Location>> },
+}
+
+pub(super) struct Request {
+    pub job: Job,
+    pub submitted: Instant,
+}
+
+pub(super) struct Router {
+    pub client: Client,
+    is_loader: Arc<AtomicBool>,
+    pub state: Mutex<State>,
+}
+
+pub(super) struct State {
+    pub routes: Routes<Request>,
+    pub knowledge: Knowledge,
+    pub is_seeking: bool,
+    /// What has been added to the waiting requests since there were none.
+    held_bytes: usize,
+    /// By partition. Whoever has taken them is sending, and the others leave that to it.
+    clients: Option<HashMap<u32, Client>>,
+}
+
+impl Router {
+    pub fn new(client: Client, is_loader: Arc<AtomicBool>) -> Arc<Self> {
+        let (knowledge, is_seeking, held_bytes) = Default::default();
+        let (routes, clients) = (Routes::new(), Some(HashMap::new()));
+        let state = Mutex::new(State { routes, knowledge, is_seeking, held_bytes, clients });
+        Arc::new(Self { client, is_loader, state })
+    }
+
+    pub fn submit(self: &Arc<Self>, job: Job) {
+        let (group, id, bytes) = match &job {
+            Job::Commit { commit, .. } => (
+                &**commit.group.as_ref().expect("it has a group"),
+                commit.id.as_ref(),
+                commit.bytes(),
+            ),
+            Job::Read { group, .. } | Job::Locate { group, .. } => (group, None, 0),
+        };
+        if let Err(why) = group.check() {
+            return job.fail(Cause::Closed, Error::Invalid(why));
+        }
+        if id.is_some_and(|id| id.born.is_some()) {
+            return self.look_up(job);
+        }
+        let (position, name) = (Position::of(&group.name), id.map(|id| id.client.clone()));
+        let (is_commit, submitted) = (matches!(job, Job::Commit { .. }), Instant::now());
+        let mut state = self.state.lock();
+        let waiting = state.routes.held.len();
+        state.held_bytes *= usize::from(waiting > 0);
+        if state.held_bytes > self.client.route().fleet.config.queue_bytes
+            && !state.routes.has_way(position)
+        {
+            drop(state);
+            return job
+                .fail(Cause::Overloaded, Error::Unavailable(format!("overloaded: {TOO_FAST}")));
+        }
+        let request = Request { job, submitted };
+        state.routes.submit(Ticket { request, position, name, is_commit, order: 0 });
+        state.held_bytes += (state.routes.held.len() - waiting) * (bytes + OVERHEAD);
+        self.flush(state);
+    }
+
+    /// Finds out about a commit that ended unknown, in the one place where it can have been saved.
+    fn look_up(&self, mut job: Job) {
+        let Job::Commit { commit, .. } = &mut job else { unreachable!("it has an identity") };
+        let Some((partition, tenure)) = commit.id.as_mut().and_then(unpin) else {
+            let why = "`born` names one store's fence, and a group may move: leave it out";
+            return job.fail(Cause::Closed, Error::Invalid(why.into()));
+        };
+        let Job::Commit { mut commit, caller, done } = job else { unreachable!("it was matched") };
+        commit.group.as_mut().expect("it has a group").tenure = tenure;
+        self.client.partition(partition).commits().submit(commit, true, caller, move |outcome| {
+            done(outcome.map_err(|it| pin(it, (partition, tenure))), Some(partition));
+        });
+    }
+
+    /// Sends what is due, in order and outside the lock, since a lane may answer at once.
+    pub fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        if !state.routes.held.is_empty() && !std::mem::replace(&mut state.is_seeking, true) {
+            let seeking = seeker::seek(self.clone());
+            MutexGuard::unlocked(&mut state, || {
+                drop(self.client.route().fleet.runtime.spawn(seeking))
+            });
+        }
+        let Some(mut clients) = state.clients.take() else { return };
+        while let Some(out) = state.routes.out.pop_front() {
+            MutexGuard::unlocked(&mut state, || match out {
+                Out::Send(ticket, way, route) => {
+                    let client =
+                        clients.entry(route.0).or_insert_with(|| self.client.partition(route.0));
+                    self.send(client, ticket, way, route);
+                }
+                Out::Passed(ticket) => {
+                    let why = "its answer was lost, and a later commit was saved first";
+                    ticket.request.job.fail(Cause::Superseded, Error::Unavailable(why.into()));
+                }
+            });
+        }
+        state.clients = Some(clients);
+    }
+
+    fn send(
+        self: &Arc<Self>,
+        client: &Client,
+        ticket: Ticket<Request>,
+        way: WayId,
+        route: (u32, Seq),
+    ) {
+        let (router, (partition, tenure)) = (self.clone(), route);
+        match &ticket.request.job {
+            Job::Commit { commit, caller, .. } => {
+                let (mut commit, caller) = (commit.clone(), caller.clone());
+                commit.group.as_mut().expect("it has a group").tenure = tenure;
+                if self.is_loader.load(Relaxed) {
+                    client.route().is_loader.store(true, Relaxed);
+                }
+                let answered = move |outcome| router.committed(ticket, way, route, outcome);
+                client.commits().submit(commit, true, caller, answered);
+            }
+            job @ (Job::Read { group, .. } | Job::Locate { group, .. }) => {
+                // A read of nothing shows that the tenure holds.
+                let reads =
+                    if let Job::Read { reads, .. } = job { reads.clone() } else { Vec::new() };
+                let group = Group { tenure, ..group.clone() };
+                client.submit_read_of(group, reads, move |answers| {
+                    if answers.as_ref().is_err_and(is_moved) {
+                        return router.settle(way, false, Fate::Moved(ticket));
+                    }
+                    if let Err(Error::Unavailable(_)) = answers {
+                        router.settle(way, false, Fate::Unanswered);
+                    }
+                    let location = Location { position: ticket.position, partition, tenure };
+                    match ticket.request.job {
+                        Job::Read { done, .. } => done(answers, Some(partition)),
+                        Job::Locate { done, .. } => drop(done.send(answers.map(|_| location))),
+                        Job::Commit { .. } => unreachable!("it was sent as a read"),
+                    }
+                });
+            }
+        }
+    }
+
+    fn committed(
+        self: &Arc<Self>,
+        ticket: Ticket<Request>,
+        way: WayId,
+        route: (u32, Seq),
+        outcome: Result<Receipt, Unsaved>,
+    ) {
+        use CommitError::{Refused, Unknown};
+        let fate = match outcome.as_ref().map_err(|unsaved| &unsaved.error) {
+            Ok(_) => Fate::Saved(ticket.order),
+            Err(Refused(Cause::Moved, _)) => return self.settle(way, true, Fate::Moved(ticket)),
+            // It may have been refused as moved, by a leader whose answer was lost.
+            Err(Refused(Cause::Superseded, _)) if ticket.name.is_none() => {
+                return self.settle(way, true, Fate::Superseded(ticket));
+            }
+            Err(Refused(Cause::Unreachable, _) | Unknown(Cause::Unreachable, _)) => {
+                Fate::Unanswered
+            }
+            Err(_) => Fate::Failed,
+        };
+        self.settle(way, true, fate);
+        let Job::Commit { done, .. } = ticket.request.job else {
+            unreachable!("it was sent as one")
+        };
+        done(outcome.map_err(|unsaved| pin(unsaved, route)), Some(route.0));
+    }
+
+    fn settle(self: &Arc<Self>, way: WayId, was_commit: bool, fate: Fate<Request>) {
+        let mut state = self.state.lock();
+        state.routes.settle(way, was_commit, fate);
+        self.flush(state);
+    }
+}
+
+impl Job {
+    /// Ends a request that no node has undecided.
+    pub fn fail(self, cause: Cause, why: Error) {
+        match self {
+            Self::Commit { commit, done, .. } => {
+                let error = match &why {
+                    Error::Invalid(why) => CommitError::Invalid(why.clone()),
+                    // An earlier process may have sent it.
+                    _ if commit.id.is_some() => CommitError::Unknown(cause, why.to_string()),
+                    _ => CommitError::Refused(cause, why.to_string()),
+                };
+                done(Err(Unsaved { error, identity: commit.id, stopped_by: Some(why) }), None);
+            }
+            Self::Read { done, .. } => done(Err(why), None),
+            Self::Locate { done, .. } => drop(done.send(Err(why))),
+        }
+    }
+}
+
+/// The lane's own identities stay in their store, so one that a caller is given names its way.
+fn pin(mut unsaved: Unsaved, (partition, tenure): (u32, Seq)) -> Unsaved {
+    if let Some(id) = unsaved.identity.as_mut().filter(|id| id.born.is_some()) {
+        id.client = [&id.client[..], format!("@{partition}.{tenure}").as_bytes()].concat().into();
+    }
+    unsaved
+}
+
+fn unpin(id: &mut Identity) -> Option<(u32, Seq)> {
+    let (name, way) = str::from_utf8(&id.client).ok()?.rsplit_once('@')?;
+    let (partition, tenure) = way.split_once('.')?;
+    let (length, way) = (name.len(), (partition.parse().ok()?, tenure.parse().ok()?));
+    id.client.truncate(length);
+    Some(way)
+}

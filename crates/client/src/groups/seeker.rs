@@ -1,0 +1,292 @@
+//! Finds ways for the requests that wait.
+//!
+//! Only a partition's own word makes a way. Hints say whom to ask: they come from any node, and from
+//! the seals that ranges leave behind. Without one, or if it leads nowhere, every partition is asked.
+//! So the catalogue is never needed.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use rangemap::RangeMap;
+use shardroot_groups::{Position, Positions};
+use shardroot_wire::pb::groups_client::GroupsClient;
+use shardroot_wire::pb::{self, RangeState};
+use tokio::time::{Instant, sleep};
+
+use super::router::Router;
+use super::routes::Way;
+use crate::fleet::ask;
+use crate::{Cause, Client, Error, Result, Seq};
+
+/// How long a hint has to lead somewhere before all partitions are asked.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// The pause before a partition is asked again is a share of the wait, within these.
+const POLL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(500)];
+const POLL_SHARE: u32 = 8;
+/// How often it looks for requests that have begun to wait, or have run out of time.
+const TICK: Duration = Duration::from_millis(5);
+
+/// What a client has heard, beyond its ways.
+#[derive(Default)]
+pub(super) struct Knowledge {
+    hints: RangeMap<u64, u32>,
+    /// Whether some node's hints have been waited for.
+    has_asked: bool,
+    /// Those of the map, once that has come.
+    partitions: Option<Vec<u32>>,
+    plain: BTreeSet<u32>,
+    revivals: RangeMap<u64, Seq>,
+    /// Those whose `revived` has changed.
+    rolled_back: Positions,
+    trouble: String,
+}
+
+/// Whom a question goes to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Source {
+    Hints,
+    Map,
+    Partition(u32),
+}
+
+enum Heard {
+    Hints(Option<pb::RouteList>),
+    Map(Result<pb::PartitionMap>),
+    Ranges(u32, Result<pb::RangeList>),
+}
+
+/// Answers all that waits if the runtime drops its task.
+struct Seeker {
+    router: Arc<Router>,
+    has_ended: bool,
+    /// When each position was first found to have no way.
+    since: HashMap<Position, Instant>,
+    /// When each last answered, or `None` while it is being asked.
+    answered: HashMap<Source, Option<Instant>>,
+}
+
+/// Runs until no request waits.
+pub(super) fn seek(router: Arc<Router>) -> impl Future<Output = ()> {
+    let mut seeker =
+        Seeker { router, has_ended: false, since: HashMap::new(), answered: HashMap::new() };
+    async move {
+        let mut questions = FuturesUnordered::new();
+        while let Some(wanted) = seeker.wanted() {
+            let soonest = wanted.values().min().map_or(TICK, |pause| TICK.min(*pause));
+            for (source, pause) in wanted {
+                let last = seeker.answered.get(&source);
+                if last.is_none_or(|it| it.is_some_and(|at| at.elapsed() >= pause)) {
+                    seeker.answered.insert(source, None);
+                    questions.push(
+                        question(seeker.router.client.clone(), source).map(move |it| (source, it)),
+                    );
+                }
+            }
+            tokio::select! {
+                Some((source, heard)) = questions.next() => {
+                    seeker.answered.insert(source, Some(Instant::now()));
+                    seeker.hear(heard);
+                }
+                () = sleep(soonest) => {}
+            }
+        }
+    }
+}
+
+fn question(client: Client, source: Source) -> BoxFuture<'static, Heard> {
+    match source {
+        Source::Hints => async move { Heard::Hints(hints(&client).await) }.boxed(),
+        Source::Map => async move { Heard::Map(client.map().await) }.boxed(),
+        Source::Partition(it) => {
+            async move { Heard::Ranges(it, client.partition(it).ranges(false).await) }.boxed()
+        }
+    }
+}
+
+async fn hints(client: &Client) -> Option<pb::RouteList> {
+    let fleet = &client.route().fleet;
+    let addr = fleet.any_seed().await.ok()?;
+    let mut node = GroupsClient::new(fleet.line(&addr).ok()?.channel);
+    ask(&addr, node.routes(pb::RoutesRequest {})).await.ok()
+}
+
+impl Seeker {
+    /// Whom to ask, and how often. `None` once no request waits.
+    fn wanted(&mut self) -> Option<BTreeMap<Source, Duration>> {
+        let (now, timeout) = (Instant::now(), self.router.client.route().fleet.config.timeout);
+        self.fail(|_, knowledge, submitted| {
+            (now.duration_since(submitted) >= timeout).then(|| {
+                Error::Unavailable(format!(
+                    "no partition served this group in {timeout:?}{}: see `shardroot ranges`",
+                    knowledge.trouble
+                ))
+            })
+        });
+        let mut state = self.router.state.lock();
+        if state.routes.held.is_empty() {
+            (state.is_seeking, self.has_ended) = (false, true);
+            return None;
+        }
+        let (routes, known) = (&state.routes, &state.knowledge);
+        let wayless = routes.held.values().map(|it| it.position).filter(|it| !routes.has_way(*it));
+        self.since = wayless.map(|it| (it, self.since.get(&it).copied().unwrap_or(now))).collect();
+        let (mut wanted, mut lost_for) = (BTreeMap::new(), None);
+        let mut want = |source, pause: Duration| {
+            let least = wanted.entry(source).or_insert(pause);
+            *least = pause.min(*least);
+        };
+        for (position, since) in &self.since {
+            let waited = now - *since;
+            let hint = known.hints.get(&position.0);
+            match hint {
+                Some(&it) => {
+                    want(Source::Partition(it), (waited / POLL_SHARE).clamp(POLL[0], POLL[1]))
+                }
+                None => want(Source::Hints, 4 * PATIENCE),
+            }
+            if waited >= PATIENCE || (hint.is_none() && known.has_asked) {
+                lost_for = Some(lost_for.map_or(waited, |least| waited.min(least)));
+            }
+        }
+        if let Some(pause) = lost_for.map(|waited| (waited / 2).clamp(PATIENCE / 8, 8 * PATIENCE)) {
+            want(Source::Map, 4 * PATIENCE);
+            let pooled = known.partitions.iter().flatten().filter(|it| !known.plain.contains(it));
+            pooled.for_each(|&it| want(Source::Partition(it), pause));
+        }
+        Some(wanted)
+    }
+
+    fn hear(&mut self, heard: Heard) {
+        let mut state = self.router.state.lock();
+        let (known, mut failure) = (&mut state.knowledge, None);
+        match heard {
+            Heard::Hints(list) => {
+                known.has_asked = true;
+                for (partition, positions) in list.into_iter().flat_map(|it| it.positions) {
+                    let unknown = positions
+                        .parse::<Positions>()
+                        .unwrap_or_default()
+                        .without(&known.hinted(None));
+                    known.hints.extend(unknown.intervals().map(|it| (it, partition)));
+                }
+            }
+            Heard::Map(Ok(map)) => {
+                known.partitions = Some(map.partitions.iter().map(|it| it.id).collect())
+            }
+            Heard::Ranges(partition, Ok(list)) => {
+                known.trouble.clear();
+                let ways = known.learn(partition, list);
+                state.routes.learn(ways);
+            }
+            Heard::Map(Err(Error::Unavailable(why)))
+            | Heard::Ranges(_, Err(Error::Unavailable(why))) => {
+                known.trouble = format!(" (last: {why})");
+            }
+            Heard::Ranges(partition, Err(error)) if !matches!(error, Error::Denied(_)) => {
+                known.trouble = format!(" (last: {error})");
+                failure = Some((known.hinted(Some(partition)), error));
+            }
+            Heard::Map(Err(error)) | Heard::Ranges(_, Err(error)) => {
+                failure = Some((Positions::all(), error))
+            }
+        }
+        drop(state);
+        self.fail(|position, known, _| {
+            let has_no_pool = known
+                .partitions
+                .as_ref()
+                .is_some_and(|all| all.iter().all(|it| known.plain.contains(it)));
+            match &failure {
+                Some((positions, error)) if positions.contains(position) => Some(error.clone()),
+                _ if has_no_pool => Some(Error::Invalid(NO_POOL.into())),
+                _ => {
+                    known.rolled_back.contains(position).then(|| Error::Failed(ROLLED_BACK.into()))
+                }
+            }
+        });
+        // A pool may be added later.
+        let known = &mut self.router.state.lock().knowledge;
+        known.partitions.take_if(|all| all.iter().all(|it| known.plain.contains(it)));
+    }
+
+    /// Ends each waiting request that `why` has an error for, and sends what is due.
+    fn fail(&self, why: impl Fn(Position, &Knowledge, Instant) -> Option<Error>) {
+        let mut guard = self.router.state.lock();
+        let (state, mut errors) = (&mut *guard, Vec::new());
+        let failed = state.routes.give_up(|ticket| {
+            let error = why(ticket.position, &state.knowledge, ticket.request.submitted);
+            error.map(|error| errors.push(error)).is_some()
+        });
+        self.router.flush(guard);
+        failed
+            .into_iter()
+            .zip(errors)
+            .for_each(|(it, error)| it.request.job.fail(Cause::Unreachable, error));
+    }
+}
+
+const NO_POOL: &str =
+    "this cluster holds no groups: name a shard, or make partitions with --groups";
+const ROLLED_BACK: &str = "rolled_back: this group's range was recovered, and may have lost commits that \
+                           this client has seen; make a new client";
+
+impl Drop for Seeker {
+    fn drop(&mut self) {
+        if !self.has_ended {
+            let mut state = self.router.state.lock();
+            let failed = state.routes.give_up(|_| true);
+            state.is_seeking = false;
+            drop(state);
+            failed.into_iter().for_each(|it| it.request.job.fail(Cause::Closed, Error::stopped()));
+        }
+    }
+}
+
+impl Knowledge {
+    /// The positions whose hint is `partition`, or that have any.
+    fn hinted(&self, partition: Option<u32>) -> Positions {
+        let hints = self.hints.iter().filter(|(_, to)| partition.is_none_or(|it| it == **to));
+        hints.map(|(interval, _)| interval.clone()).collect()
+    }
+
+    /// Takes in what `partition` holds, and gives its ways.
+    fn learn(&mut self, partition: u32, mut list: pb::RangeList) -> Vec<Way> {
+        self.plain.extend(list.plain.then_some(partition));
+        let (ours, mut ways) = (self.hinted(Some(partition)), Vec::new());
+        ours.intervals().for_each(|interval| self.hints.remove(interval));
+        let open = Positions::all().without(&self.hinted(None));
+        // Of a position's copies here, the latest has the last word.
+        list.ranges.sort_by_key(|it| {
+            (it.state() == RangeState::Owned, it.state() == RangeState::Incoming, it.tenure)
+        });
+        for range in list.ranges {
+            let Ok(positions) = range.positions.parse::<Positions>() else { continue };
+            let (hinted, hint) = match (range.state(), range.peer) {
+                (RangeState::Owned, _) if !range.stale => (positions.clone(), partition),
+                (RangeState::Sealed, Some(target)) => (positions.common(&open), target),
+                (RangeState::Left, _) => continue,
+                _ => (positions.common(&open), partition),
+            };
+            self.hints.extend(hinted.intervals().map(|interval| (interval, hint)));
+            if range.state() == RangeState::Owned && !range.stale {
+                let seen = positions.intervals().flat_map(|it| self.revivals.overlapping(it));
+                let lost: Positions =
+                    seen.filter(|it| *it.1 != range.revived).map(|it| it.0.clone()).collect();
+                self.rolled_back.add(&lost.common(&positions));
+                let positions = positions.without(&self.rolled_back);
+                self.revivals
+                    .extend(positions.intervals().map(|interval| (interval, range.revived)));
+                ways.extend((!positions.is_empty()).then_some(Way {
+                    partition,
+                    tenure: range.tenure,
+                    positions,
+                }));
+            }
+        }
+        ways
+    }
+}

@@ -1,0 +1,187 @@
+//! What the catalogue knows of the pool: which stores may have a copy of which positions.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `pool/store/PARTITION` | A [`Listing`] |
+//! | `pool/census` | The catalogue's own store and epoch, once every partition is listed in that |
+//! | `pool/revived` | The highest `seq` that a revival has skipped to |
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardroot_types::{Answer, Commit, DEEDS_SHARD, Origin, Read, Scan, Seq};
+
+use crate::edits::Edits;
+use crate::fleet::{Carry, reply};
+use crate::records::{self, CENSUS, Move, Saved, Site, Stage, Survey};
+use crate::{CATALOGUE, Fault, Fleet, Pool, Positions, Result};
+
+const STORES: &str = "pool/store/";
+const COUNTED: &str = "pool/census";
+const REVIVED: &str = "pool/revived";
+
+/// A revival passes all `seq`s that may have been lost by this much.
+const LEAP: Seq = 1 << 36;
+
+/// What one partition may hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The store and epoch that were seen. A plain partition has none.
+    pub origin: Option<Origin>,
+    /// Those that it had a copy of, or a hold for.
+    pub holds: Positions,
+    /// Those that it served. This is only a hint.
+    pub serves: Positions,
+    /// Moves to it that it may yet open.
+    pub booked: Vec<Move>,
+}
+
+/// The catalogue at one root.
+pub struct Catalogue {
+    /// By partition.
+    pub listings: BTreeMap<u32, Listing>,
+    pub(crate) site: Site,
+    counted: Option<Saved<Origin>>,
+    revived: Option<Saved<Seq>>,
+}
+
+/// A store, and its listing as that was just checked.
+pub(crate) struct Listed {
+    pub survey: Survey,
+    pub listing: Saved<Listing>,
+    pub catalogue: Site,
+}
+
+impl Catalogue {
+    /// The partitions that may have a copy of any of `positions`.
+    pub(crate) fn members(&self, positions: &Positions) -> Vec<u32> {
+        let is_member = |Listing { holds, booked, .. }: &Listing| {
+            holds.overlaps(positions) || booked.iter().any(|it| it.positions.overlaps(positions))
+        };
+        self.listings.iter().filter(|it| is_member(it.1)).map(|it| *it.0).collect()
+    }
+}
+
+impl<F: Fleet> Pool<F> {
+    /// The catalogue as it is, which may lack stores. That will do for hints.
+    pub async fn hints(&self) -> Result<Catalogue> {
+        let all = vec![Read::Scan(Scan::prefix(DEEDS_SHARD, "pool/"))];
+        let (origin, reads) = self.read(CATALOGUE, None, all).await?;
+        let entries = reply!(&reads.answers[..], [Answer::Page(page)] => &page.entries);
+        let mut listings = BTreeMap::new();
+        for item in entries {
+            let number = item.key.strip_prefix(STORES.as_bytes());
+            if let Some(partition) = number.and_then(|it| str::from_utf8(it).ok()?.parse().ok()) {
+                listings.insert(partition, records::decode(&item.value)?);
+            }
+        }
+        let (counted, revived) =
+            (records::find(entries, COUNTED)?, records::find(entries, REVIVED)?);
+        Ok(Catalogue { listings, site: Site { partition: CATALOGUE, origin }, counted, revived })
+    }
+
+    /// The catalogue, with every store in it. A new or recovered one first needs all to answer.
+    pub(crate) async fn catalogue(&self) -> Result<Catalogue> {
+        loop {
+            let known = self.hints().await?;
+            if known.counted.as_ref().is_some_and(|it| it.value == known.site.origin) {
+                return Ok(known);
+            }
+            for partition in self.0.partitions() {
+                self.list_if_pooled(partition).await?;
+            }
+            let commit = Commit::new().record(COUNTED, &known.site.origin);
+            self.commit(known.site, commit, Carry::Nothing).await?;
+        }
+    }
+
+    /// Brings the listing of `partition` up to date. It writes only if there is news.
+    pub(crate) async fn list(&self, partition: u32) -> Result<Listed> {
+        self.list_if_pooled(partition).await?.ok_or(Fault::Plain(partition))
+    }
+
+    pub(crate) async fn list_if_pooled(&self, partition: u32) -> Result<Option<Listed>> {
+        // Each node lists its own store too, so to lose a race is usual.
+        for _ in 0..3 {
+            match self.try_to_list(partition).await {
+                Err(Fault::Changed(_)) => {}
+                listed => return listed,
+            }
+        }
+        self.try_to_list(partition).await
+    }
+
+    /// The order of the reads matters. A booking is struck only once its move shows, and the copy that
+    /// this made shows in the survey after that.
+    async fn try_to_list(&self, partition: u32) -> Result<Option<Listed>> {
+        let (catalogue, old) = self.record::<Listing>(CATALOGUE, key(partition)).await?;
+        let mut booked = Vec::new();
+        let surveyed = async {
+            self.take_census(partition, catalogue).await?;
+            for booking in old.iter().flat_map(|it| &it.value.booked) {
+                let (site, stage) = self.record::<Stage>(partition, Stage::key(booking.id)).await?;
+                if (site, catalogue.origin) == (booking.target, booking.census) && stage.is_none() {
+                    booked.push(booking.clone());
+                }
+            }
+            self.survey(partition).await
+        };
+        let survey = match surveyed.await {
+            Err(Fault::Plain(_)) if old.is_none() => return Ok(None),
+            Err(Fault::Plain(_)) => None,
+            survey => Some(survey?),
+        };
+        let value = survey.as_ref().map_or_else(Listing::default, |survey| {
+            let parts = survey.parts.iter().map(|part| &part.value.positions);
+            Listing {
+                origin: Some(survey.site.origin),
+                holds: parts.chain(survey.hold.as_ref().map(|it| &it.value.positions)).collect(),
+                serves: survey.deeds().map(|deed| &deed.value.positions).collect(),
+                booked,
+            }
+        });
+        let listing = match old {
+            Some(same) if same.value == value => same,
+            old => {
+                let commit = Commit::new().unchanged(key(partition), old.as_ref());
+                let commit = commit.record(key(partition), &value);
+                Saved { version: self.commit(catalogue, commit, Carry::Nothing).await?, value }
+            }
+        };
+        Ok(survey.map(|survey| Listed { survey, listing, catalogue }))
+    }
+
+    /// Has `partition` refuse the bookings of any other `catalogue`.
+    async fn take_census(&self, partition: u32, catalogue: Site) -> Result<()> {
+        let (site, census) = self.record::<Origin>(partition, CENSUS.into()).await?;
+        if census.as_ref().is_some_and(|it| it.value == catalogue.origin) {
+            return Ok(());
+        }
+        // Otherwise what was read may be a later catalogue's word.
+        self.read(CATALOGUE, Some(catalogue.origin), Vec::new()).await?;
+        let commit = Commit::new().unchanged(CENSUS, census.as_ref());
+        self.commit(site, commit.record(CENSUS, &catalogue.origin), Carry::Nothing).await.map(drop)
+    }
+
+    /// Lists the target of a move, before that may open it.
+    pub(crate) async fn book(&self, target: &Listed, booking: &Move) -> Result<()> {
+        let (key, mut listing) = (key(booking.target.partition), target.listing.value.clone());
+        listing.booked.push(booking.clone());
+        let commit = Commit::new().unchanged(key.clone(), Some(&target.listing));
+        self.commit(target.catalogue, commit.record(key, &listing), Carry::Nothing).await.map(drop)
+    }
+
+    /// A `seq` far above `seen`, and above any that an earlier revival can have reached. A catalogue that
+    /// was recovered may have forgotten one, and then only chance keeps their `seq`s apart.
+    pub(crate) async fn leap(&self, catalogue: &Catalogue, seen: Seq) -> Result<Seq> {
+        let last = catalogue.revived.as_ref();
+        let seq = last.map_or(0, |it| it.value).max(seen) + LEAP + self.0.random() % LEAP;
+        let commit = Commit::new().unchanged(REVIVED, last).record(REVIVED, &seq);
+        self.commit(catalogue.site, commit, Carry::Nothing).await.map(|_| seq)
+    }
+}
+
+fn key(partition: u32) -> Bytes {
+    format!("{STORES}{partition}").into()
+}

@@ -1,0 +1,221 @@
+//! All that the rules need of the world: calls to partitions, a clock and random numbers.
+//!
+//! A call is linearizable, and one that fails as unavailable may still take effect, at any later time.
+//! The rules keep nothing between calls that they could not read again.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shardroot_types::{
+    Answer, Change, Commit, Condition, DEEDS_SHARD, Expect, Op, Origin, Page, Read, Reads, Seq,
+    ShardId,
+};
+
+use crate::keys::Copy;
+use crate::records::{self, HOLD, Saved, Site, Survey};
+use crate::{Ages, Positions};
+
+/// The catalogue's number among the partitions.
+pub const CATALOGUE: u32 = u32::MAX;
+
+/// The result of a call, or of a step.
+pub type Result<T, E = Fault> = std::result::Result<T, E>;
+
+/// A cluster, as one of its nodes reaches it.
+#[expect(async_fn_in_trait, reason = "each user knows its own futures")]
+pub trait Fleet {
+    /// Asks the leader of `partition`, and gives its store and epoch with the reply.
+    async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)>;
+
+    /// Every partition but the catalogue, plain ones too, in order.
+    fn partitions(&self) -> Vec<u32>;
+
+    /// A monotonic time.
+    fn now(&self) -> Duration;
+
+    /// Waits.
+    async fn sleep(&self, span: Duration);
+
+    /// A random number.
+    fn random(&self) -> u64;
+}
+
+/// Why a call or a step failed, sorted by what to do next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fault {
+    /// Try again later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// What it rested on has changed. Look again.
+    #[error("{0}")]
+    Changed(String),
+    /// To try again will not help.
+    #[error("{0}")]
+    Refused(String),
+    /// That partition is not in the pool.
+    #[error("partition {0} is plain, and holds no groups: give one that was made with --groups")]
+    Plain(u32),
+}
+
+/// A request to one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// In any other store or epoch it fails as changed, and does nothing.
+    pub origin: Option<Origin>,
+    /// What it asks.
+    pub ask: Ask,
+}
+
+/// What a [`Call`] asks. Each has the [`Reply`] of its name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' docs cover their fields")]
+pub enum Ask {
+    /// Reads at one root.
+    Read(Vec<Read>),
+    /// A commit, and what it does to a copy's clients.
+    Commit { conditions: Vec<Condition>, ops: Vec<Op>, carry: Carry },
+    /// The next changes to `positions` of `copy`.
+    Changes { after: Seq, copy: Copy, positions: Positions },
+    /// What has changed of the clients of copy `from`, for copy `to`.
+    Clients { from: u32, to: u32, after: Seq },
+    /// How old the store's commits are.
+    Ages,
+    /// The size of these shards, and of the store's free space.
+    Room(Range<ShardId>),
+    /// The last commit that is on every replica, in any scheduled backup, and this old.
+    Secured(Duration),
+}
+
+/// What a commit does to the table of clients.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Carry {
+    /// Nothing.
+    Nothing,
+    /// It takes over a piece that another copy gave.
+    Clients(Bytes),
+    /// It forgets this copy's.
+    Forget(u32),
+}
+
+/// The answer to the [`Ask`] of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "`Ask` has them")]
+pub enum Reply {
+    Read(Reads),
+    Commit(Seq),
+    /// There are no others up to `reached`.
+    Changes {
+        changes: Vec<Change>,
+        reached: Seq,
+    },
+    /// They hold at `seq`.
+    Clients {
+        seq: Seq,
+        pieces: Vec<Bytes>,
+    },
+    Ages(Ages),
+    Room(Room),
+    Secured(Seq),
+}
+
+/// See [`Ask::Room`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Room {
+    /// In the shards that were named.
+    pub bytes: u64,
+    /// What commits may still fill.
+    pub free: u64,
+    /// The store's shard count.
+    pub shards: u32,
+}
+
+/// The pool, through a [`Fleet`]. Any node may take any step, and several may at once.
+pub struct Pool<F>(pub F);
+
+/// Takes the reply that an ask must have.
+macro_rules! reply {
+    ($reply:expr, $pattern:pat => $value:expr) => {
+        match $reply {
+            $pattern => $value,
+            _ => return Err($crate::Fault::Unavailable("a reply is of the wrong kind".into())),
+        }
+    };
+}
+pub(crate) use reply;
+
+impl<F: Fleet> Pool<F> {
+    /// What `partition` holds now.
+    pub async fn survey(&self, partition: u32) -> Result<Survey> {
+        let (origin, reads) = self.read(partition, None, vec![Read::Scan(Survey::scan())]).await?;
+        let entries = reply!(&reads.answers[..], [Answer::Page(Page { entries, .. })] => entries);
+        Ok(Survey::new(Site { partition, origin }, reads.head.seq, entries)?)
+    }
+
+    /// The same for each pooled partition. All must answer.
+    pub(crate) async fn survey_all(&self) -> Result<Vec<Survey>> {
+        let mut surveys = Vec::new();
+        for partition in self.0.partitions() {
+            match self.survey(partition).await {
+                Err(Fault::Plain(_)) => {}
+                survey => surveys.push(survey?),
+            }
+        }
+        Ok(surveys)
+    }
+
+    pub(crate) async fn ask(&self, site: Site, ask: Ask) -> Result<Reply> {
+        Ok(self.0.call(site.partition, Call { origin: Some(site.origin), ask }).await?.1)
+    }
+
+    pub(crate) async fn read(
+        &self,
+        partition: u32,
+        origin: Option<Origin>,
+        reads: Vec<Read>,
+    ) -> Result<(Origin, Reads)> {
+        let (origin, reply) =
+            self.0.call(partition, Call { origin, ask: Ask::Read(reads) }).await?;
+        Ok((origin, reply!(reply, Reply::Read(reads) => reads)))
+    }
+
+    /// The record at `key`, and the store that it was read in.
+    pub(crate) async fn record<T: DeserializeOwned>(
+        &self,
+        partition: u32,
+        key: Bytes,
+    ) -> Result<(Site, Option<Saved<T>>)> {
+        let get = vec![Read::Get { shard: DEEDS_SHARD, key }];
+        let (origin, mut reads) = self.read(partition, None, get).await?;
+        let found = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
+        let saved = found.map(|it| records::saved(&it.value, it.version)).transpose()?;
+        Ok((Site { partition, origin }, saved))
+    }
+
+    pub(crate) async fn room(&self, site: Site, shards: Range<ShardId>) -> Result<Room> {
+        Ok(reply!(self.ask(site, Ask::Room(shards)).await?, Reply::Room(room) => room))
+    }
+
+    pub(crate) async fn commit(&self, site: Site, commit: Commit, carry: Carry) -> Result<Seq> {
+        let ask = Ask::Commit { conditions: commit.conditions, ops: commit.ops, carry };
+        Ok(reply!(self.ask(site, ask).await?, Reply::Commit(seq) => seq))
+    }
+
+    /// Takes a step of a move, in the store that `survey` is of. A held store takes none.
+    pub(crate) async fn step(&self, survey: &Survey, commit: Commit, carry: Carry) -> Result<Seq> {
+        survey.check_settled()?;
+        self.commit(survey.site, commit.when(DEEDS_SHARD, HOLD, Expect::Absent), carry).await
+    }
+}
+
+impl From<shardroot_types::Error> for Fault {
+    fn from(error: shardroot_types::Error) -> Self {
+        use shardroot_types::Error::{Invalid, TooOld};
+        match error {
+            Invalid(_) | TooOld { .. } => Self::Refused(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
+}

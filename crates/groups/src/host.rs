@@ -1,0 +1,112 @@
+//! Answers [`Ask`]s from a store.
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use shardroot_store::catalog::Handover;
+use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
+use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Seq, Store};
+
+use crate::fleet::{Ask, Carry, Reply, Room};
+use crate::keys::{self, Copy};
+use crate::{Ages, Fault, Positions, Result, records};
+
+/// About the most that one reply has of a feed.
+const CHANGES_BYTES: usize = 512 << 10;
+/// So many movers can read one store without opening their feeds again and again.
+const FEEDS: usize = 4;
+const FEED_MEMORY: u64 = 16 << 20;
+
+/// Keeps movers' feeds open between their calls.
+#[derive(Default)]
+pub struct Host {
+    /// Each with the store's fence, since its directory may be swapped under another.
+    feeds: Mutex<Vec<((u64, Copy), Feed)>>,
+}
+
+impl Host {
+    /// Answers all but a commit, and may wait for the disk. It knows of no other replica and no backup.
+    pub fn answer(&self, store: &Store, ask: Ask) -> Result<Reply> {
+        Ok(match ask {
+            Ask::Read(reads) => Reply::Read(store.read(&reads)?),
+            Ask::Changes { after, copy, positions } => {
+                self.changes(store, after, copy, &positions)?
+            }
+            Ask::Clients { from, to, after } => {
+                let (seq, pieces) = store.hand_over(from, to, after);
+                Reply::Clients { seq, pieces: pieces.iter().map(records::encode).collect() }
+            }
+            Ask::Ages => Reply::Ages(Ages::sample(|age| store.seq_older_than(age))),
+            Ask::Room(shards) => Reply::Room(Room {
+                bytes: store.bytes_in(shards),
+                free: store.room_for_puts(),
+                shards: store.shards(),
+            }),
+            Ask::Secured(linger) => Reply::Secured(store.seq_older_than(linger)),
+            Ask::Commit { .. } => return Err(Fault::Refused("a commit is no read".into())),
+        })
+    }
+
+    /// Queues a commit now.
+    pub fn commit(
+        store: &Store,
+        (conditions, ops, carry): (Vec<Condition>, Vec<Op>, Carry),
+    ) -> impl Future<Output = Result<Reply>> + use<> {
+        let commit = Commit { conditions, ops, ..Commit::new() };
+        let piece = match carry {
+            Carry::Nothing => Ok(None),
+            Carry::Clients(piece) => records::decode(&piece).map(Some),
+            Carry::Forget(copy) => Ok(Some(Handover::forgetting(copy))),
+        };
+        let outcome = piece.map(|piece| match piece {
+            Some(piece) => store.take_over(commit, piece).left_future(),
+            None => store.commit_async(commit).right_future(),
+        });
+        async {
+            outcome?.await.map(|receipt| Reply::Commit(receipt.seq)).map_err(|error| match error {
+                CommitError::Conflict(why) => Fault::Changed(why),
+                CommitError::Invalid(_) | CommitError::Refused(Cause::DiskFull, _) => {
+                    Fault::Refused(error.to_string())
+                }
+                _ => Fault::Unavailable(error.to_string()),
+            })
+        }
+    }
+
+    /// The ages of the versions in `copy`.
+    pub fn ages(store: &Store, copy: Copy) -> shardroot_store::Result<Ages> {
+        let came = store.get(DEEDS_SHARD, records::ages_key(copy))?;
+        let came = came.map(|it| records::saved(&it.value, it.version)).transpose()?;
+        Ok(Ages::sample(|age| store.seq_older_than(age)).of_copy(came.as_ref()))
+    }
+
+    /// Closes the feeds. A mover that is still there opens its own again.
+    pub fn rest(&self) {
+        self.feeds.lock().clear();
+    }
+
+    fn changes(
+        &self,
+        store: &Store,
+        after: Seq,
+        copy: Copy,
+        positions: &Positions,
+    ) -> Result<Reply> {
+        let (key, cursor) = ((store.fence(), copy), Cursor::at(store.info(), after));
+        let kept =
+            self.feeds.lock().extract_if(.., |it| it.0 == key && it.1.cursor() == cursor).next();
+        let mut feed = match kept {
+            Some((_, feed)) => feed,
+            None => Observer::of_saved(store, ObserverOptions { memory: FEED_MEMORY })?
+                .feed(cursor, &Vec::from_iter(copy.all_shards()))?,
+        };
+        let mut changes = feed.advance(CHANGES_BYTES)?;
+        let moves =
+            |op: &Op| keys::of_op(op).is_some_and(|(_, key)| copy.holds(key, positions).is_some());
+        changes.iter_mut().for_each(|change| change.ops.retain(moves));
+        changes.retain(|change| !change.ops.is_empty());
+        let (reached, mut feeds) = (feed.cursor().seq, self.feeds.lock());
+        feeds.insert(0, (key, feed));
+        feeds.truncate(FEEDS);
+        Ok(Reply::Changes { changes, reached })
+    }
+}

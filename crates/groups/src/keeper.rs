@@ -1,0 +1,143 @@
+//! What a partition's leader does for the copies that have stopped serving there.
+
+use std::time::Duration;
+
+use shardroot_types::{Commit, DEEDS_SHARD, Seq};
+
+use crate::edits::Edits;
+use crate::fleet::{Ask, Carry, Reply, reply};
+use crate::records::{Pace, Part, Saved, Stage, State, Survey, ages_key};
+use crate::{Fault, Fleet, Pool, Positions, Result};
+
+/// A hold that has stood for between one and two of these has lost its reconcile.
+const ABANDONED: Duration = Duration::from_secs(3);
+
+/// What [`Pool::tidy`] remembers: a hold's version, and when to give up on whoever saved it.
+#[derive(Default)]
+pub struct Patience(Option<(Seq, Duration)>);
+
+/// What is to become of a sealed or left part.
+enum Fate {
+    Waits,
+    Thaws,
+    /// Another copy has taken its place.
+    Goes(Duration),
+    /// Its target has been recovered, so nobody knows.
+    Lost,
+}
+
+impl<F: Fleet> Pool<F> {
+    /// Serves again what `partition` has sealed for a move that was cancelled. It needs no catalogue.
+    /// It says whether any seal still waits for its target's word.
+    pub async fn thaw(&self, partition: u32) -> Result<bool> {
+        let (survey, mut waits) = (self.survey(partition).await?, false);
+        for part in &survey.parts {
+            match self.fate(&part.value).await {
+                Ok(Some(Fate::Thaws)) => {
+                    let deed = Part { state: State::Owned, ..part.value.clone() };
+                    self.step(&survey, Commit::new().replace(part, [deed]), Carry::Nothing).await?;
+                }
+                Ok(Some(Fate::Waits)) | Err(_) => waits = true,
+                Ok(_) => {}
+            }
+        }
+        Ok(waits)
+    }
+
+    /// Lists `partition`, opens the moves that were booked for it, drops the copies that are safe
+    /// elsewhere, and reconciles those that are in doubt. It writes only if there is something to do.
+    pub async fn tidy(&self, partition: u32, patience: &mut Patience) -> Result<()> {
+        let listed = self.list(partition).await?;
+        let survey = &listed.survey;
+        if let Some(hold) = &survey.hold {
+            patience.0.take_if(|(version, _)| *version != hold.version);
+            let wait = ABANDONED.mul_f64(1.0 + self.0.random() as f64 / u64::MAX as f64);
+            if self.0.now() < patience.0.get_or_insert((hold.version, self.0.now() + wait)).1 {
+                return Ok(());
+            }
+        }
+        let (mut doubts, mut tidied) = (survey.unsettled(), Ok(()));
+        if doubts.is_empty() {
+            for booking in &listed.listing.value.booked {
+                tidied = tidied.and(self.open(booking).await);
+            }
+            for part in &survey.parts {
+                match self.drop_if_safe(survey, part).await {
+                    Ok(is_in_doubt) if is_in_doubt => doubts.add(&part.value.positions),
+                    ended => tidied = tidied.and(ended.map(drop)),
+                }
+            }
+        }
+        if !doubts.is_empty() {
+            self.reconcile(doubts, false).await?;
+        }
+        tidied
+    }
+
+    async fn fate(&self, part: &Part) -> Result<Option<Fate>> {
+        let booked = match &part.state {
+            State::Sealed(booked) => booked,
+            State::Left(_) => return Ok(Some(Fate::Goes(Pace::default().linger))),
+            State::Owned | State::Incoming(_) => return Ok(None),
+        };
+        Ok(Some(match self.record(booked.target.partition, Stage::key(booked.id)).await {
+            Err(Fault::Plain(_)) => Fate::Lost,
+            found => match found? {
+                (site, _) if site != booked.target => Fate::Lost,
+                (_, Some(Saved { value: Stage::Cancelled(_), .. })) => Fate::Thaws,
+                (_, Some(Saved { value: Stage::Taken(_), .. })) => Fate::Goes(booked.pace.linger),
+                _ => Fate::Waits,
+            },
+        }))
+    }
+
+    /// Drops `part` once its positions' owners cannot lose their deeds. It says whether it is in doubt.
+    async fn drop_if_safe(&self, survey: &Survey, part: &Saved<Part>) -> Result<bool> {
+        let linger = match self.fate(&part.value).await? {
+            Some(Fate::Goes(linger)) => linger,
+            fate => return Ok(matches!(fate, Some(Fate::Lost))),
+        };
+        let (Part { positions, copy, .. }, catalogue) = (&part.value, self.catalogue().await?);
+        let (mut secured, mut alive) = (Positions::default(), Positions::default());
+        for partition in catalogue.members(positions) {
+            let Some(other) = self.list_if_pooled(partition).await?.map(|it| it.survey) else {
+                continue;
+            };
+            alive.add(&other.incoming().map(|it| it.1.positions.clone()).unwrap_or_default());
+            let deeds =
+                Vec::from_iter(other.deeds().filter(|it| it.value.positions.overlaps(positions)));
+            if deeds.is_empty() {
+                continue;
+            }
+            let safe = reply!(self.ask(other.site, Ask::Secured(linger)).await?, Reply::Secured(seq) => seq);
+            for deed in deeds {
+                alive.add(&deed.value.positions);
+                if deed.version <= safe {
+                    secured.add(&deed.value.positions);
+                }
+            }
+        }
+        if !secured.covers(positions) {
+            return Ok(!alive.covers(positions));
+        }
+        // An earlier part may have just been dropped.
+        let others = self.survey(survey.site.partition).await?.parts;
+        let (mut commit, mut carry) = (Commit::new().erase(part), Carry::Nothing);
+        if others.iter().all(|other| other.value.copy != *copy || other == part) {
+            (commit, carry) =
+                (commit.delete(DEEDS_SHARD, ages_key(*copy)), Carry::Forget(copy.number));
+        }
+        self.step(survey, commit, carry).await.map(|_| false)
+    }
+
+    /// The positions that a reconcile must decide in `survey`'s store, as far as that alone shows.
+    pub(crate) async fn doubts(&self, survey: &Survey) -> Result<Positions> {
+        let mut doubts = survey.unsettled();
+        for Saved { value: part, .. } in &survey.parts {
+            if let Some(Fate::Lost) = self.fate(part).await? {
+                doubts.add(&part.positions);
+            }
+        }
+        Ok(doubts)
+    }
+}

@@ -1,0 +1,223 @@
+//! How a pool gets its first ranges, and how a move begins or is called off.
+
+use shardroot_types::{Answer, Commit, DEEDS_SHARD, Expect, Read};
+
+use crate::edits::{Edits, new_copy};
+use crate::fleet::{Carry, reply};
+use crate::records::{
+    CENSUS, COPIES, FOUNDERS, Move, Pace, Part, Pass, Progress, Saved, Stage, State, Survey,
+};
+use crate::{Fault, Fleet, Pool, Positions, Result};
+
+impl<F: Fleet> Pool<F> {
+    /// Shares all positions among the pooled partitions, unless that was done. The first of them saves
+    /// who they are with its share, so a store that comes later gets none, even under the same number.
+    pub async fn found(&self) -> Result<()> {
+        let listings = self.hints().await?.listings;
+        let listed = Positions::from_iter(listings.values().map(|it| &it.holds));
+        if listed == Positions::all() {
+            return Ok(());
+        }
+        let surveys = self.survey_all().await?;
+        if surveys.is_empty() {
+            return Err(Fault::Refused("the partitions were made without --groups".into()));
+        }
+        let founders = match surveys.iter().find_map(|it| it.founders.clone()) {
+            Some(saved) => saved.value,
+            None if !listed.is_empty() || surveys.iter().any(|it| it.copies.is_some()) => {
+                return Ok(());
+            }
+            None => surveys.iter().map(|it| it.site).collect(),
+        };
+        for (site, share) in founders.iter().zip(Positions::all().split(founders.len() as u32)) {
+            if !surveys.iter().any(|it| it.site == *site && it.founders.is_none()) {
+                continue;
+            }
+            // A reconcile may have started them elsewhere.
+            if surveys.iter().flat_map(|it| &it.parts).any(|it| it.value.positions.overlaps(&share))
+            {
+                continue;
+            }
+            let survey = self.list(site.partition).await?.survey;
+            let shards = self.room(*site, 0..0).await?.shards;
+            let commit = Commit::new().when(DEEDS_SHARD, FOUNDERS, Expect::Absent);
+            let commit = commit.record(FOUNDERS, &founders).start(&survey, shards, &share, 0);
+            self.step(&survey, commit.ok_or_else(|| no_shards(&survey))?, Carry::Nothing).await?;
+        }
+        for survey in &surveys {
+            self.list(survey.site.partition).await?;
+        }
+        self.catalogue().await.map(drop)
+    }
+
+    /// Books and opens a move of `positions` to partition `to`, or finds the one that is under way.
+    /// There is none if they are served there already. One that is refused has changed nothing.
+    pub async fn start(&self, positions: &Positions, to: u32, pace: Pace) -> Result<Option<Move>> {
+        if !self.0.partitions().contains(&to) {
+            return Err(Fault::Refused(format!("the cluster has no partition {to}")));
+        }
+        let (catalogue, target) = (self.catalogue().await?, self.list(to).await?);
+        let served = Positions::from_iter(target.survey.deeds().map(|it| &it.value.positions));
+        if served.covers(positions) {
+            return Ok(None);
+        }
+        if let Some((_, booked)) = target.survey.incoming() {
+            return if booked.positions == *positions {
+                Ok(Some(booked.clone()))
+            } else {
+                Err(busy(booked))
+            };
+        }
+        let (source, deed) = self.find_deed(&catalogue.members(positions), positions).await?;
+        for partition in catalogue.members(&deed.value.positions) {
+            let rival =
+                self.survey(partition).await.ok().and_then(|it| Some(it.incoming()?.1.clone()));
+            if let Some(rival) = rival.filter(|it| it.positions.overlaps(&deed.value.positions)) {
+                return Err(busy(&rival));
+            }
+        }
+        let booking = Move {
+            id: self.0.random(),
+            positions: positions.clone(),
+            source: source.site,
+            from: deed.value.copy,
+            tenure: deed.version,
+            target: target.survey.site,
+            census: target.catalogue.origin,
+            pace,
+        };
+        source.check_settled().and(target.survey.check_settled())?;
+        self.check_room(&target.survey, &booking).await?;
+        self.book(&target, &booking).await?;
+        self.open(&booking).await.map(|()| Some(booking))
+    }
+
+    async fn find_deed(
+        &self,
+        members: &[u32],
+        positions: &Positions,
+    ) -> Result<(Survey, Saved<Part>)> {
+        let why = format!("no partition serves {positions} now: see `shardroot ranges`");
+        let mut fault = Fault::Unavailable(why);
+        for &partition in members {
+            let survey = match self.survey(partition).await {
+                Ok(survey) => survey,
+                Err(silence) => {
+                    fault = Fault::Unavailable(silence.to_string());
+                    continue;
+                }
+            };
+            let Some(deed) =
+                survey.deeds().find(|it| it.value.positions.overlaps(positions)).cloned()
+            else {
+                continue;
+            };
+            if !deed.value.positions.covers(positions) {
+                return Err(Fault::Refused(format!(
+                    "a move takes its positions from one range, and {positions} is not within {}",
+                    deed.value.positions
+                )));
+            }
+            return Ok((survey, deed));
+        }
+        Err(fault)
+    }
+
+    /// The target needs a free shard, and room for twice the data.
+    async fn check_room(&self, target: &Survey, booking: &Move) -> Result<()> {
+        let Move { source, from, positions, .. } = booking;
+        let room = self.room(target.site, 0..0).await?;
+        new_copy(target, room.shards, 1).ok_or_else(|| no_shards(target))?;
+        if 2 * self.room(*source, from.all_shards()).await?.bytes <= room.free {
+            return Ok(());
+        }
+        // Those shards have other positions too, and what was deleted.
+        let mut bytes = 0;
+        let spans =
+            from.all_shards().flat_map(|shard| positions.intervals().map(move |it| (shard, it)));
+        for (shard, interval) in Vec::from_iter(spans) {
+            let mut rest = Some(crate::mover::paged(from.span(shard, interval)));
+            while let Some(scan) = rest.take().filter(|_| 2 * bytes <= room.free) {
+                let read = vec![Read::Scan(scan.clone())];
+                let (_, mut reads) = self.read(source.partition, Some(source.origin), read).await?;
+                let page = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
+                bytes += page
+                    .entries
+                    .iter()
+                    .map(|it| (it.key.len() + it.value.len()) as u64)
+                    .sum::<u64>();
+                rest = page.cursor.map(|cursor| scan.resume(cursor));
+            }
+        }
+        if 2 * bytes <= room.free {
+            return Ok(());
+        }
+        Err(Fault::Refused(format!(
+            "partition {} has no room: it needs twice the move's {bytes} bytes or more, and has {}",
+            target.site.partition, room.free
+        )))
+    }
+
+    /// Has the target of a `booking` open it, or cancel it if it cannot.
+    pub(crate) async fn open(&self, booking: &Move) -> Result<()> {
+        let (site, key) = (booking.target, Stage::key(booking.id));
+        let survey = self.survey(site.partition).await?;
+        let census = survey.census.as_ref();
+        if (survey.site, census.map(|it| it.value)) != (site, Some(booking.census)) {
+            return Err(Fault::Changed("the target or the catalogue has been recovered".into()));
+        }
+        if self.record::<Stage>(site.partition, key.clone()).await?.1.is_some() {
+            return Ok(());
+        }
+        let copy = new_copy(&survey, self.room(site, 0..0).await?.shards, booking.from.shards);
+        let commit = Commit::new().when(DEEDS_SHARD, key.clone(), Expect::Absent);
+        let commit = match (survey.incoming(), copy) {
+            (None, Some(copy)) => {
+                let (positions, state) =
+                    (booking.positions.clone(), State::Incoming(booking.clone()));
+                let part = Part { copy, positions, origin: site.origin, state, revived: 0 };
+                let progress = Progress { pass: Pass::Copy(<_>::default()), ..Progress::default() };
+                let commit =
+                    commit.unchanged(CENSUS, census).unchanged(COPIES, survey.copies.as_ref());
+                let commit = commit.record(COPIES, &copy.number).record(part.key(), &part);
+                commit.record(key, &Stage::Copying(progress))
+            }
+            (rival, _) => {
+                let why = rival.map_or_else(|| no_shards(&survey), |(_, rival)| busy(rival));
+                commit.record(key, &Stage::Cancelled(why.to_string()))
+            }
+        };
+        self.step(&survey, commit, Carry::Nothing).await.map(drop)
+    }
+
+    /// Cancels the move of any of `positions` to partition `to`, unless it has been taken. It gives that
+    /// move. Its source then serves again by itself.
+    pub async fn cancel(&self, positions: &Positions, to: u32, why: &str) -> Result<Option<Move>> {
+        let survey = self.survey(to).await?;
+        let Some((part, booked)) =
+            survey.incoming().filter(|it| it.1.positions.overlaps(positions))
+        else {
+            return Ok(None);
+        };
+        let (commit, carry) =
+            (Commit::new().cancel(part, booked, why), Carry::Forget(part.value.copy.number));
+        self.step(&survey, commit, carry).await.map(|_| Some(booked.clone()))
+    }
+
+    /// How the move `id` to partition `to` stands. It is unknown there after a recovery that lost it.
+    pub async fn stage(&self, to: u32, id: u64) -> Result<Option<Saved<Stage>>> {
+        Ok(self.record(to, Stage::key(id)).await?.1)
+    }
+}
+
+fn busy(Move { positions, target, .. }: &Move) -> Fault {
+    Fault::Refused(format!(
+        "{positions} is moving to partition {}: wait for that, or end it with --cancel",
+        target.partition
+    ))
+}
+
+pub(crate) fn no_shards(survey: &Survey) -> Fault {
+    let partition = survey.site.partition;
+    Fault::Refused(format!("partition {partition} has no room: none of its shards is free"))
+}

@@ -1,0 +1,212 @@
+//! Decides which copy serves, after a store has been restored or forced to recover.
+//!
+//! It holds every store that is listed for the positions, checks that no other has been listed and
+//! that each hold stands, and gives each store its verdict. A verdict depends on the hold, so one of an
+//! earlier reconcile either shows in what a later one reads, or never applies.
+
+use std::cmp::Reverse;
+
+use shardroot_types::{Commit, DEEDS_SHARD, Seq};
+
+use crate::edits::Edits;
+use crate::fleet::Carry;
+use crate::opening::no_shards;
+use crate::records::{HOLD, Hold, Part, Saved, State, Survey};
+use crate::{Fault, Fleet, Pool, Positions, Result};
+
+/// What a reconcile decided for some positions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ruling {
+    /// The positions.
+    pub positions: Positions,
+    /// Where they are served now, and under which tenure. `None` if no copy is left.
+    pub owner: Option<(u32, Seq)>,
+    /// What became of them.
+    pub verdict: Verdict,
+}
+
+/// What became of some positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The copy that served goes on.
+    Kept,
+    /// The latest complete copy serves. Later commits may be lost.
+    Revived,
+    /// No copy is left.
+    Lost,
+    /// The same, and they start empty.
+    Emptied,
+}
+
+/// What one part has won.
+struct Win<'a> {
+    partition: u32,
+    part: &'a Saved<Part>,
+    positions: Positions,
+    verdict: Verdict,
+}
+
+impl<F: Fleet> Pool<F> {
+    /// Reconciles all that is in doubt in the whole pool, which must all answer. Positions with no copy
+    /// start empty if `accepts_loss`.
+    pub async fn reconcile_all(&self, accepts_loss: bool) -> Result<Vec<Ruling>> {
+        let (mut doubts, mut alive) = (Positions::default(), Positions::default());
+        for partition in self.0.partitions() {
+            let Some(listed) = self.list_if_pooled(partition).await? else { continue };
+            doubts.add(&self.doubts(&listed.survey).await?);
+            alive.add(&listed.listing.value.serves);
+            alive.add(
+                &listed.survey.incoming().map(|it| it.1.positions.clone()).unwrap_or_default(),
+            );
+        }
+        doubts.add(&Positions::all().without(&alive));
+        if doubts.is_empty() { Ok(Vec::new()) } else { self.reconcile(doubts, accepts_loss).await }
+    }
+
+    pub(crate) async fn reconcile(
+        &self,
+        mut scope: Positions,
+        accepts_loss: bool,
+    ) -> Result<Vec<Ruling>> {
+        let token = self.0.random();
+        let (members, held) = loop {
+            let catalogue = self.catalogue().await?;
+            // A copy that was just restored may not be listed yet.
+            let members =
+                if accepts_loss { self.0.partitions() } else { catalogue.members(&scope) };
+            // No store is held for a reconcile that cannot reach them all.
+            let mut surveys = Vec::new();
+            for &partition in &members {
+                surveys.extend(self.list_if_pooled(partition).await?.map(|it| it.survey));
+            }
+            if widen(&mut scope, &surveys) {
+                continue;
+            }
+            for survey in &mut surveys {
+                *survey = self.hold(survey, Hold { token, positions: scope.clone() }).await?;
+            }
+            if !widen(&mut scope, &surveys) {
+                break (members, surveys);
+            }
+        };
+
+        let catalogue = self.catalogue().await?;
+        if catalogue.members(&scope).iter().any(|partition| !members.contains(partition)) {
+            return Err(Fault::Changed("a move began during the reconcile".into()));
+        }
+        for survey in &held {
+            let now = self.survey(survey.site.partition).await?;
+            if (now.site, &now.hold) != (survey.site, &survey.hold) {
+                return Err(rivalled());
+            }
+        }
+
+        let (wins, lost) = decide(&scope, &held);
+        let heir = held
+            .iter()
+            .min_by_key(|it| it.parts.len())
+            .filter(|_| accepts_loss && !lost.is_empty());
+        let revived = match heir.is_some() || wins.iter().any(|it| it.verdict == Verdict::Revived) {
+            true => self.leap(&catalogue, held.iter().map(|it| it.seq).max().unwrap_or(0)).await?,
+            false => 0,
+        };
+        let mut rulings = Vec::new();
+        for survey in &held {
+            let partition = survey.site.partition;
+            let own = Vec::from_iter(wins.iter().filter(|win| win.partition == partition));
+            let mut decided =
+                Vec::from_iter(own.iter().map(|it| (it.positions.clone(), it.verdict)));
+            let (mut commit, carry) = verdict(survey, &scope, &own, revived);
+            if heir.is_some_and(|heir| heir.site == survey.site) {
+                let shards = self.room(survey.site, 0..0).await?.shards;
+                commit = commit
+                    .start(survey, shards, &lost, revived)
+                    .ok_or_else(|| no_shards(survey))?;
+                decided.push((lost.clone(), Verdict::Emptied));
+            }
+            if decided.iter().any(|it| it.1 != Verdict::Kept) {
+                commit = commit.past(token, revived);
+            }
+            let owner = Some((partition, self.commit(survey.site, commit, carry).await?));
+            rulings.extend(decided.into_iter().map(|(positions, verdict)| Ruling {
+                positions,
+                owner,
+                verdict,
+            }));
+        }
+        if heir.is_none() && !lost.is_empty() {
+            rulings.push(Ruling { positions: lost, owner: None, verdict: Verdict::Lost });
+        }
+        Ok(rulings)
+    }
+
+    /// Saves `hold` in place of the one that was `seen`, lists it, and gives what the store then has.
+    async fn hold(&self, seen: &Survey, hold: Hold) -> Result<Survey> {
+        let commit = Commit::new().unchanged(HOLD, seen.hold.as_ref()).record(HOLD, &hold);
+        let version = self.commit(seen.site, commit, Carry::Nothing).await?;
+        let survey = self.list(seen.site.partition).await?.survey;
+        let stands =
+            survey.site == seen.site && survey.hold == Some(Saved { value: hold, version });
+        if stands { Ok(survey) } else { Err(rivalled()) }
+    }
+}
+
+/// Adds to `scope` the whole of each part that it touches, and all that an earlier hold was for. It
+/// says whether that is any more.
+fn widen(scope: &mut Positions, surveys: &[Survey]) -> bool {
+    let before = scope.clone();
+    for survey in surveys {
+        scope.add(&survey.unsettled());
+        for part in survey.parts.iter().filter(|it| it.value.positions.overlaps(&before)) {
+            scope.add(&part.value.positions);
+        }
+    }
+    *scope != before
+}
+
+/// For each position a serving copy wins, and otherwise the complete one with the highest tenure. It
+/// also gives the positions that have neither.
+fn decide<'a>(scope: &Positions, surveys: &'a [Survey]) -> (Vec<Win<'a>>, Positions) {
+    let mut claims = Vec::new();
+    for survey in surveys {
+        let claim = |part: &'a Saved<Part>| {
+            Some((survey.serves(&part.value), part.tenure()?, survey.site.partition, part))
+        };
+        claims.extend(survey.parts.iter().filter_map(claim));
+    }
+    claims.sort_by_key(|&(serves, tenure, ..)| Reverse((serves, tenure)));
+    let (mut wins, mut rest) = (Vec::new(), scope.clone());
+    for (serves, _, partition, part) in claims {
+        let positions = part.value.positions.common(&rest);
+        rest = rest.without(&positions);
+        let verdict = if serves { Verdict::Kept } else { Verdict::Revived };
+        wins.extend((!positions.is_empty()).then_some(Win { partition, part, positions, verdict }));
+    }
+    (wins, rest)
+}
+
+/// Cancels a store's incoming move, gives its winners new tenures, leaves its losers, and ends its hold.
+fn verdict(survey: &Survey, scope: &Positions, wins: &[&Win<'_>], revived: Seq) -> (Commit, Carry) {
+    let mut commit = Commit::new().unchanged(HOLD, survey.hold.as_ref()).delete(DEEDS_SHARD, HOLD);
+    let mut carry = Carry::Nothing;
+    for part in survey.parts.iter().filter(|it| it.value.positions.overlaps(scope)) {
+        if let State::Incoming(booked) = &part.value.state {
+            commit = commit.cancel(part, booked, "its range was reconciled after a recovery");
+            carry = Carry::Forget(part.value.copy.number);
+            continue;
+        }
+        let state = State::Left(part.tenure().expect("it is complete"));
+        let mut left = Part { origin: survey.site.origin, state, ..part.value.clone() };
+        let won = wins.iter().find(|win| win.part == part).map(|win| {
+            left.positions = left.positions.without(&win.positions);
+            let revived = if win.verdict == Verdict::Kept { left.revived } else { revived };
+            Part { positions: win.positions.clone(), state: State::Owned, revived, ..left.clone() }
+        });
+        commit = commit.replace(part, won.into_iter().chain([left]));
+    }
+    (commit, carry)
+}
+
+fn rivalled() -> Fault {
+    Fault::Changed("another reconcile has taken over".into())
+}

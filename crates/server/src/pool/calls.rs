@@ -1,0 +1,98 @@
+//! Answers a mover's or a reconcile's call, on a partition's leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::records::Survey;
+use shardroot_groups::{CATALOGUE, Fault, Host, Result, keys};
+use shardroot_store::observer::Origin;
+use shardroot_store::{Op, Seq, Store};
+use shardroot_wire::pb::{self, store_client::StoreClient};
+use tokio::time::timeout;
+use tonic::Status;
+
+use crate::service::{Service, blocking};
+
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Service {
+    /// A status means that another node may do better.
+    pub(super) async fn answer_call(
+        self: &Arc<Self>,
+        header: &pb::Header,
+        Call { origin: meant, ask }: Call,
+    ) -> Result<Result<(Origin, Reply)>, Status> {
+        let standing = self.standing();
+        if standing.role != pb::Role::Leader {
+            return Err(self.redirect(Status::unavailable("this node does not lead")));
+        }
+        let store = match ask {
+            Ask::Commit { .. } => self.serving(header)?,
+            _ => self.for_reads(header).await?,
+        };
+        let (info, partition) = (store.info(), standing.partition);
+        if !info.is_pooled() && partition != CATALOGUE {
+            return Ok(Err(Fault::Plain(partition)));
+        }
+        if meant.is_some_and(|meant| meant != info.into()) {
+            let name = crate::cluster::map::name(partition);
+            return Ok(Err(Fault::Changed(format!("{name} has been recovered"))));
+        }
+        let reply = match ask {
+            Ask::Commit { conditions, ops, carry } => {
+                let surveyed = Survey::scan();
+                let changes_state = |op: &Op| {
+                    keys::of_op(op).is_some_and(|(shard, key)| {
+                        shard == surveyed.shard && key.starts_with(&surveyed.start)
+                    })
+                };
+                let is_news = ops.iter().any(changes_state);
+                let reply = Host::commit(&store, (conditions, ops, carry)).await;
+                self.pooling.news.send_if_modified(|()| is_news);
+                reply
+            }
+            ask => {
+                let (service, own) = (self.clone(), store.clone());
+                let answer = blocking(move || Ok(service.pooling.host.answer(&own, ask)));
+                match answer.await? {
+                    Ok(Reply::Secured(seq)) => {
+                        Ok(Reply::Secured(seq.min(self.secured(&store).await)))
+                    }
+                    reply => reply,
+                }
+            }
+        };
+        Ok(reply.map(|reply| (info.into(), reply)))
+    }
+
+    /// The last commit that is known to be on every replica, and in any scheduled backup.
+    async fn secured(&self, store: &Store) -> Seq {
+        let (info, members) = (store.info(), self.standing().members);
+        let seq_at = |addr: String| async move {
+            let mut node = StoreClient::new(self.channel_to(&addr).ok().ok_or(())?);
+            let found = node.locate(pb::LocateRequest::default()).await.map_err(drop)?.into_inner();
+            let is_ours =
+                (&found.store_id, found.epoch) == (&format!("{:032x}", info.id), info.epoch);
+            found.head.filter(|_| is_ours).map(|head| head.seq).ok_or(())
+        };
+        let heads = try_join_all(Vec::from(&*members).into_iter().map(seq_at));
+        let Ok(Ok(heads)) = timeout(REPLICA_TIMEOUT, heads).await else { return 0 };
+        heads.into_iter().fold(self.backed_up(store), Seq::min)
+    }
+
+    /// A `seq` that is in a scheduled backup, or the highest if there are none.
+    fn backed_up(&self, store: &Store) -> Seq {
+        let began = match self.pooling.scheduled.get() {
+            Some(Some(began)) => *began,
+            Some(None) => return Seq::MAX,
+            None => return 0,
+        };
+        // An earlier time may be only that of this node's start. A later one is by another copy's
+        // clock, which the schedule believes up to a period ahead.
+        let state = self.metrics.backups.state.lock().filter(|state| state.since > began);
+        let age = state.and_then(|it| Some(it.since.elapsed().ok()? + it.period));
+        age.map_or(0, |age| store.seq_older_than(age))
+    }
+}

@@ -1,0 +1,117 @@
+//! What a pooled partition's leader does by itself. A new leader goes on from what was saved.
+//!
+//! Each of the three waits for different partitions, so none may hold up another.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use shardroot_groups::records::State;
+use shardroot_groups::{Fault, Patience};
+use shardroot_wire::pb;
+use tokio::time::{sleep, timeout};
+
+use super::deeds::View;
+use crate::service::Service;
+
+/// How often it looks whether it leads, and has anything to do.
+const TICK: Duration = Duration::from_millis(200);
+/// Requests wait for a sealed range, so its target is asked this often.
+const SEALED_POLL: Duration = Duration::from_millis(25);
+/// How often it lists its store, and how often while any copy there is not serving.
+const LIST_EVERY: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
+
+/// Runs for as long as the node does.
+pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
+    service.pooling.scheduled.get_or_init(|| is_backed_up.then(SystemTime::now));
+    while service.replica.store().is_none_or(|store| !store.info().is_pooled()) {
+        sleep(TICK).await;
+    }
+    tokio::join!(carry_on(&service), thaw(&service), tidy(&service));
+}
+
+async fn carry_on(service: &Arc<Service>) {
+    let (pool, mut news) = (service.pool(), service.pooling.news.subscribe());
+    loop {
+        if let Some(current @ (partition, _)) = incoming(service).await {
+            // A slow mover sleeps for long, and would hold up the move after one that was cancelled.
+            let ended = async {
+                while incoming(service).await == Some(current) {
+                    sleep(TICK).await;
+                }
+                sleep(TICK).await;
+            };
+            tokio::select! {
+                result = pool.carry_on(partition) => note("a move waits", result).unwrap_or(()),
+                () = ended => {}
+            }
+        }
+        timeout(TICK, news.changed()).await.ok();
+    }
+}
+
+async fn thaw(service: &Arc<Service>) {
+    let (pool, mut news, mut quiet_at) = (service.pool(), service.pooling.news.subscribe(), None);
+    loop {
+        let mut pause = TICK;
+        if let Some(View { survey, .. }) = led(service).await.as_deref() {
+            let seals = survey.parts.iter().filter(|it| matches!(it.value.state, State::Sealed(_)));
+            let latest = seals.map(|seal| (survey.site, seal.version)).max_by_key(|it| it.1);
+            if latest.is_some() && latest != quiet_at {
+                match note("a range cannot serve again yet", pool.thaw(survey.site.partition).await)
+                {
+                    Some(false) => quiet_at = latest,
+                    Some(true) => pause = SEALED_POLL,
+                    None => {}
+                }
+            }
+        }
+        timeout(pause, news.changed()).await.ok();
+    }
+}
+
+async fn tidy(service: &Arc<Service>) {
+    let (pool, mut news) = (service.pool(), service.pooling.news.subscribe());
+    let (mut patience, mut due, mut rested) = (Patience::default(), Instant::now(), Instant::now());
+    loop {
+        match led(service).await.as_deref() {
+            Some(View { survey, .. }) if Instant::now() >= due => {
+                let tidied = pool.tidy(survey.site.partition, &mut patience).await;
+                let is_calm = survey.deeds().count() == survey.parts.len() && survey.hold.is_none();
+                let has_failed = note("the pool cannot be tidied yet", tidied).is_none();
+                due = Instant::now() + LIST_EVERY[usize::from(has_failed || !is_calm)];
+            }
+            Some(_) => {}
+            None => due = Instant::now(),
+        }
+        if rested.elapsed() > LIST_EVERY[0] {
+            service.pooling.host.rest();
+            rested = Instant::now();
+        }
+        if timeout(TICK, news.changed()).await.is_ok() {
+            // A seal's take comes first.
+            due = due.min(Instant::now() + TICK / 2);
+        }
+    }
+}
+
+/// This node's partition and the move to it, if it leads.
+async fn incoming(service: &Service) -> Option<(u32, u64)> {
+    let view = led(service).await?;
+    view.survey.incoming().map(|(_, booked)| (view.survey.site.partition, booked.id))
+}
+
+/// Its store's deeds, if this node leads.
+async fn led(service: &Service) -> Option<Arc<View>> {
+    let standing = Some(service.standing()).filter(|it| it.role == pb::Role::Leader)?;
+    let store = service.serving(&pb::Header::default()).ok()?;
+    service.deeds.refresh(&store, standing.partition).await.ok()
+}
+
+fn note<T>(what: &str, result: Result<T, Fault>) -> Option<T> {
+    match &result {
+        Err(Fault::Changed(why)) => tracing::debug!("{what}: {why}"),
+        Err(fault) => tracing::warn!("{what}: {fault}"),
+        Ok(_) => {}
+    }
+    result.ok()
+}

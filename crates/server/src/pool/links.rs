@@ -1,0 +1,119 @@
+//! Carries a call to the leader of a partition.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shardroot_groups::fleet::{Call, Reply};
+use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
+use shardroot_store::observer::Origin;
+use shardroot_wire::pb::{self, pool_client::PoolClient};
+use shardroot_wire::{dial_peer, trailers};
+use tokio::time::timeout;
+use tonic::Status;
+use tonic::transport::Channel;
+
+use crate::cluster::map;
+use crate::service::Service;
+
+/// After this long a node counts as hung, and the next is asked.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The ways to other nodes. None is dialled until it is called.
+#[derive(Default)]
+pub(super) struct Lines {
+    channels: Mutex<HashMap<String, Channel>>,
+    /// By partition, who answered last.
+    leaders: Mutex<HashMap<u32, String>>,
+}
+
+pub(super) struct Links(Arc<Service>);
+
+impl Service {
+    pub(super) fn pool(self: &Arc<Self>) -> Pool<Links> {
+        Pool(Links(self.clone()))
+    }
+
+    pub(super) fn channel_to(&self, addr: &str) -> Result<Channel, Status> {
+        let mut channels = self.pooling.lines.channels.lock();
+        if !channels.contains_key(addr) {
+            channels.insert(addr.into(), dial_peer(addr, self.tls.as_ref())?);
+        }
+        Ok(channels[addr].clone())
+    }
+}
+
+impl Links {
+    async fn ask(
+        &self,
+        addr: &str,
+        request: pb::PoolCall,
+    ) -> Result<Result<(Origin, Reply)>, Status> {
+        let mut node =
+            PoolClient::new(self.0.channel_to(addr)?).max_decoding_message_size(usize::MAX);
+        let reply = node.call(request).await?.into_inner().reply;
+        records::decode(&reply).map_err(shardroot_wire::status_of)
+    }
+}
+
+impl Fleet for Links {
+    /// Every commit of the rules is conditional or the same each time, so any may be sent twice.
+    async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
+        let (service, standing) = (&self.0, self.0.standing());
+        let name = map::name(partition);
+        if (standing.partition, standing.role) == (partition, pb::Role::Leader) {
+            let answer = service.answer_call(&pb::Header::default(), call).await;
+            return answer.map_err(|it| Fault::Unavailable(format!("{name}: {}", it.message())))?;
+        }
+        let map = service.replica.cluster_map();
+        let Some(placement) = map::placement(&map, partition) else {
+            let way_out = if partition == CATALOGUE { ": run `cluster add-catalogue`" } else { "" };
+            return Err(Fault::Unavailable(format!("{name} is not in the map{way_out}")));
+        };
+        let (generation, leaders) = (placement.generation, &service.pooling.lines.leaders);
+        let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });
+        let request =
+            pb::PoolCall { header, cluster: standing.cluster, call: records::encode(&call) };
+
+        let mut rest = Vec::from_iter(placement.hosts.iter().map(|host| host.addr.as_str()));
+        let (mut likeliest, mut why) = (leaders.lock().get(&partition).cloned(), String::new());
+        while !rest.is_empty() {
+            let addr = rest
+                .remove(rest.iter().position(|it| Some(*it) == likeliest.as_deref()).unwrap_or(0));
+            let answer = timeout(CALL_TIMEOUT, self.ask(addr, request.clone())).await;
+            match answer.unwrap_or_else(|_| Err(Status::unavailable("no answer"))) {
+                Ok(answer) => {
+                    leaders.lock().insert(partition, addr.into());
+                    return answer;
+                }
+                Err(status) => {
+                    let leader = status.metadata().get(trailers::LEADER);
+                    likeliest = leader.and_then(|it| it.to_str().ok()).map(Into::into);
+                    why = format!("{addr}: {}", status.message());
+                }
+            }
+        }
+        Err(Fault::Unavailable(format!("{name} has no leader that answers ({why})")))
+    }
+
+    fn partitions(&self) -> Vec<u32> {
+        self.0.replica.map().partitions.iter().filter(|it| it.version > 0).map(|it| it.id).collect()
+    }
+
+    fn now(&self) -> Duration {
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        START.elapsed()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        if !span.is_zero() {
+            tokio::time::sleep(span).await;
+        }
+    }
+
+    fn random(&self) -> u64 {
+        RandomState::new().hash_one(self.now())
+    }
+}

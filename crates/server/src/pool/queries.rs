@@ -1,0 +1,163 @@
+//! What callers ask about groups, besides their keys' values.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shardroot_groups::keys::{self, Copy};
+use shardroot_groups::records::{Part, State};
+use shardroot_groups::{Ages, Host, Position, Translator};
+use shardroot_store::observer::Snapshot;
+use shardroot_store::{Bytes, Group, Item, Read, Scan, Seq, Store};
+use shardroot_wire::{Malformed, pb, status_of};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+
+use super::check_plain;
+use super::deeds::PLAIN;
+use crate::service::{Service, blocking};
+
+/// How long routes are kept, and how long if the catalogue did not answer or had none.
+const KEPT_FOR: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
+const CATALOGUE_WAIT: Duration = Duration::from_millis(500);
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// The catalogue's routes, and when to fetch them again. An idle node fetches none.
+#[derive(Default)]
+pub(super) struct Hints(Mutex<(pb::RouteList, Option<Instant>)>);
+
+impl Service {
+    pub(super) async fn hints(self: &Arc<Self>) -> pb::RouteList {
+        let (routes, due) = &mut *self.pooling.hints.0.lock().await;
+        if due.is_none_or(|due| due <= Instant::now()) {
+            let fetched = timeout(CATALOGUE_WAIT, self.pool().hints()).await;
+            let listings =
+                fetched.ok().and_then(Result::ok).map(|it| it.listings).unwrap_or_default();
+            *due = Some(Instant::now() + KEPT_FOR[usize::from(listings.is_empty())]);
+            routes.positions.extend(listings.iter().map(|(at, it)| (*at, it.serves.to_string())));
+            routes.positions.retain(|_, positions| !positions.is_empty());
+        }
+        routes.clone()
+    }
+
+    pub(super) async fn ranges(&self, request: pb::RangesRequest) -> Result<pb::RangeList, Status> {
+        let store = self.for_reads(&request.header.unwrap_or_default()).await?;
+        let Some(view) = self.deeds.last(&store) else {
+            return Ok(pb::RangeList { plain: true, ..<_>::default() });
+        };
+        let ranges = view.survey.parts.iter().map(|part| {
+            let Part { copy, positions, state, revived, .. } = &part.value;
+            let (state, peer) = match state {
+                State::Incoming(it) => (pb::RangeState::Incoming, Some(it.source.partition)),
+                State::Owned => (pb::RangeState::Owned, None),
+                State::Sealed(it) => (pb::RangeState::Sealed, Some(it.target.partition)),
+                State::Left(_) => (pb::RangeState::Left, None),
+            };
+            pb::Range {
+                positions: positions.to_string(),
+                state: state.into(),
+                tenure: part.tenure().unwrap_or(0),
+                shards: copy.shards,
+                bytes: if request.sizes { store.bytes_in(copy.all_shards()) } else { 0 },
+                peer,
+                revived: *revived,
+                stale: view.survey.is_stale(&part.value),
+            }
+        });
+        Ok(pb::RangeList { seq: view.survey.seq, ranges: ranges.collect(), plain: false })
+    }
+
+    /// Answers a `SeqAt` that names a group, and takes that from its `header`. A pooled store takes no
+    /// other, since a moved key's version is no `seq` of its own.
+    pub(crate) async fn seq_of_group(
+        &self,
+        header: &mut pb::Header,
+        age_micros: Option<u64>,
+    ) -> Result<Option<Seq>, Status> {
+        let Some(group) = header.group.take().map(Group::from) else {
+            return self.replica.store().map_or(Ok(()), |it| check_plain(&it)).map(|()| None);
+        };
+        let age =
+            age_micros.ok_or(Malformed("a group knows ages and no dates: give age_micros"))?;
+        let store = self.for_reads(header).await?;
+        let (copy, store) = self.copy_of(store, &group)?;
+        let ages = blocking(move || Host::ages(&store, copy)).await?;
+        Ok(Some(ages.seq_older_than(Duration::from_micros(age))))
+    }
+
+    pub(super) async fn dump_group(
+        self: &Arc<Self>,
+        pb::GroupDumpRequest { header, group }: pb::GroupDumpRequest,
+    ) -> Result<ReceiverStream<Result<pb::GroupChunk, Status>>, Status> {
+        let (header, group) = (header.unwrap_or_default(), Group::from(group.unwrap_or_default()));
+        let store = self.for_reads(&header).await?;
+        let (copy, store) = self.copy_of(store, &group)?;
+        let snapshot = self.snapshot(&header).await?;
+        // This checks the tenure again. It held before the snapshot too, and so at its root.
+        let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
+        let scans = scans_of(&group, copy).map_err(Status::invalid_argument)?;
+        Ok(self.spawn_stream(async move |service, sender| {
+            let send = async |chunk| {
+                sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))
+            };
+            send(pb::GroupChunk { head: Some(snapshot.head().into()), ..<_>::default() }).await?;
+            for scan in scans {
+                let mut rest = Some(scan);
+                while let Some(scan) = rest {
+                    let (snapshot, ages) = (snapshot.clone(), ages.clone());
+                    let chunks;
+                    (chunks, rest) =
+                        service.read_history(move || page_of(&snapshot, scan, &ages)).await?;
+                    for chunk in chunks {
+                        send(chunk).await?;
+                    }
+                }
+            }
+            send(pb::GroupChunk { last: true, ..<_>::default() }).await
+        }))
+    }
+
+    /// The copy that serves `group`, and a handle whose reads require that it still does.
+    fn copy_of(&self, store: Store, group: &Group) -> Result<(Copy, Store), Status> {
+        let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
+        let (_, (seat, deed)) = view.seat(group).map_err(status_of)?;
+        Ok((seat.copy, store.under_deed(deed.clone())))
+    }
+}
+
+/// Those of the lanes that `group` lists, or of all.
+fn scans_of(group: &Group, copy: Copy) -> Result<Vec<Scan>, String> {
+    if group.lanes.is_empty() {
+        let prefix = copy.group_prefix(&group.name);
+        return Ok(copy.all_shards().map(|shard| Scan::prefix(shard, prefix.clone())).collect());
+    }
+    let mut reads = Vec::from_iter((1..=group.lanes.len() as u32).map(Scan::all).map(Read::Scan));
+    Translator::default().reads((group, Position::of(&group.name)), copy, &mut reads)?;
+    Ok(reads
+        .into_iter()
+        .filter_map(|it| if let Read::Scan(scan) = it { Some(scan) } else { None })
+        .collect())
+}
+
+/// One page in a chunk for each lane, and what is left of `scan`.
+fn page_of(
+    snapshot: &Snapshot,
+    scan: Scan,
+    ages: &Ages,
+) -> shardroot_store::Result<(Vec<pb::GroupChunk>, Option<Scan>)> {
+    let page =
+        snapshot.scan(Scan { max_bytes: CHUNK_BYTES, limit: CHUNK_BYTES / 32, ..scan.clone() })?;
+    let prefix = |item: &Item| item.key.slice(..keys::prefix_len(&item.key));
+    let chunks = page.entries.chunk_by(|left, right| prefix(left) == prefix(right)).map(|items| {
+        let prefix = prefix(&items[0]);
+        let entry = |it: &Item| Item { key: it.key.slice(prefix.len()..), ..it.clone() }.into();
+        pb::GroupChunk {
+            lane: keys::lane_of(&prefix).map(Bytes::from).unwrap_or_default(),
+            entries: items.iter().map(entry).collect(),
+            ages: items.iter().map(|item| ages.of(item.version).as_secs()).collect(),
+            ..<_>::default()
+        }
+    });
+    Ok((chunks.collect(), page.cursor.map(|cursor| scan.resume(cursor))))
+}

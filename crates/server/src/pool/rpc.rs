@@ -1,0 +1,163 @@
+//! The `Groups` and `Pool` services.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
+use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
+use shardroot_wire::pb::groups_server::{Groups, GroupsServer};
+use shardroot_wire::pb::pool_server::{Pool, PoolServer};
+use shardroot_wire::pb::{self, MoveStage};
+use shardroot_wire::{MAX_MESSAGE_BYTES, status_of};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::service::RoutesBuilder;
+use tonic::{Request, Response, Result, Status};
+
+use crate::service::Service;
+
+/// The largest request about groups. None has keys.
+const REQUEST_BYTES: usize = 256 << 10;
+
+struct Rpc(Arc<Service>);
+
+pub(crate) fn add_services(service: &Arc<Service>, routes: &mut RoutesBuilder) {
+    routes
+        .add_service(
+            GroupsServer::new(Rpc(service.clone())).max_decoding_message_size(REQUEST_BYTES),
+        )
+        .add_service(
+            PoolServer::new(Rpc(service.clone())).max_decoding_message_size(MAX_MESSAGE_BYTES),
+        );
+}
+
+#[tonic::async_trait]
+impl Groups for Rpc {
+    type DumpStream = ReceiverStream<Result<pb::GroupChunk>>;
+
+    async fn routes(&self, _: Request<pb::RoutesRequest>) -> Result<Response<pb::RouteList>> {
+        Ok(Response::new(self.0.hints().await))
+    }
+
+    async fn ranges(&self, request: Request<pb::RangesRequest>) -> Result<Response<pb::RangeList>> {
+        self.0.ranges(request.into_inner()).await.map(Response::new)
+    }
+
+    async fn dump(
+        &self,
+        request: Request<pb::GroupDumpRequest>,
+    ) -> Result<Response<Self::DumpStream>> {
+        self.0.dump_group(request.into_inner()).await.map(Response::new)
+    }
+
+    async fn found(&self, request: Request<pb::FoundRequest>) -> Result<Response<pb::Done>> {
+        let pool = self.0.pool();
+        let known = pool.0.partitions();
+        if let Some(unknown) = request.get_ref().partitions.iter().find(|it| !known.contains(it)) {
+            return Err(Status::unavailable(format!(
+                "this node has yet to hear of partition {unknown}"
+            )));
+        }
+        pool.found().await.map(|()| Response::new(pb::Done {})).map_err(status)
+    }
+
+    async fn r#move(&self, request: Request<pb::MoveRequest>) -> Result<Response<pb::MoveState>> {
+        let pb::MoveRequest { positions, to, id, cancel, rate, linger_micros } =
+            request.into_inner();
+        let positions: Positions = positions.parse().map_err(Status::invalid_argument)?;
+        let (pool, usual) = (self.0.pool(), Pace::default());
+        if !pool.0.partitions().contains(&to) {
+            return Err(Status::failed_precondition(format!("the cluster has no partition {to}")));
+        }
+        let linger = linger_micros.map_or(usual.linger, Duration::from_micros);
+        let pace = Pace { rate: NonZeroU64::new(rate).unwrap_or(usual.rate), linger };
+        let booked = match (id, cancel) {
+            (Some(_), _) => None,
+            (None, true) => {
+                pool.cancel(&positions, to, "an operator cancelled it").await.map_err(status)?
+            }
+            (None, false) => pool.start(&positions, to, pace).await.map_err(status)?,
+        };
+        let mut state = pb::MoveState::default();
+        if let Some(booked) = &booked {
+            (state.from, state.shards) = (booked.source.partition, booked.from.shards);
+        }
+        if let Some(id) = id.or(booked.map(|booked| booked.id)) {
+            state =
+                describe(pool.stage(to, id).await.map_err(status)?, pb::MoveState { id, ..state });
+        }
+        Ok(Response::new(state))
+    }
+
+    async fn reconcile(
+        &self,
+        request: Request<pb::ReconcileRequest>,
+    ) -> Result<Response<pb::Rulings>> {
+        let rulings = self.0.pool().reconcile_all(request.get_ref().accept_data_loss).await;
+        let rulings =
+            rulings.map_err(status)?.into_iter().map(|Ruling { positions, owner, verdict }| {
+                let verdict = match verdict {
+                    Verdict::Kept => "kept",
+                    Verdict::Revived => "revived",
+                    Verdict::Lost => "lost",
+                    Verdict::Emptied => "emptied",
+                };
+                let (positions, (partition, tenure)) = (positions.to_string(), owner.unzip());
+                pb::Ruling {
+                    positions,
+                    verdict: verdict.into(),
+                    partition,
+                    tenure: tenure.unwrap_or(0),
+                }
+            });
+        Ok(Response::new(pb::Rulings { rulings: rulings.collect() }))
+    }
+}
+
+#[tonic::async_trait]
+impl Pool for Rpc {
+    async fn call(&self, request: Request<pb::PoolCall>) -> Result<Response<pb::PoolReply>> {
+        let pb::PoolCall { header, cluster, call } = request.into_inner();
+        if cluster == 0 || cluster != self.0.standing().cluster {
+            return Err(Status::failed_precondition("this node is of another cluster"));
+        }
+        let call = records::decode(&call).map_err(status_of)?;
+        let answer = self.0.answer_call(&header.unwrap_or_default(), call).await?;
+        Ok(Response::new(pb::PoolReply { reply: records::encode(&answer) }))
+    }
+}
+
+fn describe(stage: Option<Saved<Stage>>, mut state: pb::MoveState) -> pb::MoveState {
+    let lost =
+        Saved { value: Stage::Cancelled("its target was recovered meanwhile".into()), version: 0 };
+    let Saved { value, version } = stage.unwrap_or(lost);
+    let stage = match value {
+        Stage::Copying(progress) => {
+            let (stage, place) = match progress.pass {
+                Pass::Copy(place) => (MoveStage::Copying, place),
+                Pass::Check(place) => (MoveStage::Checking, place),
+                Pass::Follow => (MoveStage::Following, <_>::default()),
+            };
+            (state.bytes, state.shards_done) = (progress.bytes, place.shard);
+            stage
+        }
+        Stage::Taken(taken) => {
+            let (tenure, pause) = taken.report.unwrap_or((version, None));
+            (state.bytes, state.tenure) = (taken.bytes, tenure);
+            state.pause_micros = pause.map(|pause| pause.as_micros() as u64);
+            MoveStage::Taken
+        }
+        Stage::Cancelled(reason) => {
+            state.reason = reason;
+            MoveStage::Cancelled
+        }
+    };
+    pb::MoveState { stage: stage.into(), ..state }
+}
+
+fn status(fault: Fault) -> Status {
+    match fault {
+        Fault::Unavailable(_) | Fault::Changed(_) => Status::unavailable(fault.to_string()),
+        Fault::Refused(_) | Fault::Plain(_) => Status::failed_precondition(fault.to_string()),
+    }
+}

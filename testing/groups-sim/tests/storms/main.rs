@@ -1,0 +1,52 @@
+//! The mover, the keeper and the reconcile on real stores, while those crash, fill up and are restored,
+//! and calls are lost, late and doubled. `moves.py` is the model that they follow.
+//!
+//! A partition is one store here, since `cluster-sim` covers replication. `SEEDS=FIRST-LAST` runs others.
+
+mod checks;
+mod network;
+mod partition;
+mod storm;
+mod tenant;
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+
+use crate::storm::{Storm, Weather};
+
+/// Runs the seeds, and requires that each of `expected` happened in some.
+fn blow(weather: Weather, usual_seeds: u64, expected: &[&str]) {
+    let seeds = std::env::var("SEEDS").map_or(0..=usual_seeds - 1, |text| {
+        let (first, last) = text.split_once('-').unwrap_or((&text, &text));
+        first.parse().unwrap()..=last.parse().unwrap()
+    });
+    let mut tally = BTreeMap::new();
+    let all: Vec<_> = seeds.into_par_iter().map(|seed| Storm::new(seed, weather).run()).collect();
+    all.into_iter().flatten().for_each(|(what, count)| *tally.entry(what).or_insert(0) += count);
+    println!("{tally:?}");
+    let missed = Vec::from_iter(expected.iter().filter(|what| !tally.contains_key(*what)));
+    assert!(missed.is_empty(), "no storm had {missed:?}");
+}
+
+#[test]
+fn moves_change_nothing_that_a_caller_relies_on() {
+    let weather = Weather { restores: false, loses_catalogue: false };
+    blow(
+        weather,
+        24,
+        &["taken", "cancelled", "thawed", "dropped", "retried elsewhere", "disk full", "aged"],
+    );
+}
+
+#[test]
+fn a_restore_leaves_one_owner_with_the_latest_copy() {
+    let weather = Weather { restores: true, loses_catalogue: false };
+    blow(weather, 40, &["taken", "revived", "rolled back", "left"]);
+}
+
+#[test]
+fn a_recovered_catalogue_hears_from_every_store_first() {
+    let weather = Weather { restores: true, loses_catalogue: true };
+    blow(weather, 24, &["taken", "revived", "catalogue recovered"]);
+}

@@ -1,0 +1,87 @@
+//! Calls on their way. One whose caller has given up or died still arrives.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shardroot_groups::fleet::{Call, Reply};
+use shardroot_groups::{Fault, Fleet, Result};
+use shardroot_sim::Timeline;
+use shardroot_store::observer::Origin;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+pub type Slot = Rc<Cell<Option<Result<(Origin, Reply)>>>>;
+
+/// By time, and then by a count.
+type Queue = BTreeMap<(Duration, u64), Option<(u32, Call, Slot)>>;
+
+#[derive(Clone)]
+pub struct Network {
+    pub world: Timeline,
+    pub partitions: u32,
+    /// One call in so many is late, and as many are doubled. With 0, none is.
+    pub slow_one_in: Rc<Cell<u32>>,
+    /// An entry with no call only wakes a task.
+    pub queue: Rc<RefCell<Queue>>,
+    pub rng: Rc<RefCell<Rng>>,
+}
+
+impl Network {
+    fn push(&self, delay: Duration, call: Option<(u32, Call, Slot)>) -> Duration {
+        let due = self.world.now() + delay;
+        self.queue.borrow_mut().insert((due, self.random()), call);
+        due
+    }
+
+    fn is_unlucky(&self) -> bool {
+        self.slow_one_in.get() > 0 && self.rng.borrow_mut().u32(..self.slow_one_in.get()) == 0
+    }
+
+    fn delay(&self, longest: Duration) -> Duration {
+        longest.mul_f64(self.rng.borrow_mut().f64().powi(2))
+    }
+}
+
+impl Fleet for Network {
+    async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
+        if self.is_unlucky() {
+            self.push(self.delay(2 * TIMEOUT), Some((partition, call.clone(), Slot::default())));
+        }
+        let delay =
+            self.delay(if self.is_unlucky() { 2 * TIMEOUT } else { Duration::from_millis(8) });
+        let slot = Slot::default();
+        self.push(delay, Some((partition, call, slot.clone())));
+        if delay > TIMEOUT {
+            self.sleep(TIMEOUT).await;
+            return Err(Fault::Unavailable("no answer".into()));
+        }
+        let answer = poll_fn(|_| slot.take().map_or(Poll::Pending, Poll::Ready)).await;
+        // The caller is paused, and then acts on what it heard before.
+        if self.is_unlucky() {
+            self.sleep(self.delay(2 * TIMEOUT)).await;
+        }
+        answer
+    }
+
+    fn partitions(&self) -> Vec<u32> {
+        (0..self.partitions).collect()
+    }
+
+    fn now(&self) -> Duration {
+        self.world.now()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        let due = self.push(span, None);
+        poll_fn(|_| if self.now() >= due { Poll::Ready(()) } else { Poll::Pending }).await;
+    }
+
+    fn random(&self) -> u64 {
+        self.rng.borrow_mut().u64(..)
+    }
+}

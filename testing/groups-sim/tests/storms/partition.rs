@@ -1,0 +1,122 @@
+//! One store on a simulated machine, with one backup.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::records::{Site, Survey};
+use shardroot_groups::{Fault, Host, Result};
+use shardroot_sim::{Machine, Process, SimDisk, Survival, World};
+use shardroot_store::observer::Origin;
+use shardroot_store::{Info, Options, Seq, Store, image};
+
+const ROOMY: u64 = 16 << 30;
+
+pub struct Partition {
+    pub number: u32,
+    pub store: Store,
+    pub is_full: bool,
+    host: Host,
+    process: Process,
+    machine: Machine,
+    options: Options,
+    backup: (SimDisk, Origin, Seq),
+}
+
+impl Partition {
+    pub fn new(world: &World, number: u32, shards: u32, history: u64) -> Self {
+        let options = Options {
+            memory: 16 << 20,
+            segment_bytes: 128 << 10,
+            checkpoint_bytes: 256 << 10,
+            history: Some(history),
+            identity: Some(Info { id: number.into(), epoch: 1, shards }.pooled()),
+            ..Options::creating()
+        };
+        let machine = world.machine();
+        let process = machine.process();
+        let store = Store::open_in(process.env(), options.clone()).unwrap();
+        let backup = (machine.disk().copy(), store.info().into(), 0);
+        Self {
+            number,
+            store,
+            is_full: false,
+            host: Host::default(),
+            process,
+            machine,
+            options,
+            backup,
+        }
+    }
+
+    pub fn site(&self) -> Site {
+        Site { partition: self.number, origin: self.store.info().into() }
+    }
+
+    pub fn survey(&self) -> Survey {
+        let entries = self.store.scan(Survey::scan()).unwrap().entries;
+        Survey::new(self.site(), self.store.head().seq, &entries).unwrap()
+    }
+
+    /// Answers `call`. With `crash_after`, the power fails that long into a commit.
+    pub fn answer(&mut self, call: Call, crash_after: Option<Duration>) -> Result<(Origin, Reply)> {
+        let (origin, world) = (self.site().origin, self.machine.world().clone());
+        if call.origin.is_some_and(|meant| meant != origin) {
+            return Err(Fault::Changed("it has been recovered".into()));
+        }
+        let reply = match call.ask {
+            Ask::Commit { conditions, ops, carry } => {
+                let (mut saving, mut reply) =
+                    (pin!(Host::commit(&self.store, (conditions, ops, carry))), None);
+                world.run_until(crash_after.unwrap_or(Duration::from_secs(60)), || {
+                    reply = reply.take().or_else(|| saving.as_mut().now_or_never());
+                    reply.is_some()
+                });
+                crash_after.inspect(|_| self.crash());
+                reply.unwrap_or(Err(Fault::Unavailable("it crashed".into())))?
+            }
+            ask => match self.host.answer(&self.store, ask)? {
+                Reply::Secured(_) if self.backup.1 != origin => Reply::Secured(0),
+                Reply::Secured(seq) => Reply::Secured(seq.min(self.backup.2)),
+                reply => reply,
+            },
+        };
+        Ok((origin, reply))
+    }
+
+    pub fn crash(&mut self) {
+        self.machine.power_loss(Survival::Random);
+        self.fill(false);
+        self.open();
+    }
+
+    pub fn fill(&mut self, is_full: bool) {
+        self.is_full = is_full;
+        self.machine.disk().set_free(if is_full { 0 } else { ROOMY });
+    }
+
+    pub fn back_up(&mut self) {
+        self.backup = (self.machine.disk().copy(), self.site().origin, self.store.head().seq);
+    }
+
+    pub fn restore(&mut self) {
+        self.machine.swap_disk(self.backup.0.copy());
+        self.crash();
+        self.store.close().unwrap();
+        image::start_epoch(&self.process.env()).unwrap();
+        self.open();
+    }
+
+    fn open(&mut self) {
+        self.process.kill();
+        (self.process, self.host) = (self.machine.process(), Host::default());
+        self.store = Store::open_in(self.process.env(), self.options.clone()).unwrap();
+    }
+}
+
+impl Drop for Partition {
+    fn drop(&mut self) {
+        self.process.kill();
+    }
+}
