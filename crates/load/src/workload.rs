@@ -37,6 +37,10 @@ pub enum Workload {
     EditsScattered,
     /// Customer traffic with more counters than a node caches; half the reads are of any key
     Sprawl,
+    /// `history`, with three conversations in five on one shard, a quarter queues, and wide commits
+    Uneven,
+    /// `fanout` in bursts, with pages from deep in long conversations
+    Rush,
 }
 
 /// What a workload is made of. The default is the standard load.
@@ -118,8 +122,11 @@ impl Workload {
             Self::Sprawl => Mix { reads_per_commit: 5.0, recent: 0.5, ..sample },
             Self::Queue => Mix { reads_per_commit: 0.2, scans: 0.9, ..sample },
             Self::Reads => Mix { scan_limit: 50, ..Mix::READS },
-            Self::History => Mix { reads_per_commit: 5.0, scans: 0.13, deep: 0.25, ..sample },
+            Self::History | Self::Uneven => {
+                Mix { reads_per_commit: 5.0, scans: 0.13, deep: 0.25, ..sample }
+            }
             Self::Crowd | Self::Fanout => Mix { reads_per_commit: 2.0, scans: 0.25, ..sample },
+            Self::Rush => Mix { reads_per_commit: 2.0, scans: 0.25, deep: 0.25, ..sample },
             Self::Edits | Self::EditsScattered => {
                 Mix { reads_per_commit: 2.0, deep: 0.5, recent: 0.5, ..sample }
             }
@@ -132,7 +139,7 @@ impl Workload {
         match self {
             // Few enough that each queue leaves a long trail of deletes, and each scan is full.
             Self::Queue | Self::Reads => 4096,
-            Self::History | Self::Edits | Self::EditsScattered => 8192,
+            Self::History | Self::Uneven | Self::Edits | Self::EditsScattered => 8192,
             // Three times the counters that a node on 8 GiB keeps.
             Self::Sprawl => 1 << 22,
             _ => 65_536,
@@ -149,6 +156,7 @@ impl Workload {
             ..standard
         };
         let edits = Traits { revisions: Revisions::Old, ..customer };
+        let fanout = Traits { wide: 0.002, unusual: Some((Kind::Queue, 0.5)), ..customer };
         match self {
             Self::Standard | Self::Reads => standard,
             Self::Even => Traits { even: true, ..standard },
@@ -163,7 +171,14 @@ impl Workload {
             Self::Crowd => {
                 Traits { rhythm: Rhythm::Bursts, unusual: Some((Kind::Member, 0.8)), ..customer }
             }
-            Self::Fanout => Traits { wide: 0.002, unusual: Some((Kind::Queue, 0.5)), ..customer },
+            Self::Fanout => fanout,
+            Self::Rush => Traits { rhythm: Rhythm::Bursts, ..fanout },
+            Self::Uneven => Traits {
+                rhythm: Rhythm::Swing,
+                hot: 0.6,
+                unusual: Some((Kind::Queue, 0.25)),
+                ..fanout
+            },
             Self::Edits => Traits { unusual: Some((Kind::Import, 0.25)), ..edits },
             Self::EditsScattered => Traits { unusual: Some((Kind::Scattered, 1.0)), ..edits },
         }
