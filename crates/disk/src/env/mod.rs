@@ -6,6 +6,7 @@
 
 mod fan_out;
 mod os;
+mod slices;
 mod threads;
 
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use futures_channel::oneshot;
 pub use os::trim_heap;
 pub(crate) use os::unified_group_limit;
 pub use os::{memory_limit, raise_descriptor_limit, resident_bytes};
+pub use slices::Urgency;
 
 use crate::disk::{Disk, OsDisk};
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{Job, Pool, Scheduler};
+use super::{Job, Pool, Scheduler, Urgency};
 
 /// How long a thread waits for work before it ends.
 const LINGER: Duration = Duration::from_secs(5);
@@ -30,6 +30,7 @@ pub(super) struct Threads {
 
 struct Workers {
     name: &'static str,
+    urgency: Urgency,
     most: usize,
     state: Mutex<WorkersState>,
 }
@@ -62,13 +63,15 @@ struct TimerState {
 impl Threads {
     pub(super) fn new() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let pool = |name, most| Arc::new(Workers { name, most, state: Mutex::default() });
+        let pool = |name, urgency, most| {
+            Arc::new(Workers { name, urgency, most, state: Mutex::default() })
+        };
         // In the order of `Pool`.
         let pools = [
-            pool("commit", cores + 8),
-            pool("wait", 256),
-            pool("checkpoint", 64),
-            pool("background", 64),
+            pool("commit", Urgency::Prompt, cores + 8),
+            pool("wait", Urgency::Prompt, 256),
+            pool("checkpoint", Urgency::Usual, 64),
+            pool("background", Urgency::Usual, 64),
         ];
         Self { cores, pools, timer: Arc::default() }
     }
@@ -140,6 +143,7 @@ impl Workers {
     }
 
     fn run(&self) {
+        self.urgency.apply();
         let me = thread::current();
         let mut state = self.state.lock();
         loop {
