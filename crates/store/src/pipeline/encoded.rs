@@ -13,8 +13,10 @@ use crate::prefetch::prefetch;
 use crate::retention::micros;
 use crate::{Op, Seq, ShardId};
 
-/// Before each entry: its shard and its length.
+/// Before each entry: its shard, and its length with [`HOLES`].
 const LABEL: usize = 8;
+/// Set in the length of an entry that has an `add` or an `append`.
+const HOLES: u32 = 1 << 31;
 /// Room for an operation's tag, lengths and shard.
 const OP_ROOM: usize = 16;
 
@@ -29,6 +31,8 @@ pub(super) struct Encoded {
     entries_at: u32,
     /// It has an `add` or an `append`, so it cannot be logged as it is.
     pub has_holes: bool,
+    /// So has the entry that is being written.
+    is_entry_holed: bool,
     pub has_puts: bool,
     /// It makes, replaces or removes a retention rule.
     pub has_rules: bool,
@@ -38,6 +42,14 @@ pub(super) struct Encoded {
     pub highest_number: Seq,
     /// The highest version that it puts a key at, or 0. Its `seq` must be above this.
     pub highest_version: Seq,
+}
+
+/// A commit's operations on one shard.
+pub(super) struct Entry<'a> {
+    pub shard: ShardId,
+    pub has_holes: bool,
+    /// With its label.
+    bytes: &'a [u8],
 }
 
 /// An operation as its commit asks for it.
@@ -71,6 +83,17 @@ impl Encoded {
         Self { bytes, entries_at: self.entries_at, ..Self::default() }
     }
 
+    /// Adds an entry of `source`, all of whose logged operations this one is to have.
+    pub fn copy(&mut self, source: &Self, entry: &Entry<'_>) {
+        assert!(!entry.has_holes, "it can be logged as it is");
+        self.bytes.extend_from_slice(entry.bytes);
+        self.has_puts |= source.has_puts;
+        self.has_rules |= source.has_rules;
+        self.has_loads |= source.has_loads;
+        self.highest_number = self.highest_number.max(source.highest_number);
+        self.highest_version = self.highest_version.max(source.highest_version);
+    }
+
     /// Starts the entry of a higher shard than the last, and gives where its operations start.
     pub fn begin_entry(&mut self) -> usize {
         self.bytes.extend_from_slice(&[0; LABEL]);
@@ -93,7 +116,7 @@ impl Encoded {
                 return op.encode(&mut self.bytes);
             }
         };
-        self.has_holes = true;
+        (self.has_holes, self.is_entry_holed) = (true, true);
         self.bytes.push(hole);
         LoggedOp::put(key, value).encode(&mut self.bytes);
     }
@@ -109,7 +132,8 @@ impl Encoded {
         if len == 0 {
             return self.bytes.truncate(at);
         }
-        let label = [shard, (entry::HEADER + len) as u32].map(u32::to_le_bytes);
+        let holes = if std::mem::take(&mut self.is_entry_holed) { HOLES } else { 0 };
+        let label = [shard, (entry::HEADER + len) as u32 | holes].map(u32::to_le_bytes);
         self.bytes[at..at + LABEL].copy_from_slice(label.as_flattened());
     }
 
@@ -141,46 +165,33 @@ impl Encoded {
         &self.bytes[..self.entries_at as usize]
     }
 
-    /// Each shard that it has an entry for, and the operations there.
-    pub fn entries(&self) -> impl Iterator<Item = (ShardId, impl Iterator<Item = Asked<'_>>)> {
-        self.labels().map(|(shard, entry)| {
-            let mut ops = &self.bytes[entry][entry::HEADER..];
-            (shard, std::iter::from_fn(move || Asked::decode(&mut ops)))
-        })
+    /// Its entries, by shard.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let mut rest = &self.bytes[self.entries_at as usize..];
+        std::iter::from_fn(move || Entry::take(&mut rest))
     }
 
     /// Its operations, by shard.
     pub fn ops(&self) -> impl Iterator<Item = (ShardId, Asked<'_>)> {
-        self.entries().flat_map(|(shard, ops)| ops.map(move |op| (shard, op)))
+        self.entries().flat_map(Entry::ops_with_shard)
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.entries().map(|(shard, _)| shard)
+        self.entries().map(|entry| entry.shard)
     }
 
     /// Each shard that it has an entry for, and that entry's size.
     pub fn sizes(&self) -> impl Iterator<Item = (ShardId, u64)> {
-        self.labels().map(|(shard, entry)| (shard, entry.len() as u64))
-    }
-
-    fn labels(&self) -> impl Iterator<Item = (ShardId, Range<usize>)> {
-        let first = self.label(self.entries_at as usize);
-        std::iter::successors(first, |(_, entry)| self.label(entry.end))
-    }
-
-    /// The shard that the label at `at` names, and where its entry lies.
-    fn label(&self, at: usize) -> Option<(ShardId, Range<usize>)> {
-        let label = self.bytes[at..].first_chunk::<LABEL>()?;
-        let [shard, len] = [0, 1].map(|half| u32::from_le_bytes(label.as_chunks().0[half]));
-        Some((shard, at + LABEL..at + LABEL + len as usize))
+        self.entries().map(|entry| (entry.shard, (entry.bytes.len() - LABEL) as u64))
     }
 
     /// Gives the entries their `seq` and checksum, and tells `each` where they lie.
     pub fn stamp(&mut self, seq: Seq, mut each: impl FnMut(ShardId, Range<u32>)) {
         assert!(!self.has_holes, "it was resolved");
         let mut at = self.entries_at as usize;
-        while let Some((shard, Range { start, end })) = self.label(at) {
-            at = end;
+        while let Some(Entry { shard, bytes, .. }) = Entry::take(&mut &self.bytes[at..]) {
+            let start = at + LABEL;
+            at += bytes.len();
             entry::set_seq(&mut self.bytes[start..at], seq);
             entry::finish(&mut self.bytes[start..at], shard);
             each(shard, start as u32..at as u32);
@@ -190,6 +201,24 @@ impl Encoded {
     /// An entry that [`stamp`](Self::stamp) told of.
     pub fn entry(&self, range: &Range<u32>) -> &[u8] {
         &self.bytes[range.start as usize..range.end as usize]
+    }
+}
+
+impl<'a> Entry<'a> {
+    fn take(input: &mut &'a [u8]) -> Option<Self> {
+        let label = input.first_chunk::<LABEL>()?;
+        let [shard, len] = [0, 1].map(|half| u32::from_le_bytes(label.as_chunks().0[half]));
+        let bytes = input.split_off(..LABEL + (len & !HOLES) as usize)?;
+        Some(Self { shard, has_holes: len & HOLES != 0, bytes })
+    }
+
+    pub fn ops(&self) -> impl Iterator<Item = Asked<'a>> + use<'a> {
+        let mut ops = &self.bytes[LABEL + entry::HEADER..];
+        std::iter::from_fn(move || Asked::decode(&mut ops))
+    }
+
+    pub fn ops_with_shard(self) -> impl Iterator<Item = (ShardId, Asked<'a>)> {
+        self.ops().map(move |op| (self.shard, op))
     }
 }
 

@@ -28,8 +28,8 @@ enum Line {
 
 struct Row {
     line: Option<Line>,
-    /// Each with a flag that is set once its keys have been read.
-    commits: VecDeque<(Pending, Arc<AtomicBool>)>,
+    /// Each with a flag that is set once its keys have been read, if it waits for any.
+    commits: VecDeque<(Pending, Option<Arc<AtomicBool>>)>,
 }
 
 impl Parked {
@@ -40,14 +40,14 @@ impl Parked {
     }
 
     /// Keeps `pending` until `is_warm` is set and those before it in its line have gone.
-    pub fn park(&mut self, pending: Pending, is_warm: Arc<AtomicBool>) {
+    pub fn park(&mut self, pending: Pending, is_warm: Option<Arc<AtomicBool>>) {
         self.row_for(&pending).commits.push_back((pending, is_warm));
     }
 
     /// Undoes the taking of `commits`.
     pub fn put_back(&mut self, commits: impl DoubleEndedIterator<Item = Pending>) {
         for pending in commits.rev() {
-            self.row_for(&pending).commits.push_front((pending, Arc::new(true.into())));
+            self.row_for(&pending).commits.push_front((pending, None));
         }
     }
 
@@ -65,8 +65,9 @@ impl Parked {
         let (mut taken, mut load) = (Vec::new(), Load::default());
         self.rows.retain(|_, row| {
             while load.is_below(most)
-                && let Some((pending, _)) =
-                    row.commits.pop_front_if(|(_, is_warm)| is_warm.load(Ordering::SeqCst))
+                && let Some((pending, _)) = row.commits.pop_front_if(|(_, is_warm)| {
+                    is_warm.as_ref().is_none_or(|it| it.load(Ordering::SeqCst))
+                })
             {
                 load.add(taken.push_mut(pending));
             }

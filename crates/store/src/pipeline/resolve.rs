@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 
-use super::encoded::{Asked, Encoded};
+use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
 use crate::catalog::Handover;
 use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
 use crate::deed::check_tenure;
 use crate::format::entry::LoggedOp;
 use crate::table::Moment;
-use crate::{Cause, CommitError, Condition, Error, Expect, Seq, ShardId};
+use crate::{Cause, CommitError, Condition, Error, Expect, Seq, ShardId, Versioned};
 
 /// The most characters in a counter.
 pub(super) const COUNTER_BYTES: usize = 20;
@@ -50,6 +50,12 @@ pub(super) struct Stored<'a> {
     pub version: Seq,
     /// It may be empty if only the version was needed.
     pub value: &'a [u8],
+}
+
+impl<'a> From<&'a Versioned> for Stored<'a> {
+    fn from(found: &'a Versioned) -> Self {
+        Self { version: found.version, value: &found.value }
+    }
 }
 
 /// Why a commit could not be resolved.
@@ -120,9 +126,14 @@ impl Request {
         let mut out = self.ops.blank();
         // With `skip_unchanged`: for each shard, whether each of its operations stays.
         let mut stays: BTreeMap<ShardId, VecDeque<bool>> = BTreeMap::new();
-        for (shard, ops) in self.ops.entries() {
+        for asked in self.ops.entries() {
+            if !self.resolves(&asked) {
+                out.copy(&self.ops, &asked);
+                continue;
+            }
+            let shard = asked.shard;
             let mut entry = Resolving::begin(&mut out, shard, seq, self.skip_unchanged);
-            for op in ops {
+            for op in asked.ops() {
                 let is_kept = entry.take(op, earlier)?;
                 if self.skip_unchanged {
                     stays.entry(shard).or_default().push_back(is_kept);
@@ -151,7 +162,13 @@ impl Request {
     }
 
     fn ops_to_resolve(&self) -> impl Iterator<Item = (ShardId, Asked<'_>)> {
-        (!self.is_final()).then(|| self.ops.ops()).into_iter().flatten()
+        let entries = self.ops.entries().take_while(|_| !self.is_final());
+        entries.filter(|entry| self.resolves(entry)).flat_map(Entry::ops_with_shard)
+    }
+
+    /// Whether an entry of its own may be logged otherwise than it was asked for.
+    fn resolves(&self, entry: &Entry<'_>) -> bool {
+        entry.has_holes || self.skip_unchanged
     }
 }
 
@@ -164,8 +181,8 @@ struct Resolving<'a> {
     skip_unchanged: bool,
     /// The numbers of `seq` or more that the entry has put so far, by prefix.
     numbers: BTreeMap<&'a [u8], Number>,
-    /// Made when an operation first reads.
-    own: Option<OwnWrites>,
+    /// Made when an operation first reads behind another.
+    own: Option<Box<OwnWrites>>,
 }
 
 impl<'a> Resolving<'a> {
@@ -222,6 +239,9 @@ impl<'a> Resolving<'a> {
         earlier: &'b mut impl Earlier,
     ) -> Result<Option<&'b [u8]>, Stop> {
         let (ops, seq) = (self.out.ops_from(self.start), self.seq);
+        if ops.is_empty() {
+            return Ok(earlier.get(self.shard, key, Need::Value)?.map(|stored| stored.value));
+        }
         let own = self.own.get_or_insert_default();
         own.index(ops, seq);
         let found = match own.last_write(ops, key, seq) {

@@ -66,7 +66,7 @@ pub(crate) struct State {
     /// See [`Identity::fence`](crate::Identity::fence).
     pub fence: u64,
     pub(super) queue: Queue,
-    batching: Batching,
+    pub(super) batching: Batching,
     /// A leader's entries that a follower has yet to take in.
     pub appends: VecDeque<LogEntry>,
     /// Notes that a leader has yet to make entries of.
@@ -189,11 +189,7 @@ impl State {
         if wants_rollback {
             return (!self.is_running() && self.claim(Stage::Rollback)).then_some(Task::Rollback);
         }
-        if !self.can_order(now) || !self.claim(Stage::Order) {
-            return None;
-        }
-        self.batching.note_cut(now);
-        Some(Task::Order)
+        (self.can_order(now) && self.claim(Stage::Order)).then_some(Task::Order)
     }
 
     /// Claims the finish stage if it can run, and has so little to do that waking a thread for it

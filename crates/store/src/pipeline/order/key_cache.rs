@@ -4,11 +4,14 @@
 //! Finding one in its tree takes a dozen cache misses in the serial stage, and once its log has
 //! been flushed, perhaps the disk. Here it takes one probe. Every ordered write passes through, so
 //! an entry is never stale.
+//!
+//! That holds for a key that another thread is still reading, too: its entry is made before the read
+//! begins, and a write that is ordered meanwhile takes the answer's place.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -32,6 +35,9 @@ const ADMIT_ONE_IN: u64 = 8;
 
 type ShardKey = (ShardId, Arc<[u8]>);
 
+/// Where a read on another thread leaves its answer. After a failure it stays empty.
+pub(super) type Awaited = Arc<OnceLock<Known>>;
+
 pub(super) struct KeyCache {
     entries: HashTable<Entry>,
     hasher: RandomState,
@@ -49,9 +55,14 @@ pub(super) struct KeyCache {
 struct Entry {
     hash: u64,
     name: ShardKey,
-    known: Known,
+    content: Content,
     /// It was read again since the hand last passed.
     is_used: bool,
+}
+
+enum Content {
+    Known(Known),
+    Awaited(Awaited),
 }
 
 /// What is known of a key.
@@ -100,6 +111,15 @@ impl Entry {
     fn is(&self, shard: ShardId, key: &[u8]) -> bool {
         self.name.0 == shard && *self.name.1 == *key
     }
+
+    fn known(&mut self) -> Option<Known> {
+        let known = match &self.content {
+            Content::Known(known) => return Some(*known),
+            Content::Awaited(answer) => *answer.get()?,
+        };
+        self.content = Content::Known(known);
+        Some(known)
+    }
 }
 
 impl KeyCache {
@@ -141,35 +161,49 @@ impl KeyCache {
         missed
     }
 
-    /// Whether [`get`](Self::get) would answer.
-    pub fn has(&self, shard: ShardId, key: &[u8], need: Need) -> bool {
-        let entry = self.entries.find(self.hasher.hash_one((shard, key)), |it| it.is(shard, key));
-        entry.is_some_and(|entry| entry.known.meets(need))
-    }
-
     /// What is known of the key, if that meets the `need`.
     pub fn get(&mut self, shard: ShardId, key: &[u8], need: Need) -> Option<Known> {
-        let entry = self.find(shard, key).filter(|entry| entry.known.meets(need))?;
+        let entry = self.find(shard, key)?;
+        let known = entry.known().filter(|known| known.meets(need))?;
         entry.is_used = true;
-        Some(entry.known)
+        Some(known)
     }
 
     /// May keep what a tree said of a key, which must be as every ordered commit leaves it.
     pub fn offer(&mut self, shard: ShardId, key: &[u8], known: Known) {
-        let (limit, weight) = (self.memory.limit(Use::Keys), weight(key));
-        let is_full = self.bytes + weight > limit;
-        self.offers += u64::from(is_full);
-        if (is_full && !self.offers.is_multiple_of(ADMIT_ONE_IN)) || self.find(shard, key).is_some()
-        {
+        if let Some(entry) = self.find(shard, key) {
+            entry.content = Content::Known(known);
             return;
         }
+        let is_full = self.bytes + weight(key) > self.memory.limit(Use::Keys);
+        self.offers += u64::from(is_full);
+        if !is_full || self.offers.is_multiple_of(ADMIT_ONE_IN) {
+            self.insert(shard, key, Content::Known(known));
+        }
+    }
+
+    /// Gives a place for the answer of a read that is yet to begin. The shard's tree must have all
+    /// that is ordered.
+    pub fn expect(&mut self, shard: ShardId, key: &[u8]) -> Awaited {
+        let answer = Awaited::default();
+        match self.find(shard, key).map(|entry| &entry.content) {
+            Some(Content::Awaited(earlier)) => return earlier.clone(),
+            // The value is too long to keep here, so the read only brings its block into memory.
+            Some(Content::Known(_)) => {}
+            None => self.insert(shard, key, Content::Awaited(answer.clone())),
+        }
+        answer
+    }
+
+    fn insert(&mut self, shard: ShardId, key: &[u8], content: Content) {
         let (hash, name) = (self.hasher.hash_one((shard, key)), (shard, Arc::from(key)));
-        self.bytes += weight;
-        while self.bytes > limit {
+        self.bytes += weight(key);
+        while self.bytes > self.memory.limit(Use::Keys) {
             self.evict();
         }
         self.names.insert(name.clone());
-        self.entries.insert_unique(hash, Entry { hash, name, known, is_used: false }, |it| it.hash);
+        let is_used = matches!(content, Content::Awaited(_));
+        self.entries.insert_unique(hash, Entry { hash, name, content, is_used }, |it| it.hash);
         if self.bytes > self.charge.bytes() {
             self.charge.resize(self.bytes);
         }
@@ -192,7 +226,7 @@ impl KeyCache {
             LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => return,
         };
         if let Some(entry) = self.find(shard, key) {
-            entry.known = Known::of(stored);
+            entry.content = Content::Known(Known::of(stored));
         }
     }
 
@@ -239,7 +273,7 @@ fn weight(key: &[u8]) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, VecDeque};
 
     use super::*;
 
@@ -248,7 +282,7 @@ mod tests {
         let (memory, mut rng) = (Memory::new(0), fastrand::Rng::with_seed(1));
         let mut cache = KeyCache::new(memory.clone());
         let mut truth: BTreeMap<(ShardId, Vec<u8>), (Seq, Vec<u8>)> = BTreeMap::new();
-        let (mut hits, mut most) = (0, 0);
+        let (mut hits, mut most, mut reads) = (0, 0, VecDeque::<(Awaited, Known)>::new());
         for seq in 1..100_000 {
             let (shard, number) = (rng.u32(..3), rng.u32(..3000));
             let [key, end] = [number, number + 5].map(|it| format!("{it:04}").into_bytes());
@@ -277,7 +311,15 @@ mod tests {
                     let need = if rng.bool() { Need::Value } else { Need::Version };
                     let real = truth.get(&name).map(|it| Stored { version: it.0, value: &it.1 });
                     let Some(known) = cache.get(shard, key, need) else {
-                        cache.offer(shard, key, Known::of(real));
+                        match rng.bool() {
+                            true => cache.offer(shard, key, Known::of(real)),
+                            false => reads.push_back((cache.expect(shard, key), Known::of(real))),
+                        }
+                        // Each answer comes after hundreds of later writes.
+                        if reads.len() > 500 {
+                            let (awaited, answer) = reads.pop_front().unwrap();
+                            let _ = awaited.set(answer);
+                        }
                         continue;
                     };
                     hits += 1;

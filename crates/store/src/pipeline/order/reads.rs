@@ -44,7 +44,7 @@ impl Earlier for CommitReads<'_> {
         }
         self.sequencer.show(self.pipeline, shard);
         self.read = self.trees.get(shard, key)?;
-        let stored = self.read.as_ref().map(|it| Stored { version: it.version, value: &it.value });
+        let stored = self.read.as_ref().map(Stored::from);
         self.sequencer.keys.offer(shard, key, Known::of(stored));
         Ok(stored)
     }

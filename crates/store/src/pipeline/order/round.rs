@@ -2,14 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
 use super::gate::{Limits, Peers};
-use super::reads::{CommitReads, TreeReader};
+use super::reads::CommitReads;
 use super::{BATCH, Decided, Sequencer};
-use crate::env::Pool;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
@@ -76,7 +74,7 @@ impl<'a> Round<'a> {
         self.sequencer.draft.begin(self.sequencer.seq);
         self.verdicts.reserve(queued.len());
         self.unpark();
-        let (mut queued, mut left) = (queued.into_iter(), None);
+        let (mut queued, mut left, mut errands) = (queued.into_iter(), None, Vec::new());
         for at in 0.. {
             if let Some(end) = self.end {
                 self.put_back(left.into_iter().chain(queued).collect(), end);
@@ -93,10 +91,13 @@ impl<'a> Round<'a> {
             if self.end.is_some() {
                 left = waiting;
             } else if let Some(pending) = waiting {
-                let is_warm = self.warm(pending.request.as_ref());
-                self.sequencer.parked.park(pending, is_warm);
+                let request = pending.request.as_ref();
+                let errand = request.and_then(|it| self.sequencer.errand_for(self.pipeline, it));
+                self.sequencer.parked.park(pending, errand.as_ref().map(|it| it.is_done.clone()));
+                errands.extend(errand);
             }
         }
+        self.pipeline.warm(errands);
         if let Some(mut limits) = self.limits.filter(|_| !self.sequencer.draft.is_empty()) {
             let used = self.sequencer.list_used(|bytes| limits.take(bytes));
             self.sequencer.draft.list(used);
@@ -136,7 +137,7 @@ impl<'a> Round<'a> {
             self.pipeline.state.lock().warmed = true;
         }
         let mut warm = warm.into_iter();
-        // Their keys were just read, so this waits for the disk only if they outgrow the cache.
+        // Their keys were just read, so this waits for the disk only if they outgrow the caches.
         if let Some(pending) = warm.find_map(|pending| self.judge(pending, Reach::Disk)) {
             assert!(
                 self.end.is_some(),
@@ -367,42 +368,6 @@ impl<'a> Round<'a> {
             sequencer.take_over(handover.0);
         }
         Ok(Verdict::Applied(sequencer.draft.add(encoded)))
-    }
-
-    /// Reads what a commit needs into memory on another thread, and gives a flag that says when.
-    fn warm(&mut self, request: Option<&Request>) -> Arc<AtomicBool> {
-        let Some(request) = request else { return Arc::new(true.into()) };
-        let (seq, sequencer) = (self.sequencer.draft.seq() + 1, &mut *self.sequencer);
-        let cache = &sequencer.keys;
-        let missed = request.keys_read().filter(|&(shard, key, need)| !cache.has(shard, key, need));
-        let keys: Vec<_> = missed.map(|(shard, key, _)| (shard, key.to_vec())).collect();
-        let mut searches = Vec::new();
-        for (shard, prefix) in request.appends() {
-            if !sequencer.level[shard as usize] {
-                sequencer.show(self.pipeline, shard);
-                searches.push(sequencer.ceilings.search(shard, prefix, seq));
-            }
-        }
-        let reads_expiry = request.ops.has_rules || request.ops.has_loads;
-        if keys.is_empty() && searches.is_empty() && !reads_expiry {
-            return Arc::new(true.into());
-        }
-        let is_warm = Arc::new(AtomicBool::new(false));
-        let (pipeline, done) = (self.pipeline.clone(), is_warm.clone());
-        self.pipeline.shared.env.spawn(Pool::Wait, move || {
-            // The order stage meets any error again, and answers with it.
-            let mut trees = TreeReader::new(&pipeline.shared, Reach::Disk);
-            let _ = keys.iter().try_for_each(|(shard, key)| trees.get(*shard, key).map(drop));
-            searches.iter().for_each(|search| search.run(&trees));
-            if reads_expiry {
-                let _ = trees.get(RULES_SHARD, &[]);
-            }
-            done.store(true, Ordering::SeqCst);
-            let mut state = pipeline.state.lock();
-            state.warmed = true;
-            pipeline.wake(state);
-        });
-        is_warm
     }
 }
 

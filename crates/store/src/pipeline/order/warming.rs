@@ -1,0 +1,86 @@
+//! Reads what parked commits need, away from the order stage.
+//!
+//! Each key's answer goes to the [`KeyCache`](super::key_cache::KeyCache), so it is looked up once.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::Sequencer;
+use super::ceilings::Search;
+use super::key_cache::{Awaited, Known};
+use super::reads::TreeReader;
+use crate::ShardId;
+use crate::env::Pool;
+use crate::pipeline::Pipeline;
+use crate::pipeline::resolve::{Request, Stop, Stored};
+use crate::retention::RULES_SHARD;
+use crate::tree::Reach;
+
+/// The reads that one commit waits for.
+pub(super) struct Errand {
+    keys: Vec<(ShardId, Vec<u8>, Awaited)>,
+    searches: Vec<Arc<Search>>,
+    reads_expiry: bool,
+    pub is_done: Arc<AtomicBool>,
+}
+
+impl Sequencer {
+    /// What `request` would read that is not known here, if anything.
+    pub(super) fn errand_for(&mut self, pipeline: &Pipeline, request: &Request) -> Option<Errand> {
+        let (mut keys, mut searches) = (Vec::new(), Vec::new());
+        for (shard, key, need) in request.keys_read() {
+            if self.keys.get(shard, key, need).is_none() {
+                self.show(pipeline, shard);
+                keys.push((shard, key.to_vec(), self.keys.expect(shard, key)));
+            }
+        }
+        for (shard, prefix) in request.appends() {
+            if !self.level[shard as usize] {
+                self.show(pipeline, shard);
+                searches.push(self.ceilings.search(shard, prefix, self.draft.seq() + 1));
+            }
+        }
+        let reads_expiry = request.ops.has_rules || request.ops.has_loads;
+        let has_work = !keys.is_empty() || !searches.is_empty() || reads_expiry;
+        has_work.then(|| Errand { keys, searches, reads_expiry, is_done: Arc::default() })
+    }
+}
+
+impl Errand {
+    /// The order stage meets any error again, and answers with it.
+    fn run(&self, trees: &mut TreeReader<'_>) {
+        let _ = self.read_keys(trees);
+        self.searches.iter().for_each(|search| search.run(trees));
+        if self.reads_expiry {
+            let _ = trees.get(RULES_SHARD, &[]);
+        }
+    }
+
+    fn read_keys(&self, trees: &mut TreeReader<'_>) -> Result<(), Stop> {
+        for (shard, key, awaited) in self.keys.iter().filter(|it| it.2.get().is_none()) {
+            let found = trees.get(*shard, key)?;
+            let _ = awaited.set(Known::of(found.as_ref().map(Stored::from)));
+        }
+        Ok(())
+    }
+}
+
+impl Pipeline {
+    /// Runs `errands` side by side. Each commit may go on as soon as its own is done.
+    pub(super) fn warm(self: &Arc<Self>, errands: Vec<Errand>) {
+        for errand in errands {
+            let pipeline = self.clone();
+            self.shared.env.spawn(Pool::Wait, move || {
+                errand.run(&mut TreeReader::new(&pipeline.shared, Reach::Disk));
+                pipeline.end_errand(&errand);
+            });
+        }
+    }
+
+    fn end_errand(self: &Arc<Self>, errand: &Errand) {
+        errand.is_done.store(true, Ordering::SeqCst);
+        let mut state = self.state.lock();
+        state.warmed = true;
+        self.wake(state);
+    }
+}
