@@ -20,7 +20,7 @@ impl LoadRoom {
 
     /// Measures the list in its shard's tree, which must have been shown all that is ordered.
     pub fn renew(&mut self, shared: &Shared, reach: Reach) -> Result<(), Stop> {
-        if reach == Reach::Memory {
+        if reach != Reach::Disk {
             return Err(Stop::Cold);
         }
         let expiry = shared.tree(RULES_SHARD).expiry(&shared.forest, Seq::MAX);

@@ -86,7 +86,7 @@ impl<'a> Round<'a> {
             let Some(pending) = queued.next() else { break };
             let waiting = match self.sequencer.parked.blocks(&pending) {
                 true => Some(pending),
-                false => self.judge(pending, Reach::Memory),
+                false => self.judge(pending, Reach::Cache),
             };
             if self.end.is_some() {
                 left = waiting;

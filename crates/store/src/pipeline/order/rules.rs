@@ -29,7 +29,7 @@ impl Rules {
 
     /// Reads them from their shard's tree, which must have been shown all that is ordered.
     pub fn learn(&mut self, shared: &Shared, reach: Reach) -> Result<(), Stop> {
-        if reach == Reach::Memory {
+        if reach != Reach::Disk {
             return Err(Stop::Cold);
         }
         let expiry = shared.rules_at(Seq::MAX);

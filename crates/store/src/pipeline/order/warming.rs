@@ -14,7 +14,11 @@ use crate::env::Pool;
 use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Request, Stop, Stored};
 use crate::retention::RULES_SHARD;
+use crate::shared::Shared;
 use crate::tree::Reach;
+
+/// The errands that share a thread, and whose requests reach the disk together.
+const TOGETHER: usize = 32;
 
 /// The reads that one commit waits for.
 pub(super) struct Errand {
@@ -56,6 +60,12 @@ impl Errand {
         }
     }
 
+    /// Does all of it on a ring, or says that it cannot.
+    fn try_on_ring(&self, shared: &Shared) -> bool {
+        let is_light = self.searches.is_empty() && !self.reads_expiry;
+        is_light && self.read_keys(&mut TreeReader::new(shared, Reach::Ring)).is_ok()
+    }
+
     fn read_keys(&self, trees: &mut TreeReader<'_>) -> Result<(), Stop> {
         for (shard, key, awaited) in self.keys.iter().filter(|it| it.2.get().is_none()) {
             let found = trees.get(*shard, key)?;
@@ -67,14 +77,32 @@ impl Errand {
 
 impl Pipeline {
     /// Runs `errands` side by side. Each commit may go on as soon as its own is done.
-    pub(super) fn warm(self: &Arc<Self>, errands: Vec<Errand>) {
-        for errand in errands {
+    pub(super) fn warm(self: &Arc<Self>, mut errands: Vec<Errand>) {
+        while !errands.is_empty() {
+            let share = Vec::from_iter(errands.drain(..errands.len().min(TOGETHER)));
             let pipeline = self.clone();
-            self.shared.env.spawn(Pool::Wait, move || {
-                errand.run(&mut TreeReader::new(&pipeline.shared, Reach::Disk));
-                pipeline.end_errand(&errand);
-            });
+            self.shared.env.spawn(Pool::Wait, move || pipeline.run_together(share));
         }
+    }
+
+    fn run_together(self: &Arc<Self>, errands: Vec<Errand>) {
+        let reads = errands.into_iter().map(|errand| {
+            let shared = self.shared.clone();
+            move || (errand.try_on_ring(&shared), errand)
+        });
+        self.shared.files.run_on_ring(reads, |(is_done, errand)| match is_done {
+            true => self.end_errand(&errand),
+            false => self.run_alone(errand),
+        });
+    }
+
+    /// For one that may take long, as when a shard's log must first be loaded.
+    fn run_alone(self: &Arc<Self>, errand: Errand) {
+        let pipeline = self.clone();
+        self.shared.env.spawn(Pool::Wait, move || {
+            errand.run(&mut TreeReader::new(&pipeline.shared, Reach::Disk));
+            pipeline.end_errand(&errand);
+        });
     }
 
     fn end_errand(self: &Arc<Self>, errand: &Errand) {
