@@ -372,7 +372,7 @@ impl Planner {
     pub fn flush_ended(&mut self, shard: ShardId, weight: u64, now: Duration) {
         self.flushes.finish(shard, weight);
         self.weigh(shard, weight);
-        self.reviews.resume(shard);
+        self.reviews.flush_ended(shard);
         self.advance_compactions(shard, Progress::Flushed, now);
     }
 

@@ -95,6 +95,8 @@ struct Shard {
     is_queued: bool,
     /// The last review found garbage, and waits to see what a flush or a merge does about it.
     is_suspect: bool,
+    /// A review has asked for a flush. Others may come before that ends, and cannot see what it frees.
+    awaits_flush: bool,
     /// The last survey found garbage.
     has_garbage: bool,
     /// Its place in [`Reviews::spared`], if it is there.
@@ -149,6 +151,14 @@ impl Reviews {
         let state = self.shards.entry(shard).or_default();
         state.is_suspect = true;
         state.flushed.join(Unreviewed::ANYTHING);
+    }
+
+    /// A flush has ended. If any review asked for it, the next one is due now.
+    pub fn flush_ended(&mut self, shard: ShardId) {
+        if self.shards.get_mut(&shard).is_some_and(|it| std::mem::take(&mut it.awaits_flush)) {
+            self.suspect(shard);
+        }
+        self.resume(shard);
     }
 
     /// A flush or a merge has ended. If a review was waiting for it, the next one is due now.
@@ -215,7 +225,10 @@ impl Reviews {
         match survey.filter(is_worth_it) {
             None if spare_files > tolerance.files => Verdict::Merge,
             None => Verdict::Leave,
-            Some(survey) if survey.has_log && !was_suspect => Verdict::Flush,
+            Some(survey) if survey.has_log && !was_suspect => {
+                state.awaits_flush = true;
+                Verdict::Flush
+            }
             Some(_) => Verdict::Merge,
         }
     }
@@ -224,6 +237,18 @@ impl Reviews {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_review_follows_the_flush_that_it_asked_for_whatever_came_between() {
+        let (mut reviews, tolerance) = (Reviews::default(), Tolerance { bytes: 1.0, files: 1.0 });
+        let survey = Some(Survey { bytes: 100, garbage: 90, has_log: true });
+        let findings = Findings { survey, spare_files: 0.0, tolerance, least: 0 };
+        assert!(matches!(reviews.judge(1, findings, true), Verdict::Flush));
+        reviews.suspect(1);
+        assert!(matches!(reviews.judge(1, findings, true), Verdict::Merge));
+        reviews.flush_ended(1);
+        assert!(reviews.next(Duration::ZERO, false).is_some_and(|(_, flushed)| flushed.has_ranges));
+    }
 
     #[test]
     fn reviews_that_were_resumed_do_not_multiply() {
