@@ -61,6 +61,7 @@ use crate::release::Releaser;
 use crate::retention::Notices;
 use crate::roots::HashTree;
 use crate::shared::Shared;
+use crate::space::Room;
 
 pub(crate) struct Pipeline {
     pub shared: Arc<Shared>,
@@ -194,6 +195,9 @@ impl Pipeline {
         let is_disturbed = self.fail_if_disturbed();
         let is_overdue = self.shared.ledger.lock().has_overdue(self.shared.now());
         let mut state = self.state.lock();
+        if state.is_quiet() {
+            self.shared.space.expect(Room::NONE);
+        }
         if !is_disturbed {
             state.retry_rollback();
         }

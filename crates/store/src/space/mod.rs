@@ -45,6 +45,8 @@ pub(crate) struct SpaceGuard {
     /// Work has had the last room since the disk was last above the floor. Puts must leave that room
     /// to it, and can wait for what it frees.
     is_digging: AtomicBool,
+    /// The most that commits which were let in have yet to write.
+    expected: Mutex<Room>,
     /// The disk shows room and denied it to the reserve, as under a quota. It then counts as full.
     is_capped: AtomicBool,
     /// When the reserve was last allowed a try, and whether that is still to be made.
@@ -104,6 +106,7 @@ impl SpaceGuard {
             level,
             is_exhausted: true.into(),
             is_digging: false.into(),
+            expected: Mutex::new(Room::NONE),
             is_capped,
             next_try,
         })
@@ -169,6 +172,11 @@ impl SpaceGuard {
         }
         self.give_up_reserve();
         self.look()
+    }
+
+    /// Notes what admitted commits have yet to write. No new reserve takes that room from them.
+    pub fn expect(&self, need: Room) {
+        *self.expected.lock() = need;
     }
 
     /// As [`look`](Self::look), with the disk as it was last seen. It does no I/O.
@@ -338,7 +346,9 @@ impl SpaceGuard {
             level.space = self.space();
         }
         let size = level.reserve().bytes;
-        if self.reserve.size() >= size || self.shows_full(level) {
+        let expected = *self.expected.lock();
+        let is_spoken_for = expected != Room::NONE && level.free().bytes < size + expected.bytes;
+        if self.reserve.size() >= size || self.shows_full(level) || is_spoken_for {
             return Ok(());
         }
         self.reserve.make(size, margin(&level))

@@ -109,6 +109,7 @@ impl Gate {
 
     /// Looks at the disk for the draft at `index`. The batches up to `durable` have been written.
     pub fn limits(&self, shared: &Shared, index: u64, durable: u64, peers: Peers) -> Limits {
+        shared.space.expect(self.price_after(durable));
         shared.space.mend_reserve();
         let disk = |seen: Headroom| Disk { seen, owed: self.price_after(seen.index) };
         let own = shared.space.headroom(durable);
@@ -153,8 +154,10 @@ impl Gate {
         limits.spent = limits.spent + price;
         if limits.is_tight {
             commit.shards().for_each(|shard| self.paid_by[shard as usize] = limits.index);
-            if shared.space.level().needs_reserve(limits.own.owed + limits.spent) {
-                shared.space.make_way(limits.own.owed + limits.spent);
+            let need = limits.own.owed + limits.spent;
+            shared.space.expect(need);
+            if shared.space.level().needs_reserve(need) {
+                shared.space.make_way(need);
             }
         }
         Ok(())
