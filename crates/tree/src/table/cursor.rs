@@ -12,6 +12,7 @@ use super::block::Block;
 use super::cache::Rank;
 use super::ceilings::ceiling;
 use super::frame::Location;
+use super::index::Index;
 use super::parts::Top;
 use super::{Access, Direction, Edge, Reader, Record, Span, Step, Stop, TableMeta, overlapping};
 use crate::Seq;
@@ -46,8 +47,8 @@ pub struct Cursor<'a> {
     exit: Edge,
     top: Option<Cow<'a, Arc<Top>>>,
     partition: usize,
-    index: Level,
-    data: Level,
+    index: Level<Index>,
+    data: Level<Block>,
     key: Vec<u8>,
     has_key: bool,
     is_at_ceiling: bool,
@@ -61,8 +62,8 @@ pub struct Cursor<'a> {
 
 /// A position in a block. One that is too high has run off either end.
 #[derive(Default)]
-struct Level {
-    block: Block,
+struct Level<T> {
+    block: T,
     at: usize,
 }
 
@@ -229,7 +230,8 @@ impl<'a> Cursor<'a> {
         if !self.load_index(table)? {
             return Ok(false);
         }
-        self.index.at = around(&self.index.block, edge);
+        let bounds = &self.index.block;
+        self.index.at = bounds.below(edge).min(bounds.len().saturating_sub(1));
         if !self.load_data(table)? {
             return Err(self.reader.malformed(table));
         }
@@ -290,7 +292,7 @@ impl<'a> Cursor<'a> {
             return Ok(false);
         };
         let index = self.reader.index(table, top, self.partition, &partition)?;
-        self.index = self.level(index.into_owned());
+        self.index = Level { at: self.direction.start(index.len()), block: index.into_owned() };
         Ok(true)
     }
 
@@ -305,7 +307,7 @@ impl<'a> Cursor<'a> {
                 .reader
                 .part_among(table, location, Rank::Data, || self.coming(table, location))?,
         };
-        self.data = self.level(block);
+        self.data = Level { at: self.direction.start(block.len()), block };
         if self.data.block.bytes().len() <= LARGE_BLOCK || self.reader.access == Access::Once {
             self.turn = None;
         } else if self.reader.access.is_light() {
@@ -333,10 +335,6 @@ impl<'a> Cursor<'a> {
             range = range.start.min(next.offset)..range.end.max(next.end());
         }
         range
-    }
-
-    fn level(&self, block: Block) -> Level {
-        Level { at: self.direction.start(block.len()), block }
     }
 
     fn read_ahead(&mut self, table: &TableMeta, location: Location) -> Step<Block> {

@@ -20,6 +20,7 @@ mod excerpt;
 mod fetch;
 mod forms;
 mod frame;
+mod index;
 mod outline;
 mod parts;
 mod pins;

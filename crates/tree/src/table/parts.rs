@@ -2,9 +2,8 @@
 //!
 //! ```text
 //! data   = block of  key -> (seq * 2 + is_deleted):varint value
-//! index  = block of  bound -> data:location
 //! top    = ranges, then a block of  bound -> filter:location index:location ceilings,  then
-//!          ((index index_length:u32)* index_count:u16 0xffff)?
+//!          ((index (index_length + is_packed * 2^31):u32)* index_count:u16 0xffff)?
 //! filter = seed:u64 fingerprint:u8*
 //! ```
 //!
@@ -20,6 +19,7 @@ use xorf::Xor8;
 use super::block::Block;
 use super::directory::Directory;
 use super::frame::Location;
+use super::index::Index;
 use super::ribbon::Ribbon;
 use super::{Excerpt, Ranges, Stems};
 use crate::Seq;
@@ -30,6 +30,9 @@ const OVERHEAD: u64 = 256;
 
 /// Ends a top block that holds indexes. No block has this count of entries.
 const HAS_INDEXES: [u8; 2] = [u8::MAX; 2];
+
+/// Set in the length of an index that is packed.
+const IS_PACKED: u32 = 1 << 31;
 
 /// One version of a key.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +49,7 @@ pub(super) struct Top {
     pub stems: Stems,
     pub partitions: Block,
     /// Those of the first partitions.
-    pub indexes: Box<[Block]>,
+    pub indexes: Box<[Index]>,
 }
 
 /// The indexes that a new table's top block will hold.
@@ -130,12 +133,14 @@ impl<'a> Partition<'a> {
 }
 
 impl TopIndexes {
-    /// Takes the `index` of partition `number`, if it has all earlier ones and stays within `most` bytes.
-    pub fn add(&mut self, number: usize, index: &[u8], most: usize) -> bool {
+    /// Takes the `plain` index of partition `number`, if it has all earlier ones and stays within `most` bytes.
+    pub fn add(&mut self, number: usize, plain: &[u8], most: usize) -> bool {
+        let packed = Index::pack(plain);
+        let (index, flag) = packed.as_deref().map_or((plain, 0), |packed| (packed, IS_PACKED));
         let fits = number == usize::from(self.count) && self.bytes.len() + index.len() <= most;
         if fits {
             self.bytes.extend_from_slice(index);
-            self.bytes.extend_from_slice(&(index.len() as u32).to_le_bytes());
+            self.bytes.extend_from_slice(&(index.len() as u32 | flag).to_le_bytes());
             self.count += 1;
         }
         fits
@@ -146,14 +151,15 @@ impl TopIndexes {
     }
 
     /// Takes them off the end of `top`.
-    fn decode(top: &mut Bytes) -> Option<Box<[Block]>> {
+    fn decode(top: &mut Bytes) -> Option<Box<[Index]>> {
         let mut take = |len| Some(top.split_off(top.len().checked_sub(len)?));
         let count = u16::from_le_bytes(*take(4)?.first_chunk()?);
         let index = |_| {
             let len = u32::from_le_bytes(*take(4)?.first_chunk()?);
-            Block::parse(take(len as usize)?)
+            let block = Block::parse(take((len & !IS_PACKED) as usize)?)?;
+            if len & IS_PACKED == 0 { Some(Index::plain(block)) } else { Index::packed(block) }
         };
-        let mut indexes: Box<[Block]> = (0..count).map(index).collect::<Option<_>>()?;
+        let mut indexes: Box<[Index]> = (0..count).map(index).collect::<Option<_>>()?;
         indexes.reverse();
         Some(indexes)
     }
@@ -165,8 +171,8 @@ impl Cached {
         let own = match self {
             Cached::Block(block) => block.bytes().len(),
             Cached::Top(top) => {
-                let blocks = top.indexes.iter().chain([&top.partitions]);
-                let blocks: usize = blocks.map(|it| it.bytes().len() + size_of::<Block>()).sum();
+                let indexes: usize = top.indexes.iter().map(Index::memory).sum();
+                let blocks = indexes + top.partitions.bytes().len();
                 blocks + 2 * top.ranges.memory() + top.stems.memory()
             }
             Cached::Filter(filter) => filter.fingerprints.len(),

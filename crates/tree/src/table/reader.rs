@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::block::Block;
 use super::cache::Rank;
 use super::frame::Location;
+use super::index::Index;
 use super::parts::{Partition, Top};
 use super::{Access, Cache, Moment, Record, Span, TableMeta};
 use crate::disk::Files;
@@ -147,10 +148,10 @@ impl Reader<'_> {
         top: &'t Top,
         number: usize,
         partition: &Partition<'_>,
-    ) -> Step<Cow<'t, Block>> {
+    ) -> Step<Cow<'t, Index>> {
         match top.indexes.get(number) {
             Some(index) => Ok(Cow::Borrowed(index)),
-            None => self.part(table, partition.index).map(Cow::Owned),
+            None => self.part(table, partition.index).map(Index::plain).map(Cow::Owned),
         }
     }
 
@@ -171,12 +172,12 @@ impl Reader<'_> {
     pub(super) fn data_location(
         &self,
         table: &TableMeta,
-        index: &Block,
+        index: &Index,
         at: usize,
     ) -> Step<Option<Location>> {
-        let payload = (at < index.len()).then(|| index.entry(at).1);
-        let decode = |mut bytes| Location::decode(&mut bytes).ok_or_else(|| self.malformed(table));
-        payload.map(decode).transpose()
+        (at < index.len())
+            .then(|| index.location(at).ok_or_else(|| self.malformed(table)))
+            .transpose()
     }
 
     pub(super) fn malformed(&self, table: &TableMeta) -> Stop {

@@ -57,7 +57,8 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
                 let sought = Sought::new(&key, key_hash(&key), forms);
                 forms.split(&key, shared_prefix(&previous, &key), &mut prefixes);
                 let sound = (records == 0 || previous < key)
-                    && (top.partitions.rank(&key), index.rank(&key)) == (number, block)
+                    && ((1..data.len() - 1).contains(&at)
+                        || (top.partitions.rank(&key), index.rank(&key)) == (number, block))
                     && match sought.clue(table, entry)? {
                         Clue::Filtered => filter.contains(&sought.hash),
                         clue => clue == Clue::Likely,
