@@ -157,6 +157,9 @@ class Awaited:
     def partition(self, number):
         return Awaited(self.client.partition(number), self.loop)
 
+    def group(self, name):
+        return Awaited(self.client.group(name), self.loop)
+
     def watch(self, *args):
         feed = self.client.watch(*args)
         while True:

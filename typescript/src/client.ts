@@ -10,6 +10,8 @@ import {
   identityFields,
   micros,
   only,
+  type Place,
+  place,
   readFields,
   type Scan,
   scanFields,
@@ -53,21 +55,21 @@ type ResultOf<Read> = Read extends Get ? Versioned | null : Page;
 /** A client of one partition. Its requests may overlap, and then have no order among them. */
 export class Client {
   readonly #link: Link;
-  readonly #core: Core;
+  #core: Core;
+  #group: Data | undefined;
 
   /** `addrs` are any of the cluster's nodes, as HOST:PORT, in a list or joined by commas. */
   constructor(addrs: string | readonly string[], settings?: Settings);
-  /** See `partition`. */
-  constructor(sibling: Client, settings: { partition: number });
+  /** See `partition` and `group`. */
+  constructor(sibling: Client);
   constructor(addrs: string | readonly string[] | Client, settings: Settings = {}) {
+    if (addrs instanceof Client) {
+      [this.#link, this.#core] = [addrs.#link, addrs.#core];
+      return;
+    }
     const { partition, timeoutMs = 30_000, followerReads = false, tls, ...rest } = settings;
     only(rest);
     if (partition !== undefined) u32(partition, "partition");
-    if (addrs instanceof Client) {
-      this.#link = addrs.#link;
-      this.#core = addrs.#core.partition(partition ?? 0);
-      return;
-    }
     if (!(timeoutMs > 0)) throw new RangeError(`a timeout of ${timeoutMs} ms is none`);
     const seeds = (typeof addrs === "string" ? addrs.split(",") : addrs).map((it) => it.trim());
     this.#link = new Link({ addrs: seeds, partition, timeoutMs, followerReads, tls });
@@ -76,7 +78,16 @@ export class Client {
 
   /** A client of another partition. It shares this one's connections, and closes with it. */
   partition(partition: number): Client {
-    return new Client(this, { partition: u32(partition, "partition") });
+    const sibling = new Client(this);
+    sibling.#core = this.#core.partition(u32(partition, "partition"));
+    return sibling;
+  }
+
+  /** A client of a group, wherever that is. It takes a lane's name in place of each shard. */
+  group(name: Data): Client {
+    const sibling = new Client(this);
+    sibling.#group = typeof data(name) === "string" ? name : Buffer.from(name);
+    return sibling;
   }
 
   /** Saves `commit` exactly once, or throws `Conflict`, `Refused` or `Unknown`. */
@@ -86,8 +97,8 @@ export class Client {
   }
 
   /** One key's value, or null if it is absent. */
-  get(shard: number, key: Data, options?: Options): Promise<Versioned | null> {
-    return this.#send(() => readFields({ shard, key }), options);
+  get(shard: Place, key: Data, options?: Options): Promise<Versioned | null> {
+    return this.#send(() => ({ kind: "get", shard: place(shard), key: data(key) }), options);
   }
 
   /** `scan.limit` entries, unless the range ends first. A long scan spans several roots. */
@@ -136,7 +147,7 @@ export class Client {
       throw new Invalid((error as Error).message);
     }
     try {
-      for (;;) yield await this.#link.call<Changes>((tag) => this.#core.next(tag, feed), signal);
+      for (;;) yield await this.#link.call<Changes>((tag) => this.#core.next(tag, this.#group, feed), signal);
     } finally {
       feed.close();
     }
@@ -151,7 +162,7 @@ export class Client {
   #send<T>(request: () => object, { signal, ...rest }: Options = {}): Promise<T> {
     return this.#link.call((tag) => {
       only(rest);
-      this.#core.send(tag, request());
+      this.#core.send(tag, this.#group, request());
     }, signal);
   }
 }

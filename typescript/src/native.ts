@@ -10,9 +10,9 @@ export interface Feed {
 
 export interface Core {
   partition(partition: number): Core;
-  send(tag: number, request: object): void;
+  send(tag: number, group: Data | undefined, request: object): void;
   watch(after: string, shards: number[], prefixes: Data[]): Feed;
-  next(tag: number, feed: Feed): void;
+  next(tag: number, group: Data | undefined, feed: Feed): void;
   cancel(tag: number): void;
   take(): { tag: number; value?: unknown; failure?: Failure }[];
   close(): void;

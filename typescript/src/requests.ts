@@ -7,6 +7,9 @@ import { isUint8Array } from "node:util/types";
 
 /** Text is taken as UTF-8. */
 export type Data = string | Uint8Array;
+/** A shard's number, or in a group a lane's name. */
+export type Place = number | Data;
+type Where = { shard: number; lane?: never } | { lane: Data; shard?: never };
 /** A `number` must be exact. */
 export type Integer = bigint | number;
 
@@ -21,14 +24,10 @@ export interface Identity {
 }
 
 /** One key, as part of a read at one root. */
-export interface Get {
-  shard: number;
-  key: Data;
-}
+export type Get = Where & { key: Data };
 
 /** The keys with a `prefix`, or those from `start` up to but not including `end`. */
-export interface Scan {
-  shard: number;
+export type Scan = Where & {
   prefix?: Data;
   start?: Data;
   end?: Data;
@@ -49,6 +48,16 @@ export function data(it: Data): Data {
 export function u32(it: number, what: string): number {
   if (it === it >>> 0) return it;
   throw new RangeError(`there is no ${what} ${String(it)}`);
+}
+
+export function place(it: Place): Place {
+  return typeof it === "number" ? u32(it, "shard") : data(it);
+}
+
+function where(shard: number | undefined, lane: Data | undefined): Place {
+  if (lane === undefined) return u32(shard as number, "shard");
+  if (shard === undefined) return data(lane);
+  throw new TypeError("give a shard or a lane, but not both");
 }
 
 function exact(it: Integer, what: string, fit: (bits: number, it: bigint) => bigint): bigint {
@@ -85,21 +94,21 @@ export function identityFields({ client, number, since, born, ...rest }: Identit
 
 export function readFields(read: Get | Scan): object {
   if ("key" in read) {
-    const { shard, key, ...rest } = read;
+    const { shard, lane, key, ...rest } = read;
     only(rest);
-    return { kind: "get", shard: u32(shard, "shard"), key: data(key) };
+    return { kind: "get", shard: where(shard, lane), key: data(key) };
   }
   return scanFields(read);
 }
 
 export function scanFields(scan: Scan): object {
-  const { shard, prefix, start, end, reverse, limit, cursor, ...rest } = scan;
+  const { shard, lane, prefix, start, end, reverse, limit, cursor, ...rest } = scan;
   only(rest);
   if ("prefix" in scan && (start !== undefined || end !== undefined)) {
     throw new TypeError("give a prefix, or a start and an end, but not both");
   }
   const range = {
-    shard: u32(shard, "shard"),
+    shard: where(shard, lane),
     // One that is undefined by mistake must not give the whole shard.
     prefix: "prefix" in scan ? data(prefix as Data) : undefined,
     start: optional(start, data),
@@ -111,7 +120,7 @@ export function scanFields(scan: Scan): object {
   return { kind: "scan", range };
 }
 
-/** Conditions and operations on any shards of one partition, applied all or not at all. */
+/** Conditions and operations on shards of one partition or lanes of one group, applied all or not at all. */
 export class Commit {
   readonly #ops: object[] = [];
   readonly #conditions: object[] = [];
@@ -123,28 +132,28 @@ export class Commit {
   }
 
   /** Sets `key` to `value`. */
-  put(shard: number, key: Data, value: Data): this {
+  put(shard: Place, key: Data, value: Data): this {
     return this.#op({
       kind: "put",
-      shard: u32(shard, "shard"),
+      shard: place(shard),
       key: data(key),
       value: data(value),
     });
   }
 
   /** Removes `key`. */
-  delete(shard: number, key: Data): this {
-    return this.#op({ kind: "delete", shard: u32(shard, "shard"), key: data(key) });
+  delete(shard: Place, key: Data): this {
+    return this.#op({ kind: "delete", shard: place(shard), key: data(key) });
   }
 
   /**
    * Removes the keys from `start` up to but not including `end`, or with `null` to the shard's end.
    * With `beforeSeq`, it removes only keys whose version is lower.
    */
-  deleteRange(shard: number, start: Data, end: Data | null, ...beforeSeq: [] | [Integer]): this {
+  deleteRange(shard: Place, start: Data, end: Data | null, ...beforeSeq: [] | [Integer]): this {
     return this.#op({
       kind: "deleteRange",
-      shard: u32(shard, "shard"),
+      shard: place(shard),
       start: data(start),
       end: end === null ? undefined : data(end),
       // One that is undefined by mistake must not delete all versions.
@@ -153,14 +162,14 @@ export class Commit {
   }
 
   /** Adds to a counter: a signed 64-bit number in decimal text, 0 when absent. */
-  add(shard: number, key: Data, by: Integer): this {
+  add(shard: Place, key: Data, by: Integer): this {
     const amount = exact(by, "amount", BigInt.asIntN);
-    return this.#op({ kind: "add", shard: u32(shard, "shard"), key: data(key), by: amount });
+    return this.#op({ kind: "add", shard: place(shard), key: data(key), by: amount });
   }
 
   /** Puts `value` under `prefix` and a number of 20 digits that sorts last there. */
-  append(shard: number, prefix: Data, value: Data): this {
-    u32(shard, "shard");
+  append(shard: Place, prefix: Data, value: Data): this {
+    place(shard);
     return this.#op({ kind: "append", shard, prefix: data(prefix), value: data(value) });
   }
 
@@ -171,24 +180,24 @@ export class Commit {
   }
 
   /** Requires that `key` has no value. */
-  ifAbsent(shard: number, key: Data): this {
-    return this.#if({ kind: "absent", shard: u32(shard, "shard"), key: data(key) });
+  ifAbsent(shard: Place, key: Data): this {
+    return this.#if({ kind: "absent", shard: place(shard), key: data(key) });
   }
 
   /** Requires that `key` has a value. */
-  ifPresent(shard: number, key: Data): this {
-    return this.#if({ kind: "present", shard: u32(shard, "shard"), key: data(key) });
+  ifPresent(shard: Place, key: Data): this {
+    return this.#if({ kind: "present", shard: place(shard), key: data(key) });
   }
 
   /** Requires that `key` has a value, last written by commit `version`. */
-  ifVersion(shard: number, key: Data, version: Integer): this {
-    u32(shard, "shard");
+  ifVersion(shard: Place, key: Data, version: Integer): this {
+    place(shard);
     return this.#if({ kind: "version", shard, key: data(key), version: u64(version, "version") });
   }
 
   /** Requires that `key` has this value. */
-  ifValue(shard: number, key: Data, value: Data): this {
-    u32(shard, "shard");
+  ifValue(shard: Place, key: Data, value: Data): this {
+    place(shard);
     return this.#if({ kind: "value", shard, key: data(key), value: data(value) });
   }
 

@@ -159,6 +159,24 @@ test("commits apply once through the death of their leader", async (t) => {
   assert.notEqual((await client.info()).leader, leader);
 });
 
+test("groups are apart, and keep their keys through a move", async (t) => {
+  const size = ["--partitions", "2", "--replicas", "1", "--shards", "256", "--groups"];
+  const [{ addr }] = (await start(t, "cluster", "up", "--dir", folder(), ...size)).nodes;
+  const client = connect(t, addr);
+  const [acme, zeta] = [client.group("acme"), client.group("zeta")];
+  const send = () => acme.commit(new Commit().append("c/9", "m/", "hi").add("bob", "unread", 1));
+  for (const to of ["0", "1"]) {
+    await send();
+    run("cluster", "move", "--addr", addr, "--group", "acme", "--to", to);
+  }
+  await send();
+  const { results } = await acme.read([{ lane: "c/9" }, { lane: "bob", key: "unread" }]);
+  assert.deepEqual([texts(results[0]), `${results[1].value}`], [["hi", "hi", "hi"], "3"]);
+  assert.equal(await zeta.get("bob", "unread"), null);
+  await assert.rejects(acme.commit(count()), Invalid);
+  await assert.rejects(client.get("bob", "unread"), Invalid);
+});
+
 test("a certificate's role holds", async (t) => {
   const dir = folder();
   run("certs", "--dir", dir);

@@ -10,13 +10,14 @@ mod requests;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::sys::signal::{SigSet, SigmaskHow};
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
-use shardroot_client::hosted::{self, Hosted, Request};
-use shardroot_client::{Config, Error, Selection, ShardId, Tls, TlsFiles};
+use shardroot_client::hosted::{self, Hosted, Places, Query, Request};
+use shardroot_client::{Bytes, Config, Error, Selection, ShardId, Tls, TlsFiles};
 
 use crate::pending::{Bell, Pending};
 
@@ -26,10 +27,11 @@ mod _native {
     use super::{Bell, Core, Feed, Pending};
 }
 
-/// A client of one partition.
+/// A client of one partition, or of one group.
 #[pyclass(frozen)]
 struct Core {
-    hosted: Hosted,
+    hosted: Arc<Hosted>,
+    group: Option<Bytes>,
 }
 
 /// A change feed. Dropping it ends its stream.
@@ -76,11 +78,15 @@ impl Core {
                 Error::Invalid(why) => PyValueError::new_err(why),
                 error => PyOSError::new_err(error.to_string()),
             })?;
-        Ok(Self { hosted })
+        Ok(Self { hosted: hosted.into(), group: None })
     }
 
     fn partition(&self, partition: u32) -> Self {
-        Self { hosted: self.hosted.partition(partition) }
+        Self { hosted: self.hosted.partition(partition).into(), group: None }
+    }
+
+    fn group(&self, name: requests::Data) -> Self {
+        Self { hosted: self.hosted.clone(), group: Some(name.0) }
     }
 
     fn commit(
@@ -89,36 +95,39 @@ impl Core {
         commit: &Bound<PyAny>,
         identity: Option<&Bound<PyAny>>,
     ) -> PyResult<()> {
-        pending.send(&self.hosted, Request::Commit(requests::commit(commit, identity)?));
+        let mut places = self.places();
+        let commit = requests::commit(commit, identity, &mut places)?;
+        pending.send(&self.hosted, places, Request::Commit(commit));
         Ok(())
     }
 
-    fn get(&self, pending: &Pending, shard: ShardId, key: requests::Data) {
-        pending.send(&self.hosted, Request::Get(shard, key.0));
+    fn get(&self, pending: &Pending, place: requests::Where, key: requests::Data) {
+        self.ask(pending, |places| Query::Get(places.number(place.0), key.0));
     }
 
     fn read(&self, pending: &Pending, reads: Vec<requests::Asked>) {
-        pending.send(&self.hosted, Request::Read(reads.into_iter().map(Into::into).collect()));
+        let reads = reads.into_iter();
+        self.ask(pending, |places| Query::Read(reads.map(|it| requests::read(it, places)).collect()));
     }
 
     fn scan(&self, pending: &Pending, range: requests::Range) {
-        pending.send(&self.hosted, Request::Scan(range.into()));
+        self.ask(pending, |places| Query::Scan(requests::scan(range, places)));
     }
 
     fn seq_at(&self, pending: &Pending, micros: u64, now: u64) {
-        pending.send(&self.hosted, Request::SeqAt(micros, UNIX_EPOCH + Duration::from_micros(now)));
+        pending.send(&self.hosted, self.places(), Request::SeqAt(micros, UNIX_EPOCH + Duration::from_micros(now)));
     }
 
     fn seq_older_than(&self, pending: &Pending, micros: u64) {
-        pending.send(&self.hosted, Request::SeqOlderThan(Duration::from_micros(micros)));
+        pending.send(&self.hosted, self.places(), Request::SeqOlderThan(Duration::from_micros(micros)));
     }
 
     fn info(&self, pending: &Pending) {
-        pending.send(&self.hosted, Request::Leader);
+        pending.send(&self.hosted, self.places(), Request::Leader);
     }
 
     fn partitions(&self, pending: &Pending) {
-        pending.send(&self.hosted, Request::Partitions);
+        pending.send(&self.hosted, self.places(), Request::Partitions);
     }
 
     fn watch(
@@ -134,11 +143,23 @@ impl Core {
     }
 
     fn next(&self, pending: &Pending, feed: &Feed) {
-        pending.send(&self.hosted, Request::Next(feed.0.clone()));
+        pending.send(&self.hosted, self.places(), Request::Next(feed.0.clone()));
     }
 
     fn close(&self, py: Python) {
         py.detach(|| self.hosted.close());
+    }
+}
+
+impl Core {
+    fn places(&self) -> Places {
+        Places::new(self.group.clone())
+    }
+
+    fn ask(&self, pending: &Pending, query: impl FnOnce(&mut Places) -> Query) {
+        let mut places = self.places();
+        let query = query(&mut places);
+        pending.send(&self.hosted, places, Request::Query(query));
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use shardroot_client::hosted::{self, Fault, Hosted, Reply, Request, Unforked};
+use shardroot_client::hosted::{self, Fault, Hosted, Places, Reply, Request, Unforked};
 
 use crate::answers;
 
@@ -101,9 +101,9 @@ impl Pending {
 }
 
 impl Pending {
-    pub fn send(&self, hosted: &Hosted, request: Request) {
+    pub fn send(&self, hosted: &Hosted, places: Places, request: Request) {
         let slot = self.slot.clone();
-        let request = hosted.send(request, move |answer| {
+        let request = hosted.send(places, request, move |answer| {
             *slot.answer.lock() = Some(answer);
             slot.is_answered.store(true, Ordering::Release);
             match &slot.caller {

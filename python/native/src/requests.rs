@@ -4,18 +4,23 @@ use std::time::Duration;
 
 use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use shardroot_client::hosted::{Place, Places};
 use shardroot_client::{Bytes, Commit, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId};
 
 /// A copy of some `bytes`, so that the client's thread holds nothing of Python's.
 pub struct Data(pub Bytes);
 
-/// A shard, a start, an end, whether it is reversed, a limit and a cursor.
+/// A shard's number, or a lane's name.
+pub struct Where(pub Place);
+
+/// A place, a start, an end, whether it is reversed, a limit and a cursor.
 #[derive(FromPyObject)]
-pub struct Range(ShardId, Data, Option<Data>, bool, Option<usize>, Option<Data>);
+pub struct Range(Where, Data, Option<Data>, bool, Option<usize>, Option<Data>);
 
 #[derive(FromPyObject)]
 pub enum Asked {
-    Get(ShardId, Data),
+    Get(Where, Data),
     Scan(Range),
 }
 
@@ -27,29 +32,37 @@ impl FromPyObject<'_, '_> for Data {
     }
 }
 
-impl From<Range> for Scan {
-    fn from(Range(shard, Data(start), end, reverse, limit, cursor): Range) -> Self {
-        let (end, limit) = (end.map(|it| it.0), limit.unwrap_or(usize::MAX));
-        let scan = Self { start, end, reverse, limit, ..Self::all(shard) };
-        cursor.into_iter().fold(scan, |scan, cursor| scan.resume(cursor.0))
+impl FromPyObject<'_, '_> for Where {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<PyAny>) -> PyResult<Self> {
+        Ok(Self(match object.is_instance_of::<PyBytes>() {
+            true => Place::Lane(object.extract::<Data>()?.0),
+            false => Place::Shard(object.extract()?),
+        }))
     }
 }
 
-impl From<Asked> for Read {
-    fn from(asked: Asked) -> Self {
-        match asked {
-            Asked::Get(shard, Data(key)) => Self::Get { shard, key },
-            Asked::Scan(range) => Self::Scan(range.into()),
-        }
+pub fn scan(range: Range, places: &mut Places) -> Scan {
+    let Range(Where(place), Data(start), end, reverse, limit, cursor) = range;
+    let (end, limit) = (end.map(|it| it.0), limit.unwrap_or(usize::MAX));
+    let scan = Scan { start, end, reverse, limit, ..Scan::all(places.number(place)) };
+    cursor.into_iter().fold(scan, |scan, cursor| scan.resume(cursor.0))
+}
+
+pub fn read(asked: Asked, places: &mut Places) -> Read {
+    match asked {
+        Asked::Get(Where(place), Data(key)) => Read::Get { shard: places.number(place), key },
+        Asked::Scan(range) => Read::Scan(scan(range, places)),
     }
 }
 
-pub fn commit(commit: &Bound<PyAny>, id: Option<&Bound<PyAny>>) -> PyResult<Commit> {
+pub fn commit(commit: &Bound<PyAny>, id: Option<&Bound<PyAny>>, places: &mut Places) -> PyResult<Commit> {
     let py = commit.py();
     Ok(Commit {
         id: id.map(identity).transpose()?,
-        conditions: parts(&commit.getattr(intern!(py, "_conditions"))?, condition)?,
-        ops: parts(&commit.getattr(intern!(py, "_ops"))?, op)?,
+        conditions: parts(&commit.getattr(intern!(py, "_conditions"))?, places, condition)?,
+        ops: parts(&commit.getattr(intern!(py, "_ops"))?, places, op)?,
         skip_unchanged: commit.getattr(intern!(py, "_skip_unchanged"))?.is_truthy()?,
         group: None,
     })
@@ -60,15 +73,16 @@ fn identity(id: &Bound<PyAny>) -> PyResult<Identity> {
     Ok(Identity { since, born, ..Identity::new(client, number) })
 }
 
-/// Each is a kind, a shard, a key, and whatever else its kind needs.
+/// Each is a kind, a place or None, a key, and whatever else its kind needs.
 fn parts<T>(
     list: &Bound<PyAny>,
+    places: &mut Places,
     build: fn(&str, ShardId, Bytes, &Bound<PyAny>) -> PyResult<T>,
 ) -> PyResult<Vec<T>> {
     let part = |part: PyResult<Bound<PyAny>>| {
         let part = part?;
-        let (kind, shard, Data(key), rest): (&str, _, _, Bound<PyAny>) = part.extract()?;
-        build(kind, shard, key, &rest)
+        let (kind, place, Data(key), rest): (&str, Option<Where>, _, Bound<PyAny>) = part.extract()?;
+        build(kind, place.map_or(0, |it| places.number(it.0)), key, &rest)
     };
     list.try_iter()?.map(part).collect()
 }

@@ -18,7 +18,8 @@ from shardroot._requests import (
     identity_fields,
     read_fields,
     time_micros,
-    unsigned,
+    Place,
+    place,
 )
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
 
@@ -36,9 +37,9 @@ class AsyncClient(Handle):
         """See `Client.commit`."""
         return await self._run(Core.commit, commit, identity_fields(identity))
 
-    async def get(self, shard: int, key: Data) -> Versioned | None:
+    async def get(self, shard: Place, key: Data) -> Versioned | None:
         """See `Client.get`."""
-        return await self._run(Core.get, unsigned(shard, "shard"), encode(key))
+        return await self._run(Core.get, place(shard), encode(key))
 
     async def scan(self, scan: Scan) -> Page:
         """See `Client.scan`."""
@@ -84,5 +85,5 @@ class AsyncClient(Handle):
 
     async def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         link = self._links.current()
-        core = link.core(self._partition)
+        core = link.core(self._partition, self._group)
         return await link.wait_for(lambda pending: request(core, pending, *args, **kwargs))

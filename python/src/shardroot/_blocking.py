@@ -19,7 +19,8 @@ from shardroot._requests import (
     identity_fields,
     read_fields,
     time_micros,
-    unsigned,
+    Place,
+    place,
 )
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
 
@@ -39,9 +40,9 @@ class Client(Handle):
         """Saves `commit` exactly once, or raises `Conflict`, `Refused` or `Unknown`."""
         return self._run(Core.commit, commit, identity_fields(identity))
 
-    def get(self, shard: int, key: Data) -> Versioned | None:
+    def get(self, shard: Place, key: Data) -> Versioned | None:
         """One key's value, or None if it is absent."""
-        return self._run(Core.get, unsigned(shard, "shard"), encode(key))
+        return self._run(Core.get, place(shard), encode(key))
 
     def scan(self, scan: Scan) -> Page:
         """`scan.limit` entries, unless the range ends first. A long scan spans several roots."""
@@ -91,7 +92,7 @@ class Client(Handle):
 
     def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         def send(pending: Pending[T]) -> None:
-            request(self._links.current().core(self._partition), pending, *args, **kwargs)
+            request(self._links.current().core(self._partition, self._group), pending, *args, **kwargs)
 
         while library := _green.patched_by():
             try:

@@ -11,7 +11,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from shardroot._native import Bell, Core, Pending
 from shardroot._process import Process, this_process
-from shardroot._requests import unsigned
+from shardroot._requests import Data, encode, unsigned
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -63,7 +63,9 @@ class Link:
         self._waiters: dict[int, Waiter] = {}
         self._loop: asyncio.AbstractEventLoop | None = None
 
-    def core(self, partition: int | None) -> Core:
+    def core(self, partition: int | None, group: bytes | None) -> Core:
+        if group is not None:
+            return self._first.group(group)
         if partition is not None and partition not in self._cores:
             self._cores[partition] = self._first.partition(partition)
         return self._cores[partition]
@@ -151,10 +153,17 @@ class Handle:
     ) -> None:
         seeds = [it.strip() for it in (addrs.split(",") if isinstance(addrs, str) else addrs)]
         self._partition = None if partition is None else unsigned(partition, "partition")
+        self._group: bytes | None = None
         self._links = Links((seeds, self._partition, timeout, tls))
 
     def partition(self, partition: int) -> Self:
         """A client of another partition. It shares this one's connections, and closes with it."""
         sibling = copy.copy(self)
-        sibling._partition = unsigned(partition, "partition")
+        sibling._partition, sibling._group = unsigned(partition, "partition"), None
+        return sibling
+
+    def group(self, name: Data) -> Self:
+        """A client of a group, wherever that is. It takes a lane's name in place of each shard."""
+        sibling = copy.copy(self)
+        sibling._group = encode(name)
         return sibling

@@ -8,8 +8,10 @@ from operator import index
 from typing import Self
 
 Data = bytes | str
-# A kind, a shard, a key, and whatever else its kind needs.
-Part = tuple[str, int, bytes, object]
+# A shard's number, or in a group a lane's name.
+Place = int | Data
+# A kind, a place, a key, and whatever else its kind needs.
+Part = tuple[str, int | bytes | None, bytes, object]
 
 # Thousands of years away in seconds, and long past in milliseconds. Taken as it is, such a time
 # would make an expiry delete everything.
@@ -26,6 +28,10 @@ def unsigned(number: int, what: str, bits: int = 32) -> int:
     if not 0 <= (number := index(number)) < 1 << bits:
         raise ValueError(f"there is no {what} {number}")
     return number
+
+
+def place(shard: Place) -> int | bytes:
+    return encode(shard) if isinstance(shard, Data) else unsigned(shard, "shard")
 
 
 def _optional(number: int | None, what: str) -> int | None:
@@ -70,7 +76,7 @@ class Identity:
 
 
 class Commit:
-    """Conditions and operations on any shards of one partition, applied all or not at all.
+    """Conditions and operations on shards of one partition or lanes of one group, applied all or not at all.
 
     With `skip_unchanged`, puts of the same value and deletes of absent keys are dropped.
     """
@@ -80,16 +86,16 @@ class Commit:
         self._conditions: list[Part] = []
         self._skip_unchanged = skip_unchanged
 
-    def put(self, shard: int, key: Data, value: Data) -> Self:
+    def put(self, shard: Place, key: Data, value: Data) -> Self:
         """Sets `key` to `value`."""
         return self._op("put", shard, key, encode(value))
 
-    def delete(self, shard: int, key: Data) -> Self:
+    def delete(self, shard: Place, key: Data) -> Self:
         """Removes `key`."""
         return self._op("delete", shard, key)
 
     def delete_range(
-        self, shard: int, start: Data, end: Data | None, *, before_seq: int | None = None
+        self, shard: Place, start: Data, end: Data | None, *, before_seq: int | None = None
     ) -> Self:
         """Removes the keys from `start` up to but not including `end`, or to the shard's end.
 
@@ -98,43 +104,44 @@ class Commit:
         rest = encode_optional(end), _optional(before_seq, "seq")
         return self._op("delete_range", shard, start, rest)
 
-    def add(self, shard: int, key: Data, by: int) -> Self:
+    def add(self, shard: Place, key: Data, by: int) -> Self:
         """Adds to a counter: a signed 64-bit number in decimal text, 0 when absent."""
         if not -(1 << 63) <= index(by) < 1 << 63:
             raise ValueError(f"{by} is not a signed 64-bit number")
         return self._op("add", shard, key, index(by))
 
-    def append(self, shard: int, prefix: Data, value: Data) -> Self:
+    def append(self, shard: Place, prefix: Data, value: Data) -> Self:
         """Puts `value` under `prefix` and a number that sorts last there: see `appended_key`."""
         return self._op("append", shard, prefix, encode(value))
 
     def set_retention(self, pattern: Data, seconds: float | None) -> Self:
         """Has the store expire keys that begin with `pattern` at that age. `None` stops that."""
         after = None if seconds is None else age_micros(seconds)
-        return self._op("set_retention", 0, pattern, after)
+        self._ops.append(("set_retention", None, encode(pattern), after))
+        return self
 
-    def if_absent(self, shard: int, key: Data) -> Self:
+    def if_absent(self, shard: Place, key: Data) -> Self:
         """Requires that `key` has no value."""
         return self._if("absent", shard, key)
 
-    def if_present(self, shard: int, key: Data) -> Self:
+    def if_present(self, shard: Place, key: Data) -> Self:
         """Requires that `key` has a value."""
         return self._if("present", shard, key)
 
-    def if_version(self, shard: int, key: Data, version: int) -> Self:
+    def if_version(self, shard: Place, key: Data, version: int) -> Self:
         """Requires that `key` has a value, last written by commit `version`."""
         return self._if("version", shard, key, unsigned(version, "version", 64))
 
-    def if_value(self, shard: int, key: Data, value: Data) -> Self:
+    def if_value(self, shard: Place, key: Data, value: Data) -> Self:
         """Requires that `key` has this value."""
         return self._if("value", shard, key, encode(value))
 
-    def _op(self, kind: str, shard: int, key: Data, rest: object = None) -> Self:
-        self._ops.append((kind, unsigned(shard, "shard"), encode(key), rest))
+    def _op(self, kind: str, shard: Place, key: Data, rest: object = None) -> Self:
+        self._ops.append((kind, place(shard), encode(key), rest))
         return self
 
-    def _if(self, kind: str, shard: int, key: Data, rest: object = None) -> Self:
-        self._conditions.append((kind, unsigned(shard, "shard"), encode(key), rest))
+    def _if(self, kind: str, shard: Place, key: Data, rest: object = None) -> Self:
+        self._conditions.append((kind, place(shard), encode(key), rest))
         return self
 
 
@@ -142,7 +149,7 @@ class Commit:
 class Get:
     """One key, as part of a read at one root."""
 
-    shard: int
+    shard: Place
     key: Data
 
 
@@ -150,7 +157,7 @@ class Get:
 class Scan:
     """The keys from `start` up to but not including `end`, or to the shard's end."""
 
-    shard: int
+    shard: Place
     start: Data = b""
     end: Data | None = None
     reverse: bool = False
@@ -160,7 +167,7 @@ class Scan:
 
     @classmethod
     def prefix(
-        cls, shard: int, prefix: Data, *, reverse: bool = False, limit: int | None = None
+        cls, shard: Place, prefix: Data, *, reverse: bool = False, limit: int | None = None
     ) -> Self:
         """The keys that begin with `prefix`."""
         stem = encode(prefix).rstrip(b"\xff")
@@ -180,7 +187,7 @@ def identity_fields(it: Identity | None) -> tuple[object, ...] | None:
 
 
 def read_fields(read: Get | Scan) -> tuple[object, ...]:
-    shard = unsigned(read.shard, "shard")
+    shard = place(read.shard)
     if isinstance(read, Get):
         return shard, encode(read.key)
     end, cursor = encode_optional(read.end), encode_optional(read.cursor)

@@ -6,7 +6,7 @@ use shardroot_client as client;
 use shardroot_client::hosted::{Fault, Reply};
 
 use crate::data::{Data, Exact};
-use crate::requests::{Identity, all};
+use crate::requests::Identity;
 
 type Found = Either3<Versioned, Page, Null>;
 type Value = Either7<Receipt, Found, Reads, Exact, Info, Vec<u32>, Changes>;
@@ -142,7 +142,7 @@ fn found(answer: client::Answer) -> Found {
             Found::A(Versioned { value: Data(it.value), version: Exact(it.version) })
         }
         client::Answer::Page(it) => {
-            Found::B(Page { entries: all(it.entries), cursor: it.cursor.map(Data) })
+            Found::B(Page { entries: it.entries.into_iter().map(Entry::from).collect(), cursor: it.cursor.map(Data) })
         }
         client::Answer::Value(None) => Found::C(Null),
     }

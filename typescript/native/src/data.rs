@@ -3,15 +3,19 @@
 use napi::bindgen_prelude::*;
 use napi::{JsValue, sys};
 use shardroot_client::Bytes;
+use shardroot_client::hosted::Place;
 
 /// It comes as text or a `Uint8Array`, and goes as a `Buffer`.
 pub struct Data(pub Bytes);
+
+/// A shard's number, or a lane's name.
+pub struct Where(pub Place);
 
 /// A `bigint`, whose range has been checked.
 #[derive(Clone, Copy)]
 pub struct Exact(pub u64);
 
-// SAFETY, for all four: each passes its caller's environment and value on to napi's own conversion.
+// SAFETY, for all of these: each passes its caller's environment and value on to napi's own conversion.
 
 impl FromNapiValue for Data {
     unsafe fn from_napi_value(env: sys::napi_env, value: sys::napi_value) -> Result<Self> {
@@ -25,6 +29,15 @@ impl FromNapiValue for Data {
 impl ToNapiValue for Data {
     unsafe fn to_napi_value(env: sys::napi_env, Self(bytes): Self) -> Result<sys::napi_value> {
         Ok(BufferSlice::copy_from(&Env::from_raw(env), bytes)?.raw())
+    }
+}
+
+impl FromNapiValue for Where {
+    unsafe fn from_napi_value(env: sys::napi_env, value: sys::napi_value) -> Result<Self> {
+        Ok(Self(match unsafe { Unknown::from_napi_value(env, value) }?.get_type()? {
+            ValueType::Number => Place::Shard(unsafe { u32::from_napi_value(env, value) }?),
+            _ => Place::Lane(unsafe { Data::from_napi_value(env, value) }?.0),
+        }))
     }
 }
 

@@ -15,7 +15,7 @@ use napi::bindgen_prelude::*;
 use napi::threadsafe_function::{ThreadsafeFunction, ThreadsafeFunctionCallMode};
 use napi_derive::napi;
 use parking_lot::Mutex;
-use shardroot_client::hosted::{self, Fault, Hosted, Pending, Reply, Request};
+use shardroot_client::hosted::{self, Fault, Hosted, Pending, Places, Reply, Request};
 use shardroot_client::{Config, Selection, Tls, TlsFiles};
 
 use crate::answers::Letter;
@@ -83,8 +83,10 @@ impl Core {
     }
 
     #[napi]
-    pub fn send(&self, tag: i64, request: requests::Asked) {
-        self.start(tag, request.into());
+    pub fn send(&self, tag: i64, group: Option<Data>, request: requests::Asked) {
+        let mut places = Places::new(group.map(|it| it.0));
+        let request = requests::request(request, &mut places);
+        self.start(tag, places, request);
     }
 
     #[napi]
@@ -95,8 +97,9 @@ impl Core {
     }
 
     #[napi]
-    pub fn next(&self, tag: i64, feed: &Feed) {
-        self.start(tag, Request::Next(feed.0.clone().expect("its iterator has not ended")));
+    pub fn next(&self, tag: i64, group: Option<Data>, feed: &Feed) {
+        let feed = feed.0.clone().expect("its iterator has not ended");
+        self.start(tag, Places::new(group.map(|it| it.0)), Request::Next(feed));
     }
 
     /// Its caller gets no answer, or must ignore it.
@@ -119,10 +122,10 @@ impl Core {
         self.hosted.close();
     }
 
-    fn start(&self, tag: i64, request: Request) {
+    fn start(&self, tag: i64, places: Places, request: Request) {
         // A commit's handle may hold its callback, and the mailbox holds that handle.
         let mailbox = Arc::downgrade(&self.mailbox);
-        let pending = self.hosted.send(request, move |answer| {
+        let pending = self.hosted.send(places, request, move |answer| {
             let Some(mailbox) = mailbox.upgrade() else { return };
             let mut letters = mailbox.letters.lock();
             letters.push((tag, answer));

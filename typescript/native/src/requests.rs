@@ -4,15 +4,15 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use napi::bindgen_prelude::*;
 use napi_derive::napi;
-use shardroot_client::hosted::Request;
+use shardroot_client::hosted::{Places, Query, Request};
 use shardroot_client::{Commit, Condition, Expect, Op, Read, Scan};
 
-use crate::data::{Data, Exact};
+use crate::data::{Data, Exact, Where};
 
 #[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum Asked {
     Commit { ops: Vec<Write>, conditions: Vec<Test>, skip_unchanged: bool, id: Option<Identity> },
-    Get { shard: u32, key: Data },
+    Get { shard: Where, key: Data },
     Scan { range: Range },
     Read { reads: Vec<OneRead> },
     SeqAt { micros: Exact, now_micros: Exact },
@@ -23,31 +23,31 @@ pub enum Asked {
 
 #[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum Write {
-    Put { shard: u32, key: Data, value: Data },
-    Delete { shard: u32, key: Data },
-    DeleteRange { shard: u32, start: Data, end: Option<Data>, before_seq: Option<Exact> },
-    Add { shard: u32, key: Data, by: BigInt },
-    Append { shard: u32, prefix: Data, value: Data },
+    Put { shard: Where, key: Data, value: Data },
+    Delete { shard: Where, key: Data },
+    DeleteRange { shard: Where, start: Data, end: Option<Data>, before_seq: Option<Exact> },
+    Add { shard: Where, key: Data, by: BigInt },
+    Append { shard: Where, prefix: Data, value: Data },
     SetRetention { pattern: Data, micros: Option<Exact> },
 }
 
 #[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum Test {
-    Absent { shard: u32, key: Data },
-    Present { shard: u32, key: Data },
-    Version { shard: u32, key: Data, version: Exact },
-    Value { shard: u32, key: Data, value: Data },
+    Absent { shard: Where, key: Data },
+    Present { shard: Where, key: Data },
+    Version { shard: Where, key: Data, version: Exact },
+    Value { shard: Where, key: Data, value: Data },
 }
 
 #[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum OneRead {
-    Get { shard: u32, key: Data },
+    Get { shard: Where, key: Data },
     Scan { range: Range },
 }
 
 #[napi(object, object_to_js = false)]
 pub struct Range {
-    pub shard: u32,
+    pub shard: Where,
     pub prefix: Option<Data>,
     pub start: Option<Data>,
     pub end: Option<Data>,
@@ -64,82 +64,72 @@ pub struct Identity {
     pub born: Option<Exact>,
 }
 
-impl From<Asked> for Request {
-    fn from(asked: Asked) -> Self {
-        let span = |Exact(micros)| Duration::from_micros(micros);
-        match asked {
-            Asked::Commit { ops, conditions, skip_unchanged, id } => Self::Commit(Commit {
-                id: id.map(Into::into),
-                conditions: all(conditions),
-                ops: all(ops),
-                skip_unchanged,
-                group: None,
-            }),
-            Asked::Get { shard, key } => Self::Get(shard, key.0),
-            Asked::Scan { range } => Self::Scan(range.into()),
-            Asked::Read { reads } => Self::Read(all(reads)),
-            Asked::SeqAt { micros, now_micros } => {
-                Self::SeqAt(micros.0, UNIX_EPOCH + span(now_micros))
-            }
-            Asked::SeqOlderThan { micros } => Self::SeqOlderThan(span(micros)),
-            Asked::Info => Self::Leader,
-            Asked::Partitions => Self::Partitions,
+pub fn request(asked: Asked, places: &mut Places) -> Request {
+    let span = |Exact(micros)| Duration::from_micros(micros);
+    match asked {
+        Asked::Commit { ops, conditions, skip_unchanged, id } => Request::Commit(Commit {
+            id: id.map(Into::into),
+            conditions: conditions.into_iter().map(|it| condition(it, places)).collect(),
+            ops: ops.into_iter().map(|it| op(it, places)).collect(),
+            skip_unchanged,
+            ..Commit::default()
+        }),
+        Asked::Get { shard, key } => Request::Query(Query::Get(places.number(shard.0), key.0)),
+        Asked::Scan { range } => Request::Query(Query::Scan(scan(range, places))),
+        Asked::Read { reads } => {
+            Request::Query(Query::Read(reads.into_iter().map(|it| read(it, places)).collect()))
+        }
+        Asked::SeqAt { micros, now_micros } => Request::SeqAt(micros.0, UNIX_EPOCH + span(now_micros)),
+        Asked::SeqOlderThan { micros } => Request::SeqOlderThan(span(micros)),
+        Asked::Info => Request::Leader,
+        Asked::Partitions => Request::Partitions,
+    }
+}
+
+fn op(write: Write, places: &mut Places) -> Op {
+    let mut at = |Where(place)| places.number(place);
+    match write {
+        Write::Put { shard, key, value } => Op::Put { shard: at(shard), key: key.0, value: value.0 },
+        Write::Delete { shard, key } => Op::Delete { shard: at(shard), key: key.0 },
+        Write::DeleteRange { shard, start, end, before_seq } => {
+            let (end, before_seq) = (end.map(|it| it.0), before_seq.map(|it| it.0));
+            Op::DeleteRange { shard: at(shard), start: start.0, end, before_seq }
+        }
+        Write::Add { shard, key, by } => Op::Add { shard: at(shard), key: key.0, by: by.get_i128().0 as i64 },
+        Write::Append { shard, prefix, value } => {
+            Op::Append { shard: at(shard), prefix: prefix.0, value: value.0 }
+        }
+        Write::SetRetention { pattern, micros } => {
+            let after = micros.map(|it| Duration::from_micros(it.0));
+            Op::SetRetention { pattern: pattern.0, after }
         }
     }
 }
 
-impl From<Write> for Op {
-    fn from(write: Write) -> Self {
-        match write {
-            Write::Put { shard, key, value } => Self::Put { shard, key: key.0, value: value.0 },
-            Write::Delete { shard, key } => Self::Delete { shard, key: key.0 },
-            Write::DeleteRange { shard, start, end, before_seq } => {
-                let (end, before_seq) = (end.map(|it| it.0), before_seq.map(|it| it.0));
-                Self::DeleteRange { shard, start: start.0, end, before_seq }
-            }
-            Write::Add { shard, key, by } => {
-                Self::Add { shard, key: key.0, by: by.get_i128().0 as i64 }
-            }
-            Write::Append { shard, prefix, value } => {
-                Self::Append { shard, prefix: prefix.0, value: value.0 }
-            }
-            Write::SetRetention { pattern, micros } => {
-                let after = micros.map(|it| Duration::from_micros(it.0));
-                Self::SetRetention { pattern: pattern.0, after }
-            }
-        }
+fn condition(test: Test, places: &mut Places) -> Condition {
+    let (Where(place), Data(key), expect) = match test {
+        Test::Absent { shard, key } => (shard, key, Expect::Absent),
+        Test::Present { shard, key } => (shard, key, Expect::Present),
+        Test::Version { shard, key, version } => (shard, key, Expect::Version(version.0)),
+        Test::Value { shard, key, value } => (shard, key, Expect::Value(value.0)),
+    };
+    Condition { shard: places.number(place), key, expect }
+}
+
+fn read(read: OneRead, places: &mut Places) -> Read {
+    match read {
+        OneRead::Get { shard, key } => Read::Get { shard: places.number(shard.0), key: key.0 },
+        OneRead::Scan { range } => Read::Scan(scan(range, places)),
     }
 }
 
-impl From<Test> for Condition {
-    fn from(test: Test) -> Self {
-        let (shard, Data(key), expect) = match test {
-            Test::Absent { shard, key } => (shard, key, Expect::Absent),
-            Test::Present { shard, key } => (shard, key, Expect::Present),
-            Test::Version { shard, key, version } => (shard, key, Expect::Version(version.0)),
-            Test::Value { shard, key, value } => (shard, key, Expect::Value(value.0)),
-        };
-        Self { shard, key, expect }
-    }
-}
-
-impl From<OneRead> for Read {
-    fn from(read: OneRead) -> Self {
-        match read {
-            OneRead::Get { shard, key } => Self::Get { shard, key: key.0 },
-            OneRead::Scan { range } => Self::Scan(range.into()),
-        }
-    }
-}
-
-impl From<Range> for Scan {
-    fn from(Range { shard, prefix, start, end, reverse, limit, cursor }: Range) -> Self {
-        let (start, end) = (start.map(|it| it.0).unwrap_or_default(), end.map(|it| it.0));
-        let keys =
-            prefix.map_or(Self { start, end, ..Self::all(shard) }, |it| Self::prefix(shard, it.0));
-        let scan = Self { reverse, limit: limit.map_or(usize::MAX, |it| it.0 as usize), ..keys };
-        cursor.into_iter().fold(scan, |scan, cursor| scan.resume(cursor.0))
-    }
+fn scan(range: Range, places: &mut Places) -> Scan {
+    let Range { shard, prefix, start, end, reverse, limit, cursor } = range;
+    let (shard, start) = (places.number(shard.0), start.map(|it| it.0).unwrap_or_default());
+    let between = Scan { start, end: end.map(|it| it.0), ..Scan::all(shard) };
+    let keys = prefix.map_or(between, |it| Scan::prefix(shard, it.0));
+    let scan = Scan { reverse, limit: limit.map_or(usize::MAX, |it| it.0 as usize), ..keys };
+    cursor.into_iter().fold(scan, |scan, cursor| scan.resume(cursor.0))
 }
 
 impl From<Identity> for shardroot_client::Identity {
@@ -147,8 +137,4 @@ impl From<Identity> for shardroot_client::Identity {
         let (since, born) = (since.map(|it| it.0), born.map(|it| it.0));
         Self { since, born, ..Self::new(client.0, number.0) }
     }
-}
-
-pub fn all<T, U: From<T>>(list: Vec<T>) -> Vec<U> {
-    list.into_iter().map(U::from).collect()
 }

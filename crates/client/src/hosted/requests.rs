@@ -6,9 +6,9 @@ use std::time::{Duration, SystemTime};
 use futures_util::TryFutureExt;
 use tokio::sync::Mutex;
 
-use super::{Fault, Hosted, Pending, Unforked};
+use super::{Fault, Hosted, Pending, Places, Unforked};
 use crate::{
-    Bytes, Change, Client, Commit, Cursor, Leader, Page, Read, Reads, Receipt, Result, Scan,
+    Bytes, Change, Client, Commit, Cursor, Error, Group, Leader, Page, Read, Reads, Receipt, Result, Scan,
     Selection, Seq, ShardId, Versioned, Watch,
 };
 
@@ -20,9 +20,7 @@ const PAGE_BYTES: usize = 1 << 20;
 pub enum Request {
     /// It has no order with those whose callers still wait.
     Commit(Commit),
-    Get(ShardId, Bytes),
-    Scan(Scan),
-    Read(Vec<Read>),
+    Query(Query),
     /// A date in microseconds, and the time by the caller's clock, which a program may have replaced.
     SeqAt(u64, SystemTime),
     SeqOlderThan(Duration),
@@ -30,6 +28,15 @@ pub enum Request {
     Partitions,
     /// The feed's next changes.
     Next(Feed),
+}
+
+/// A read of keys.
+#[derive(Clone)]
+#[expect(missing_docs, reason = "the methods have them")]
+pub enum Query {
+    Get(ShardId, Bytes),
+    Scan(Scan),
+    Read(Vec<Read>),
 }
 
 /// The reply to each [`Request`].
@@ -50,46 +57,47 @@ pub enum Reply {
 pub struct Feed(Arc<Unforked<Mutex<Watch>>>);
 
 impl Hosted {
-    /// Starts `request`. `done` gets its reply exactly once.
+    /// Starts `request`, whose shards `places` has numbered. `done` gets its reply exactly once.
     pub fn send(
         &self,
+        places: Places,
         request: Request,
         done: impl FnOnce(Result<Reply, Fault>) + Send + 'static,
     ) -> Pending {
-        let client = self.client().clone();
-        match request {
-            Request::Commit(commit) => self.commit(commit, |it| done(it.map(Reply::Receipt))),
-            Request::Get(shard, key) => {
-                let get = move |client: Client, key| async move { client.get(shard, key).await };
-                self.read(move |client| get(client, key.clone()).map_ok(Reply::Value), done)
+        let (client, group) = match places.finish() {
+            Ok(group) => (self.client().clone(), group),
+            Err(fault) => return self.run(async { Ok(()) }, |_| done(Err(fault))),
+        };
+        match (request, group) {
+            (Request::Commit(commit), group) => {
+                let commit = group.into_iter().fold(commit, Commit::in_group);
+                self.commit(commit, |it| done(it.map(Reply::Receipt)))
             }
-            Request::Scan(range) => {
-                let scan = |client: Client, range| async move { client.scan(range).await };
-                self.read(move |client| scan(client, range.clone()).map_ok(Reply::Page), done)
+            (Request::Query(query), group) => {
+                self.read(move |client| ask(client, group.clone(), query.clone()), done)
             }
-            Request::Read(mut reads) => {
-                for read in &mut reads {
-                    if let Read::Scan(scan) = read {
-                        scan.max_bytes = PAGE_BYTES;
-                    }
-                }
-                let read = |client: Client, reads| async move { client.read(reads).await };
-                self.read(move |client| read(client, reads.clone()).map_ok(Reply::Reads), done)
+            (Request::SeqOlderThan(age), None) => {
+                self.run(async move { client.seq_older_than(age).await.map(Reply::Seq) }, done)
             }
-            Request::SeqAt(micros, now) => {
+            (Request::SeqOlderThan(age), Some(group)) => {
+                let group = client.group(group);
+                self.run(async move { group.seq_older_than(age).await.map(Reply::Seq) }, done)
+            }
+            (Request::Partitions, _) => self.run(partitions(client).map_ok(Reply::Partitions), done),
+            (_, Some(_)) => {
+                let why = "only a plain partition has a feed, a leader and seqs by date";
+                self.run(async { Err(Error::Invalid(why.into())) }, done)
+            }
+            (Request::SeqAt(micros, now), None) => {
                 let system = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 let then = system();
                 let clock = move || now + system() - then;
                 self.run(async move { client.seq_at_by(micros, clock).await.map(Reply::Seq) }, done)
             }
-            Request::SeqOlderThan(age) => {
-                self.run(async move { client.seq_older_than(age).await.map(Reply::Seq) }, done)
-            }
-            Request::Leader => {
+            (Request::Leader, None) => {
                 self.run(async move { client.leader().await.map(Reply::Leader) }, done)
             }
-            Request::Partitions => self.run(partitions(client).map_ok(Reply::Partitions), done),
-            Request::Next(Feed(watch)) => {
+            (Request::Next(Feed(watch)), None) => {
                 let next = async move { watch.get().lock().await.next().await };
                 self.run(next.map_ok(Reply::Changes), done)
             }
@@ -102,6 +110,22 @@ impl Hosted {
         let after = after.parse().map_err(|_| Fault::Invalid(why()))?;
         Ok(Feed(Arc::new(Unforked::new(Mutex::new(self.client().watch_keys(after, selection))))))
     }
+}
+
+async fn ask(client: Client, group: Option<Group>, query: Query) -> Result<Reply> {
+    let paged = |read| match read {
+        Read::Scan(scan) => Read::Scan(Scan { max_bytes: PAGE_BYTES, ..scan }),
+        get => get,
+    };
+    let paged = |reads: Vec<Read>| reads.into_iter().map(paged).collect();
+    Ok(match (query, group.map(|group| client.group(group))) {
+        (Query::Get(shard, key), None) => Reply::Value(client.get(shard, key).await?),
+        (Query::Get(lane, key), Some(group)) => Reply::Value(group.get(lane, key).await?),
+        (Query::Scan(scan), None) => Reply::Page(client.scan(scan).await?),
+        (Query::Scan(scan), Some(group)) => Reply::Page(group.scan(scan).await?),
+        (Query::Read(reads), None) => Reply::Reads(client.read(paged(reads)).await?),
+        (Query::Read(reads), Some(group)) => Reply::Reads(group.read(paged(reads)).await?),
+    })
 }
 
 async fn partitions(client: Client) -> Result<Vec<u32>> {
