@@ -93,7 +93,7 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
     };
 
     call("admin", &["compact", "--purge"]).run().success();
-    logged("asks", &["Compact", "OU=admin", "127.0.0.1:"]);
+    logged("asks", &["purge all shards", "OU=admin", "127.0.0.1:"]);
     call("write", &["retention", "set", "--keys", "caf\u{e9}\n/", "--after", "1d"]).run().success();
     logged("asks", &["expire caf\u{e9}\\n/ after 86400s", "OU=write"]);
     call("write", &["compact"]).run().fails_with("admin");

@@ -219,6 +219,7 @@ impl Front {
         let service = is_read.then(|| self.service.clone());
         // Before the request is read, so that a refusal costs as little as it can.
         let is_single = is_read || call == Some("Commit");
+        let names_its_caller = is_single || call == Some("Compact");
         let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
         let turn =
             turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
@@ -227,7 +228,7 @@ impl Front {
             Access::Peer => request.map(Body::new),
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
-        if is_single {
+        if names_its_caller {
             request.extensions_mut().insert((caller.who.clone(), caller.share.clone()));
         }
         Ok(self.routes.clone().call(request).map_ok(|response| {

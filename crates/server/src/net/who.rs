@@ -71,10 +71,11 @@ impl Who {
         }
     }
 
-    /// Logs the call at `path` if only an operator may make it, unless it only looks.
+    /// Logs the call at `path` if only an operator may make it, unless it only looks or logs itself.
     pub(super) fn calls(&self, path: &str) {
-        let only_looks = matches!(path.rsplit('/').next(), Some("Describe" | "Relay" | "Top"));
-        if Access::needed_for(path) == Access::Admin && !only_looks && self.is_new(path) {
+        let is_quiet =
+            matches!(path.rsplit('/').next(), Some("Compact" | "Describe" | "Relay" | "Top"));
+        if Access::needed_for(path) == Access::Admin && !is_quiet && self.is_new(path) {
             self.asks(path);
         }
     }

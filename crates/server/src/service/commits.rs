@@ -66,11 +66,13 @@ impl Service {
     pub(super) async fn commit(
         self: &Arc<Self>,
         request: pb::CommitRequest,
+        who: &Who,
         share: &Share,
     ) -> Result<Response<pb::Receipt>, Status> {
         let commit = request.commit.ok_or(Malformed("a request needs a commit"));
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
+        who.commits(&commit);
         let (label, mut hold_back) = (Label::default(), PATIENCE);
         let outcome = match self.for_commits(&request.header.unwrap_or_default()).await {
             Ok(store) => {

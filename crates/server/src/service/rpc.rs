@@ -26,7 +26,7 @@ impl store_server::Store for Rpc {
     async fn commit(&self, request: Request<pb::CommitRequest>) -> Result<Response<pb::Receipt>> {
         let ((who, share), request) = from_caller(request);
         request.commit.iter().for_each(|commit| self.0.top.note(&who, Asked::Commit(commit)));
-        self.0.commit(request, &share).await
+        self.0.commit(request, &who, &share).await
     }
 
     async fn commit_stream(
@@ -141,7 +141,9 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::CompactRequest>,
     ) -> Result<Response<pb::CompactResponse>> {
-        let pb::CompactRequest { header, shard, purge } = request.into_inner();
+        let ((who, _), pb::CompactRequest { header, shard, purge }) = from_caller(request);
+        let shards = shard.map_or("all shards".into(), |shard| format!("shard {shard}"));
+        who.asks(&format!("{} {shards}", if purge { "purge" } else { "compact" }));
         let store = self.0.for_reads(&header.unwrap_or_default()).await?;
         // The fetch could build on none of the new tables, and its pin keeps the old ones anyway.
         if shard.is_none() && self.0.replica.is_source() {
