@@ -147,7 +147,11 @@ export class Client {
       throw new Invalid((error as Error).message);
     }
     try {
-      for (;;) yield await this.#link.call<Changes>((tag) => this.#core.next(tag, this.#group, feed), signal);
+      for (;;)
+        yield await this.#link.call<Changes>(
+          (tag) => this.#core.next(tag, this.#group, feed),
+          signal,
+        );
     } finally {
       feed.close();
     }

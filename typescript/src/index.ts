@@ -9,5 +9,13 @@ export {
   Unavailable,
   Unknown,
 } from "./errors.js";
-export { Commit, type Data, type Get, type Identity, type Integer, type Place, type Scan } from "./requests.js";
+export {
+  Commit,
+  type Data,
+  type Get,
+  type Identity,
+  type Integer,
+  type Place,
+  type Scan,
+} from "./requests.js";
 export type * from "./results.js";

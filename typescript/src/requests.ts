@@ -35,7 +35,7 @@ export type Scan = Where & {
   limit?: number;
   /** Goes on from an earlier `Page.cursor` of the same range. */
   cursor?: Uint8Array;
-}
+};
 
 /** Over 3,000 years. */
 const LONGEST_MS = 1e14;

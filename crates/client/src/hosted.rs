@@ -4,6 +4,7 @@
 //! nothing of each other. So a [`Hosted`] has a thread of its own, and answers each request by a
 //! callback, exactly once. A commit that was cancelled or has ended never applies behind a later one.
 
+mod places;
 mod requests;
 
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
-pub use self::requests::{Feed, Reply, Request};
+pub use self::places::{Place, Places};
+pub use self::requests::{Feed, Query, Reply, Request};
 use crate::client::contained;
 use crate::commits::{Caller, Departures, Unsaved};
 use crate::route::Backoff;

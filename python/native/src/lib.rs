@@ -107,7 +107,9 @@ impl Core {
 
     fn read(&self, pending: &Pending, reads: Vec<requests::Asked>) {
         let reads = reads.into_iter();
-        self.ask(pending, |places| Query::Read(reads.map(|it| requests::read(it, places)).collect()));
+        self.ask(pending, |places| {
+            Query::Read(reads.map(|it| requests::read(it, places)).collect())
+        });
     }
 
     fn scan(&self, pending: &Pending, range: requests::Range) {
@@ -115,11 +117,19 @@ impl Core {
     }
 
     fn seq_at(&self, pending: &Pending, micros: u64, now: u64) {
-        pending.send(&self.hosted, self.places(), Request::SeqAt(micros, UNIX_EPOCH + Duration::from_micros(now)));
+        pending.send(
+            &self.hosted,
+            self.places(),
+            Request::SeqAt(micros, UNIX_EPOCH + Duration::from_micros(now)),
+        );
     }
 
     fn seq_older_than(&self, pending: &Pending, micros: u64) {
-        pending.send(&self.hosted, self.places(), Request::SeqOlderThan(Duration::from_micros(micros)));
+        pending.send(
+            &self.hosted,
+            self.places(),
+            Request::SeqOlderThan(Duration::from_micros(micros)),
+        );
     }
 
     fn info(&self, pending: &Pending) {

@@ -57,7 +57,11 @@ pub fn read(asked: Asked, places: &mut Places) -> Read {
     }
 }
 
-pub fn commit(commit: &Bound<PyAny>, id: Option<&Bound<PyAny>>, places: &mut Places) -> PyResult<Commit> {
+pub fn commit(
+    commit: &Bound<PyAny>,
+    id: Option<&Bound<PyAny>>,
+    places: &mut Places,
+) -> PyResult<Commit> {
     let py = commit.py();
     Ok(Commit {
         id: id.map(identity).transpose()?,
@@ -81,7 +85,8 @@ fn parts<T>(
 ) -> PyResult<Vec<T>> {
     let part = |part: PyResult<Bound<PyAny>>| {
         let part = part?;
-        let (kind, place, Data(key), rest): (&str, Option<Where>, _, Bound<PyAny>) = part.extract()?;
+        let (kind, place, Data(key), rest): (&str, Option<Where>, _, Bound<PyAny>) =
+            part.extract()?;
         build(kind, place.map_or(0, |it| places.number(it.0)), key, &rest)
     };
     list.try_iter()?.map(part).collect()

@@ -12,14 +12,14 @@ from shardroot._requests import (
     Data,
     Get,
     Identity,
+    Place,
     Scan,
     age_micros,
     encode,
     identity_fields,
+    place,
     read_fields,
     time_micros,
-    Place,
-    place,
 )
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
 

@@ -13,14 +13,14 @@ from shardroot._requests import (
     Data,
     Get,
     Identity,
+    Place,
     Scan,
     age_micros,
     encode,
     identity_fields,
+    place,
     read_fields,
     time_micros,
-    Place,
-    place,
 )
 from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
 
@@ -92,7 +92,9 @@ class Client(Handle):
 
     def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         def send(pending: Pending[T]) -> None:
-            request(self._links.current().core(self._partition, self._group), pending, *args, **kwargs)
+            request(
+                self._links.current().core(self._partition, self._group), pending, *args, **kwargs
+            )
 
         while library := _green.patched_by():
             try:

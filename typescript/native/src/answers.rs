@@ -141,9 +141,10 @@ fn found(answer: client::Answer) -> Found {
         client::Answer::Value(Some(it)) => {
             Found::A(Versioned { value: Data(it.value), version: Exact(it.version) })
         }
-        client::Answer::Page(it) => {
-            Found::B(Page { entries: it.entries.into_iter().map(Entry::from).collect(), cursor: it.cursor.map(Data) })
-        }
+        client::Answer::Page(it) => Found::B(Page {
+            entries: it.entries.into_iter().map(Entry::from).collect(),
+            cursor: it.cursor.map(Data),
+        }),
         client::Answer::Value(None) => Found::C(Null),
     }
 }

@@ -79,7 +79,9 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
         Asked::Read { reads } => {
             Request::Query(Query::Read(reads.into_iter().map(|it| read(it, places)).collect()))
         }
-        Asked::SeqAt { micros, now_micros } => Request::SeqAt(micros.0, UNIX_EPOCH + span(now_micros)),
+        Asked::SeqAt { micros, now_micros } => {
+            Request::SeqAt(micros.0, UNIX_EPOCH + span(now_micros))
+        }
         Asked::SeqOlderThan { micros } => Request::SeqOlderThan(span(micros)),
         Asked::Info => Request::Leader,
         Asked::Partitions => Request::Partitions,
@@ -89,13 +91,17 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
 fn op(write: Write, places: &mut Places) -> Op {
     let mut at = |Where(place)| places.number(place);
     match write {
-        Write::Put { shard, key, value } => Op::Put { shard: at(shard), key: key.0, value: value.0 },
+        Write::Put { shard, key, value } => {
+            Op::Put { shard: at(shard), key: key.0, value: value.0 }
+        }
         Write::Delete { shard, key } => Op::Delete { shard: at(shard), key: key.0 },
         Write::DeleteRange { shard, start, end, before_seq } => {
             let (end, before_seq) = (end.map(|it| it.0), before_seq.map(|it| it.0));
             Op::DeleteRange { shard: at(shard), start: start.0, end, before_seq }
         }
-        Write::Add { shard, key, by } => Op::Add { shard: at(shard), key: key.0, by: by.get_i128().0 as i64 },
+        Write::Add { shard, key, by } => {
+            Op::Add { shard: at(shard), key: key.0, by: by.get_i128().0 as i64 }
+        }
         Write::Append { shard, prefix, value } => {
             Op::Append { shard: at(shard), prefix: prefix.0, value: value.0 }
         }

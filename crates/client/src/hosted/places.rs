@@ -37,7 +37,9 @@ impl Places {
     pub(super) fn finish(self) -> Result<Option<Group>, Fault> {
         let why = match self.group {
             _ if !self.is_mixed => return Ok(self.group),
-            Some(_) => "a group has lanes, which have names: give one in place of the shard's number",
+            Some(_) => {
+                "a group has lanes, which have names: give one in place of the shard's number"
+            }
             None => "a shard is a number: to name a lane, use the client that group(name) gives",
         };
         Err(Fault::Invalid(why.into()))

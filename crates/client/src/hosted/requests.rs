@@ -8,8 +8,8 @@ use tokio::sync::Mutex;
 
 use super::{Fault, Hosted, Pending, Places, Unforked};
 use crate::{
-    Bytes, Change, Client, Commit, Cursor, Error, Group, Leader, Page, Read, Reads, Receipt, Result, Scan,
-    Selection, Seq, ShardId, Versioned, Watch,
+    Bytes, Change, Client, Commit, Cursor, Error, Group, Leader, Page, Read, Reads, Receipt,
+    Result, Scan, Selection, Seq, ShardId, Versioned, Watch,
 };
 
 /// In a read at one root, a scan ends after this much.
@@ -83,7 +83,9 @@ impl Hosted {
                 let group = client.group(group);
                 self.run(async move { group.seq_older_than(age).await.map(Reply::Seq) }, done)
             }
-            (Request::Partitions, _) => self.run(partitions(client).map_ok(Reply::Partitions), done),
+            (Request::Partitions, _) => {
+                self.run(partitions(client).map_ok(Reply::Partitions), done)
+            }
             (_, Some(_)) => {
                 let why = "only a plain partition has a feed, a leader and seqs by date";
                 self.run(async { Err(Error::Invalid(why.into())) }, done)
