@@ -92,9 +92,8 @@ class Client(Handle):
 
     def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         def send(pending: Pending[T]) -> None:
-            request(
-                self._links.current().core(self._partition, self._group), pending, *args, **kwargs
-            )
+            core = self._links.current().core(self._partition, self._group)
+            request(core, pending, *args, **kwargs)
 
         while library := _green.patched_by():
             try:

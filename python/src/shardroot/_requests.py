@@ -76,7 +76,7 @@ class Identity:
 
 
 class Commit:
-    """Conditions and operations on shards of one partition or lanes of one group, applied all or not at all.
+    """Conditions and operations in one partition or one group, applied all or not at all.
 
     With `skip_unchanged`, puts of the same value and deletes of absent keys are dropped.
     """
