@@ -65,6 +65,8 @@ pub enum Pool {
     Checkpoint,
     /// Flushes and compaction.
     Background,
+    /// Syncs of the commit log.
+    Sync,
 }
 
 /// Runs jobs, in any order and on any thread.

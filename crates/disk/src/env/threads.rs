@@ -24,7 +24,7 @@ const NO_THREAD: &str = "the system refused a new thread";
 
 pub(super) struct Threads {
     cores: usize,
-    pools: [Arc<Workers>; 4],
+    pools: [Arc<Workers>; 5],
     timer: Arc<Timer>,
 }
 
@@ -72,6 +72,7 @@ impl Threads {
             pool("wait", Urgency::Prompt, 256),
             pool("checkpoint", Urgency::Usual, 64),
             pool("background", Urgency::Usual, 64),
+            pool("sync", Urgency::Prompt, 64),
         ];
         Self { cores, pools, timer: Arc::default() }
     }

@@ -10,8 +10,10 @@
 //! | finish | Makes saved batches readable, answers, and then releases them to observers |
 //!
 //! Each other stage takes one batch at a time, in order, and the stages run side by side. A job goes on
-//! with its batch into the next stage if that is free, so a lightly loaded store does a whole batch
-//! on one thread. An error stops the stages, and a rollback then removes every batch that is not
+//! with its batch into the next stage if that is free, but syncs have threads of their own. So one
+//! thread orders and writes batch after batch, and finds their state in its core's cache.
+//!
+//! An error stops the stages, and a rollback then removes every batch that is not
 //! durable, since each was built on the one before.
 //!
 //! `state` decides what runs next and does no I/O. The other modules do the work.
@@ -167,13 +169,14 @@ impl Pipeline {
     }
 
     fn spawn_task(self: &Arc<Self>, task: Option<Task>) {
-        if task.is_some() {
-            let pipeline = self.clone();
-            self.shared.env.spawn(Pool::Commit, move || pipeline.run(task));
+        if let Some(task) = task {
+            let (pipeline, pool) = (self.clone(), task.pool().unwrap_or(Pool::Commit));
+            self.shared.env.spawn(pool, move || pipeline.run(pool, task));
         }
     }
 
-    fn run(self: &Arc<Self>, mut next: Option<Task>) {
+    fn run(self: &Arc<Self>, pool: Pool, first: Task) {
+        let mut next = Some(first);
         while let Some(task) = next {
             next = match task {
                 Task::Order => self.order(),
@@ -184,7 +187,8 @@ impl Pipeline {
                 Task::Finish => self.finish(),
                 Task::Rollback => self.rollback(),
             };
-            if self.shared.env.scheduler.is_simulated() {
+            let is_elsewhere = next.as_ref().and_then(Task::pool).is_some_and(|it| it != pool);
+            if is_elsewhere || self.shared.env.scheduler.is_simulated() {
                 self.spawn_task(next.take());
             }
         }

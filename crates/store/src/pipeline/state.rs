@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::admit::{Load, Pending, Queue};
-use super::batching::{Batching, UnderWay};
+use super::batching::{self, Batching, UnderWay};
 use super::finish::Replies;
 use super::syncs::{Syncs, Turn};
 use super::{Flight, Peers};
+use crate::env::Pool;
 use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
 
@@ -36,6 +37,17 @@ pub(super) enum Task {
     Sync(Turn),
     Finish,
     Rollback,
+}
+
+impl Task {
+    /// Where it must run. Callers should not wait for a thread to wake, so a finish may run anywhere.
+    pub fn pool(&self) -> Option<Pool> {
+        match self {
+            Self::Finish => None,
+            Self::Sync(_) => Some(Pool::Sync),
+            _ => Some(Pool::Commit),
+        }
+    }
 }
 
 /// Who makes the batches.
@@ -324,6 +336,11 @@ impl State {
     /// A new leader waits until what it inherited is saved, so that it knows every earlier attempt.
     pub fn is_catching_up(&self) -> bool {
         matches!(self.role, Role::Leading { inherited, .. } if self.saved_index < inherited)
+    }
+
+    /// Takes the commits of the next batch.
+    pub(super) fn take_batch(&mut self) -> Vec<Pending> {
+        self.queue.take(batching::most((self.ordered_index - self.saved_index) as usize))
     }
 
     pub(super) fn new_ticket(&mut self) -> u64 {

@@ -264,6 +264,8 @@ impl Scheduler for Process {
     fn spawn_after(&self, delay: Duration, pool: Pool, job: Job) {
         let mut state = self.0.state.lock();
         let stretch = if state.rng.u8(..32) == 0 { 10 } else { 1 };
+        // A sync is as late as the pipeline's other stages.
+        let pool = if pool == Pool::Sync { Pool::Commit } else { pool };
         let most = state.job_delays[pool as usize].as_nanos() as u64 * stretch;
         let delay = delay + Duration::from_nanos(state.rng.u64(..=most));
         if state.life == Life::Dead {

@@ -7,10 +7,11 @@ use bytes::Bytes;
 
 use super::gate::{Limits, Peers};
 use super::reads::CommitReads;
-use super::{BATCH, Decided, Sequencer};
+use super::{Decided, Sequencer};
 use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
+use crate::pipeline::batching::BATCH;
 use crate::pipeline::encoded::Asked;
 use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Request, Stop};
