@@ -112,7 +112,7 @@ impl Shard {
             .runs()
             .iter()
             .take_while(|newer| Some(newer.seq) > run)
-            .map(Run::bytes)
+            .map(|run| self.windows.map_or(run.bytes(), |windows| windows.size_of(run)))
             .collect()
     }
 

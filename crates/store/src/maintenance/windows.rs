@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use super::policy::{self, DEEP};
-use crate::tree::{TableSet, Totals};
+use crate::tree::{Run, TableSet, Totals};
 
 /// A merge of open runs makes one this many times the largest, unless fewer fill a window. More
 /// would save writes, and have a scan of the latest keys read more runs.
@@ -40,7 +40,7 @@ impl Windows {
     pub fn of(tables: &TableSet, flush_bytes: u64) -> Option<Self> {
         let (upper, windows) =
             (tables.runs().split_last()?.1, Self::sized(tables.bytes(), flush_bytes));
-        let sealed = Totals::of(upper.iter().filter(|run| windows.seals(run.bytes())));
+        let sealed = Totals::of(upper.iter().filter(|run| windows.seals(windows.size_of(run))));
         let judged = if sealed.records > 0 { sealed } else { Totals::of(upper) };
         judged.has_few_strays().then_some(windows)
     }
@@ -54,6 +54,13 @@ impl Windows {
 
     pub fn seals(self, run_bytes: u64) -> bool {
         run_bytes >= self.least
+    }
+
+    /// The size that `run` counts as. Formats 1 and 2 sealed windows at half the size, and those must
+    /// stay sealed, or an upgrade would rewrite the store.
+    pub fn size_of(self, run: &Run) -> u64 {
+        let was_sealed = run.is_legacy() && self.seals(2 * run.bytes());
+        run.bytes().max(if was_sealed { self.least } else { 0 })
     }
 
     /// So many `runs`, as the depth at which a shard without windows is as far behind.
@@ -78,6 +85,12 @@ impl Windows {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use shardroot_tree::table::{Span, TableMeta};
+
+    use super::super::merges::Merges;
+    use super::policy::Budget;
     use super::*;
 
     /// The times that a byte is merged, and the most runs, in a shard that keeps `kept` flushes.
@@ -96,6 +109,39 @@ mod tests {
             deepest = deepest.max(sizes.len());
         }
         (merged as f64 / (200 * kept) as f64, deepest)
+    }
+
+    fn run(seq: u64, size: u64, is_legacy: bool) -> Run {
+        let table = TableMeta {
+            id: seq,
+            size,
+            hash: Default::default(),
+            span: Span::ALL,
+            clipped: false,
+            horizon: seq,
+            ahead: 0,
+            records: 100,
+            tombstones: 0,
+            strays: 0,
+            bands: Default::default(),
+            outline: (!is_legacy).then(Default::default),
+            has_ranges: false,
+            largest: 0,
+            salt: 0,
+            top: Default::default(),
+            pins: Default::default(),
+        };
+        Run::new(seq, [table].into())
+    }
+
+    #[test]
+    fn an_earlier_releases_windows_stay_sealed() {
+        for is_legacy in [true, false] {
+            let runs = (1..=45).rev().map(|seq| run(seq, 10 << 20, is_legacy)).collect();
+            let mut merges = Merges::new(Budget(1 << 30));
+            merges.set_tables(0, TableSet { runs, ..TableSet::default() }, 45, Duration::ZERO);
+            assert_eq!(merges.debt == 0, is_legacy);
+        }
     }
 
     #[test]

@@ -103,6 +103,11 @@ impl Run {
         Self { seq, totals, sketch: Sketch::of(&tables), has_stretches, deletes_below, tables }
     }
 
+    /// Whether an earlier release wrote it.
+    pub fn is_legacy(&self) -> bool {
+        self.tables.first().is_some_and(|table| table.outline.is_none())
+    }
+
     pub(super) fn sketch(&self) -> Option<&Sketch> {
         self.sketch.as_ref()
     }
