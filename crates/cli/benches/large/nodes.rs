@@ -112,6 +112,7 @@ impl Nodes {
         let figures = watch(&self.rig.path(follower));
         self.rig.destroy(follower);
         self.destroyed = Some(follower);
+        self.settle();
         figures
     }
 
@@ -123,7 +124,14 @@ impl Nodes {
         let figures = watch(&place);
         backup.stop(Signal::KILL);
         fs::remove_dir_all(place).unwrap();
+        self.settle();
         figures
+    }
+
+    /// Waits until the volume has freed what was removed, which would stall the next phase.
+    fn settle(&self) {
+        std::thread::sleep(Duration::from_secs(2));
+        rustix::fs::syncfs(fs::File::open(self.rig.path("")).unwrap()).unwrap();
     }
 
     pub fn kill(&mut self) {

@@ -148,6 +148,7 @@ impl Fetcher {
         };
         let steps = host.blocking(begin).await?;
         let total = lacking(&steps);
+        self.pace.lock().lacking = total;
         tracing::info!("fetching {total} bytes from {address}, to reach seq {seq}");
 
         let count = LINES.min(total / request_bytes / RUN as u64);

@@ -24,11 +24,16 @@ const SHORTEST_MEASURE: Duration = Duration::from_secs(5);
 /// An image came too late if the node is behind again within this.
 const SOON: Duration = Duration::from_secs(60);
 
+/// In any gear, a round goes fast enough to end in this time, unless that passes the top gear's rate.
+const DEADLINE: Duration = Duration::from_mins(100);
+
 const MOST_DOUBLINGS: u32 = 4;
 
 pub(super) struct Pace {
     /// Bytes a second, in top gear.
     rate: u64,
+    /// The bytes that the round began without.
+    pub lacking: u64,
     /// The last that a source named.
     pub gear: u32,
     /// The bytes a second of new tables and logs between the last two images of one source.
@@ -51,7 +56,16 @@ struct Sighting {
 impl Pace {
     pub fn new(rate: u64) -> Self {
         let (last_image, installed, free_at) = Default::default();
-        Self { rate, gear: FIRST_GEAR, churn: 0, last_image, installed, too_late: 0, free_at }
+        Self {
+            rate,
+            lacking: 0,
+            gear: FIRST_GEAR,
+            churn: 0,
+            last_image,
+            installed,
+            too_late: 0,
+            free_at,
+        }
     }
 
     /// Begins a fetch for a store that `is_behind`, or else is damaged.
@@ -79,10 +93,28 @@ impl Pace {
     /// Books `bytes`, and says how long to wait before asking for them.
     pub fn book(&mut self, bytes: u64, now: Duration) -> Duration {
         let share = f64::from(self.gear.clamp(FIRST_GEAR, TOP_GEAR)) / f64::from(TOP_GEAR);
-        let rate = self.rate.max(1) as f64 * share
+        let in_time = (self.lacking / DEADLINE.as_secs()).min(self.rate);
+        let rate = (self.rate.max(1) as f64 * share).max(in_time as f64)
             + (self.churn << self.too_late.min(MOST_DOUBLINGS)) as f64;
         let start = self.free_at.max(now.saturating_sub(SLACK));
         self.free_at = start + Duration::from_secs_f64(bytes as f64 / rate);
         start.saturating_sub(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_round_ends_by_its_deadline_in_first_gear_but_passes_no_rate_that_was_set() {
+        let minutes = |rate, lacking| {
+            let mut pace = Pace { lacking, ..Pace::new(rate) };
+            pace.book(lacking, Duration::ZERO);
+            pace.book(0, Duration::ZERO).as_secs() / 60
+        };
+        assert_eq!(minutes(512 << 20, 75 << 30), 10);
+        assert_eq!(minutes(512 << 20, 2 << 40), 100);
+        assert_eq!(minutes(1 << 20, 60 << 30), 1024);
     }
 }

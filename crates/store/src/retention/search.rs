@@ -5,11 +5,9 @@ use bytes::Bytes;
 use super::pattern;
 use crate::shared::Shared;
 use crate::tree::Lookup;
-use crate::{Result, Scan, Seq, ShardId};
+use crate::{Item, Result, Scan, Seq, ShardId};
 
 pub(super) const PAGE_KEYS: usize = 128;
-/// Where keys keep expiring, one of the first is due, and a page this short opens few tables.
-const FIRST_PAGE_KEYS: usize = 8;
 pub(super) const PAGE_BYTES: usize = 64 << 10;
 
 /// A search among the keys of a kind whose versions are at least `from`.
@@ -33,7 +31,7 @@ pub(super) enum Found {
 impl Search {
     pub fn new(shard: ShardId, pattern: &Bytes, from: Seq, head: Seq) -> Self {
         let range = Scan::prefix(shard, pattern.slice_ref(pattern::prefix(pattern)));
-        let scan = Scan { limit: FIRST_PAGE_KEYS, max_bytes: PAGE_BYTES, ..range };
+        let scan = Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..range };
         Self { from, pages: 0, pattern: pattern.clone(), scan, oldest: head + 1 }
     }
 
@@ -44,18 +42,26 @@ impl Search {
     /// Reads one page, in which versions below `before_seq` are due. `None` if it must go on.
     pub fn step(&mut self, shared: &Shared, before_seq: Seq) -> Result<Option<Found>> {
         let (tree, head) = (shared.tree(self.shard()), shared.visible.load().seq);
+        let is_of_the_kind = |item: &Item| pattern::matched(&self.pattern, &item.key).is_some();
+        // Where keys keep expiring, the oldest run alone nearly always shows it.
+        let is_due = |item: &Item| item.version < before_seq && is_of_the_kind(item);
+        if self.pages == 0
+            && tree.has_early(&shared.forest, &self.scan, (self.from, head), is_due)?
+                == Lookup::Found(true)
+        {
+            return Ok(Some(Found::Due));
+        }
         let found = tree.scan_newer(&shared.forest, &self.scan, self.from, head)?;
         let Lookup::Found(page) = found else { return Ok(None) };
         self.pages += 1;
-        let of_the_kind =
-            page.entries.iter().filter(|item| pattern::matched(&self.pattern, &item.key).is_some());
+        let of_the_kind = page.entries.iter().filter(|item| is_of_the_kind(item));
         let oldest = of_the_kind.map(|item| item.version).fold(Seq::MAX, Seq::min);
         self.oldest = self.oldest.min(oldest);
         Ok(match page.cursor {
             _ if oldest < before_seq => Some(Found::Due),
             None => Some(Found::NoneBelow(self.oldest)),
             Some(cursor) => {
-                (self.scan.start, self.scan.limit) = (cursor, PAGE_KEYS);
+                self.scan.start = cursor;
                 None
             }
         })

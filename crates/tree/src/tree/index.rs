@@ -15,6 +15,10 @@ use crate::table::{Direction, Span, key_hash};
 /// Operations indexed under one hold of the memtable's lock.
 pub(super) const SLICE: usize = 256;
 
+/// The steps that an append takes beside a backlog: one for its own group, and two to put others in order.
+/// A whole slice would slow the commits that have queued up during a restart.
+const UPKEEP: usize = 3;
+
 #[derive(Default)]
 pub(super) struct Index {
     /// Every entry up to this is indexed.
@@ -40,6 +44,8 @@ pub(super) struct Index {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Need {
     Key,
+    /// As for a key, and a little of the backlog is put in order.
+    Upkeep,
     Order,
 }
 
@@ -70,16 +76,18 @@ impl Index {
     pub fn is_ready(&self, at: Seq, need: Need) -> bool {
         self.through >= at
             && self.gaps.is_ready(at)
-            && (need == Need::Key || self.backlog.is_none())
+            && (need != Need::Order || self.backlog.is_none())
     }
 
     /// Does one slice of the work that [`is_ready`](Self::is_ready) waits for. The log must have
     /// every entry up to `at`.
     pub fn catch_up(&mut self, log: &Log, at: Seq, need: Need) {
-        for _ in 0..SLICE / GROUP {
+        let steps =
+            if need == Need::Upkeep && self.backlog.is_some() { UPKEEP } else { SLICE / GROUP };
+        for _ in 0..steps {
             if self.through < at {
                 self.add_ops(log, at);
-            } else if need == Need::Order
+            } else if need != Need::Key
                 && let Some(group) = self.backlog.as_mut().and_then(|backlog| backlog.pop())
             {
                 self.backlog.take_if(|backlog| backlog.is_empty());

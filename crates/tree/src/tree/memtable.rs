@@ -58,7 +58,7 @@ impl Memtable {
         if self.lag >= LAG && forest.is_being_read() {
             // Twice as many as came, so that an index which is far behind gains on its log.
             let slices = (2 * self.lag).div_ceil(SLICE);
-            self.catch_up(forest, shard, (self.log.last_seq(), Need::Order), slices);
+            self.catch_up(forest, shard, (self.log.last_seq(), Need::Upkeep), slices);
         }
         self.lag %= LAG;
         if !std::mem::replace(&mut self.is_changed, true) {

@@ -45,6 +45,26 @@ impl Tree {
             Ok(view.walk(scan, at, newer, None)?.page)
         })
     }
+
+    /// Whether one page of the oldest run with versions of `from` or more has a live key that is
+    /// `wanted`. That takes a few blocks, where a scan takes some of every run.
+    pub fn has_early(
+        &self,
+        forest: &Forest,
+        scan: &Scan,
+        (from, at): (Seq, Seq),
+        wanted: impl Fn(&Item) -> bool,
+    ) -> Result<Lookup<bool>> {
+        self.read(forest, at, Reach::Disk, |view| {
+            let runs = view.tables.runs();
+            let [_, .., oldest] = &runs[..runs.partition_point(|run| run.seq >= from)] else {
+                return Ok(false);
+            };
+            let page = view.walk(scan, at, std::slice::from_ref(oldest), None)?.page;
+            let Some(item) = page.entries.into_iter().find(&wanted) else { return Ok(false) };
+            Ok(view.get(&item.key, at)?.is_some_and(|live| live.version == item.version))
+        })
+    }
 }
 
 impl View<'_> {

@@ -18,6 +18,8 @@ pub(super) struct Ceilings {
     shards: BTreeMap<ShardId, BTreeMap<Vec<u8>, Ceiling>>,
     /// Prefixes that it has taken in since it last forgot any.
     added: usize,
+    /// Those that it kept then. After a restart that may be all of a long queue's.
+    kept: usize,
 }
 
 /// It holds for the numbers from the next `seq` up.
@@ -79,11 +81,11 @@ impl Ceilings {
     /// The search that commit `seq` must wait for. The shard's tree must have all that is ordered.
     pub fn search(&mut self, shard: ShardId, prefix: &[u8], seq: Seq) -> Arc<Search> {
         self.added += usize::from(self.find(shard, prefix).is_none());
-        if self.added > MOST {
+        if self.added > MOST.max(self.kept) {
             let all = self.shards.values_mut();
             all.for_each(|prefixes| prefixes.retain(|_, it| it.settle().search.is_some()));
             self.shards.retain(|_, prefixes| !prefixes.is_empty());
-            self.added = 0;
+            (self.added, self.kept) = (0, self.shards.values().map(BTreeMap::len).sum());
         }
         let ceiling = self.shards.entry(shard).or_default().entry(prefix.to_vec());
         let Ceiling { number, search } =
