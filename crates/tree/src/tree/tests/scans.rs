@@ -59,6 +59,20 @@ fn history_of(len: usize) -> Rig {
     rig
 }
 
+#[test]
+fn an_early_key_is_found_in_one_run_and_only_while_it_is_live() {
+    let mut rig = history();
+    let has_early = |rig: &Rig, from, number| {
+        let wanted = |item: &crate::Item| item.key == key(number);
+        rig.tree.has_early(&rig.forest, &Scan::all(SHARD), (from, rig.last()), wanted).unwrap()
+    };
+    let found = [(1, 100), (1, 1), (1, 200), (2, 200)].map(|it| has_early(&rig, it.0, it.1));
+    assert_eq!(found, [true, false, false, true].map(Lookup::Found));
+    rig.commit(&[Change::Delete { keys: 100..101 }]);
+    rig.flush(rig.last());
+    assert_eq!(has_early(&rig, 1, 100), Lookup::Found(false));
+}
+
 /// Checks a scan of the latest `limit` in [`history`], and says whether it needs the oldest table.
 fn latest_needs_oldest(rig: &Rig, limit: usize) -> bool {
     let scan = Scan::range(SHARD, key(99), key(800)).reverse().limit(limit);
