@@ -37,6 +37,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [helper-process](helper-process.md) | Mapped logs again, in a process of their own |
 | [feeds](feeds.md) | Reading history once for thousands of feeds |
+| [checkpoint-rounds](checkpoint-rounds.md) | Logs that share a commit of the journal and a flush |
 | [fewer-bytes](fewer-bytes.md) | Counting bytes at the device, and logs that are flushed before they are synced |
 | [steady-state](steady-state.md) | The stalls that short runs hid |
 | [dirty-pages](dirty-pages.md) | Keeping the kernel from writing all logs at once |

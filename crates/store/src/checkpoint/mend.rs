@@ -35,6 +35,8 @@ pub(super) struct Mender {
 pub(super) struct Progress {
     file: usize,
     sent: u64,
+    /// All that it had has been sent, and its next step syncs it.
+    pub is_ready: bool,
 }
 
 impl Mender {
@@ -59,6 +61,7 @@ impl Mender {
         let start = |(file, (.., range)): (usize, &(_, _, Range<u64>))| Progress {
             file,
             sent: range.start,
+            is_ready: false,
         };
         self.files.iter().enumerate().map(start).collect()
     }
@@ -68,8 +71,9 @@ impl Mender {
         self.files.iter().map(|(.., range)| 1 + (range.end - range.start) / STEP_BYTES).sum()
     }
 
-    /// Takes a file a step toward being durable, and gives `None` once it is.
-    pub fn step(&self, progress: Progress) -> Result<Option<Progress>> {
+    /// Takes a file a step toward being durable, and gives `None` once it is. With `sends_first`,
+    /// its last bytes go to the disk in one step, and it is synced in another.
+    pub fn step(&self, progress: Progress, sends_first: bool) -> Result<Option<Progress>> {
         let (shard, ref saved, ref range) = self.files[progress.file];
         let log = saved.first_seq;
         let stepped = self.shared.logs.take_turn(shard, log, |file, trusted_from| {
@@ -84,7 +88,10 @@ impl Mender {
             } else if progress.sent + STEP_BYTES < size {
                 let sent = progress.sent + STEP_BYTES;
                 file.write_back(progress.sent..sent)?;
-                return Ok(Some(Progress { sent, ..progress }));
+                return Ok(Some(Progress { sent, is_ready: false, ..progress }));
+            } else if sends_first && !progress.is_ready && progress.sent < size {
+                file.write_back(progress.sent..size)?;
+                return Ok(Some(Progress { sent: size, is_ready: true, ..progress }));
             }
             self.shared.logs.check_copies(shard, log, file, saved.carried_end)?;
             self.shared.logs.trim(shard, saved, self.last.head.seq, file, size)?;

@@ -16,6 +16,11 @@ use crate::shared::Published;
 use crate::space::Room;
 use crate::{Error, Result};
 
+/// To sync a log that has grown takes a commit of the file system's journal and a flush of the
+/// device, which records wait behind. So this many logs are sent to the disk first, a few at a time,
+/// and then synced at once, to share both. See journal/checkpoint-rounds.md.
+const ROUND: usize = 16;
+
 pub(super) struct Run {
     checkpointer: Arc<Checkpointer>,
     base: Arc<Published>,
@@ -31,6 +36,9 @@ pub(super) struct Run {
     mender: Arc<Mender>,
     /// The logs that it has yet to sync. Those at the end are next.
     due: Vec<Progress>,
+    /// Logs that have been sent, and wait for their round to fill.
+    ready: Vec<Progress>,
+    sends_first: bool,
     /// About how many steps those need. Logs grow meanwhile, so it may be too few.
     steps: usize,
     /// When it should end; `None` to hurry.
@@ -60,6 +68,8 @@ impl Run {
         let mut unsynced = base.manifest.unsynced.clone();
         unsynced.advance(&base.catalog, &catalog);
         let mender = Arc::new(Mender::new(shared.clone(), &catalog, unsynced.take_due(turns)));
+        let due = mender.starts();
+        let sends_first = due.len() >= ROUND && shared.files.disk().may_have_journal();
         let run = Self {
             checkpointer,
             base,
@@ -71,8 +81,10 @@ impl Run {
             retired,
             requests,
             unsynced,
-            due: mender.starts(),
-            steps: mender.steps() as usize,
+            steps: mender.steps() as usize + if sends_first { due.len() / ROUND } else { 0 },
+            due,
+            ready: Vec::new(),
+            sends_first,
             mender,
             deadline,
         };
@@ -84,21 +96,30 @@ impl Run {
         let shared = self.checkpointer.shared.clone();
         let (began, lag) = (shared.now(), self.lag());
         let size = requests_at_once(shared.governor.lag(Backlog::Replay, lag, began));
-        let group = self.due.split_off(self.due.len().saturating_sub(size));
+        let is_round = self.ready.len() >= ROUND || self.due.is_empty();
+        let group = match is_round {
+            true => std::mem::take(&mut self.ready),
+            false => self.due.split_off(self.due.len().saturating_sub(size)),
+        };
         if group.is_empty() {
             let result = self.publish();
             return self.end(result);
         }
-        self.steps = self.steps.saturating_sub(group.len());
-        let mender = self.mender.clone();
-        let (count, work) = (group.len(), move |at| mender.step(group[at]));
+        let requests = if is_round { 1 } else { group.len() };
+        self.steps = self.steps.saturating_sub(requests);
+        // A checkpoint that hurries syncs many logs at once anyway.
+        let (mender, sends_first) = (self.mender.clone(), self.sends_first && size < ROUND);
+        let (count, work) = (group.len(), move |at| mender.step(group[at], sends_first));
         shared.env.fan_out(Pool::Checkpoint, shared.sync_width, count, work, move |results| {
             match results.into_iter().collect::<Result<Vec<_>>>() {
-                Ok(stepped) => self.due.extend(stepped.into_iter().flatten()),
+                Ok(stepped) => stepped.into_iter().flatten().for_each(|log| match log.is_ready {
+                    true => self.ready.push(log),
+                    false => self.due.push(log),
+                }),
                 Err(error) => return self.end(Err(error)),
             }
             let shared = self.checkpointer.shared.clone();
-            let slice = Slice { began, requests: count, ..Slice::default() };
+            let slice = Slice { began, requests, ..Slice::default() };
             let rest = shared.governor.rest(Backlog::Replay, lag, slice, shared.now());
             shared.env.spawn_after(rest, Pool::Checkpoint, move || self.sync_group());
         });

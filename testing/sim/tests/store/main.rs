@@ -28,6 +28,7 @@ mod padding;
 mod repeats;
 mod replay;
 mod retention;
+mod rounds;
 mod rules;
 mod shortened;
 mod steady;
