@@ -1,5 +1,7 @@
 //! A log that is old, or only half replayed, is not believed about who votes.
 
+mod confirmed;
+
 use shardroot_cluster_sim::{Arbiter, Cluster, ms};
 use shardroot_replication::{Request, Role};
 use shardroot_sim::SimDisk;
