@@ -219,8 +219,13 @@ test("dropped clients and ended workers leave no thread", async (t) => {
   assert.equal(await program((await serve(t)).addr, code), Array(5).fill(true).join("\n"));
 });
 
-test("the chat example runs", async (t) => {
-  const chat = new URL("../../examples/chat.mjs", import.meta.url).pathname;
-  const { stdout } = await promisify(execFile)(process.execPath, [chat, (await serve(t)).addr]);
+test("the chat example runs on the package, installed outside the checkout", async (t) => {
+  const [top, cwd] = [new URL("../..", import.meta.url).pathname, folder()];
+  const call = async (...args) =>
+    (await promisify(execFile)(args[0], args.slice(1), { cwd })).stdout;
+  const tarball = (await call("npm", "pack", "--silent", "--ignore-scripts", top)).trim();
+  await call("npm", "install", "--offline", "--no-audit", "--prefix", cwd, tarball);
+  await call("cp", `${top}/examples/chat.mjs`, cwd);
+  const stdout = await call(process.execPath, "chat.mjs", (await serve(t)).addr);
   assert.match(stdout, /pushed: hi\n(.|\n)*unread: 2\n/);
 });
