@@ -17,7 +17,7 @@ from conftest import serve_proxy
 from meddler import Meddler, lose, lose_reply
 from shardroot import AsyncClient, Client, Commit, Conflict, Identity, Receipt, Refused, Unknown
 
-SEEDS, TIMEOUT = int(os.environ.get("ORDER_SEEDS", 2)), 0.3
+SEEDS, TIMEOUT = int(os.environ.get("ORDER_SEEDS", 8)), 0.3
 
 
 @dataclass
