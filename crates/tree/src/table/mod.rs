@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! table     = partition* directory? top footer
-//! partition = data* filter index?
+//! partition = data* filter counters? index?
 //! ```
 //!
 //! The top block finds a partition, whose index finds a data block. It holds the first indexes
@@ -14,6 +14,7 @@ mod bands;
 mod block;
 mod cache;
 mod ceilings;
+mod counters;
 mod cursor;
 mod directory;
 mod excerpt;

@@ -117,6 +117,10 @@ impl<'a> Sought<'a> {
         if forms == self.forms { self.parts } else { Parts::of(self.key, forms) }
     }
 
+    pub(super) fn has_id(&self, table: &TableMeta) -> bool {
+        self.parts(table.bands.forms).is_some()
+    }
+
     /// The hash of its owner in most tables.
     pub fn owner(&self) -> Option<u64> {
         self.parts.map(|Parts(_, owner, _)| owner)

@@ -21,7 +21,7 @@ use super::directory::Directory;
 use super::frame::Location;
 use super::index::Index;
 use super::ribbon::Ribbon;
-use super::{Excerpt, Ranges, Stems};
+use super::{Excerpt, Ranges, Stems, TableMeta};
 use crate::Seq;
 use crate::format::entry::{put_varint, take_varint};
 
@@ -119,11 +119,20 @@ impl<'a> Partition<'a> {
         out.extend_from_slice(self.ceilings);
     }
 
-    /// The smallest filter that has its strays. Formats 1 and 2 began with one of all its keys, and
-    /// could put this between that and the index.
-    pub fn strays(&self) -> Location {
+    /// The frame between its filter and its index, if there is one.
+    fn between(&self) -> Option<Location> {
         let (offset, end) = (self.filter.end(), self.index.offset);
-        if offset < end { Location { offset, len: end - offset } } else { self.filter }
+        (offset < end).then(|| Location { offset, len: end - offset })
+    }
+
+    /// The smallest filter that has its strays. Formats 1 and 2 began with one of all its keys.
+    pub fn strays(&self, table: &TableMeta) -> Location {
+        self.between().filter(|_| table.outline.is_none()).unwrap_or(self.filter)
+    }
+
+    /// The copies of its [counters](super::counters).
+    pub fn counters(&self, table: &TableMeta) -> Option<Location> {
+        self.between().filter(|_| table.outline.is_some())
     }
 
     pub fn decode(mut payload: &'a [u8]) -> Option<Self> {

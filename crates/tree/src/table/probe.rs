@@ -59,7 +59,7 @@ impl Reader<'_> {
             return Ok(pinned.contains(&sought.hash));
         }
         let Some(partition) = self.partition(table, &top, number)? else { return Ok(false) };
-        let filter: Option<Arc<Xor8>> = self.part_if(table, partition.strays(), !last)?;
+        let filter: Option<Arc<Xor8>> = self.part_if(table, partition.strays(table), !last)?;
         if let Some(filter) = filter.as_ref().filter(|_| !last && self.access != Access::Once) {
             table.pins.offer_filter(number, filter, &self.cache.pins);
         }
@@ -78,14 +78,22 @@ impl Reader<'_> {
         }
     }
 
-    /// The version of `key` in `table`.
-    pub fn find(&self, table: &TableMeta, key: &[u8]) -> Step<Option<Version>> {
-        let top = self.top(table)?;
+    /// The key's version in `table`.
+    pub fn find(&self, table: &TableMeta, sought: &Sought<'_>) -> Step<Option<Version>> {
+        let (key, top) = (sought.key, self.top(table)?);
         let number = top.partitions.rank(key);
         let Some(partition) = self.partition(table, &top, number)? else { return Ok(None) };
+        if let Some(copies) = partition.counters(table).filter(|_| !sought.has_id(table))
+            && let Some(found) = self.find_in(table, &self.part(table, copies)?, key)?
+        {
+            return Ok(Some(found));
+        }
         let index = self.index(table, &top, number, &partition)?;
         let Some(at) = self.data_location(table, &index, index.rank(key))? else { return Ok(None) };
-        let data: Block = self.part_among(table, at, Rank::Data, || at.offset..at.end())?;
+        self.find_in(table, &self.part_among(table, at, Rank::Data, || at.offset..at.end())?, key)
+    }
+
+    fn find_in(&self, table: &TableMeta, data: &Block, key: &[u8]) -> Step<Option<Version>> {
         let Some(payload) = data.find(key) else { return Ok(None) };
         let record = Record::decode(payload).ok_or_else(|| self.malformed(table))?;
         Ok(Some((record.seq, record.value.map(|value| detach(data.bytes(), value)))))

@@ -44,10 +44,12 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
     let (mut previous, mut prefixes, mut records) = (Vec::new(), Vec::new(), 0);
     for number in 0.. {
         let Some(partition) = reader.partition(table, &top, number)? else { break };
-        let filter: Arc<Xor8> = reader.part(table, partition.strays())?;
-        if partition.strays() != partition.filter {
+        let filter: Arc<Xor8> = reader.part(table, partition.strays(table))?;
+        if partition.strays(table) != partition.filter {
             reader.part::<Arc<Xor8>>(table, partition.filter)?;
         }
+        let counters = partition.counters(table).map(|at| reader.part::<Block>(table, at));
+        let (counters, mut copied) = (counters.transpose()?, 0);
         let index = reader.index(table, &top, number, &partition)?;
         for block in 0.. {
             let Some(location) = reader.data_location(table, &index, block)? else { break };
@@ -56,7 +58,13 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
                 let key = data.key(at);
                 let sought = Sought::new(&key, key_hash(&key), forms);
                 forms.split(&key, shared_prefix(&previous, &key), &mut prefixes);
+                let copy = counters
+                    .as_ref()
+                    .filter(|_| !sought.has_id(table))
+                    .and_then(|it| it.find(&key));
+                copied += usize::from(copy.is_some());
                 let sound = (records == 0 || previous < key)
+                    && copy.is_none_or(|copy| copy == data.entry(at).1)
                     && ((1..data.len() - 1).contains(&at)
                         || (top.partitions.rank(&key), index.rank(&key)) == (number, block))
                     && match sought.clue(table, entry)? {
@@ -72,6 +80,9 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
                 }
                 (previous, records) = (key, records + 1);
             }
+        }
+        if copied != counters.map_or(0, |it| it.len()) {
+            return Err(reader.malformed(table));
         }
     }
     if records == table.records && top.ranges.horizon() <= table.deletes_below() {

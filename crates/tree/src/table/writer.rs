@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::bands::Backdrop;
 use super::block::{self, Builder, shared_prefix};
 use super::ceilings::Ceilings;
+use super::counters::Counters;
 use super::directory::{self, IsAboveOlder};
 use super::forms::{Forms, Prefix};
 use super::frame::{self, Location};
@@ -47,6 +48,7 @@ pub struct Writer<'a> {
     partitions: usize,
     top_indexes: TopIndexes,
     directory: directory::Builder<'a>,
+    counters: Counters,
     forms: Forms,
     ceilings: Ceilings,
     ranges: Ranges,
@@ -125,6 +127,7 @@ impl<'a> Writer<'a> {
             partitions: 0,
             top_indexes: TopIndexes::default(),
             directory: directory::Builder::new(backdrop, is_above_older, guide(block_bytes)),
+            counters: Counters::default(),
             forms: backdrop.forms,
             ceilings: Ceilings::new(backdrop.forms),
             ranges: Ranges::default(),
@@ -166,6 +169,9 @@ impl<'a> Writer<'a> {
             self.unsplit.get_or_insert(len);
         }
         self.directory.add(key, &self.prefixes, own);
+        if own.is_none() {
+            self.counters.add(key, record);
+        }
         self.data.add(key, |out| record.encode(out));
         self.first_key.get_or_insert_with(|| Bytes::copy_from_slice(key));
         key.clone_into(&mut self.last_key);
@@ -244,7 +250,9 @@ impl<'a> Writer<'a> {
     fn is_partition_full(&self, bound: &[u8]) -> bool {
         let keys = if self.block_bytes > PAGE { 2 * self.block_bytes } else { self.block_bytes };
         let index_bytes = self.block_bytes.min(PAGE).max(least_size(bound));
-        self.directory.strays.len() >= keys || self.index.size() >= index_bytes
+        self.directory.strays.len() >= keys
+            || self.index.size() >= index_bytes
+            || self.counters.is_full()
     }
 
     /// Ends the data block before the `next` key, and its partition too if that is full.
@@ -253,6 +261,7 @@ impl<'a> Writer<'a> {
             return Ok(());
         }
         self.unsplit = None;
+        self.counters.end_block(self.data.size());
         self.data.finish(&mut self.body);
         let location = self.output.frame(&mut self.body, true)?;
         let bound = next.map_or(&self.last_key[..], |next| bound(&self.last_key, next));
@@ -262,8 +271,12 @@ impl<'a> Writer<'a> {
             self.directory.end_partition();
             encode_filter(&mut self.directory.strays, &mut self.body);
             let filter = self.output.frame(&mut self.body, false)?;
+            self.counters.finish(&mut self.body);
+            if !self.body.is_empty() {
+                self.output.frame(&mut self.body, false)?;
+            }
             self.index.finish(&mut self.body);
-            let mut index = Location { offset: filter.end(), len: 0 };
+            let mut index = Location { offset: self.output.size(), len: 0 };
             if !self.top_indexes.add(self.partitions, &self.body, guide(self.block_bytes)) {
                 index = self.output.frame(&mut self.body, false)?;
             }

@@ -70,7 +70,7 @@ impl View<'_> {
                 {
                     continue;
                 }
-                if let Some((version, value)) = self.reader.find(table, key)? {
+                if let Some((version, value)) = self.reader.find(table, &sought)? {
                     let is_live =
                         Moment::of(version) >= below && !self.is_deleted(key, version, run)?;
                     return Ok(value

@@ -352,3 +352,45 @@ fn an_earlier_page_reads_a_table_that_a_merge_has_just_made() {
         rig.check(page, 3);
     }
 }
+
+#[test]
+fn counters_among_messages_are_read_from_one_block_and_leave_with_their_keys() {
+    let mut rig = Rig::new(1 << 24, 1 << 20);
+    rig.block_bytes = 4096;
+    let counter = |chat: u64| Bytes::from(format!("c/{chat}/n"));
+    let name = Bytes::from("c/7/name, whose value is too long to be copied");
+    for first in [0, 30] {
+        let messages =
+            (0..40).flat_map(|chat| (first..first + 30).map(move |id| message(chat, id)));
+        rig.put_all(messages.chain((0..40).map(counter)).chain([name.clone()]));
+        rig.commit_op(&[LoggedOp::Delete { key: &counter(first) }]);
+        rig.flush(rig.last());
+    }
+    let keys = || (0..41).map(counter);
+    let check = |rig: &Rig| {
+        for start in keys().chain([name.clone()]) {
+            rig.check(Scan { start, limit: 2, ..Scan::all(SHARD) }, rig.last());
+        }
+        let (tables, _) = rig.tree.tables();
+        tables.tables().for_each(|it| verify_table(rig.forest.files(), SHARD, it).unwrap());
+    };
+    let read = |rig: &Rig| {
+        keys().take(40).for_each(|it| drop(rig.tree.get(&rig.forest, &it, 4, Reach::Disk)))
+    };
+    assert_eq!(blocks(&mut rig, read), 1);
+    check(&rig);
+
+    rig.commit_op(&[LoggedOp::put(&counter(5), b"a secret")]);
+    rig.flush(rig.last());
+    let copies = |rig: &Rig| {
+        let files = rig.table_paths().into_iter().map(|path| std::fs::read(path).unwrap());
+        files.map(|bytes| bytes.windows(8).filter(|it| it == b"a secret").count()).sum::<usize>()
+    };
+    rig.merge_all().unwrap();
+    assert_eq!(copies(&rig), 2);
+    rig.commit_op(&[LoggedOp::Delete { key: &counter(5) }]);
+    rig.flush(rig.last());
+    rig.merge_all().unwrap();
+    assert_eq!(copies(&rig), 0);
+    check(&rig);
+}
