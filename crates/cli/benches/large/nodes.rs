@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::io::Errno;
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use serde_json::{Value, json};
 
 use crate::rig::Rig;
@@ -38,7 +39,7 @@ pub struct NodeArgs {
 pub struct Nodes {
     rig: Rig,
     copies: usize,
-    load_cores: String,
+    load_cores: CpuSet,
     destroyed: Option<usize>,
 }
 
@@ -55,7 +56,8 @@ impl Nodes {
         ensure!(all.len() > copies * cores, "no core is left for the load: lower --cores");
         let mut rig = Rig::blank(0, &["--memory", &args.memory, "--shards", &shards.to_string()]);
         rig.flags.extend(args.serve.split_whitespace().map(String::from));
-        let load_cores = list(&all[copies * cores..]);
+        let mut load_cores = CpuSet::new();
+        all[copies * cores..].iter().for_each(|&core| load_cores.set(core));
         rig.binary = Box::new(move |node| {
             let own = if cores == 0 { &all } else { &all[node * cores..][..cores] };
             program("taskset").args(["--cpu-list", &list(own)]).args(server.split_whitespace())
@@ -82,8 +84,12 @@ impl Nodes {
 
     /// Leaves their cores to them, starts them, and says how long it took until all could serve.
     pub fn start(&mut self) -> Duration {
-        let own = std::process::id().to_string();
-        program("taskset").args(["-acp", &self.load_cores, &own]).run().success();
+        for thread in fs::read_dir("/proc/self/task").unwrap() {
+            let id = thread.unwrap().file_name().to_string_lossy().parse().unwrap();
+            // It may have ended meanwhile.
+            let set = sched_setaffinity(Pid::from_raw(id), &self.load_cores);
+            assert!(matches!(set, Ok(()) | Err(Errno::SRCH)), "{set:?}");
+        }
         let started = Instant::now();
         (0..self.copies).for_each(|node| self.launch(node));
         self.leader_first();
