@@ -45,7 +45,7 @@ impl Volume {
         }
         ensure!(image.metadata()?.len() >= bytes, "the image is too small for these chores");
         run(Command::new("mount")
-            .args(["-txfs", "-oloop,noatime,discard"])
+            .args(["-txfs", "-oloop,noatime,discard,nouuid"])
             .args([path, point.path()]))?;
         let device = run(Command::new("findmnt").arg("-noSOURCE").arg(point.path()))?;
         let volume = Self { image, device: device.clone().into(), point };
