@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
+use shardroot_store::env::Urgency;
 use tokio::runtime::Handle;
 
 use super::answerer::{Answerer, Job};
@@ -137,6 +138,7 @@ impl Inbox {
 /// network thread that woke it. It keeps its fair share, so other work cannot starve it.
 #[expect(unsafe_code, reason = "only libc has it")]
 fn never_preempt() {
+    Urgency::Usual.apply();
     // SAFETY: all zeros is a valid `sched_param`, and it outlives the call.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
 }
