@@ -18,6 +18,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [commit-path](commit-path.md) | What a commit costs on nodes of one or two cores |
 | [ordering](ordering.md) | Counters, appends and conditions in the order stage |
 | [batching](batching.md) | When to cut a batch; wide commits, mappings and huge pages |
+| [waits](waits.md) | Scheduler slices, the gap between batches, cold keys, and what four cores waste |
+| [build](build.md) | Link-time and profile-guided optimization |
 | [identities](identities.md) | Remembering commits for retries, in bounded space |
 | [append](append.md) | Appending after keys that were put |
 | [returned](returned.md) | When a root counts as returned |
@@ -144,6 +146,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [read-spread.patch](read-spread.patch) | `4dbedb5` | catching-up |
 | [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
+| [waits.patch](waits.patch) | `ae6f7b61` | waits |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
 
 ## Bugs
