@@ -14,7 +14,7 @@ group = Path(f"/sys/fs/cgroup/memory{own[0]}/repro-{os.getpid()}")
 group.mkdir()
 (group / "memory.limit_in_bytes").write_text(str(384 << 20))
 enter = ["sh", "-c", f'echo $$ > {group}/cgroup.procs && exec "$@"', "-"]
-node, addr = serve(TMP / "store", "--create", "--history", "16MiB", wrap=enter)
+node, addr = serve(TMP / "store", "--history", "16MiB", wrap=enter)
 for turn in range(20):
     puts = ({"ops": [put(n % 4096, f"{turn}/{n}", os.urandom(1000).hex())]} for n in range(10_000))
     if call("apply", "--addr", addr, "--timeout", "10s", stdin=lines(puts)).returncode:

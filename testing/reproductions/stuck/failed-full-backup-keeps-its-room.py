@@ -2,13 +2,14 @@
 a full volume" (docs/backup.md). With `control` there is no `--full` backup. Needs root.
 """
 
+import subprocess
 import sys
 
 from isolation import isolate
 
 isolate()
 
-from rig import TMP, call, fill, free_mib, mount, need, run, serve, verdict
+from rig import TMP, call, fill, free_mib, mount, need, run, serve, spawn, system, verdict, within
 
 volume = mount("volume", "-t", "tmpfs", "-o", "size=100m", "none")
 store, place = TMP / "store", volume / "place"
@@ -19,8 +20,14 @@ run("compact", "--addr", addr)
 run("backup", *flags)
 room = free_mib(volume)
 if "control" not in sys.argv:
-    full = call("backup", *flags, "--full", "--jobs", 1)
-    need("No space" in full.stderr, f"the full backup did not run out of room: {full.stderr}")
+    # It checks for room before it starts, so the volume shrinks only after that.
+    system("mount", "-o", "remount,size=200m", volume)
+    slow = ("--full", "--jobs", 1, "--rate", "16MiB")
+    full = spawn("backup", *flags, *slow, stderr=subprocess.PIPE)
+    need(within(30, lambda: any(place.glob("packs/1000*"))), "the full backup did not start")
+    system("mount", "-o", "remount,size=100m", volume)
+    said = full.communicate()[1].decode()
+    need("No space" in said, f"the full backup did not run out of room: {said}")
 
 fill(addr, [10_000], 8)
 run("backup", *flags)

@@ -2,6 +2,8 @@
 Needs root. XFS behaves as this tmpfs does.
 """
 
+import contextlib
+
 from isolation import isolate
 
 isolate()
@@ -18,7 +20,10 @@ while made < 30:
     if (failed := call("backup", "--dir", store, "--to", place)).returncode:
         break
     made += 1
-need(made > 2 and "No space" in failed.stderr, f"the volume did not fill: {failed.stderr}")
+need(made > 2 and "space" in failed.stderr, f"the volume did not fill: {failed.stderr}")
+# A backup that checks for room may have left a little.
+with contextlib.suppress(OSError):
+    (place.parent / "filler").write_bytes(bytes(100 << 20))
 call("backup", "--dir", store, "--to", place)  # as cron, or a schedule, would try again
 freed = run("backup", "prune", "--from", place, "--keep", 1, "--dry-run")[0]["bytes_freed"] >> 20
 pruned = call("backup", "prune", "--from", place, "--keep", 1)
