@@ -3,7 +3,7 @@ use serde_json::{Value, json};
 use shardroot_load::Workload;
 use tempfile::tempdir;
 
-use crate::support::{Node, shardroot};
+use crate::support::{Node, eventually, shardroot};
 
 fn total(lines: &[Value], field: &str) -> u64 {
     lines.iter().map(|line| line[field].as_u64().unwrap()).sum()
@@ -68,4 +68,20 @@ fn a_trace_is_replayed_in_order_at_its_times() {
     assert!(last["seconds"].as_f64() >= Some(0.5), "{last}");
     let found = shardroot(["get", "--shard=1", "k"]).dir(&store).run().success().last();
     assert_eq!([&found["value"], &found["version"]], [&json!("100"), &json!(101)]);
+}
+
+#[test]
+fn top_names_the_hot_shard_and_the_one_caller() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(dir.path(), &["--shards=16"]);
+    let _load = node.call(["bench", "--workload=hot", "--rate=500", "--duration=10m"]).spawn();
+    let top = eventually("a count of the load", || {
+        let top = node.call(["top", "--for=500ms", "--rows=1"]).run().success().last();
+        (top["total"]["commits_per_s"].as_u64() > Some(200)).then_some(top)
+    });
+    let commits = |row: &Value| row["commits_per_s"].as_u64().unwrap();
+    assert_eq!(top["callers"].as_array().unwrap().len(), 1, "{top}");
+    assert_eq!(commits(&top["callers"][0]), commits(&top["total"]), "{top}");
+    assert!(commits(&top["shards"][0]) * 2 > commits(&top["total"]), "{top}");
+    node.call(["top", "--for=2m"]).run().fails_with("60 s");
 }
