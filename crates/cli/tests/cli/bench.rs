@@ -71,7 +71,7 @@ fn a_trace_is_replayed_in_order_at_its_times() {
 }
 
 #[test]
-fn top_names_the_hot_shard_and_the_one_caller() {
+fn top_names_the_hot_shard_and_the_busy_caller() {
     let dir = tempdir().unwrap();
     let node = Node::start(dir.path(), &["--shards=16"]);
     let _load = node.call(["bench", "--workload=hot", "--rate=500", "--duration=10m"]).spawn();
@@ -80,8 +80,7 @@ fn top_names_the_hot_shard_and_the_one_caller() {
         (top["total"]["commits_per_s"].as_u64() > Some(200)).then_some(top)
     });
     let commits = |row: &Value| row["commits_per_s"].as_u64().unwrap();
-    assert_eq!(top["callers"].as_array().unwrap().len(), 1, "{top}");
-    assert_eq!(commits(&top["callers"][0]), commits(&top["total"]), "{top}");
+    assert!(commits(&top["callers"][0]) * 10 > commits(&top["total"]) * 9, "{top}");
     assert!(commits(&top["shards"][0]) * 2 > commits(&top["total"]), "{top}");
     node.call(["top", "--for=2m"]).run().fails_with("60 s");
 }

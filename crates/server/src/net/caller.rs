@@ -1,10 +1,12 @@
 //! The terms of one connection.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use hyper::HeaderMap;
+use hyper::header::USER_AGENT;
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES, STREAM_WINDOW};
@@ -14,7 +16,7 @@ use super::greeting::Greeting;
 use super::room::Holders;
 use super::{Access, Who};
 use crate::monitor::Metrics;
-use crate::shares::Share;
+use crate::shares::{Share, Shares};
 
 /// The most calls that one connection may have open.
 const MAX_CALLS: usize = 1024;
@@ -36,7 +38,8 @@ pub(super) struct Caller {
     /// Its certificate's role. Without TLS there is nothing to check.
     pub access: Option<Access>,
     pub who: Who,
-    pub share: Share,
+    /// Opened at its first call that needs one.
+    pub share: OnceLock<Share>,
     /// How many connections were open when it came.
     pub open: usize,
     /// For one beyond the limit: whether it has made a peer's call. A crowd of clients must not
@@ -69,6 +72,11 @@ impl Caller {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Its share. The project's clients put their process's id in `user-agent`.
+    pub fn share(&self, shares: &Arc<Shares>, headers: &HeaderMap) -> Share {
+        self.share.get_or_init(|| shares.open((self.who.origin(), headers.get(USER_AGENT)))).clone()
     }
 
     /// Ends if the connection has to go, and otherwise never.

@@ -83,11 +83,10 @@ impl Front {
             metrics.connections.inc();
             let front = self.clone();
             tasks.spawn(async move {
-                let who = Who::new(from, &[]);
                 let caller = Caller {
                     access: None,
-                    share: front.service.shares.open(who.origin()),
-                    who,
+                    share: Default::default(),
+                    who: Who::new(from, &[]),
                     open,
                     spare: (open >= limit).then(Arc::default),
                     holders: Default::default(),
@@ -123,8 +122,7 @@ impl Front {
                 who::note_failed_handshake(from, error);
             })?;
             let (access, who) = (Some(Access::of(stream.chain())), Who::new(from, stream.chain()));
-            let share = self.service.shares.open(who.origin());
-            self.converse(stream, Caller { access, who, share, ..caller }).await
+            self.converse(stream, Caller { access, who, ..caller }).await
         })
         .await
     }
@@ -178,9 +176,9 @@ impl Front {
         };
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
+                let share = caller.share(&self.service.shares, request.headers());
                 let batches = counted(request, |it| Asked::CommitBatch(it));
-                let replies =
-                    self.service.commit_stream(batches, caller.who.clone(), caller.share.clone());
+                let replies = self.service.commit_stream(batches, caller.who.clone(), share);
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);
@@ -229,7 +227,8 @@ impl Front {
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
         if names_its_caller {
-            request.extensions_mut().insert((caller.who.clone(), caller.share.clone()));
+            let share = caller.share(&self.service.shares, request.headers());
+            request.extensions_mut().insert((caller.who.clone(), share));
         }
         Ok(self.routes.clone().call(request).map_ok(|response| {
             drop(turn);

@@ -3,7 +3,8 @@
 //! Whatever the store has taken is ahead of every later commit, in one log. So a flood must wait
 //! outside it: the [`Window`] says how much the store may hold, and a [`Line`] whose work goes next.
 //!
-//! A share is a connection's, and its origin is the caller's host and certificate. Anything else that is to count as one, such as a group, can
+//! A share is a connection's, and its origin is the caller's process.
+//! Anything else that is to count as one, such as a group, can
 //! [open](Shares::open) its own.
 
 mod line;

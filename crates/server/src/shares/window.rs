@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 /// The queue that a commit may meet beside a light caller, and among equals. Longer ones make for
 /// larger batches, which cost less a commit.
-const SHORT_QUEUE: Duration = Duration::from_millis(8);
+const SHORT_QUEUE: Duration = Duration::from_millis(5);
 const LONG_QUEUE: Duration = Duration::from_millis(100);
 
 const SPELL: Duration = Duration::from_millis(10);
@@ -78,7 +78,13 @@ impl Window {
         let target = self.bare * 3 / 2 + if is_short { SHORT_QUEUE } else { LONG_QUEUE };
         self.spells = (self.spells + 1) % PROBE_EVERY;
         let is_probe = is_short && self.spells == 0 && self.bare > SHORT_QUEUE;
-        let factor = if is_probe { 0.33 } else { target.div_duration_f64(wait).clamp(0.25, 2.0) };
+        let factor = match target.div_duration_f64(wait) {
+            _ if is_probe => 0.33,
+            // Batches make waits uneven, so once there is a queue, one quick spell counts for half.
+            factor if factor > 1.0 && is_short && wait > self.bare * 5 / 4 => factor.sqrt(),
+            factor => factor,
+        };
+        let factor = factor.clamp(0.25, 2.0);
         let used = if factor < 1.0 { self.size.min(most) } else { self.size };
         self.size = ((used as f64 * factor) as u64).clamp(SMALLEST, RESTING.max(2 * most));
         tracing::trace!(self.size, most, ?wait, ?self.bare, is_short);
