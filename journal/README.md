@@ -98,6 +98,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [network](network.md) | The memory and cost of a request's path through a node |
 | [packets](packets.md) | The packets and wake-ups of a batch, and where a commit's time goes between machines |
 | [overload](overload.md) | Who refuses under overload, and telling it from a burst |
+| [shares](shares.md) | Keeping a flood outside the store, and counting for `top` |
 | [reads-beside-commits](reads-beside-commits.md) | Read threads, and which copy answers a read |
 | [surroundings](surroundings.md) | A log that cannot be written, and callers that say nothing |
 | [client](client.md) | Keeping commits in order and applying each once, through failovers |

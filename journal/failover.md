@@ -20,3 +20,53 @@ A follower's own stalls do not count as gaps. It now looks up 125 ms after a hea
 
 The model has no timers, and already lets any node bid at any time, so it needed no change. In the storms a kill now closes connections, through the
 same lossy network, and a power loss does not. After one blow in four, a live leader's connections are reset.
+
+## Figures
+
+Three copies with two pinned cores each, on a memory file system, with 1 ms syncs, under the customer load at 25,000 commits/s. Each run's longest wait for a commit, in ms, on a busy machine.
+
+| Fault | Before | With the patch |
+|---|---|---|
+| The leader is killed | 782, 762, 918, 918, 987 | 123, 264, 182, 202, 217; on an earlier base, 38, 88, 116 |
+| It is paused | 799, 791, 1,036 | 362, 418, 412, 432, 356 |
+| `drain` | | 23, 41, 125, 38, 30 |
+| `drain` and a restart of all three, 3 s apart | | 229, 383 |
+
+The election takes 5 ms. A killed process took 30 to 70 ms to be gone, since the kernel frees its memory before it closes its sockets. Most of the rest is a cold
+heir: each run's leader had restarted seconds before, and first had to load and index its shards' logs. Before logs were [warmed](restart.md), the last row was 410 and 975.
+Warming the short logs too gave 144, 344 and 565, so it was left. Next, `drain` should prefer the heir that has run longest, and wait until it is warm.
+
+Ten minutes of each of these brought no election and no handover:
+
+- The peak of the `queue` load, on one core a node.
+- A quota, made with signals: each node runs for 20 ms in 100, and one time in 50 in 200.
+- Links of 15 to 35 ms each way that lose 3% of their packets, through TUN devices, half of the time nearly idle.
+
+## A crowd of clients
+
+This part has landed. 10,000 clients each asked the leader for the members once a second, which took 40% of a core. A node now tells them to wait a millisecond for each of its
+connections. And a search that a member is holding asks a dead address at doubling gaps, not every 16 ms. With 5,000 commits/s among them, and the patch, one run each:
+
+| Fault | The crowd's median wait, second by second, in ms | Longest |
+|---|---|---|
+| Kill and restart, without these two changes | 3, 729, 1,024, 412, 3 | 1,548 at p99 |
+| With them | 3, 7, 15, 3 | 229 |
+| `drain` and restart | 3, 13, 4, 3 | 171 |
+| A pause, without them | 3, 124, 108, 3 | 377 |
+
+With the two changes and no patch, more clients are waiting when the leader comes. After a kill, a polite client's median was back to 3 ms in the fourth second. After a pause, the crowd's was
+back in the third, and rose to 578 ms once more in the fifth, when the pings to the paused node ran out. The clients' five cores were full in both.
+
+## The storms
+
+A seed runs six storms. The profile is flat, with no function above 6%, so only the build helped. Each figure is from 24 seeds.
+
+| Build | Seconds a seed |
+|---|---|
+| Release, with debug assertions | 1.49 |
+| Without them, with mimalloc and `-Ctarget-cpu=native` | 1.08 |
+| With overflow checks, `panic=unwind`, fat LTO, and a profile of 24 seeds (`-Cprofile-use`) | 0.73 |
+
+That is still 20 core-hours for 100,000. They run from seed 3,000,000, on b93dcec1 with the patch. The first 25,000 had two failures.
+Seed 3006725 found [bug 655](bugs/655-the-only-node-that-can-win-does-not-ask-to-be-confirmed.md), which is older than the patch. In seed 3014054 the storm itself tried to damage a twin that a failed checkpoint had never written.
+Both pass with their fixes, which have landed.
