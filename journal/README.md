@@ -35,6 +35,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
 | [read-speed](read-speed.md) | Making gets and scans cheap |
 | [read-cost](read-cost.md) | Fewer cache misses for a read, excerpts of scans, and overlapping barriers |
+| [rings](rings.md) | Reads that suspend on io_uring, and too many reads |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [helper-process](helper-process.md) | Mapped logs again, in a process of their own |
@@ -145,6 +146,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [other-orders.patch](other-orders.patch) | `789b14d` | commit-speed |
 | [parallel-format.patch](parallel-format.patch) | `8997f65` | beside-the-node |
 | [read-spread.patch](read-spread.patch) | `4dbedb5` | catching-up |
+| [second-use.patch](second-use.patch) | `8cb2edb` | rings |
 | [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
 | [waits.patch](waits.patch) | `ae6f7b61` | waits |

@@ -29,8 +29,6 @@ const GROUP_QUERIES: usize = 64;
 
 /// From this many reads a second, a node that is also committing counts as busy.
 const BUSY_READS_PER_S: f64 = 16_000.0;
-/// A read that needs the disk counts as this many more, since it gains far more from a batch.
-const COLD_WEIGHT: u64 = 3;
 /// The timer's step.
 const TICK: Duration = Duration::from_millis(1);
 
@@ -111,7 +109,7 @@ impl Service {
             return last;
         }
         let seq = self.replica.store().map_or(0, |store| store.head().seq);
-        let reads = self.metrics.reads.get() + COLD_WEIGHT * self.metrics.cold_reads.get();
+        let reads = self.metrics.reads.get();
         let is_busy = last.is_some_and(|last| {
             let rate = (reads - last.reads) as f64 / (at - last.at).as_secs_f64();
             rate >= BUSY_READS_PER_S && seq > last.seq
