@@ -107,9 +107,11 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
     fs::write(path("peer.key"), "").unwrap();
     revoke("write.pem").success();
     revoke("admin.pem").success();
-    for role in ["write", "admin"] {
+    // The connection's reset can overtake the alert that says why.
+    let is_shut_out = |role| {
         eventually(role, || call(role, &["status"]).run().stderr.contains("evoked").then_some(()));
-    }
+    };
+    ["write", "admin"].into_iter().for_each(is_shut_out);
     logged("is denied", &["evoked"]);
     call("read", &["status"]).run().success();
     revoke("peer.pem").success();
@@ -121,7 +123,7 @@ fn a_revoked_certificate_is_shut_out_with_no_restart_and_the_log_names_who_did_w
     fs::rename(path("other/crl.pem"), &crl).unwrap();
     let is_refused = || fs::read_to_string(&log).unwrap().contains("of none of these");
     eventually("it is refused", || is_refused().then_some(()));
-    call("write", &["status"]).run().fails_with("evoked");
+    is_shut_out("write");
 }
 
 #[test]

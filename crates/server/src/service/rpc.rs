@@ -141,9 +141,11 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::CompactRequest>,
     ) -> Result<Response<pb::CompactResponse>> {
-        let ((who, _), pb::CompactRequest { header, shard, purge }) = from_caller(request);
+        let (_, extensions, pb::CompactRequest { header, shard, purge }) = request.into_parts();
         let shards = shard.map_or("all shards".into(), |shard| format!("shard {shard}"));
-        who.asks(&format!("{} {shards}", if purge { "purge" } else { "compact" }));
+        if let Some((who, _)) = extensions.get::<(Who, Share)>() {
+            who.asks(&format!("{} {shards}", if purge { "purge" } else { "compact" }));
+        }
         let store = self.0.for_reads(&header.unwrap_or_default()).await?;
         // The fetch could build on none of the new tables, and its pin keeps the old ones anyway.
         if shard.is_none() && self.0.replica.is_source() {
