@@ -16,6 +16,9 @@ use crate::args::{Create, Place, StoreArgs, Target};
 use crate::json::Failure;
 use crate::runtime;
 
+pub const POOLED: &str =
+    "this store holds groups, and takes writes only as a node: give --addr and --group";
+
 /// The arguments of a command that writes.
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("local").multiple(true).conflicts_with("addr")
@@ -84,13 +87,13 @@ impl Streams {
 impl WriterArgs {
     /// Runs `work` with the store open or the cluster reached. The store closes cleanly either way.
     pub fn with<T>(&self, work: impl FnOnce(&Writer) -> Result<T>) -> Result<T> {
-        self.with_groups(false, work)
+        self.with_groups(|_| false, work)
     }
 
     /// The same for work that `is_for_groups`, and so needs no one partition.
     pub fn with_groups<T>(
         &self,
-        is_for_groups: bool,
+        is_for_groups: impl FnOnce(&Client) -> bool,
         work: impl FnOnce(&Writer) -> Result<T>,
     ) -> Result<T> {
         match self.target.place() {
@@ -102,11 +105,7 @@ impl WriterArgs {
             }
             Place::Remote(remote) => {
                 let client = runtime::block_on(remote.connect())?;
-                let is_pool = || {
-                    remote.partition.is_none()
-                        && runtime::block_on(client.is_given_a_pool()).unwrap_or(false)
-                };
-                let shards = match is_for_groups || is_pool() {
+                let shards = match is_for_groups(&client) {
                     true => u32::MAX,
                     false => runtime::block_on(client.shards())?,
                 };
@@ -134,6 +133,9 @@ impl Writer {
 
     pub fn commit(&self, commit: Commit) -> BoxFuture<'static, Outcome> {
         match self {
+            Self::Store(store, _) if store.info().is_pooled() && !commit.ops.is_empty() => {
+                ready(Err(CommitError::Invalid(POOLED.into()))).boxed()
+            }
             Self::Store(store, streams) => streams.commit(store, commit),
             Self::Client { client, .. } => client.commit(commit).boxed(),
         }

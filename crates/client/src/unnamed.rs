@@ -56,6 +56,7 @@ impl Unnamed {
         }
         let elsewhere = self.elsewhere.lock();
         let found = match elsewhere.first_key_value() {
+            Some((addr, &shardroot_groups::CATALOGUE)) => format!("{addr} is of the catalogue"),
             Some((addr, partition)) => format!("{addr} serves partition {partition}"),
             None => "no given address has answered for partition 0".into(),
         };

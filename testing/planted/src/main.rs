@@ -1,4 +1,4 @@
-//! Shows that the fault tests can fail: plants each bug of `bugs.toml` and `replication.toml` in a
+//! Shows that the fault tests can fail: plants each bug of the `.toml` lists here in a
 //! scratch copy of the workspace, and requires that its tests, which pass without it, then fail.
 //!
 //! `cargo run -p shardroot-planted` tries all of them. Name some to try only those.
@@ -35,7 +35,11 @@ fn store_suite() -> Suite {
 }
 
 fn bugs() -> Result<BTreeMap<String, Bug>> {
-    let lists = [include_str!("../bugs.toml"), include_str!("../replication.toml")];
+    let lists = [
+        include_str!("../bugs.toml"),
+        include_str!("../replication.toml"),
+        include_str!("../groups.toml"),
+    ];
     Ok(toml::from_str(&lists.join("\n"))?)
 }
 

@@ -74,14 +74,18 @@ impl Change {
         }
         commit.group = self.tenant.or_shard(self.shard).0.map(Box::new);
         let named = self.writer.target.partition().filter(|_| commit.group.is_none());
-        self.writer.with_groups(commit.group.is_some(), |writer| {
-            let (outcome, found) = runtime::block_on(writer.commit_located(commit));
-            let out = out.in_partition(found.or(named));
-            match outcome.map_err(Failure::from) {
-                Ok(receipt) => out.line(&ResultLine::Saved(receipt)),
-                Err(failure) if out.is_json() => out.line(&failure).and(Err(failure.into())),
-                Err(failure) => Err(failure.into()),
-            }
-        })
+        let has_group = commit.group.is_some();
+        self.writer.with_groups(
+            |_| has_group,
+            |writer| {
+                let (outcome, found) = runtime::block_on(writer.commit_located(commit));
+                let out = out.in_partition(found.or(named));
+                match outcome.map_err(Failure::from) {
+                    Ok(receipt) => out.line(&ResultLine::Saved(receipt)),
+                    Err(failure) if out.is_json() => out.line(&failure).and(Err(failure.into())),
+                    Err(failure) => Err(failure.into()),
+                }
+            },
+        )
     }
 }

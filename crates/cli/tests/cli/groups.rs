@@ -70,7 +70,8 @@ fn groups_and_lanes_have_keys_of_their_own_and_shards_have_no_numbers() {
     );
     assert_eq!(results[3]["entries"], json!([]));
     assert_eq!(Vec::from_iter(results[4..].iter().map(|it| &it["error"])), ["invalid"; 5]);
-    for refused in ["dump", "watch --from=0", "put --shard=1 k v"] {
+    for refused in ["dump", "watch --from=0", "put --shard=1 k v", "bench --duration=1s --rate=10"]
+    {
         pool.call(refused).run().fails_with("holds groups");
     }
 

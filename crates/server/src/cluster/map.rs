@@ -21,7 +21,7 @@ const FILE: &str = "map";
 const SPARE: &str = "map.spare";
 
 /// The catalogue's number among the placements. Clients never see it.
-pub const CATALOGUE: u32 = u32::MAX;
+pub use shardroot_groups::CATALOGUE;
 
 /// What messages call a partition.
 pub fn name(partition: u32) -> String {

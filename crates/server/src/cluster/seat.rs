@@ -278,9 +278,9 @@ impl Shared {
             let env = self.env.clone();
             if blocking(move || founding::has_own_store(&env)).await.map_err(status_of)? {
                 return Err(Status::failed_precondition(format!(
-                    "{} holds a store that is no copy of partition {}, or part of one: empty it",
+                    "{} holds a store that is no copy of {}, or part of one: empty it",
                     self.dir().display(),
-                    seat.partition
+                    super::map::name(seat.partition)
                 )));
             }
             // A directory that has lost only its seat still names its node.

@@ -113,7 +113,10 @@ fn labels(outcome: &str, cause: String) -> [(&'static str, String); 2] {
 pub(super) async fn render(service: &Arc<Service>) -> String {
     let info = service.info();
     // A blank node must not pass for one of partition 0.
-    let number = (!service.standing().is_blank).then(|| info.partition.to_string());
+    let number = (!service.standing().is_blank).then(|| match info.partition {
+        crate::cluster::map::CATALOGUE => "catalogue".into(),
+        number => number.to_string(),
+    });
     let partition = ("partition".into(), number.map_or("none".into(), Into::into));
     let mut registry = Registry::with_prefix_and_labels("shardroot", [partition].into_iter());
     service.metrics.register(&mut registry);

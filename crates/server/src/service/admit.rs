@@ -12,7 +12,7 @@ use tonic::metadata::MetadataValue;
 
 use super::Service;
 use crate::Standing;
-use crate::cluster::map::CATALOGUE;
+use crate::cluster::map::{self, CATALOGUE};
 use crate::hang;
 
 /// How long one read barrier vouches for the node.
@@ -159,8 +159,8 @@ impl Service {
         };
         if let Some(meant) = header.partition.filter(|&meant| meant != standing.partition) {
             return Err(Status::failed_precondition(format!(
-                "this node serves partition {}, not {meant}: look up its nodes in the map",
-                standing.partition
+                "this node serves {}, not {meant}: look up its nodes in the map",
+                map::name(standing.partition)
             )));
         }
         if standing.partition == CATALOGUE && roles == [Role::Leader] {
@@ -169,8 +169,8 @@ impl Service {
         }
         if standing.generation < header.generation {
             return Err(Status::unavailable(format!(
-                "partition {} was created again on other nodes: look them up in the map",
-                standing.partition
+                "{} was created again on other nodes: look them up in the map",
+                map::name(standing.partition)
             )));
         }
         let (info, pb::Header { store_id, epoch, .. }) = (store.info(), header);

@@ -6,6 +6,7 @@
 mod checks;
 mod network;
 mod partition;
+mod races;
 mod storm;
 mod tenant;
 

@@ -87,13 +87,23 @@ impl Storm {
         }
     }
 
-    pub fn run(mut self) -> BTreeMap<&'static str, u64> {
+    /// Shares out the positions, and backs that up.
+    pub fn found(&mut self) {
         self.command(async |pool| pool.found().await.unwrap());
         while !self.commands.is_empty() {
             self.pass(Duration::from_millis(10));
         }
         self.seen.is_founded = true;
         (0..PARTITIONS as usize).for_each(|index| self.back_up(index));
+    }
+
+    /// Runs until a call is about to arrive that `test` holds of, and keeps that. Its caller waits for ever.
+    pub fn catch(&mut self, test: impl Fn(u32, &Call) -> bool) -> Call {
+        self.pass_until(LENGTH, test).expect("no such call was made")
+    }
+
+    pub fn run(mut self) -> BTreeMap<&'static str, u64> {
+        self.found();
         self.keepers =
             (0..PARTITIONS as usize * TASKS_EACH).map(|index| self.keeper(index)).collect();
         self.network.slow_one_in.set(self.rng.choice([30, 100, 400]).unwrap());
@@ -124,6 +134,10 @@ impl Storm {
 
     /// Lets the tasks run, and their calls arrive.
     fn pass(&mut self, span: Duration) {
+        self.pass_until(span, |_, _| false);
+    }
+
+    fn pass_until(&mut self, span: Duration, test: impl Fn(u32, &Call) -> bool) -> Option<Call> {
         let end = self.world.now() + span;
         loop {
             self.commands.retain_mut(|command| command.now_or_never().is_none());
@@ -138,16 +152,17 @@ impl Storm {
             let due = next.as_ref().map_or(end, |((due, _), _)| *due);
             self.world.run_for(due.saturating_sub(self.world.now()));
             match next {
+                Some((_, Some((to, call, _)))) if test(to, &call) => return Some(call),
                 Some((_, Some((partition, call, slot)))) => {
                     slot.set(Some(self.deliver(partition, call)))
                 }
                 Some(_) => {}
-                None => return,
+                None => return None,
             }
         }
     }
 
-    fn deliver(
+    pub fn deliver(
         &mut self,
         to: u32,
         call: Call,
@@ -180,7 +195,7 @@ impl Storm {
         })
     }
 
-    fn command(&mut self, run: impl AsyncFnOnce(Pool<Network>) + 'static) {
+    pub fn command(&mut self, run: impl AsyncFnOnce(Pool<Network>) + 'static) {
         let pool = Pool(self.network.clone());
         self.commands.push(Box::pin(async move { run(pool).await }));
     }

@@ -14,6 +14,7 @@ use std::thread;
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
+use shardroot_client::Client;
 use shardroot_store::{Group, Outcome, Read};
 use tokio::sync::Semaphore;
 
@@ -68,7 +69,13 @@ struct Starter {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    args.writer.with_groups(args.tenant.group().is_some(), |writer| {
+    // Lines that name their groups must not wait for partition 0.
+    let is_for_groups = |client: &Client| {
+        let is_pool = || runtime::block_on(client.is_given_a_pool()).unwrap_or(false);
+        args.tenant.group().is_some()
+            || (args.writer.target.remote.partition.is_none() && is_pool())
+    };
+    args.writer.with_groups(is_for_groups, |writer| {
         let (events, queue) = channel();
         let size = if args.stop_on_error { 1 } else { args.in_flight };
         let window = Arc::new(Semaphore::new(size as usize));

@@ -16,7 +16,7 @@ use self::trace::Trace;
 use crate::groups::traffic::{self, Tenants};
 use crate::output::Output;
 use crate::remote::{Remote, Roots};
-use crate::writer::{Writer, WriterArgs};
+use crate::writer::{POOLED, Writer, WriterArgs};
 use crate::{progress, runtime};
 
 /// Threads for reads of a store in this process.
@@ -79,31 +79,35 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     });
 
     let roots = Arc::new(Roots::new(args.print_roots));
-    let report = args.writer.with_groups(args.groups.is_some(), |writer| {
-        let shards = args.groups.map_or(writer.shards(), |_| traffic::LANES);
-        let target: Box<dyn Target> = match writer {
-            Writer::Client { client, .. } if let Some(groups) = args.groups => {
-                Box::new(Tenants::new(client.clone(), groups)?)
+    let report = args.writer.with_groups(
+        |_| args.groups.is_some(),
+        |writer| {
+            let shards = args.groups.map_or(writer.shards(), |_| traffic::LANES);
+            let target: Box<dyn Target> = match writer {
+                Writer::Client { client, .. } if let Some(groups) = args.groups => {
+                    Box::new(Tenants::new(client.clone(), groups)?)
+                }
+                Writer::Store(store, _) => {
+                    ensure!(!store.info().is_pooled(), POOLED);
+                    let readers = if args.load.reads_inline() { 0 } else { READERS };
+                    Box::new(Library::new(store.clone(), readers))
+                }
+                Writer::Client { client, .. } => Box::new(Remote(client.clone(), roots.clone())),
+            };
+            let spinner = progress::spinner("bench");
+            let mut each_second = |second: &Second| {
+                if spinner.suspend(|| roots.print(out).and_then(|()| out.line(second))).is_err() {
+                    stop.store(true, Ordering::Relaxed);
+                }
+            };
+            let (warmup, stop) = (args.warmup, stop.clone());
+            let control = Control { start_at, warmup, stop, each_second: Some(&mut each_second) };
+            match trace {
+                Some(trace) => trace.replay(&*target, shards, control),
+                None => Ok(args.load.run(&*target, shards, control)),
             }
-            Writer::Store(store, _) => {
-                let readers = if args.load.reads_inline() { 0 } else { READERS };
-                Box::new(Library::new(store.clone(), readers))
-            }
-            Writer::Client { client, .. } => Box::new(Remote(client.clone(), roots.clone())),
-        };
-        let spinner = progress::spinner("bench");
-        let mut each_second = |second: &Second| {
-            if spinner.suspend(|| roots.print(out).and_then(|()| out.line(second))).is_err() {
-                stop.store(true, Ordering::Relaxed);
-            }
-        };
-        let (warmup, stop) = (args.warmup, stop.clone());
-        let control = Control { start_at, warmup, stop, each_second: Some(&mut each_second) };
-        match trace {
-            Some(trace) => trace.replay(&*target, shards, control),
-            None => Ok(args.load.run(&*target, shards, control)),
-        }
-    })?;
+        },
+    )?;
 
     roots.print(out)?;
     let seed = args.trace.is_none().then_some(args.load.seed);

@@ -128,9 +128,9 @@ async fn check_has_left(fleet: &Fleet, placement: &Placement, args: &Args) -> Re
     };
     ensure!(
         was_member,
-        "nothing was changed: {new} is a member of partition {}, and {old} is not. Name the node to \
+        "nothing was changed: {new} is a member of {}, and {old} is not. Name the node to \
          take out first, and then the blank one",
-        placement.partition
+        shardroot_server::cluster::map::name(placement.partition)
     );
     Ok(())
 }
