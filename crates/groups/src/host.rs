@@ -8,6 +8,7 @@ use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Se
 
 use crate::fleet::{Ask, Carry, Reply, Room};
 use crate::keys::{self, Copy};
+use crate::records::{Site, Survey};
 use crate::{Ages, Fault, Positions, Result, records};
 
 /// About the most that one reply has of a feed.
@@ -77,6 +78,19 @@ impl Host {
         let came = store.get(DEEDS_SHARD, records::ages_key(copy))?;
         let came = came.map(|it| records::saved(&it.value, it.version)).transpose()?;
         Ok(Ages::sample(|age| store.seq_older_than(age)).of_copy(came.as_ref()))
+    }
+
+    /// What keeps values in `store` that their groups may have deleted elsewhere. Ask before a purge.
+    pub fn holders(store: &Store) -> shardroot_store::Result<Vec<String>> {
+        if !store.info().is_pooled() {
+            return Ok(Vec::new());
+        }
+        let site = Site { partition: 0, origin: store.info().into() };
+        let survey = Survey::new(site, 0, &store.scan(Survey::scan())?.entries)?;
+        let idle = survey.parts.iter().map(|it| &it.value).filter(|part| !survey.serves(part));
+        Ok(idle
+            .map(|it| format!("move: it has a copy of {} that does not serve", it.positions))
+            .collect())
     }
 
     /// Closes the feeds. A mover that is still there opens its own again.

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::{OptionFuture, join};
 use shardroot_types::{
     Answer, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
 };
@@ -15,13 +16,16 @@ use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Reply, reply};
 use crate::keys::{self, Copy};
 use crate::records::{
-    self, Move, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
+    self, Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
 use crate::{Ages, Fault, Fleet, Pool, Result};
 
-/// A page, and so a commit, ends at about this size. Other groups' commits wait behind it.
-const PAGE_BYTES: usize = 256 << 10;
-const PAGE_KEYS: usize = 1024;
+/// A page, and so a commit, has what the rate allows in 1/64 s, within these. Other groups' commits
+/// wait behind it.
+const PAGE_BYTES: [u64; 2] = [4 << 10, 256 << 10];
+const PAGES_A_SECOND: u64 = 64;
+/// A page has no more keys than if each took this much.
+const KEY_BYTES: usize = 128;
 /// The source is sealed once a round of following it takes no longer.
 const CLOSE: Duration = Duration::from_millis(20);
 /// Or once so many rounds in a row had little to apply, since the way there is then just slow.
@@ -44,7 +48,36 @@ struct Mover<'a, F> {
     commits: u64,
 }
 
+/// Some of the source's changes, and the `seq` up to which there are no others.
+type Changes = (Vec<Change>, Seq);
+
+/// What the source gave for `span` at `root`, and the changes that it had next.
+struct Sheet {
+    span: Scan,
+    page: Page,
+    root: Seq,
+    changes: Changes,
+}
+
 impl<F: Fleet> Pool<F> {
+    async fn sheet(&self, booked: &Move, Place { shard, key }: Place, after: Seq) -> Result<Sheet> {
+        let Move { source, from, positions, pace, .. } = booked;
+        let span = from.span(from.first_shard + shard, positions.hull()).resume(key);
+        let reads = vec![Read::Scan(paged(span.clone(), *pace))];
+        let (_, mut reads) = self.read(source.partition, Some(source.origin), reads).await?;
+        let (page, root) =
+            (reply!(reads.answers.pop(), Some(Answer::Page(page)) => page), reads.head.seq);
+        let changes =
+            if root > after { self.changes(booked, after).await? } else { (Vec::new(), after) };
+        Ok(Sheet { span, page, root, changes })
+    }
+
+    async fn changes(&self, booked: &Move, after: Seq) -> Result<Changes> {
+        let ask = Ask::Changes { after, copy: booked.from, positions: booked.positions.clone() };
+        let reply = self.ask(booked.source, ask).await?;
+        Ok(reply!(reply, Reply::Changes { changes, reached } => (changes, reached)))
+    }
+
     /// Carries on any move to `partition`, to its end. One that cannot succeed is cancelled. After a
     /// failure, call it again.
     pub async fn carry_on(&self, partition: u32) -> Result<()> {
@@ -87,9 +120,7 @@ impl<F: Fleet> Mover<'_, F> {
         if self.progress.value.feed == 0 {
             (self.progress.value.feed, self.fetched) = (source.seq, source.seq);
         }
-        while let Pass::Copy(place) | Pass::Check(place) = self.progress.value.pass.clone() {
-            self.page(place).await?;
-        }
+        self.pages().await?;
         let ages = self.ages().await?;
         let (seal, sealed_at) = self.seal().await?;
         self.take(&seal, &ages, sealed_at).await
@@ -117,41 +148,53 @@ impl<F: Fleet> Mover<'_, F> {
         source.parts.iter().find(|part| is_own(&part.value.state))
     }
 
-    /// Copies or compares the page at `place`, once the feed is applied up to exactly its root.
-    async fn page(&mut self, Place { shard: index, key }: Place) -> Result<()> {
-        let (began, Move { source, from, positions, pace, .. }) = (self.pool.0.now(), self.booked);
-        let span = from.span(from.first_shard + index, positions.hull()).resume(key);
-        let reads = vec![Read::Scan(paged(span.clone()))];
-        let (_, mut reads) = self.pool.read(source.partition, Some(source.origin), reads).await?;
-        let page = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
-        self.follow_to(reads.head.seq).await?;
+    /// Copies all pages and then compares them, each once the feed is applied up to exactly its root.
+    /// The source reads the next while the target works on the last.
+    async fn pages(&mut self) -> Result<()> {
+        let (pool, booked, mut ahead) = (self.pool, self.booked, None);
+        while let Pass::Copy(place) | Pass::Check(place) = self.progress.value.pass.clone() {
+            let (began, index) = (pool.0.now(), place.shard);
+            let Sheet { span, page, root, changes } = match ahead {
+                Some(sheet) => sheet,
+                None => pool.sheet(booked, place, self.fetched).await?,
+            };
+            self.queue(changes);
+            self.follow_to(root).await?;
 
-        let bytes: usize = page.entries.iter().map(|it| it.key.len() + it.value.len()).sum();
-        let next = match page.cursor.clone() {
-            Some(key) => Some(Place { shard: index, key }),
-            None => {
-                (index + 1 < from.shards).then(|| Place { shard: index + 1, key: Bytes::new() })
-            }
-        };
-        let mut seconds = bytes as f64 / pace.rate.get() as f64;
-        if let Pass::Copy(_) = self.progress.value.pass {
-            for Item { key, value, version } in page.entries {
-                if let Some((shard, key)) = self.adopt(&key) {
-                    self.progress.value.bytes += (key.len() + value.len()) as u64;
-                    self.push(Op::PutAt { shard, key, value, version });
-                }
-            }
-            self.progress.value.pass = next.map_or(Pass::Check(Place::default()), Pass::Copy);
-            self.flush().await?;
-        } else {
+            let next = match page.cursor.clone() {
+                Some(key) => Some(Place { shard: index, key }),
+                None => (index + 1 < booked.from.shards)
+                    .then(|| Place { shard: index + 1, key: Bytes::new() }),
+            };
+            let bytes: usize = page.entries.iter().map(|it| it.key.len() + it.value.len()).sum();
+            let speed =
+                if let Pass::Copy(_) = self.progress.value.pass { 1.0 } else { CHECK_SPEED };
+            let due = began
+                + Duration::from_secs_f64(bytes as f64 / booked.pace.rate.get() as f64 / speed);
+            let reading =
+                OptionFuture::from(next.clone().map(|it| pool.sheet(booked, it, self.fetched)));
+            let (done, read) = join(self.page(span, page, next), reading).await;
+            ahead = done.and(read.transpose())?;
+            pool.0.sleep(due.saturating_sub(pool.0.now())).await;
+        }
+        Ok(())
+    }
+
+    async fn page(&mut self, span: Scan, page: Page, next: Option<Place>) -> Result<()> {
+        if let Pass::Check(_) = self.progress.value.pass {
             self.flush().await?;
             self.compare(span, page).await?;
             self.progress.value.pass = next.map_or(Pass::Follow, Pass::Check);
-            seconds /= CHECK_SPEED;
+            return Ok(());
         }
-        let due = began + Duration::from_secs_f64(seconds);
-        self.pool.0.sleep(due.saturating_sub(self.pool.0.now())).await;
-        Ok(())
+        for Item { key, value, version } in page.entries {
+            if let Some((shard, key)) = self.adopt(&key) {
+                self.progress.value.bytes += (key.len() + value.len()) as u64;
+                self.push(Op::PutAt { shard, key, value, version });
+            }
+        }
+        self.progress.value.pass = next.map_or(Pass::Check(Place::default()), Pass::Copy);
+        self.flush().await
     }
 
     /// Fails unless the target has just what `page` has, which the source gave for `span`.
@@ -166,7 +209,8 @@ impl<F: Fleet> Mover<'_, F> {
             .all_shards()
             .filter(|it| (it - to.first_shard).abs_diff(index) % gcd(to.shards, from.shards) == 0);
         for shard in Vec::from_iter(shards) {
-            let mut rest = Some(paged(Scan::range(shard, start.clone(), end.clone())));
+            let mut rest =
+                Some(paged(Scan::range(shard, start.clone(), end.clone()), Pace::default()));
             while let Some(scan) = rest.take() {
                 let stage = Read::Get { shard: DEEDS_SHARD, key: Stage::key(*id) };
                 let reads = vec![stage, Read::Scan(scan.clone())];
@@ -275,7 +319,7 @@ impl<F: Fleet> Mover<'_, F> {
                 let ops = change.ops.into_iter().filter_map(|op| self.adopt_op(op)).collect();
                 let ops = Commit::new().replay(&Change { ops, ..change }).ops;
                 for op in ops.into_iter().skip(self.progress.value.ops) {
-                    if self.draft_bytes >= PAGE_BYTES || self.draft.len() >= PAGE_KEYS {
+                    if self.draft_bytes as u64 >= PAGE_BYTES[1] {
                         self.save(Carry::Nothing).await?;
                     }
                     self.push(op);
@@ -287,16 +331,13 @@ impl<F: Fleet> Mover<'_, F> {
                 self.progress.value.feed = self.progress.value.feed.max(last);
                 return Ok(());
             }
-            let Move { source, from: copy, positions, .. } = self.booked.clone();
-            let reply = self
-                .pool
-                .ask(source, Ask::Changes { after: self.fetched, copy, positions })
-                .await?;
-            let (changes, reached) =
-                reply!(reply, Reply::Changes { changes, reached } => (changes, reached));
-            self.backlog.extend(changes);
-            self.fetched = reached;
+            self.queue(self.pool.changes(self.booked, self.fetched).await?);
         }
+    }
+
+    fn queue(&mut self, (changes, reached): Changes) {
+        self.backlog.extend(changes);
+        self.fetched = reached;
     }
 
     fn to(&self) -> Copy {
@@ -320,7 +361,7 @@ impl<F: Fleet> Mover<'_, F> {
     }
 
     fn push(&mut self, op: Op) {
-        self.draft_bytes += op.bytes();
+        self.draft_bytes += op.bytes().max(KEY_BYTES);
         self.draft.push(op);
     }
 
@@ -345,8 +386,12 @@ impl<F: Fleet> Mover<'_, F> {
     }
 }
 
-pub(crate) fn paged(scan: Scan) -> Scan {
-    Scan { limit: PAGE_KEYS, max_bytes: PAGE_BYTES, ..scan }
+fn page_bytes(pace: Pace) -> usize {
+    (pace.rate.get() / PAGES_A_SECOND).clamp(PAGE_BYTES[0], PAGE_BYTES[1]) as usize
+}
+
+pub(crate) fn paged(scan: Scan, pace: Pace) -> Scan {
+    Scan { limit: page_bytes(pace) / KEY_BYTES, max_bytes: page_bytes(pace), ..scan }
 }
 
 fn gcd(left: u32, right: u32) -> u32 {

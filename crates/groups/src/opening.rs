@@ -136,7 +136,7 @@ impl<F: Fleet> Pool<F> {
         let spans =
             from.all_shards().flat_map(|shard| positions.intervals().map(move |it| (shard, it)));
         for (shard, interval) in Vec::from_iter(spans) {
-            let mut rest = Some(crate::mover::paged(from.span(shard, interval)));
+            let mut rest = Some(crate::mover::paged(from.span(shard, interval), Pace::default()));
             while let Some(scan) = rest.take().filter(|_| 2 * bytes <= room.free) {
                 let read = vec![Read::Scan(scan.clone())];
                 let (_, mut reads) = self.read(source.partition, Some(source.origin), read).await?;

@@ -136,6 +136,10 @@ impl Translator {
             Op::Append { value, .. } => (10, 0, &value[..], shardroot_types::commit::NUMBER_DIGITS),
             Op::Expire { pattern, before_seq, .. } => {
                 pattern::check(pattern)?;
+                // A stored key's prefix ends in `/`, at which such a star would then stop too.
+                if matches!(pattern[..], [pattern::STAR, next, ..] if next != b'/') {
+                    return Err("in a group, a leading `*` must be followed by `/`".into());
+                }
                 (11, *before_seq, &[][..], 0)
             }
             Op::PutAt { .. } => return Err("a group takes no put_at: send a put".into()),

@@ -5,6 +5,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use shardroot_client::Client;
 use shardroot_client::pb::CompactResponse;
+use shardroot_groups::Host;
 use shardroot_store::{Commit, Compacted, Seq, ShardId, Store};
 
 use crate::output::Output;
@@ -51,8 +52,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Ok(match writer {
             Writer::Store(store, _) => {
                 let compact = if args.purge { Store::purge } else { Store::compact };
-                let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
+                let copies = Host::holders(store)?;
+                let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } =
                     compact(store, args.shard)?;
+                held_by.extend(copies);
                 vec![Line { addr: None, seq, root, shards, bytes_before, bytes_after, held_by }]
             }
             Writer::Client { client, .. } => {

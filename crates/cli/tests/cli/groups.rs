@@ -58,6 +58,7 @@ fn groups_and_lanes_have_keys_of_their_own_and_shards_have_no_numbers() {
         json!({"group": "", "get": {"key": "k"}}),
         json!({"ops": [{"op": "put", "shard": 0, "key": "s/hold", "value": ""}]}),
         json!({"scan": {"shard": 1}}),
+        json!({"group": "a", "ops": [{"op": "expire", "keys": "*:m:", "before_seq": 9}]}),
         json!({"group": "a", "ops": [{"op": "set_retention", "keys": "*", "after": "1s"}]}),
     ]);
     let seq = results[0]["seq"].as_u64().unwrap();
@@ -69,7 +70,7 @@ fn groups_and_lanes_have_keys_of_their_own_and_shards_have_no_numbers() {
         json!([entries(format!("m/{seq:020}"), "hi"), entries("unread".into(), "2")])
     );
     assert_eq!(results[3]["entries"], json!([]));
-    assert_eq!(Vec::from_iter(results[4..].iter().map(|it| &it["error"])), ["invalid"; 5]);
+    assert_eq!(Vec::from_iter(results[4..].iter().map(|it| &it["error"])), ["invalid"; 6]);
     for refused in ["dump", "watch --from=0", "put --shard=1 k v", "bench --duration=1s --rate=10"]
     {
         pool.call(refused).run().fails_with("holds groups");
@@ -189,6 +190,9 @@ fn a_slow_move_outlives_its_command_and_can_be_cancelled_and_requests_need_no_ca
     );
     assert_eq!((pool.states(), pool.home_of("g")), (vec![], 1 - away));
     assert_eq!(pool.last(&format!("cluster move --group=g --to={away}"))["to"], away);
+
+    let purge = pool.call(&format!("compact --purge --partition={}", 1 - away)).run();
+    assert!(!purge.status.success() && purge.stdout.contains("move: "), "{purge:?}");
 
     pool.cluster.catalogue.iter().for_each(|node| {
         crate::support::signal(node["pid"].as_u64().unwrap() as u32, Signal::KILL)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::Empty;
+use shardroot_groups::Host;
 use shardroot_store::{Compacted, Store};
 use shardroot_wire::pb::{self, answer, read, store_server};
 use shardroot_wire::repeated;
@@ -155,10 +156,12 @@ impl store_server::Store for Rpc {
             ));
         }
         let compact = if purge { Store::purge } else { Store::compact };
-        let own = store.clone();
+        let (own, surveyed) = (store.clone(), store.clone());
+        let copies = blocking(move || Host::holders(&surveyed)).await?;
         let compaction = blocking_in_turn(&self.0.compactions, move || compact(&own, shard));
-        let Compacted { shards, bytes_before, bytes_after, held_by, .. } =
+        let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } =
             self.0.unless_disk_hangs(&store, compaction).await?;
+        held_by.extend(copies);
         Ok(Response::new(pb::CompactResponse { shards, bytes_before, bytes_after, held_by }))
     }
 }

@@ -8,7 +8,7 @@ use shardroot_groups::{Host, Listing, Positions, Seat};
 use shardroot_store::observer::Origin;
 use shardroot_store::{Bytes, DEEDS_SHARD, Scan, Seq};
 
-use crate::partition::Partition;
+use crate::partition::{FILLER, Partition};
 use crate::storm::Storm;
 
 /// What the checks remember.
@@ -100,7 +100,15 @@ impl Storm {
         }
         let count = |Partition { store, .. }: &Partition| -> usize {
             (1..store.shards())
-                .map(|shard| store.scan(Scan::all(shard)).unwrap().entries.len())
+                .map(|shard| {
+                    store
+                        .scan(Scan::all(shard))
+                        .unwrap()
+                        .entries
+                        .iter()
+                        .filter(|it| !it.key.starts_with(FILLER.as_bytes()))
+                        .count()
+                })
                 .sum()
         };
         assert_eq!(self.partitions.iter().map(count).sum::<usize>(), keys, "keys were left behind");

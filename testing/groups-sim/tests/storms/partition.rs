@@ -9,8 +9,10 @@ use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Fault, Host, Result};
 use shardroot_sim::{Machine, Process, SimDisk, Survival, World};
 use shardroot_store::observer::Origin;
-use shardroot_store::{Info, Options, Seq, Store, image};
+use shardroot_store::{Commit, Info, Options, Seq, Store, image};
 
+/// What the keys that fill a disk begin with.
+pub const FILLER: &str = "filler/";
 const ROOMY: u64 = 16 << 30;
 
 pub struct Partition {
@@ -94,6 +96,11 @@ impl Partition {
     pub fn fill(&mut self, is_full: bool) {
         self.is_full = is_full;
         self.machine.disk().set_free(if is_full { 0 } else { ROOMY });
+        // The store gives back what it can, and has room in files that it made ahead.
+        let mut rng = fastrand::Rng::with_seed(self.store.head().seq);
+        let mut noise = || Vec::from_iter((0..20_000).map(|_| rng.u8(..)));
+        let mut filler = || Commit::new().append(1, FILLER, noise());
+        while is_full && self.store.commit(filler()).is_ok() {}
     }
 
     pub fn back_up(&mut self) {

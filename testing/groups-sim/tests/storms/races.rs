@@ -1,8 +1,11 @@
 //! Orders of events that storms reach too rarely.
 
+use std::time::Duration;
+
 use shardroot_groups::fleet::{Ask, Call};
-use shardroot_groups::{Fault, keys};
-use shardroot_store::Op;
+use shardroot_groups::records::{Pace, Part, Saved};
+use shardroot_groups::{Fault, Position, keys};
+use shardroot_store::{Cause, Commit, CommitError, Op};
 
 use crate::storm::{Storm, Weather};
 
@@ -52,5 +55,32 @@ fn a_verdict_does_not_apply_once_another_reconcile_has_read_its_store() {
     });
     assert!(matches!(storm.deliver(0, first), Err(Fault::Changed(_))));
     storm.deliver(0, second).unwrap();
+    assert!(storm.is_calm());
+}
+
+#[test]
+fn a_range_leaves_a_full_disk_and_none_goes_to_one() {
+    let mut storm = founded();
+    storm.partitions[0].fill(true);
+    let refusal = storm.partitions[0].store.commit(Commit::new().put(1, "k", vec![1; 20_000]));
+    assert!(matches!(refusal, Err(CommitError::Refused(Cause::DiskFull, _))), "{refusal:?}");
+
+    let [leaves, stays] = [0, 1].map(|it| storm.surveys()[it].parts[0].value.positions.clone());
+    let Saved { value: Part { copy, .. }, .. } = storm.surveys()[1].parts[0];
+    let key = copy.key(format!("{}g/0/k", Position(stays.hull().start)).as_bytes());
+    storm.partitions[1]
+        .store
+        .commit(Commit::new().put(copy.first_shard, key, vec![1; 100_000]))
+        .unwrap();
+    let pace = Pace { linger: Duration::ZERO, ..Pace::default() };
+    storm.finish(async move |pool| {
+        let refusal = pool.start(&stays, 0, pace).await.unwrap_err();
+        assert!(refusal.to_string().contains("has no room"), "{refusal}");
+        pool.start(&leaves, 1, pace).await.unwrap();
+        pool.carry_on(1).await.unwrap();
+    });
+    storm.partitions[1].back_up();
+    storm.world.run_for(Duration::from_secs(5));
+    storm.finish(async |pool| pool.tidy(0, &mut Default::default()).await.unwrap());
     assert!(storm.is_calm());
 }

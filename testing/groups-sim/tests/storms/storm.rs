@@ -89,10 +89,7 @@ impl Storm {
 
     /// Shares out the positions, and backs that up.
     pub fn found(&mut self) {
-        self.command(async |pool| pool.found().await.unwrap());
-        while !self.commands.is_empty() {
-            self.pass(Duration::from_millis(10));
-        }
+        self.finish(async |pool| pool.found().await.unwrap());
         self.seen.is_founded = true;
         (0..PARTITIONS as usize).for_each(|index| self.back_up(index));
     }
@@ -200,6 +197,14 @@ impl Storm {
         self.commands.push(Box::pin(async move { run(pool).await }));
     }
 
+    /// Runs a command to its end.
+    pub fn finish(&mut self, run: impl AsyncFnOnce(Pool<Network>) + 'static) {
+        self.command(run);
+        while !self.commands.is_empty() {
+            self.pass(Duration::from_millis(10));
+        }
+    }
+
     fn act(&mut self) {
         let (tenant, index) = (self.rng.usize(..TENANTS), self.rng.usize(..PARTITIONS as usize));
         let (position, to) = (Positions::from(self.tenants[tenant].position), index as u32);
@@ -282,7 +287,7 @@ impl Storm {
             Ok(receipt) => {
                 assert!(!conflicts && caller.holder == Some(copy.0), "{commit:?} was saved");
                 caller.apply(&commit, receipt.seq, self.world.now());
-                caller.sent.push((commit, Some(receipt), copy));
+                caller.sent.push((commit, receipt, copy));
             }
             Err(CommitError::Conflict(why)) => assert!(conflicts, "a version has changed: {why}"),
             Err(CommitError::Refused(Cause::DiskFull, _)) => self.count("disk full"),
@@ -303,7 +308,7 @@ impl Storm {
         match caller.send(&partition.store, &seat, commit.clone()) {
             Err(CommitError::Refused(Cause::Moved, _)) => {}
             outcome => {
-                assert_eq!(outcome.ok(), *receipt, "a retry got another receipt");
+                assert_eq!(outcome.ok(), Some(*receipt), "a retry got another receipt");
                 if *copy != (partition.number, seat.copy.number) {
                     self.count("retried elsewhere");
                 }

@@ -26,8 +26,8 @@ pub struct Tenant {
     pub holder: Option<u32>,
     /// The highest `seq` that it was ever given, even if that was lost.
     pub last_seq: Seq,
-    /// Its commits since the last recovery, each with its receipt if it did not conflict, and its copy.
-    pub sent: Vec<(Commit, Option<Receipt>, (u32, u32))>,
+    /// Its commits since the last recovery, each with its receipt and its copy.
+    pub sent: Vec<(Commit, Receipt, (u32, u32))>,
     /// When each version was written.
     pub written: BTreeMap<Seq, Duration>,
     numbers: u64,
