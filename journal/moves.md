@@ -31,6 +31,80 @@ Each of these has a test that fails without its fix.
 One more came from reading: the target may drop a client between two passes. A later piece then says which receipt it follows, so that the
 earlier numbers are *unknown* and not *refused*.
 
-## Not built
+## Placing a request
 
-Ages do not move, so no retention rule may match a moved key. Size limits leave no headroom for a copy's prefix.
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How an operation names its lane | By a number where its shard would be, with the names listed once | A `lane` in every message and `Op`: a second set of types for commits, reads and both bindings |
+| How a store knows that it is pooled | The first 48 bits of its id | A key in shard 0: a plain store would have to read it, could forge it, and would depend on that shard's health |
+| Who makes stored keys | The node | The client: every gRPC caller would need the layout, and could reach another group's keys |
+| What a client believes | Only a partition's own list of ranges, whose `seq` it then sends as seen | A tenure from a hint: a new leader that had yet to see it would bounce one commit and save the next |
+| Which identities travel | Those without `born` | A flag. `born` names one store's fence anyway. One that is handed to a caller names its partition and tenure |
+| Room for the prefix | Keys of 3 KiB in a group | Longer stored keys: every table's limits would change |
+| What a reconcile holds | A whole store, with the positions that it is about. A rival must decide those too | One hold for each range: a step could not require that none overlaps it |
+| Ages | Sampled through `seq_older_than`, 1/128 apart | `Ages::export`, which cannot be joined to the list that a copy came with |
+
+The client keeps order for each range, and for each of a caller's own names. With order only within a group, number 13 could be saved in what stays
+of a split range before the last handover, and number 12 would then be superseded at the target.
+
+## What was measured
+
+Three copies on one core each, tmpfs, a 1 ms sync, follower reads, and a machine that was busy with builds. `customer` at 15,000 commits/s and five reads
+for each, in alternating runs of 12, 12 and 6 s:
+
+| | Plain | `--groups 1000` |
+|---|---|---|
+| Nodes' CPU for a commit and its reads, µs | 132.9, 129.8, 138.1 | 134.3, 137.1, 140.8 |
+| The generator's and its client's, µs | 47.6, 46.8, 51.8 | 65.0, 68.2, 66.2 |
+| Commit p99, ms | 9.2, 8.8, 11.3 | 10.0, 11.3, 10.4 |
+
+The client misses 5% by far. Its profile is flat: allocations, and counts on shared names, since it clones each request in case that must go again.
+To encode once, and append the tenure for each attempt, is untried.
+
+Two such partitions, with `standard` at 50,000 commits/s in all:
+
+| Move | Pause | Time |
+|---|---|---|
+| Eight of 0.1 to 39 MB | 7 to 18 ms from seal to take. The longest commit of the run took 84 ms | 0.3 to 9.3 s |
+| 289 MB with a fifth of the writes, one page at a time | 5.5 ms | 35 s: 8 MB/s |
+| 249 MB, the next page read meanwhile, and pages of 512 KiB | 5.0 ms | 26 s: 10 MB/s, and one second with a p99 of 0.5 s |
+
+Those are single runs on nearly full cores, and miss 32 MB/s. Reading ahead was kept, with pages of 256 KiB again; that pair was not timed. A second of
+the first run had a p99 of 72 ms against a usual 10, so other groups' tails do not hold either. Nothing above 300 MB was moved.
+
+On nine processes, 76 moves under 14 kills and pauses gave no error or wrong answer. A restore of that whole cluster reconciled itself, and dumped the same.
+
+## What the storms and the tester found
+
+`testing/groups-sim` has the model and the storms, and `testing/planted/groups.toml` 17 bugs that they catch.
+
+- Two of those needed a scripted order: a take between two verdicts, and a verdict after a rival's hold.
+- If the catalogue is recovered between two revivals, both leapt to the same `seq`. Nothing that is left knows of the first, so they cannot be made to rise. Leaps
+  are now drawn, and there the storms require only that no `seq` is used twice.
+- A disk with nothing free still took puts, in files that were made ahead. The storms now write until it refuses.
+- A cancelled mover slept on at its slow rate, and held up the next move.
+- A purge said nothing of the copy that a move had left (707). It now names any copy that does not serve.
+- A pattern's leading `*` also stopped at the `/` that ends a stored prefix (708). Such a pattern is refused.
+
+## What is left
+
+Each piece can be built by itself. `groups/` is `crates/groups/src`, `pool/` is `crates/server/src/pool`, and `client/` is `crates/client/src/groups`. A new step
+goes through `Fleet`, and so runs in the storms as it is.
+
+| Piece | What it needs | Files |
+|---|---|---|
+| A cheaper client | Encode a request once | `client/router.rs`, `wire/src/commit_stream.rs`, `client/src/reads.rs` |
+| Faster moves | Pages of several shards at once; a pause while commits wait or a replica lags; one shard for each GB, where a copy now gets its source's count | `groups/{mover,edits}.rs` |
+| History for movers | The source keeps what is unread for 10 s, even when full or purging. The target does not count a mover's bytes. A drop compacts | `store/src/reclaim`, `groups/{host,keeper}.rs` |
+| One feed | The model's `Feed`. A mover's commit writes `m/ID`, a seal a `Sealed` part and a take `a/COPY`; the take must also name its seal's `seq`. Nodes refuse a pool's feed in `service/history/feeds.rs` | new `groups/feed.rs`, `pool/feed.rs`, `client/feed.rs`; `cli/src/commands/watch.rs` |
+| Retention by group | Rules and backdates as keys with `!` after the group, which `keys::split` and `Mover::adopt` must then place in the first shard. A pass on the leader, by `Host::ages`. Then `load --group` can keep ages | `groups/{keys,request}.rs`, new `groups/expiry.rs`, `pool/keeper.rs`, `cli/src/groups/load.rs` |
+| `erase`, `compact --group` | One commit over all of a copy's shards, and a purge of each partition that has held the group | `groups/request.rs`, `pool/rpc.rs`, `cli/src/commands/compact.rs` |
+| Observers by group, `dump --from` | `Survey` of a snapshot, then `Translator::reads`. `--sealed`, and `ranges --dir` | `store/src/observer`, `cli/src/groups`, `cli/src/commands/{get,ranges}.rs` |
+| Damage | A group's read is not passed to another copy | `server/src/service/{reads,relay}.rs` |
+| Recovery's rest | `cluster status`, metrics and the dashboard show moves, stale ranges and positions with no owner. Forced recoveries of a pool on real processes. A drop should go by the backup's `seq`, not by its time | `cli/src/admin/health.rs`, `server/src/monitor`, `pool/calls.rs`, `deploy` |
+| Balancing and splitting | Sizes and loads in `Listing`, settings in the catalogue, and a controller on its leader that calls `Pool::start`. That refuses a move in place, which a change of shard count needs | new `groups/balance.rs`, `pool/controller.rs`; `groups/{catalogue,opening}.rs` |
+| Spares | Needs no groups: a list in the catalogue, and the brakes | new `server/src/cluster/spares.rs`, `cli/src/commands/cluster/spare.rs` |
+| `cluster retire` | Move each range off, keep the last seal's `seq`, and take the partition out of the map | `groups/catalogue.rs`, `server/src/cluster/map.rs` |
+| `send` | The model's `Send`. It shares the `!` keys with retention | new `groups/post.rs`, `pool/keeper.rs`, `commit.proto` |
+| Scale | 900 nodes were not tried. A census asks one partition at a time. A client with no hint asks all, and then polls each one's members | `groups/catalogue.rs`, `client/seeker.rs` |
+| Examples | Lanternpost and the demo on groups | `examples`, `cli/src/commands/demo` |
