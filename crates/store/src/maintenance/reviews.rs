@@ -97,6 +97,9 @@ struct Shard {
     is_suspect: bool,
     /// A review has asked for a flush. Others may come before that ends, and cannot see what it frees.
     awaits_flush: bool,
+    /// The share of garbage that was tolerated when it asked. The review after that flush is as strict,
+    /// or it would depend on whether other shards had made room first.
+    tolerated: Option<f64>,
     /// The last survey found garbage.
     has_garbage: bool,
     /// Its place in [`Reviews::spared`], if it is there.
@@ -215,7 +218,8 @@ impl Reviews {
         let state = self.shards.entry(shard).or_default();
         let was_suspect = std::mem::take(&mut state.is_suspect);
         let share = if is_idle { GARBAGE_WHEN_IDLE } else { GARBAGE_UNDER_LOAD };
-        let share = share.min(tolerance.bytes);
+        let earlier = if state.awaits_flush { state.tolerated } else { state.tolerated.take() };
+        let share = share.min(tolerance.bytes).min(earlier.unwrap_or(1.0));
         state.has_garbage = survey.map_or(state.has_garbage, |survey| survey.garbage > 0);
         self.spared.remove(&(state.strictness, shard));
         state.strictness = tolerance.strictness();
@@ -226,7 +230,7 @@ impl Reviews {
             None if spare_files > tolerance.files => Verdict::Merge,
             None => Verdict::Leave,
             Some(survey) if survey.has_log && !was_suspect => {
-                state.awaits_flush = true;
+                (state.awaits_flush, state.tolerated) = (true, Some(tolerance.bytes));
                 Verdict::Flush
             }
             Some(_) => Verdict::Merge,
@@ -248,6 +252,21 @@ mod tests {
         assert!(matches!(reviews.judge(1, findings, true), Verdict::Merge));
         reviews.flush_ended(1);
         assert!(reviews.next(Duration::ZERO, false).is_some_and(|(_, flushed)| flushed.has_ranges));
+    }
+
+    #[test]
+    fn the_review_after_a_flush_is_as_strict_as_the_one_that_asked_for_it() {
+        let mut reviews = Reviews::default();
+        let findings = |bytes, has_log| Findings {
+            survey: Some(Survey { bytes: 100, garbage: 10, has_log }),
+            spare_files: 0.0,
+            tolerance: Tolerance { bytes, files: 1.0 },
+            least: 0,
+        };
+        assert!(matches!(reviews.judge(1, findings(0.05, true), true), Verdict::Flush));
+        reviews.flush_ended(1);
+        assert!(matches!(reviews.judge(1, findings(0.15, false), true), Verdict::Merge));
+        assert!(matches!(reviews.judge(1, findings(0.15, false), true), Verdict::Leave));
     }
 
     #[test]
