@@ -56,7 +56,8 @@ It answered 125,000/s on 2.9, at p99s of 22 and 57. No phase lasted over 15 s, a
 | A recent value goes from the log into the reply, with no stack, view or allocation | 7.4, 7.5, 7.4, 7.9 to 6.6, 6.4, 6.8, 6.7 (`customer`, two cores, alternating, one binary) |
 | Varints written by hand | Not timed. prost's had been 3.5% of the thread |
 
-The aim was half, and this is not that. What is left is cache misses with no single cause: putting the log's keys in order a fifth, and after flushes a filter, an index and a block for each get.
+**In all, warm reads cost what they did.** In two alternating pairs of 30 s, the followers' read threads took 8.6 to 10.0 µs a commit at `b93dcec`, and 9.0 to 9.6 with all this and that day's
+other changes. The aim was half. What is left is cache misses with no single cause: putting the log's keys in order a fifth, and after flushes a filter, an index and a block for each get.
 Scans are still built as `Bytes`; their counts and copies are about a tenth.
 
 A query that may ask for over 256 entries waits behind the others, and gets a quarter of a busy thread. `history`, whose pages have 50, does not exercise that.
