@@ -84,6 +84,7 @@ On nine processes, 76 moves under 14 kills and pauses gave no error or wrong ans
 - A disk with nothing free still took puts, in files that were made ahead. The storms now write until it refuses.
 - A cancelled mover slept on at its slow rate, and held up the next move.
 - A purge said nothing of the copy that a move had left (707). It now names any copy that does not serve.
+- A lone source on an old disk served a group beside its new owner, for ever (709). Two deeds for one position now start a reconcile, which the model does not have.
 - A pattern's leading `*` also stopped at the `/` that ends a stored prefix (708). Such a pattern is refused.
 
 ## What is left

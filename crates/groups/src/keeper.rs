@@ -58,6 +58,7 @@ impl<F: Fleet> Pool<F> {
         }
         let (mut doubts, mut tidied) = (survey.unsettled(), Ok(()));
         if doubts.is_empty() {
+            doubts = self.contested(survey).await?;
             for booking in &listed.listing.value.booked {
                 tidied = tidied.and(self.open(booking).await);
             }
@@ -72,6 +73,24 @@ impl<F: Fleet> Pool<F> {
             self.reconcile(doubts, false).await?;
         }
         tidied
+    }
+
+    /// The positions that another store serves too. A lone node that is started on an old copy of its
+    /// disk keeps its epoch, and may have a deed that it has since given up.
+    pub(crate) async fn contested(&self, survey: &Survey) -> Result<Positions> {
+        let served = |it: &Survey| Positions::from_iter(it.deeds().map(|it| &it.value.positions));
+        let (own, mut contested) = (served(survey), Positions::default());
+        for (partition, listing) in self.hints().await?.listings {
+            if partition != survey.site.partition
+                && listing.serves.overlaps(&own)
+                && let Ok(other) = self.survey(partition).await
+            {
+                // A move may have ended between the two surveys.
+                let still = served(&self.survey(survey.site.partition).await?);
+                contested.add(&served(&other).common(&own).common(&still));
+            }
+        }
+        Ok(contested)
     }
 
     async fn fate(&self, part: &Part) -> Result<Option<Fate>> {

@@ -54,6 +54,7 @@ impl<F: Fleet> Pool<F> {
         for partition in self.0.partitions() {
             let Some(listed) = self.list_if_pooled(partition).await? else { continue };
             doubts.add(&self.doubts(&listed.survey).await?);
+            doubts.add(&self.contested(&listed.survey).await?);
             alive.add(&listed.listing.value.serves);
             alive.add(
                 &listed.survey.incoming().map(|it| it.1.positions.clone()).unwrap_or_default(),

@@ -40,6 +40,8 @@ pub(super) struct Knowledge {
     partitions: Option<Vec<u32>>,
     plain: BTreeSet<u32>,
     revivals: RangeMap<u64, Seq>,
+    /// A position's tenures only rise, so a lower one is from a late answer or an old disk.
+    tenures: RangeMap<u64, Seq>,
     /// Those whose `revived` has changed.
     rolled_back: Positions,
     trouble: String,
@@ -264,7 +266,13 @@ impl Knowledge {
             (it.state() == RangeState::Owned, it.state() == RangeState::Incoming, it.tenure)
         });
         for range in list.ranges {
-            let Ok(positions) = range.positions.parse::<Positions>() else { continue };
+            let Ok(mut positions) = range.positions.parse::<Positions>() else { continue };
+            if range.state() == RangeState::Owned && !range.stale {
+                let seen = positions.intervals().flat_map(|it| self.tenures.overlapping(it));
+                let later = seen.filter(|it| *it.1 > range.tenure).map(|it| it.0.clone()).collect();
+                positions = positions.without(&later);
+                self.tenures.extend(positions.intervals().map(|interval| (interval, range.tenure)));
+            }
             let (hinted, hint) = match (range.state(), range.peer) {
                 (RangeState::Owned, _) if !range.stale => (positions.clone(), partition),
                 (RangeState::Sealed, Some(target)) => (positions.common(&open), target),

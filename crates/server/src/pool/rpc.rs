@@ -66,7 +66,11 @@ impl Groups for Rpc {
             request.into_inner();
         let positions: Positions = positions.parse().map_err(Status::invalid_argument)?;
         let (pool, usual) = (self.0.pool(), Pace::default());
-        if !pool.0.partitions().contains(&to) {
+        let partitions = pool.0.partitions();
+        if partitions.is_empty() {
+            return Err(Status::unavailable("this node has no map of the cluster yet"));
+        }
+        if !partitions.contains(&to) {
             return Err(Status::failed_precondition(format!("the cluster has no partition {to}")));
         }
         let linger = linger_micros.map_or(usual.linger, Duration::from_micros);
