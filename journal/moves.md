@@ -82,6 +82,7 @@ On nine processes, 76 moves under 14 kills and pauses gave no error or wrong ans
 - If the catalogue is recovered between two revivals, both leapt to the same `seq`. Nothing that is left knows of the first, so they cannot be made to rise. Leaps
   are now drawn, and there the storms require only that no `seq` is used twice.
 - A disk with nothing free still took puts, in files that were made ahead. The storms now write until it refuses.
+- In 200 storms with no restore, 22 ranges were revived: an old copy saw no owner while a later one waited to thaw. Only the latest copy now asks for that.
 - A cancelled mover slept on at its slow rate, and held up the next move.
 - A purge said nothing of the copy that a move had left (707). It now names any copy that does not serve.
 - A lone source on an old disk served a group beside its new owner, for ever (709). Two deeds for one position now start a reconcile, which the model does not have.

@@ -122,6 +122,9 @@ impl<F: Fleet> Pool<F> {
             let Some(other) = self.list_if_pooled(partition).await?.map(|it| it.survey) else {
                 continue;
             };
+            // A later copy sees to itself. To revive one that is about to thaw would alarm its callers.
+            let later = other.parts.iter().filter(|it| it.tenure() > part.tenure());
+            alive.add(&later.map(|it| &it.value.positions).collect());
             alive.add(&other.incoming().map(|it| it.1.positions.clone()).unwrap_or_default());
             let deeds =
                 Vec::from_iter(other.deeds().filter(|it| it.value.positions.overlaps(positions)));
