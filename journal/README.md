@@ -33,6 +33,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [log-index](log-index.md) | An index of the unflushed log that every copy keeps, and the stalls that it ended |
 | [compaction](compaction.md) | Trading bytes written against space and cold reads |
 | [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
+| [directory](directory.md) | A directory of conversations in each table, copies of counters, the size of windows, and zstd. Its probes are [directory-probe.rs](directory-probe.rs) and [directory-text.py](directory-text.py) |
 | [read-speed](read-speed.md) | Making gets and scans cheap |
 | [read-cost](read-cost.md) | Fewer cache misses for a read, excerpts of scans, and overlapping barriers |
 | [rings](rings.md) | Reads that suspend on io_uring, and too many reads |
@@ -134,6 +135,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [beside-the-node.patch](beside-the-node.patch) | `ce9a70f` | beside-the-node |
 | [compaction.patch](compaction.patch) | `b6eace5` | compaction |
 | [windows.patch](windows.patch) | `ef0a97e` | windows |
+| [directory-zstd.patch](directory-zstd.patch) | `f0e6d17` | directory |
 | [spread-hashing.patch](spread-hashing.patch) | `d7afe88` | appends |
 | [early-write.patch](early-write.patch) | `a76e284` | steady-state |
 | [giving-way.patch](giving-way.patch) | `89bef4b` | giving-way |
