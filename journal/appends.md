@@ -1,6 +1,6 @@
 # One system call for a batch's appends
 
-The mappings have since been removed, and only the padding stays: see `bugs/365`.
+The mappings have since left the node (`bugs/365`) for [a process of their own](helper-process.md).
 
 ## The problem
 
