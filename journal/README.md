@@ -31,6 +31,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 |---|---|
 | [shard-tree](shard-tree.md) | A shard's log in memory, and its tables |
 | [log-index](log-index.md) | An index of the unflushed log that every copy keeps, and the stalls that it ended |
+| [index-and-flush-cost](index-and-flush-cost.md) | A cheaper sort for flushes, and three ways that did not make the index cheaper |
 | [compaction](compaction.md) | Trading bytes written against space and cold reads |
 | [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
 | [directory](directory.md) | A directory of conversations in each table, copies of counters, the size of windows, and zstd. Its probes are [directory-probe.rs](directory-probe.rs) and [directory-text.py](directory-text.py) |
@@ -141,6 +142,10 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [giving-way.patch](giving-way.patch) | `89bef4b` | giving-way |
 | [hashing.patch](hashing.patch) | `b584e4e` | hashing |
 | [interleaved-reads.patch](interleaved-reads.patch) | `c6fcd7c` | read-cost |
+| [no-helper.patch](no-helper.patch) | `da86eba` | helper-process |
+| [wide-opens.patch](wide-opens.patch) | `da86eba` | helper-process |
+| [index-job.patch](index-job.patch) | `3ca49e2` | index-and-flush-cost |
+| [early-exit.patch](early-exit.patch) | `7b9a93f` | index-and-flush-cost |
 | [log-index.patch](log-index.patch) | `8b28a82` | log-index |
 | [warm-logs.patch](warm-logs.patch) | `6502b0d` | log-index |
 | [observers.patch](observers.patch) | `a211922` | observers |
