@@ -171,3 +171,4 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [promises](promises.md) | Each promise against a record of requests under faults |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in speed, taken together |
 | [closing-losses](closing-losses.md) | What format 3 and its fixes cost, their records under faults, and the tests that got weaker |
+| [second-reading](second-reading.md) | The tests and promises that got weaker since then, by a reader who wrote none |
