@@ -8,9 +8,7 @@ client that has written at the target reads the old value.
 
 **Cause.** Such a store keeps its epoch, so its deed looks sound. Nothing compared two stores' deeds, and a client took whichever it heard of last.
 
-**Fix.** A leader that finds another store serving its positions reconciles them, and the higher tenure wins. A client never takes a lower tenure than it has seen.
-
-**What is left.** Until that reconcile, a new client can still use the old copy, and what it saves there is lost. To prevent that, a lone node's commits would have to
-wait for the catalogue at each start.
+**Fix.** A lone node that starts serves no group until each store that is listed for its ranges has shown no later copy.
+A leader that finds another store serving its positions reconciles them, and the higher tenure wins. A client never takes a lower tenure than it has seen.
 
 **Test.** `lose/an-old-lone-disk-takes-a-moved-group-back`

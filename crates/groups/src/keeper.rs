@@ -75,6 +75,28 @@ impl<F: Fleet> Pool<F> {
         tidied
     }
 
+    /// Fails unless each store that is listed for the deeds of `partition` has shown that it has no
+    /// later copy. A lone node asks before it serves, since its disk may be an old copy.
+    pub async fn vouch(&self, partition: u32) -> Result<()> {
+        let survey = self.survey(partition).await?;
+        let own = Positions::from_iter(survey.deeds().map(|it| &it.value.positions));
+        if own.is_empty() {
+            return Ok(());
+        }
+        for member in self.catalogue().await?.members(&own) {
+            let Some(other) = self.list_if_pooled(member).await? else { continue };
+            let is_outdone = |deed: &Saved<Part>| {
+                let mut later = other.survey.parts.iter().filter(|it| it.tenure() > deed.tenure());
+                later.any(|it| it.value.positions.overlaps(&deed.value.positions))
+            };
+            if member != partition && survey.deeds().any(is_outdone) {
+                let why = format!("partition {member} has a later copy of some of its groups");
+                return Err(Fault::Unavailable(why));
+            }
+        }
+        Ok(())
+    }
+
     /// The positions that another store serves too. A lone node that is started on an old copy of its
     /// disk keeps its epoch, and may have a deed that it has since given up.
     pub(crate) async fn contested(&self, survey: &Survey) -> Result<Positions> {

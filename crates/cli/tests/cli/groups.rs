@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tempfile::{TempDir, tempdir};
 
-use crate::support::{Call, Cluster, Signal, eventually, shardroot};
+use crate::support::{Call, Cluster, Signal, eventually, program, shardroot};
 
 struct Pool {
     cluster: Cluster,
@@ -202,6 +202,34 @@ fn a_slow_move_outlives_its_command_and_can_be_cancelled_and_requests_need_no_ca
         let saved = shardroot(["put", "--addr", addr, "--group=g", "k", "w"]).run().success();
         assert_eq!(saved.last()["partition"], away);
     }
+}
+
+#[test]
+fn a_lone_node_on_an_old_disk_takes_no_commit_for_a_group_that_has_left() {
+    let pool = Pool::start(1);
+    pool.last("put --group=g k old");
+    let (home, old) = (pool.home_of("g"), pool.dir.path().join("old"));
+    let [source, target] = [home, 1 - home].map(|it| &pool.cluster.nodes[it]);
+    let dir = source["dir"].as_str().unwrap();
+    pool.cluster.signal(home, Signal::STOP);
+    program("cp").args(["-a", dir]).args([&old]).run().success();
+    pool.cluster.signal(home, Signal::CONT);
+    pool.last(&format!("cluster move --group=g --to={}", 1 - home));
+    pool.cluster.signal(home, Signal::KILL);
+    eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
+    std::fs::rename(old, dir).unwrap();
+
+    pool.cluster.signal(1 - home, Signal::STOP);
+    let _source = pool.cluster.restart(home);
+    let at = |node: &Value, words: &str| {
+        shardroot(words.split(' ')).args(["--group=g", "--addr", node["addr"].as_str().unwrap()])
+    };
+    let early = at(source, "put k lost --timeout=4s").run();
+    pool.cluster.signal(1 - home, Signal::CONT);
+    early.fails_with("no partition served");
+    assert_eq!(at(source, "put k new").run().success().last()["partition"], 1 - home);
+    assert_eq!(at(target, "get k").run().success().last()["value"], "new");
+    eventually("the old copy is left", || (pool.states() == ["left"]).then_some(()));
 }
 
 #[test]

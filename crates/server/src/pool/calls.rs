@@ -28,10 +28,11 @@ impl Service {
         if standing.role != pb::Role::Leader {
             return Err(self.redirect(Status::unavailable("this node does not lead")));
         }
-        let store = match ask {
-            Ask::Commit { .. } => self.serving(header)?,
-            _ => self.for_reads(header).await?,
-        };
+        if !matches!(ask, Ask::Commit { .. }) {
+            let barrier = self.replica.read_barrier().await;
+            barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
+        }
+        let store = self.serving(header)?;
         let (info, partition) = (store.info(), standing.partition);
         if !info.is_pooled() && partition != CATALOGUE {
             return Ok(Err(Fault::Plain(partition)));

@@ -1,6 +1,6 @@
 //! What a pooled partition's leader does by itself. A new leader goes on from what was saved.
 //!
-//! Each of the three waits for different partitions, so none may hold up another.
+//! Each task waits for different partitions, so none may hold up another.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -9,6 +9,7 @@ use shardroot_groups::records::State;
 use shardroot_groups::{Fault, Patience};
 use shardroot_wire::pb;
 use tokio::time::{sleep, timeout};
+use tonic::Status;
 
 use super::deeds::View;
 use crate::service::Service;
@@ -26,7 +27,33 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
     while service.replica.store().is_none_or(|store| !store.info().is_pooled()) {
         sleep(TICK).await;
     }
-    tokio::join!(carry_on(&service), thaw(&service), tidy(&service));
+    tokio::join!(vouch(&service), carry_on(&service), thaw(&service), tidy(&service));
+}
+
+impl Service {
+    /// Holds a request back while this is a lone node whose deeds may be from an old disk. To answer
+    /// `moved` would not do, since the same tenure may yet hold for the next commit.
+    pub(crate) async fn await_vouching(&self) -> Result<(), Status> {
+        let vouched = &self.pooling.vouched;
+        if vouched.initialized() || self.replica.standing().members.len() > 1 {
+            return Ok(());
+        }
+        let why = "this lone node has started, and has yet to hear that none of its groups has moved away";
+        timeout(5 * TICK, vouched.wait()).await.map(drop).map_err(|_| Status::unavailable(why))
+    }
+}
+
+async fn vouch(service: &Arc<Service>) {
+    loop {
+        let standing = service.standing();
+        if standing.role == pb::Role::Leader && standing.members.len() <= 1 {
+            let asked = service.pool().vouch(standing.partition).await;
+            if note("this lone node cannot serve its groups yet", asked).is_some() {
+                return service.pooling.vouched.set(()).unwrap_or(());
+            }
+        }
+        sleep(TICK).await;
+    }
 }
 
 async fn carry_on(service: &Arc<Service>) {

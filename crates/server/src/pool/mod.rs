@@ -19,7 +19,7 @@ use std::sync::OnceLock;
 use std::time::SystemTime;
 
 use shardroot_groups::Host;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 pub(crate) use deeds::{Deeds, check_plain};
 pub(crate) use keeper::keep;
@@ -35,4 +35,6 @@ pub(crate) struct Pooling {
     scheduled: OnceLock<Option<SystemTime>>,
     /// Told when this node has changed a copy's state.
     news: watch::Sender<()>,
+    /// Set once this node has no deed that its disk's age could have brought back.
+    vouched: SetOnce<()>,
 }

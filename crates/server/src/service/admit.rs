@@ -134,6 +134,7 @@ impl Service {
 
     async fn with_deeds(&self, store: Store) -> Result<Store, Status> {
         if store.info().is_pooled() {
+            Box::pin(self.await_vouching()).await?;
             Box::pin(self.deeds.refresh(&store, self.replica.standing().partition)).await?;
         }
         Ok(store)
