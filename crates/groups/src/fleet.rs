@@ -14,8 +14,8 @@ use shardroot_types::{
     ShardId,
 };
 
-use crate::keys::Copy;
-use crate::records::{self, HOLD, Saved, Site, Survey};
+use crate::keys::{self, Copy};
+use crate::records::{self, HOLD, PARTS, Saved, Site, Survey};
 use crate::{Ages, Positions};
 
 /// The catalogue's number among the partitions.
@@ -87,6 +87,16 @@ pub enum Ask {
     Room(Range<ShardId>),
     /// The last commit that is on every replica, in any scheduled backup, and this old.
     Secured(Duration),
+}
+
+impl Ask {
+    /// Whether it changes a part, and is no reconcile's verdict.
+    pub fn is_step(&self) -> bool {
+        let Self::Commit { ops, .. } = self else { return false };
+        let keys =
+            || ops.iter().filter_map(keys::of_op).filter(|it| it.0 == DEEDS_SHARD).map(|it| it.1);
+        keys().any(|key| key.starts_with(PARTS.as_bytes())) && keys().all(|key| key != HOLD)
+    }
 }
 
 /// What a commit does to the table of clients.

@@ -76,22 +76,28 @@ impl<F: Fleet> Pool<F> {
     }
 
     /// Fails unless each store that is listed for the deeds of `partition` has shown that it has no
-    /// later copy. A lone node asks before it serves, since its disk may be an old copy.
+    /// later copy. A lone node asks before it serves or takes a step, since its disk may be an old copy.
     pub async fn vouch(&self, partition: u32) -> Result<()> {
         let survey = self.survey(partition).await?;
-        let own = Positions::from_iter(survey.deeds().map(|it| &it.value.positions));
-        if own.is_empty() {
+        let mut claims = Vec::new();
+        for part in survey.parts.iter().filter(|it| !survey.is_stale(&it.value)) {
+            if survey.serves(&part.value)
+                || matches!(self.fate(&part.value).await?, Some(Fate::Thaws))
+            {
+                claims.push(part);
+            }
+        }
+        if claims.is_empty() {
             return Ok(());
         }
-        for member in self.catalogue().await?.members(&own) {
+        let own = claims.iter().map(|it| &it.value.positions).collect();
+        for member in
+            self.catalogue().await?.members(&own).into_iter().filter(|it| *it != partition)
+        {
             let Some(other) = self.list_if_pooled(member).await? else { continue };
-            let is_outdone = |deed: &Saved<Part>| {
-                let mut later = other.survey.parts.iter().filter(|it| it.tenure() > deed.tenure());
-                later.any(|it| it.value.positions.overlaps(&deed.value.positions))
-            };
-            if member != partition && survey.deeds().any(is_outdone) {
-                let why = format!("partition {member} has a later copy of some of its groups");
-                return Err(Fault::Unavailable(why));
+            if let Some(claim) = claims.iter().find(|it| other.survey.outdoes(it)) {
+                self.reconcile(claim.value.positions.clone(), false).await?;
+                return Err(Fault::Changed(format!("partition {member} had a later copy")));
             }
         }
         Ok(())

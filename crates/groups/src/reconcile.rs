@@ -171,7 +171,8 @@ fn decide<'a>(scope: &Positions, surveys: &'a [Survey]) -> (Vec<Win<'a>>, Positi
     let mut claims = Vec::new();
     for survey in surveys {
         let claim = |part: &'a Saved<Part>| {
-            Some((survey.serves(&part.value), part.tenure()?, survey.site.partition, part))
+            let serves = survey.serves(&part.value) && !surveys.iter().any(|it| it.outdoes(part));
+            Some((serves, part.tenure()?, survey.site.partition, part))
         };
         claims.extend(survey.parts.iter().filter_map(claim));
     }

@@ -25,7 +25,7 @@ use crate::{Fault, Positions, Seat};
 const FORMAT: u8 = 1;
 
 const SURVEYED: &str = "s/";
-const PARTS: &str = "s/part/";
+pub(crate) const PARTS: &str = "s/part/";
 pub(crate) const HOLD: &str = "s/hold";
 pub(crate) const CENSUS: &str = "s/census";
 pub(crate) const COPIES: &str = "s/copies";
@@ -261,6 +261,15 @@ impl Survey {
     /// The parts that take requests.
     pub fn deeds(&self) -> impl Iterator<Item = &Saved<Part>> {
         self.parts.iter().filter(|part| self.serves(&part.value))
+    }
+
+    /// Whether it has a later copy of any of `part`, from its present epoch. If `part` serves, its
+    /// store is then on an old copy of its disk.
+    pub(crate) fn outdoes(&self, part: &Saved<Part>) -> bool {
+        let later = self.parts.iter().filter(|it| it.tenure() > part.tenure());
+        later
+            .map(|it| &it.value)
+            .any(|it| !self.is_stale(it) && it.positions.overlaps(&part.value.positions))
     }
 
     /// The part that is moving here, and its move. A store takes one at a time.

@@ -28,6 +28,10 @@ impl Service {
         if standing.role != pb::Role::Leader {
             return Err(self.redirect(Status::unavailable("this node does not lead")));
         }
+        // A step would give an old disk's deed a new tenure.
+        if ask.is_step() && self.serving(header)?.info().is_pooled() {
+            self.await_vouching().await?;
+        }
         if !matches!(ask, Ask::Commit { .. }) {
             let barrier = self.replica.read_barrier().await;
             barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
