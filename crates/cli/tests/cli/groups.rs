@@ -35,6 +35,13 @@ impl Pool {
         self.call("apply").input(input).run().lines()
     }
 
+    /// Waits until the node has let go of its port.
+    fn kill(&self, index: usize) {
+        self.cluster.signal(index, Signal::KILL);
+        let process = format!("/proc/{}", self.cluster.nodes[index]["pid"]);
+        eventually("it ends", || (!Path::new(&process).exists()).then_some(()));
+    }
+
     fn home_of(&self, group: &str) -> usize {
         self.last(&format!("locate --group={group}"))["partition"].as_u64().unwrap() as usize
     }
@@ -215,7 +222,7 @@ fn a_lone_node_on_an_old_disk_takes_no_commit_for_a_group_that_has_left() {
     program("cp").args(["-a", dir]).args([&old]).run().success();
     pool.cluster.signal(home, Signal::CONT);
     pool.last(&format!("cluster move --group=g --to={}", 1 - home));
-    pool.cluster.signal(home, Signal::KILL);
+    pool.kill(home);
     eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
     std::fs::rename(old, dir).unwrap();
 
@@ -258,7 +265,7 @@ fn a_restored_partition_serves_only_what_a_reconcile_gives_it() {
         let node = format!("r0={}", pool.cluster.nodes[1]["addr"].as_str().unwrap());
         pool.last(&format!("cluster add-partition --recreate=1 --accept-data-loss {node}{flags}"));
     };
-    pool.cluster.signal(1, Signal::KILL);
+    pool.kill(1);
     eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
     shardroot(["restore", "--from"]).args([&backups]).dir(dir).run().success();
     let mut node = pool.cluster.restart(1);

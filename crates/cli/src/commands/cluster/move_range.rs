@@ -2,9 +2,9 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
 use shardroot_groups::{Position, Positions};
@@ -103,6 +103,7 @@ async fn follow(args: &Args, positions: String) -> Result<Line> {
     let MoveState { id, from, shards, .. } = state;
     let (bar, mut polls) = (progress::items("moving", 2 * u64::from(shards)), 0);
     let line = |from, end| Ok(Line { positions: positions.clone(), from, to, end });
+    let mut progressed = Instant::now();
     loop {
         let (doing, done) = match state.stage() {
             MoveStage::None if args.cancel => {
@@ -128,6 +129,15 @@ async fn follow(args: &Args, positions: String) -> Result<Line> {
         bar.set_position(done.into());
         bar.set_message(format!("{} {doing}", HumanBytes(state.bytes)));
         tokio::time::sleep(POLL).await;
-        state = ask(Some(id)).await?;
+        let last = std::mem::replace(&mut state, ask(Some(id)).await?);
+        // The check tells only of whole shards, which may be large.
+        if state != last || state.stage() == MoveStage::Checking {
+            progressed = Instant::now();
+        }
+        ensure!(
+            progressed.elapsed() < args.patience.timeout.0,
+            "the move has made no progress, and goes on when it can: see `cluster status`, then run \
+             this again, or add --cancel"
+        );
     }
 }
