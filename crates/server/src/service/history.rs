@@ -102,8 +102,12 @@ impl Service {
         header: &pb::Header,
         wall_micros: u64,
     ) -> Result<Seq, Status> {
-        let (view, _) = self.view(header).await?;
-        self.read_history(move || view.observer.seq_at(wall_micros)).await
+        let store = self.for_reads(header).await?;
+        // Not the shared one. Only the latest manifest can date the last commit that a purge took.
+        let open = move || Observer::of_saved(&store, ObserverOptions { memory: MEMORY });
+        let seq = self.read_history(move || open()?.seq_at(wall_micros)).await?;
+        // The epoch may have ended meanwhile.
+        self.serving(header).map(|_| seq)
     }
 
     /// Runs an observer's `work` in its turn, and tells the store of any damage that it meets.

@@ -36,11 +36,14 @@ type Arrival = (Sieve, oneshot::Sender<(Arc<Seat>, Seq)>);
 
 struct Fan {
     feed: Feed,
-    seats: Seats,
+    /// Never locked during a read, which may hang.
+    seats: Arc<Mutex<Seats>>,
     dealt: Arc<AtomicU64>,
 }
 
-/// Dropping this dismisses them all.
+/// Dismisses all when it is dropped, though a read that hangs still has the fan.
+struct Closing(Arc<Mutex<Seats>>);
+
 #[derive(Default)]
 struct Seats {
     all: Vec<Weak<Seat>>,
@@ -78,12 +81,13 @@ impl Service {
     ) -> Result<(), Status> {
         let observer = view.observer.clone();
         let feed = self.read_history(move || observer.feed(from, &[])).await?;
-        let mut fan = Fan { feed, seats: Seats::default(), dealt: Arc::new(from.seq.into()) };
+        let closing = Closing(Arc::default());
+        let mut fan = Fan { feed, seats: closing.0.clone(), dealt: Arc::new(from.seq.into()) };
         let (mut pause, mut beat, mut next_beat) = (POLL.0, 0, Instant::now() + HEARTBEAT);
         loop {
             while let Ok((sieve, reply)) = arrivals.try_recv() {
                 let seat = Arc::new(Seat::new(sieve, fan.dealt.clone()));
-                fan.seats.add(&seat);
+                fan.seats.lock().add(&seat);
                 reply.send((seat, fan.feed.cursor().seq)).ok();
             }
             let (memory, head) = self.vouch_for(view, &pb::Header::default()).await?;
@@ -94,7 +98,7 @@ impl Service {
             }
             if Instant::now() >= next_beat {
                 (beat, next_beat) = (beat + 1, Instant::now() + HEARTBEAT);
-                if fan.seats.beat(beat) == 0 {
+                if fan.seats.lock().beat(beat) == 0 {
                     return Ok(());
                 }
             }
@@ -109,18 +113,20 @@ impl Service {
 impl Fan {
     fn step(&mut self, memory: &Memory) -> shardroot_store::Result<()> {
         let (mut found, mut woken) = (Vec::new(), Vec::new());
-        for change in self.feed.advance(CHUNK_BYTES / 2)? {
-            change.ops.iter().for_each(|op| self.seats.index.find(op, &mut found));
+        let changes = self.feed.advance(CHUNK_BYTES / 2)?;
+        let Seats { all, index } = &*self.seats.lock();
+        for change in changes {
+            change.ops.iter().for_each(|op| index.find(op, &mut found));
             found.sort_unstable();
             found.dedup();
-            let seats = found.iter().flat_map(|&at| self.seats.all[at].upgrade());
+            let seats = found.iter().flat_map(|&at| all[at].upgrade());
             seats.for_each(|seat| seat.deal(&change, memory));
             woken.append(&mut found);
         }
         self.dealt.store(self.feed.cursor().seq, Ordering::Release);
         woken.sort_unstable();
         woken.dedup();
-        woken.iter().flat_map(|&at| self.seats.all[at].upgrade()).for_each(|seat| seat.wake());
+        woken.iter().flat_map(|&at| all[at].upgrade()).for_each(|seat| seat.wake());
         Ok(())
     }
 }
@@ -147,8 +153,8 @@ impl Seats {
     }
 }
 
-impl Drop for Seats {
+impl Drop for Closing {
     fn drop(&mut self) {
-        self.all.iter().flat_map(Weak::upgrade).for_each(|seat| seat.dismiss());
+        self.0.lock().all.iter().flat_map(Weak::upgrade).for_each(|seat| seat.dismiss());
     }
 }
