@@ -1,9 +1,9 @@
 # 582. A sound store that cannot show its descent must take its own place over
 
-Status: fixed
+Status: open
 Found by: a tester
 
-**How it shows.** History no longer reaches the last backup, as after a purge, and that backup is of an earlier release or over 1,024 lines ago. Later backups go to `fork-N`.
+**How it shows.** History no longer reaches the last backup, as after a purge, and that backup is of an earlier release or over 65,536 lines ago. Later backups go to `fork-N`.
 Prunes, `cluster restore` and a `restore` with no `--backup` refuse until a `--take-over`. Nothing is lost.
 
 **Cause.** Nothing is left that tells this store from one that was rolled back.
@@ -14,9 +14,9 @@ Prunes, `cluster restore` and a `restore` with no `--backup` refuse until a `--t
 | Refuse the backup, and leave no note | New commits would be in no backup, and a restore would give the old root, or a clone's, with no word |
 | Have a purge wait for a schedule's backup | Not built. A store does not know the places of backups by hand |
 
-**Fix.** A store remembers 65,536 lines, and only one that has had that many pays the megabyte. A backup of an earlier release is judged as that release judged it, by the signs of a parting, with a warning.
+**Partly fixed.** A store remembers 65,536 lines, from 1,024, and only one that has had that many pays the megabyte.
 
-**Cost.** So [405](405-rollback-passes-once-dates-are-thinned.md) can happen once more in each place, across the upgrade, as it could before it. Nothing on either disk tells the two cases apart. No bounded record can for lines either, so the limit stays.
+**Tried and taken back.** Judging a backup of an earlier release as that release did, with a warning, let [405](405-rollback-passes-once-dates-are-thinned.md) happen once more in each place. A refusal loses nothing.
 
-**Test.** `a_sound_store_goes_on_in_its_place_after_a_purge_and_a_thousand_restarts`, which was expected to fail, and `wrong/unknown-descent-is-called-a-fork`.
+**Test.** `a_sound_store_goes_on_in_its_place_whatever_it_has_forgotten` is expected to fail. Also `a_sound_store_goes_on_in_its_place_after_a_purge_and_a_thousand_restarts` and `wrong/unknown-descent-is-called-a-fork`.
 `a_store_that_cannot_show_its_descent_is_not_said_to_have_parted` now takes the first line out of the manifest, in place of 1,025 opens.

@@ -261,19 +261,15 @@ pub fn continued(
         match lineage(place, (last, image), snapshot, to_owner.is_none())? {
             Lineage::Follows => None,
             Lineage::Parted => Some(format!("has other commits up to seq {seq} than this store")),
-            // Such a release left no lines, and went by the signs of a parting, of which there are none.
-            Lineage::Unknown if last.writer_line == 0 => {
-                tracing::warn!(
-                    "an earlier release made seq {seq}, and history no longer reaches it, so a short \
-                     rollback of this directory since then may have gone unseen"
-                );
-                None
-            }
             Lineage::Unknown => {
                 is_proven = false;
+                let age = match last.writer_line {
+                    0 => "an earlier release made that commit",
+                    _ => "it has had over 65,000 restarts or elections since",
+                };
                 Some(format!(
                     "ends at seq {seq}, which this store cannot show to be its own: its history no \
-                     longer reaches that far, and it has had over 65,000 restarts or elections since"
+                     longer reaches that far, and {age}"
                 ))
             }
         }

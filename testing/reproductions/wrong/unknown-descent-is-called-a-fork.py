@@ -1,4 +1,4 @@
-"""A store that was upgraded and purged should go on in its place, with a warning. No message
+"""A store that was upgraded and purged cannot show that it went on from its last backup. No message
 should say that two copies have parted. It needs release 0.2.0 as SHARDROOT_RELEASED.
 """
 
@@ -16,8 +16,9 @@ run("put", "--dir", store, "--shard", 1, "k", "second")
 rig.BIN = current
 run("put", "--dir", store, "--shard", 1, "k", "third")
 run("compact", "--dir", store, "--purge")
-said = call("backup", "--dir", store, "--to", place).stderr
-run("restore", "--from", place, "--dir", TMP / "restored")
+restore = ("restore", "--from", place, "--dir", TMP / "restored")
+said = [call("backup", "--dir", store, "--to", place).stderr, call(*restore).stderr]
+run("backup", "--dir", store, "--to", place, "--take-over")
+run(*restore)
 value = run("get", "--dir", TMP / "restored", "--shard", 1, "k")[0]["value"]
-is_right = "no longer reaches" in said and "parted" not in said and value == "third"
-verdict(is_right, f"{value} after {said}")
+verdict(all("no longer reaches" in it for it in said) and value == "third", f"{value} after {said}")

@@ -200,3 +200,14 @@ fn a_sound_store_goes_on_in_its_place_after_a_purge_and_a_thousand_restarts() {
     back_up(&subject.path("store"), &place, false).unwrap_err();
     assert_eq!(restored(&place, None).unwrap(), head(&subject.path("store")));
 }
+
+/// A backup of an earlier release has no line either.
+#[test]
+#[should_panic(expected = "it is not known whether")]
+fn a_sound_store_goes_on_in_its_place_whatever_it_has_forgotten() {
+    let (subject, place) = reopened(1);
+    forget_a_line(&subject.path("store"));
+    // It reports a gap at best.
+    back_up(&subject.path("store"), &place, false).unwrap_err();
+    assert_eq!(restored(&place, None).unwrap(), head(&subject.path("store")));
+}
