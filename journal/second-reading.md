@@ -61,3 +61,8 @@ The large benchmark still fails at any wrong answer. Its templates now flush at 
 | `SHARDROOT_NO_HELPER`, `deploy/package --guided` | Has the gain, the reason, the occasion and the entry |
 | `--groups` of `cluster up`, `init` and `add-partition` | Says what it does, but not why it is off, and names no entry. That is [moves](moves.md) |
 | `--tls-crl` | It names a file, so it can have no default |
+
+## Repaired since
+
+The five scripts now forbid io_uring. A backup that cannot be proven to follow an earlier release's is refused again, so bug 582 is open. The changelog has the steps
+for the scrub, `env::Pool`, overload and a full link, and `--groups` has its comment.

@@ -10,9 +10,23 @@ import subprocess
 import sys
 import time
 
-from rig import TMP, Cluster, call, cleanup, fill, kill, need, parse, run, verdict, within
+from rig import (
+    TMP,
+    Cluster,
+    call,
+    cleanup,
+    fill,
+    forbid_io_uring,
+    kill,
+    need,
+    parse,
+    run,
+    verdict,
+    within,
+)
 
 log = (TMP / "log").open("ab")
+forbid_io_uring()
 cluster = Cluster(stderr=log.fileno()).form()
 fill(cluster.addr, list(range(100)), 8)
 run("compact", "--addr", cluster.addr)

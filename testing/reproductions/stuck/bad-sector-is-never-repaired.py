@@ -15,6 +15,7 @@ from rig import (
     call,
     cleanup,
     fill,
+    forbid_io_uring,
     kill,
     need,
     run,
@@ -24,6 +25,7 @@ from rig import (
     within,
 )
 
+forbid_io_uring()
 cluster = Cluster("--memory", "16MiB").form()
 settle_doubts(cluster.addr)
 fill(cluster.addr, list(range(400)), 8)

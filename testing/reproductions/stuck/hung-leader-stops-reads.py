@@ -8,8 +8,9 @@ strace.
 import subprocess
 import time
 
-from rig import Cluster, call, cleanup, fill, kill, need, run, verdict, within
+from rig import Cluster, call, cleanup, fill, forbid_io_uring, kill, need, run, verdict, within
 
+forbid_io_uring()
 cluster = Cluster("--memory", "16MiB").form()
 fill(cluster.addr, list(range(400)), 8)
 run("compact", "--addr", cluster.addr)
@@ -41,6 +42,7 @@ need(
     tables and tracer.poll() is None and cluster.leader() == node, "the leader could not be traced"
 )
 get = call("get", "--addr", cluster.addr, "--timeout", "30s", "--shard", 1, "k0000009")
+need(get.returncode or cluster.leader() != node, "the read did not hang")
 verdict(
     get.returncode == 0,
     f"a read with the default timeout gives {get.stderr.strip() or 'its value'}; "

@@ -11,9 +11,23 @@ import threading
 import time
 from pathlib import Path
 
-from rig import Cluster, call, cleanup, fill, kill, lines, need, put, run, verdict, within
+from rig import (
+    Cluster,
+    call,
+    cleanup,
+    fill,
+    forbid_io_uring,
+    kill,
+    lines,
+    need,
+    put,
+    run,
+    verdict,
+    within,
+)
 
 KEYS = 3000
+forbid_io_uring()
 cluster = Cluster("--memory", "64MiB").form()
 fill(cluster.addr, list(range(KEYS)), 8)
 for addr in cluster.addrs:

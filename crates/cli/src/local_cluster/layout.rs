@@ -46,6 +46,8 @@ pub struct Shape {
     #[arg(long)]
     catalogue: bool,
     /// Make the partitions a pool that holds groups, with a catalogue
+    // The cluster then places and moves tenants' data. Off, because a pool refuses requests by shard,
+    // for life. Turn it on for an application that names groups: journal/moves.md.
     #[arg(long)]
     groups: bool,
 }

@@ -27,6 +27,7 @@ pub struct Args {
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(..i64::from(map::CATALOGUE)))]
     recreate: Option<u32>,
     /// Make it part of the pool that holds groups. Unless it is the first, it starts with none
+    // See `cluster up --groups` for why it is off, and journal/moves.md.
     #[arg(long)]
     groups: bool,
     #[command(flatten)]
