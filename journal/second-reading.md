@@ -1,14 +1,16 @@
 # A second reading of the changed tests
 
 An author cannot judge whether a changed test is as strict as it was. So a model that wrote none of the code compared every test, simulator, planted bug and
-script of `fced6d4f` with its form in `f480ac86`, and the manual's promises of `b93dcec1` likewise. [closing-losses](closing-losses.md) has the reading before.
+script of `fced6d4f` with its form in `bcfa1a80`, and the manual's promises of `b93dcec1` likewise. [closing-losses](closing-losses.md) has the reading before.
 It built nothing, and ran only the five scripts of the first row. It planted no bug, and did not review new tests.
 
 ## Tests that got weaker
 
+Only the first row is repaired.
+
 | Test | What is weaker | Repair |
 |---|---|---|
-| `stuck/hung-leader-stops-reads`, which CI runs, and `stuck/leader-with-hung-reads-keeps-leading` | **Unchanged, they passed emptily.** strace cannot hold a read in io_uring. In the first, the get took 5.2 s and the leader moved on `b93dcec1`; on `6d33d17a` it took 9 ms, with no traced call. `bad-sector-is-never-repaired`, `passing-read-error-ends-all-history` and `read-errors-in-turn-end-all-history` inject errors into gets in the same way | Forbid io_uring in these scripts, and require that the leader moved. Tried on `0e4d9678`: the leader gives way in both, and all five hold |
+| `stuck/hung-leader-stops-reads`, which CI runs, and `stuck/leader-with-hung-reads-keeps-leading` | **Unchanged, they passed emptily.** strace cannot hold a read in io_uring. In the first, the get took 5.2 s and the leader moved on `b93dcec1`; on `6d33d17a` it took 9 ms, with no traced call. `bad-sector-is-never-repaired`, `passing-read-error-ends-all-history` and `read-errors-in-turn-end-all-history` inject errors into gets in the same way | Done in `bcfa1a80`: all five forbid io_uring, and the first requires that the leader moved. The reader wrote that patch, and tried it on `0e4d9678`: the leader gives way in both, and all five hold |
 | The same, after that repair | No script hangs or fails a read inside io_uring | Put the tables on a device that can be suspended |
 | `maintenance/forms.rs` | Bytes merged for each flushed had to be under 1.1, and now under 1.3 | Find the cause, or state it in [directory](directory.md) |
 | `maintenance/windows.rs` | One merge a byte was required at 800 flushes, and now at 400, since windows doubled. Nothing between 400 and 1,500 is tried | Add 800 with a limit of 2.1 |
@@ -39,15 +41,14 @@ The large benchmark still fails at any wrong answer. Its templates now flush at 
 
 ## Promises that got weaker
 
-`docs/guarantees.md` is unchanged.
+`docs/guarantees.md` is unchanged. The fix of 582 let a short rollback across an upgrade go unseen, so `307afa5f` took that part back, and the bug is open again.
 
 | Promise | Now | In the changelog |
 |---|---|---|
-| A rollback forks its place | A short one can go unseen if 0.3.0 made the last backup, and history no longer reaches it | Its upgrade step was removed |
-| A single `Commit` is `overloaded` after 100 ms | At once, or within 1.1 s | With a step, but it says only "sooner" |
-| The scrub reads 16 MiB/s | More, if a pass needs it. In Rust, `Scrub::rate` is an `Option` | No step |
-| `env::Pool`'s variants | It has `Sync` too | No |
-| A slow follower costs the leader only a window of messages | While it catches up on a full link, the others are sent half as much for 10 s in 12 | The gain only |
+| A single `Commit` is `overloaded` after 100 ms | At once, or within 1.1 s | Yes, with a step |
+| The scrub reads 16 MiB/s | More, if a pass needs it. In Rust, `Scrub::rate` is an `Option` | Yes, with a step |
+| `env::Pool`'s variants | It has `Sync` too | Yes |
+| A slow follower costs the leader only a window of messages | While it catches up on a full link, the others are sent half as much for 10 s in 12 | Yes, with a step |
 | A leader hands over when a sync is 500 ms late | 2 s, while its syncs are quick | The gain only |
 | A byte is merged once, up to 1,000 flushes | Up to 500, and flushes are smaller. The sizing has 5 writes a byte, from 4 | No |
 | Retention takes a tenth of a thread | Half, while it is behind | No |
