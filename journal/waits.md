@@ -73,6 +73,17 @@ Quiet, from one profile each, on the leader:
   and all four cores are full. `rush` had a usual p99 of 68 ms, and `uneven` 7.4.
 - **A wide commit** did not show in the tail: `fanout`'s usual p99 was 7.8.
 
+## Where it ended
+
+[The manual](../docs/performance.md) has three runs of 60 s of `2dbc93a8`, with every other change of that time. `b93dcec1` ran in turn with it, but for 30 s, which leaves out most flushes and reads of tables.
+So these flatter it, and the last row cannot be compared at all:
+
+| `b93dcec1`, 30 s | Median | p99 | CPU |
+|---|---|---|---|
+| Standard, 1 core | 9.3, 7.0, 7.0 | 37, 20, 18 | 29 to 33, 25 to 28 |
+| 2 cores | 7.9, 6.8, 6.5 | 15.3, 12.7, 12.0 | 47 to 54 |
+| 4 cores, 60,000/s | 15.3, 8.8, 9.9 | 99, 21, 26 | 44 to 53 |
+
 ## Cold keys
 
 A commit that had to read from disk was parked, and a thread was woken for it alone. That thread threw its answer away, and the serial stage looked the key up again. Before parking,
