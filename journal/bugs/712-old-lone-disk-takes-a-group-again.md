@@ -8,6 +8,7 @@ move. It ends that move again from the seal that lingers at A, and serves the ol
 
 **Cause.** `Pool::vouch` checks deeds and seals that are about to thaw. An incoming part is no claim, so its take waits for nobody.
 
-**To try.** Count an incoming part as a claim, which any copy with a tenure above its move's outdoes.
+**Fix.** An incoming part is a claim, which any copy with a tenure above its move's outdoes. A move from such a node is cancelled too, since its mover may have
+read commits that the old disk lacks, and would then skip the new ones with the same `seq`s. That case came from reading.
 
-Expected to fail: lose/an-old-lone-disk-takes-a-group-a-second-time
+**Test.** `lose/an-old-lone-disk-takes-a-group-a-second-time`, `a_lone_source_that_starts_cancels_its_move`

@@ -90,9 +90,12 @@ pub enum Ask {
 }
 
 impl Ask {
-    /// Whether it changes a part, and is no reconcile's verdict.
+    /// Whether it sizes up a move's source, or changes a part and is no reconcile's verdict.
     pub fn is_step(&self) -> bool {
-        let Self::Commit { ops, .. } = self else { return false };
+        let ops = match self {
+            Self::Commit { ops, .. } => ops,
+            other => return matches!(other, Self::Room(shards) if !shards.is_empty()),
+        };
         let keys =
             || ops.iter().filter_map(keys::of_op).filter(|it| it.0 == DEEDS_SHARD).map(|it| it.1);
         keys().any(|key| key.starts_with(PARTS.as_bytes())) && keys().all(|key| key != HOLD)

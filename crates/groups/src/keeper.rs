@@ -75,13 +75,14 @@ impl<F: Fleet> Pool<F> {
         tidied
     }
 
-    /// Fails unless each store that is listed for the deeds of `partition` has shown that it has no
-    /// later copy. A lone node asks before it serves or takes a step, since its disk may be an old copy.
+    /// Fails unless each store that is listed for what `partition` serves, or may come to serve, has
+    /// shown that it has no later copy. A lone node asks before it serves or takes a step, since its disk
+    /// may be an old copy. A move from it is cancelled, since that may have read commits which it now lacks.
     pub async fn vouch(&self, partition: u32) -> Result<()> {
         let survey = self.survey(partition).await?;
         let mut claims = Vec::new();
         for part in survey.parts.iter().filter(|it| !survey.is_stale(&it.value)) {
-            if survey.serves(&part.value)
+            if matches!(part.value.state, State::Owned | State::Incoming(_))
                 || matches!(self.fate(&part.value).await?, Some(Fate::Thaws))
             {
                 claims.push(part);
@@ -95,7 +96,11 @@ impl<F: Fleet> Pool<F> {
             self.catalogue().await?.members(&own).into_iter().filter(|it| *it != partition)
         {
             let Some(other) = self.list_if_pooled(member).await? else { continue };
-            if let Some(claim) = claims.iter().find(|it| other.survey.outdoes(it)) {
+            let moving =
+                other.survey.incoming().map(|it| it.1.positions.clone()).unwrap_or_default();
+            let is_rivalled =
+                |it: &Saved<Part>| other.survey.outdoes(it) || moving.overlaps(&it.value.positions);
+            if let Some(claim) = claims.iter().find(|it| is_rivalled(it)) {
                 self.reconcile(claim.value.positions.clone(), false).await?;
                 return Err(Fault::Changed(format!("partition {member} had a later copy")));
             }

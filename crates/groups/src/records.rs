@@ -264,9 +264,13 @@ impl Survey {
     }
 
     /// Whether it has a later copy of any of `part`, from its present epoch. If `part` serves, its
-    /// store is then on an old copy of its disk.
+    /// store is then on an old copy of its disk. One that is incoming is as late as its source.
     pub(crate) fn outdoes(&self, part: &Saved<Part>) -> bool {
-        let later = self.parts.iter().filter(|it| it.tenure() > part.tenure());
+        let tenure = match &part.value.state {
+            State::Incoming(booked) => Some(booked.tenure),
+            _ => part.tenure(),
+        };
+        let later = self.parts.iter().filter(|it| it.tenure() > tenure);
         later
             .map(|it| &it.value)
             .any(|it| !self.is_stale(it) && it.positions.overlaps(&part.value.positions))

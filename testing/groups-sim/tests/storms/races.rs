@@ -84,3 +84,19 @@ fn a_range_leaves_a_full_disk_and_none_goes_to_one() {
     storm.finish(async |pool| pool.tidy(0, &mut Default::default()).await.unwrap());
     assert!(storm.is_calm());
 }
+
+#[test]
+fn a_lone_source_that_starts_cancels_its_move() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    storm.finish(async move |pool| {
+        pool.start(&positions, 1, Default::default()).await.unwrap();
+        pool.vouch(1).await.unwrap();
+        assert!(pool.survey(1).await.unwrap().incoming().is_some());
+
+        assert!(matches!(pool.vouch(0).await, Err(Fault::Changed(_))));
+        assert!(pool.survey(1).await.unwrap().incoming().is_none());
+        pool.vouch(0).await.unwrap();
+    });
+    assert!(storm.is_calm());
+}
