@@ -87,7 +87,7 @@ The first row's last phase merged 1.6 GB after 0.3 were flushed. The likely caus
 | 8; 1/24 | 23 | 3.9 | 77 | 2.1 | 5.2 |
 | 20; 1/24 (chosen) | 24 | 2.9, and 2.8 to 3.2 in later runs | 69 | 1.8 | 5.1 |
 
-A microsecond a commit and 0.7 more bytes written buy 25 µs and 0.7 reads a scan, and halve the directories. A store that is never scanned loses by it. Two reads a scan would need the newest window to be merged again and again, which was not built.
+A microsecond a commit and 0.7 more bytes written buy 25 µs and 0.7 reads a scan, and halve the directories. A store that is never scanned loses by it. A growing shard also outgrows its first windows sooner, and merges them again. Two reads a scan would need the newest window to be merged again and again, which was not built.
 
 ## zstd, and the size of blocks
 

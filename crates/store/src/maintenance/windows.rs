@@ -146,7 +146,8 @@ mod tests {
 
     #[test]
     fn a_byte_is_merged_once_or_in_a_very_large_shard_twice() {
-        for (kept, most) in [(10, 1.3), (100, 1.1), (400, 1.1), (1500, 2.1), (7000, 2.1)] {
+        let limits = [(10, 1.3), (100, 1.1), (400, 1.1), (800, 2.1), (1500, 2.1), (7000, 2.1)];
+        for (kept, most) in limits {
             let (merged, deepest) = steady(kept);
             assert!(merged < most && deepest < 70, "{kept}: {merged} {deepest}");
         }

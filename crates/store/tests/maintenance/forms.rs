@@ -84,17 +84,19 @@ fn each_spelling_gets_windows_in_which_a_read_needs_few_blocks() {
         (0..1000).for_each(|_| node.chat_in(spelling));
         let before = node.store.storage_stats();
         // The means over a cycle of merges.
-        let (mut gets, mut scans) = (0.0, 0.0);
-        for _ in 0..10 {
+        let (mut gets, mut scans, mut merged) = (0.0, 0.0, [0.0; 10]);
+        for merged in &mut merged {
             (0..60).for_each(|_| node.chat_in(spelling));
             node.blocks_for(get);
             gets += node.blocks_for(get) / 10.0;
             scans += node.blocks_for(|id| Read::Scan(latest(id))) / 10.0;
+            let after = node.store.storage_stats();
+            *merged = (after.merged_bytes - before.merged_bytes) as f64
+                / (after.flushed_bytes - before.flushed_bytes) as f64;
         }
-        let after = node.store.storage_stats();
-        let merged = (after.merged_bytes - before.merged_bytes) as f64
-            / (after.flushed_bytes - before.flushed_bytes) as f64;
-        assert!(merged < 1.3 && gets < 1.5 && scans < 2.0, "{at}: {merged}, {gets}, {scans}");
+        assert!(gets < 1.5 && scans < 2.0, "{at}: {gets}, {scans}");
+        // In the last step the shard outgrows its first three windows, which are merged again.
+        assert!(merged[8] < 1.1 && merged[9] < 1.3, "{at}: {merged:?}");
     }
 }
 
