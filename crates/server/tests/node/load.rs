@@ -16,6 +16,7 @@ use shardroot_store::{Answer, Page, Read, Scan, Use, limits};
 use shardroot_wire::pb::store_client::StoreClient;
 use shardroot_wire::{pb, trailers};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tonic::{Status, body::Body};
 use tower::ServiceExt;
 
@@ -321,6 +322,45 @@ async fn a_stalled_store_pushes_back_and_then_catches_up() {
     let batches: Vec<_> = replies.map(Result::unwrap).collect().await;
     assert_eq!(batches.iter().flat_map(|batch| &batch.unsaved).next(), None);
     assert_eq!(rig.store.head().seq, 121);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_callers_fill_a_stalled_store_no_further_than_its_room_and_lose_nothing() {
+    const CALLERS: usize = 12;
+    /// A stream's window, the node's next message, and what the caller has encoded ahead.
+    const MIB_ON_THE_WAY: usize = 10;
+    let rig = Rig::start().await;
+    let (release, stalled) = std::sync::mpsc::channel::<()>();
+    rig.store.submit(Commit::new().put(0, "k", "v"), move |_| _ = stalled.recv());
+    let (memory, enough) = (rig.store.memory(), CancellationToken::new());
+    let (held, room) = (|| memory.held(Use::Commits), memory.limit(Use::Commits));
+
+    let [commits, offered] = [(); 2].map(|()| Arc::new(AtomicUsize::new(0)));
+    let call = async |mib: usize| {
+        let commit = Commit::new().put(2, "k", vec![0; mib << 20]);
+        let batch = pb::CommitBatch { commits: vec![commit.into()], ..Default::default() };
+        let (commits, offered) = (commits.clone(), offered.clone());
+        let count = move |_: &_| _ = (commits.fetch_add(1, SeqCst), offered.fetch_add(mib, SeqCst));
+        let batches = stream::repeat(batch).take_until(enough.clone().cancelled_owned());
+        rig.rpc().commit_stream(batches.inspect(count)).await.unwrap().into_inner()
+    };
+    // Alone, since large commits go one at a time beside a lighter caller.
+    let mut replies = vec![call(2).await];
+    eventually("large commits have their half", async || held() + (3 << 20) > room / 2).await;
+    replies.extend(join_all((1..CALLERS).map(|caller| call(1 + caller % 2))).await);
+    let all_wait = async || offered.load(SeqCst) >= (held() >> 20) as usize + 3 * CALLERS;
+    eventually("the callers are held back", all_wait).await;
+    sleep(Duration::from_millis(300)).await;
+    assert!(held() <= room, "the store holds {} bytes of {room}", held());
+    let most = (held() >> 20) as usize + CALLERS * MIB_ON_THE_WAY;
+    assert!(offered.load(SeqCst) <= most, "the node took {offered:?} MiB, not {most}");
+    rig.client().get(0, "k").await.unwrap();
+
+    enough.cancel();
+    drop(release);
+    let batches: Vec<_> = stream::select_all(replies).map(Result::unwrap).collect().await;
+    assert_eq!(batches.iter().flat_map(|batch| &batch.unsaved).next(), None);
+    assert_eq!(rig.store.head().seq, 1 + commits.load(SeqCst) as u64);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
