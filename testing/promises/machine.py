@@ -27,6 +27,10 @@ NO_LOG_FLUSH = 2
 IMAGE_SIZES = {"ext4": "512M", "large ext4": "10G"}  # Both are sparse.
 
 
+def usage(pid: int, file: str, field: str) -> int:
+    return int(Path(f"/proc/{pid}/{file}").read_text().partition(f"\n{field}:")[2].split()[0])
+
+
 class Stuck(Exception):
     """Something that had to happen did not."""
 
@@ -227,8 +231,17 @@ class Node:
     def usage(self, file: str, field: str) -> int:
         """A number that the kernel keeps about the process."""
         assert self.process
-        text = Path(f"/proc/{self.process.pid}/{file}").read_text()
-        return int(text.partition(f"\n{field}:")[2].split()[0])
+        return usage(self.process.pid, file, field)
+
+    def peak_memory(self) -> int:
+        """In bytes, with what its helpers have now apart from the page cache."""
+        assert self.process
+        kib = self.usage("status", "VmHWM")
+        for children in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+            with suppress(OSError, IndexError):  # it has ended
+                for helper in map(int, children.read_text().split()):
+                    kib += usage(helper, "status", "RssAnon") + usage(helper, "status", "VmPTE")
+        return kib * 1024
 
     def bytes_in(self, *folders: str) -> int:
         """The disk space that some of the store's folders take."""

@@ -303,7 +303,7 @@ def budgets(scenario: Scenario) -> None:
     result = rig.attempt("bench", *rig.target(), *load)[1][-1]
     counts = {field: result[field] for field in ("commits", "wrong", "errors")}
     rig.fact("Budgets: right answers with 256 descriptors", **counts)
-    peak = node.usage("status", "VmHWM") * 1024
+    peak = node.peak_memory()
     rig.fact("Budgets: memory", peak=peak, budget=56 * MIB, stored=node.bytes_in(*DATA))
 
 

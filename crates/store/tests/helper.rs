@@ -146,13 +146,18 @@ fn nothing_is_saved_into_a_mapped_log_that_has_lost_any_of_its_entries() {
 
 #[test]
 fn a_cut_that_takes_only_padding_loses_nothing() {
-    let (mut busy, _) = Busy::new();
-    let (log, len) = busy.log_with_room();
-    cut(&log, len);
-    busy.commit().unwrap();
-    // The part lies past the file's end, so this must fail and leave its copy. It may succeed if the
-    // log was trimmed or flushed first, as on a disk that is low.
-    _ = busy.store.checkpoint();
+    // A try does not count if the helper had idled out, or a low disk had a log flushed.
+    let (busy, checkpoint) = eventually(|| {
+        let (mut busy, _) = Busy::new();
+        let (log, len) = busy.log_with_room();
+        cut(&log, len);
+        busy.commit().unwrap();
+        let is_past_the_end = fs::metadata(&log).is_ok_and(|log| log.len() == len);
+        let checkpoint = busy.store.checkpoint();
+        (is_past_the_end && busy.store.storage_stats().flushes == 0).then_some((busy, checkpoint))
+    });
+    let why = checkpoint.unwrap_err().to_string();
+    assert!(why.contains("was shortened"), "{why}");
     busy.store.abandon();
     let store = Store::open(busy.dir.path(), Options::default()).unwrap();
     assert!(store.get(0, (busy.commits - 1).to_string()).unwrap().is_some());

@@ -6,10 +6,9 @@ Each of these names one binary key of the largest size. It needs the Python clie
 
 import asyncio
 from contextlib import suppress
-from pathlib import Path
 
 import shardroot
-from rig import TMP, serve, verdict, within
+from rig import TMP, memory_mib, serve, verdict, within
 
 node, addr = serve(TMP / "store", "--shards", 8, "--memory", "64MiB")
 
@@ -30,7 +29,7 @@ asyncio.run(main())
 
 
 def resident():
-    return int(Path(f"/proc/{node.pid}/status").read_text().split("VmRSS:")[1].split()[0]) >> 10
+    return memory_mib(node.pid, "VmRSS")
 
 
 verdict(

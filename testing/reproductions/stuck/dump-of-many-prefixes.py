@@ -7,9 +7,8 @@ container's limit.
 """
 
 from contextlib import suppress
-from pathlib import Path
 
-from rig import TMP, lines, peak_mib, put, run, serve, spawn, verdict, within
+from rig import TMP, lines, memory_mib, peak_mib, put, run, serve, spawn, verdict, within
 
 SHARDS, USERS = 4096, 5000
 node, addr = serve(TMP / "store", "--memory", "64MiB", wrap=["prlimit", f"--data={2 << 30}"])
@@ -28,9 +27,7 @@ peak = [before]
 
 def is_over() -> bool:
     with suppress(OSError, IndexError):
-        peak.append(
-            int(Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
-        )
+        peak.append(memory_mib(node.pid, "VmHWM"))
     return node.poll() is not None or dump.poll() is not None
 
 

@@ -7,17 +7,16 @@ Here 100 feeds each follow one shard and are up to date. One commit then puts 12
 
 import asyncio
 import os
-from pathlib import Path
 
 import shardroot
-from rig import TMP, need, peak_mib, serve, verdict
+from rig import TMP, memory_mib, need, peak_mib, serve, verdict
 
 FEEDS, SHARDS, LIMIT = 100, 64, 128 + 256
 node, addr = serve(TMP / "store", "--shards", SHARDS, "--memory", "128MiB")
 
 
 def resident():
-    return int(Path(f"/proc/{node.pid}/status").read_text().split("VmRSS:")[1].split()[0]) >> 10
+    return memory_mib(node.pid, "VmRSS")
 
 
 async def main() -> tuple[int, int]:

@@ -128,8 +128,7 @@ fn a_shard_that_was_never_written_has_no_file() {
     assert_eq!(shards, [5, 65_535].into());
 }
 
-/// The calls of one commit, and the calls and bytes of the checkpoint after it. What it does to
-/// both of two twins counts once.
+/// The calls of one commit, and the calls and bytes of the checkpoint after it.
 fn work(shards: u32, carry_limit: u64) -> (usize, usize, u64) {
     let rig = quiet_store(shards, carry_limit, (0..shards).step_by(shards.div_ceil(2048) as usize));
     let dirty = [0, shards / 4, shards / 2];
@@ -140,16 +139,8 @@ fn work(shards: u32, carry_limit: u64) -> (usize, usize, u64) {
     assert_eq!(shards_touched(&[&commit[..], &checkpoint].concat()), dirty.into());
     let lists_shards = |call: &Call| call.kind == CallKind::List && *call.path == *Dir::Logs.path();
     assert!(!checkpoint.iter().any(lists_shards));
-    let is_twin = |call: &&Call| {
-        matches!(call.name(), Some(Name::PagesTwin(_) | Name::ManifestTwin(_) | Name::DraftTwin))
-    };
-    let (twins, rest): (Vec<_>, _) = checkpoint.iter().partition(is_twin);
-    let written = |calls: &[&Call]| {
-        let writes = calls.iter().filter(|call| call.kind == CallKind::Write);
-        writes.map(|call| call.range.end - call.range.start).sum::<u64>()
-    };
-    assert!(twins.len() <= rest.len() && written(&twins) <= written(&rest));
-    (commit.len(), rest.len(), written(&rest))
+    let writes = checkpoint.iter().filter(|call| call.kind == CallKind::Write);
+    (commit.len(), checkpoint.len(), writes.map(|call| call.range.end - call.range.start).sum())
 }
 
 #[test]
@@ -161,10 +152,10 @@ fn work_does_not_grow_with_the_number_of_shards() {
                 "limit {carry_limit}, {shards} shards: {commit}, {checkpoint} calls, {bytes} B"
             );
             assert!(commit <= 3 * 3 + 5, "{commit} calls for a commit with {shards} shards");
-            assert!(checkpoint <= 40, "{checkpoint} calls for a checkpoint with {shards} shards");
-            // The manifest itself has a reference for each page of 64 shards.
+            assert!(checkpoint <= 44, "{checkpoint} calls for a checkpoint with {shards} shards");
+            // The manifest itself has a reference for each page of 64 shards, and all has a twin.
             assert!(
-                bytes <= (16 << 10) + u64::from(shards),
+                bytes <= (24 << 10) + u64::from(shards),
                 "{bytes} bytes for a checkpoint with {shards} shards"
             );
         }
