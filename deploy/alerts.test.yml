@@ -1,6 +1,19 @@
 # promtool test rules deploy/alerts.test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: Positions have no owner, while the catalogue changes its leader
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_unowned_ratio{job="shardroot",instance="a"}', values: "0 0.1 stale"}
+      - {series: 'shardroot_unowned_ratio{job="shardroot",instance="b"}', values: "_ _ 0.1"}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: ShardrootUnowned, exp_alerts: []}
+      - eval_time: 2m
+        alertname: ShardrootUnowned
+        exp_alerts:
+          - exp_labels: {job: shardroot, severity: page}
+            exp_annotations:
+              summary: "Some groups are served by nobody. `shardroot cluster status` names their positions."
   - name: A partition loses its leader, and one replica stops advancing
     interval: 1m
     input_series:

@@ -126,6 +126,20 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} has had no backup for three periods. Its nodes' logs say why."
 
+      - alert: ShardrootUnowned
+        expr: max by (job) (shardroot_unowned_ratio) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some groups are served by nobody. `shardroot cluster status` names their positions."
+
+      - alert: ShardrootBraked
+        expr: max by (job) (shardroot_braked) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "So many nodes are missing that none is replaced. Bring them back, or use `cluster replace`."
+
       - alert: ShardrootCertificateExpiring
         expr: shardroot_certificate_expiry_seconds - time() < 14 * 86400
         labels: {severity: ticket}

@@ -19,6 +19,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         .bytes(".")
         .type_attribute("shardroot.v1.Stats", "#[derive(serde::Serialize)]")
         .type_attribute("shardroot.v1.ShardStats", "#[derive(serde::Serialize)]")
+        .type_attribute("shardroot.v1.Spare", "#[derive(serde::Serialize)]")
+        .type_attribute("shardroot.v1.MoveSummary", "#[derive(serde::Serialize)]")
+        .type_attribute("shardroot.v1.Retiring", "#[derive(serde::Serialize)]")
         .build_transport(false)
         .codec_path("crate::codec::Codec");
     Ok(builder.compile_fds(compiler.file_descriptor_set())?)

@@ -34,6 +34,11 @@ impl Error {
         Error::Unavailable("the client's runtime has stopped".into())
     }
 
+    /// A partition is retired only once all of its groups have moved.
+    pub(crate) fn retired() -> Self {
+        Error::Failed("moved: that partition has been retired".into())
+    }
+
     /// Says which node an `Unavailable` came from.
     pub(crate) fn at(self, addr: &str) -> Self {
         match self {

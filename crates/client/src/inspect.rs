@@ -167,7 +167,14 @@ impl Client {
             Err(Error::Unavailable("no member has given a map".into()).into())
         };
         // The map is the whole cluster's, so it needs no partition to be named.
-        Ok(self.route().retry(Want::Seated, true, fetch).await?.as_ref().clone())
+        let mut asked = self.clone();
+        loop {
+            let found = asked.route().retry(Want::Seated, true, fetch).await;
+            match fleet.known.map().partitions.first() {
+                Some(first) if found == Err(Error::retired()) => asked = self.partition(first.id),
+                _ => return Ok(found?.as_ref().clone()),
+            }
+        }
     }
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.

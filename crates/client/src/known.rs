@@ -105,6 +105,8 @@ impl Known {
                 Err(at) => map.partitions.insert(at, new),
             }
         }
+        map.retired.extend(other.retired);
+        map.partitions.retain(|partition| !map.retired.contains_key(&partition.id));
         cluster.map.clone()
     }
 

@@ -129,6 +129,9 @@ impl<'a> Search<'a> {
             if let Some((node, _)) = self.fallback.take_if(|(_, until)| *until <= Instant::now()) {
                 return Ok(node);
             }
+            if self.route.fleet.known.map().retired.contains_key(&self.route.partition) {
+                return Err(Error::retired());
+            }
             self.widen();
             if let Some(doubt) = self.doubt.take_if(|_| self.unheard.is_empty() && !self.is_there) {
                 return Err(doubt);

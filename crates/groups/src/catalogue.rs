@@ -5,6 +5,7 @@
 //! | `pool/store/PARTITION` | A [`Listing`] |
 //! | `pool/census` | The catalogue's own store and epoch, once every partition is listed in that |
 //! | `pool/revived` | The highest `seq` that a revival has skipped to |
+//! | `auto` | The controller's settings and spares |
 
 use std::collections::BTreeMap;
 
@@ -35,6 +36,8 @@ pub struct Listing {
     pub serves: Positions,
     /// Moves to it that it may yet open.
     pub booked: Vec<Move>,
+    /// It takes no more. This fails any booking that was begun before.
+    pub is_retiring: bool,
 }
 
 /// The catalogue at one root.
@@ -139,6 +142,7 @@ impl<F: Fleet> Pool<F> {
                 holds: parts.chain(survey.hold.as_ref().map(|it| &it.value.positions)).collect(),
                 serves: survey.deeds().map(|deed| &deed.value.positions).collect(),
                 booked,
+                is_retiring: survey.retirement.is_some(),
             }
         });
         let listing = match old {

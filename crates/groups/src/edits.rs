@@ -6,7 +6,7 @@ use shardroot_types::{Commit, DEEDS_SHARD, Expect, Op, Scan, Seq};
 
 use crate::Positions;
 use crate::keys::Copy;
-use crate::records::{COPIES, Move, Part, Saved, Stage, State, Survey, encode};
+use crate::records::{COPIES, Move, Part, RETIREMENT, Saved, Stage, State, Survey, encode};
 
 /// A pool's first stores start with so many ranges each.
 const FIRST_RANGES: u32 = 64;
@@ -81,7 +81,8 @@ impl Edits for Commit {
         positions: &Positions,
         revived: Seq,
     ) -> Option<Self> {
-        let (mut commit, room) = (self, new_copy(survey, shards, (shards / 4).max(1))?);
+        let mut commit = self.when(DEEDS_SHARD, RETIREMENT, Expect::Absent);
+        let room = new_copy(survey, shards, (shards / 4).max(1))?;
         let (ranges, mut copy) = (positions.split(room.shards.min(FIRST_RANGES)), room);
         copy.shards /= ranges.len() as u32;
         for positions in ranges {

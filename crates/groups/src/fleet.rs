@@ -16,7 +16,7 @@ use shardroot_types::{
 
 use crate::keys::{self, Copy};
 use crate::records::{self, HOLD, PARTS, Saved, Site, Survey};
-use crate::{Ages, Positions};
+use crate::{Ages, Positions, Spread, Weights};
 
 /// The catalogue's number among the partitions.
 pub const CATALOGUE: u32 = u32::MAX;
@@ -27,6 +27,9 @@ pub type Result<T, E = Fault> = std::result::Result<T, E>;
 /// A cluster, as one of its nodes reaches it.
 #[expect(async_fn_in_trait, reason = "each user knows its own futures")]
 pub trait Fleet {
+    /// A new copy gets a shard for each so many bytes.
+    const SHARD_BYTES: u64 = 1_000_000_000;
+
     /// Asks the leader of `partition`, and gives its store and epoch with the reply.
     async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)>;
 
@@ -87,6 +90,10 @@ pub enum Ask {
     Room(Range<ShardId>),
     /// The last commit that is on every replica, in any scheduled backup, and this old.
     Secured(Duration),
+    /// Where the bytes of a copy lie.
+    Spread(Copy),
+    /// Its ranges, which `rest` so long after a move. Those over `large` bytes come with their spreads.
+    Weigh { rest: Duration, large: u64 },
 }
 
 impl Ask {
@@ -132,6 +139,8 @@ pub enum Reply {
     Ages(Ages),
     Room(Room),
     Secured(Seq),
+    Spread(Spread),
+    Weigh(Box<Weights>),
 }
 
 /// See [`Ask::Room`].

@@ -9,6 +9,7 @@ use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Se
 use crate::fleet::{Ask, Carry, Reply, Room};
 use crate::keys::{self, Copy};
 use crate::records::{Site, Survey};
+use crate::scales::{Scales, spread_of};
 use crate::{Ages, Fault, Positions, Result, records};
 
 /// About the most that one reply has of a feed.
@@ -22,6 +23,7 @@ const FEED_MEMORY: u64 = 16 << 20;
 pub struct Host {
     /// Each with the store's fence, since its directory may be swapped under another.
     feeds: Mutex<Vec<((u64, Copy), Feed)>>,
+    scales: Scales,
 }
 
 impl Host {
@@ -43,6 +45,10 @@ impl Host {
                 shards: store.shards(),
             }),
             Ask::Secured(linger) => Reply::Secured(store.seq_older_than(linger)),
+            Ask::Spread(copy) => Reply::Spread(spread_of(store, copy)?),
+            Ask::Weigh { rest, large } => {
+                Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
+            }
             Ask::Commit { .. } => return Err(Fault::Refused("a commit is no read".into())),
         })
     }

@@ -12,6 +12,8 @@
 
 mod ages;
 mod catalogue;
+#[cfg(feature = "host")]
+pub mod control;
 mod edits;
 pub mod fleet;
 #[cfg(feature = "host")]
@@ -24,6 +26,11 @@ mod positions;
 mod reconcile;
 pub mod records;
 mod request;
+mod retirement;
+#[cfg(feature = "host")]
+mod scales;
+mod spread;
+mod weights;
 
 pub use ages::Ages;
 pub use catalogue::{Catalogue, Listing};
@@ -31,6 +38,9 @@ pub use fleet::{CATALOGUE, Fault, Fleet, Pool, Result};
 #[cfg(feature = "host")]
 pub use host::Host;
 pub use keeper::Patience;
+pub use opening::Order;
 pub use positions::{Position, Positions};
 pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};
+pub use spread::Spread;
+pub use weights::{Weight, Weights};

@@ -1,13 +1,30 @@
 //! How a pool gets its first ranges, and how a move begins or is called off.
 
-use shardroot_types::{Answer, Commit, DEEDS_SHARD, Expect, Read};
+use shardroot_types::{Answer, Commit, DEEDS_SHARD, Expect, Read, Seq};
 
 use crate::edits::{Edits, new_copy};
-use crate::fleet::{Carry, reply};
+use crate::fleet::{Ask, Carry, Reply, reply};
 use crate::records::{
-    CENSUS, COPIES, FOUNDERS, Move, Pace, Part, Pass, Progress, Saved, Stage, State, Survey,
+    CENSUS, COPIES, FOUNDERS, Move, Pace, Part, Pass, Progress, RETIREMENT, Saved, Stage, State,
+    Survey,
 };
+use crate::retirement::retiring;
 use crate::{Fault, Fleet, Pool, Positions, Result};
+
+const MOST_SHARDS: u64 = 512;
+
+/// A move that the controller wants.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// What moves.
+    pub positions: Positions,
+    /// Where from.
+    pub from: u32,
+    /// That of its deed there. Under any other, the order is out of date.
+    pub tenure: Seq,
+    /// Where to. A split, or a change of shard count, stays in place.
+    pub to: u32,
+}
 
 impl<F: Fleet> Pool<F> {
     /// Shares all positions among the pooled partitions, unless that was done. The first of them saves
@@ -51,31 +68,52 @@ impl<F: Fleet> Pool<F> {
     }
 
     /// Books and opens a move of `positions` to partition `to`, or finds the one that is under way.
-    /// There is none if they are served there already. One that is refused has changed nothing.
+    /// There is none if they are served there already. One that is refused has changed nothing,
+    /// but the controller's moves give way to it.
     pub async fn start(&self, positions: &Positions, to: u32, pace: Pace) -> Result<Option<Move>> {
+        self.begin(positions, to, pace, None).await
+    }
+
+    /// The same for the controller.
+    pub async fn obey(&self, order: &Order, pace: Pace) -> Result<Option<Move>> {
+        self.begin(&order.positions, order.to, pace, Some(order)).await
+    }
+
+    async fn begin(
+        &self,
+        positions: &Positions,
+        to: u32,
+        pace: Pace,
+        order: Option<&Order>,
+    ) -> Result<Option<Move>> {
         if !self.0.partitions().contains(&to) {
             return Err(Fault::Refused(format!("the cluster has no partition {to}")));
         }
         let (catalogue, target) = (self.catalogue().await?, self.list(to).await?);
         let served = Positions::from_iter(target.survey.deeds().map(|it| &it.value.positions));
-        if served.covers(positions) {
+        if served.covers(positions) && order.is_none() {
             return Ok(None);
+        } else if target.survey.retirement.is_some() {
+            return Err(retiring(to));
         }
-        if let Some((_, booked)) = target.survey.incoming() {
-            return if booked.positions == *positions {
-                Ok(Some(booked.clone()))
-            } else {
-                Err(busy(booked))
-            };
+        let mut rivals = Vec::from_iter(target.survey.incoming().map(|it| it.1.clone()));
+        if let Some(same) = rivals.pop_if(|booked| booked.positions == *positions) {
+            return Ok(Some(same));
         }
         let (source, deed) = self.find_deed(&catalogue.members(positions), positions).await?;
+        if order.is_some_and(|it| (it.from, it.tenure) != (source.site.partition, deed.version)) {
+            return Err(Fault::Changed("its range has changed".into()));
+        }
         for partition in catalogue.members(&deed.value.positions) {
             let rival =
                 self.survey(partition).await.ok().and_then(|it| Some(it.incoming()?.1.clone()));
-            if let Some(rival) = rival.filter(|it| it.positions.overlaps(&deed.value.positions)) {
-                return Err(busy(&rival));
-            }
+            rivals.extend(rival.filter(|it| it.positions.overlaps(&deed.value.positions)));
         }
+        if let Some(rival) = rivals.iter().find(|it| order.is_some() || !it.is_automatic) {
+            return Err(busy(rival));
+        }
+        let reply = self.ask(source.site, Ask::Spread(deed.value.copy)).await?;
+        let bytes = reply!(reply, Reply::Spread(spread) => spread.of(positions) as u64);
         let booking = Move {
             id: self.0.random(),
             positions: positions.clone(),
@@ -85,9 +123,15 @@ impl<F: Fleet> Pool<F> {
             target: target.survey.site,
             census: target.catalogue.origin,
             pace,
+            shards: shards_for(bytes, F::SHARD_BYTES),
+            is_automatic: order.is_some(),
         };
         source.check_settled().and(target.survey.check_settled())?;
         self.check_room(&target.survey, &booking).await?;
+        for rival in rivals {
+            self.cancel(&rival.positions, rival.target.partition, "an operator's move came first")
+                .await?;
+        }
         self.book(&target, &booking).await?;
         self.open(&booking).await.map(|()| Some(booking))
     }
@@ -169,10 +213,14 @@ impl<F: Fleet> Pool<F> {
         if self.record::<Stage>(site.partition, key.clone()).await?.1.is_some() {
             return Ok(());
         }
-        let copy = new_copy(&survey, self.room(site, 0..0).await?.shards, booking.from.shards);
+        let copy = new_copy(&survey, self.room(site, 0..0).await?.shards, booking.shards);
         let commit = Commit::new().when(DEEDS_SHARD, key.clone(), Expect::Absent);
         let commit = match (survey.incoming(), copy) {
+            _ if survey.retirement.is_some() => {
+                commit.record(key, &Stage::Cancelled(retiring(site.partition).to_string()))
+            }
             (None, Some(copy)) => {
+                let commit = commit.when(DEEDS_SHARD, RETIREMENT, Expect::Absent);
                 let (positions, state) =
                     (booking.positions.clone(), State::Incoming(booking.clone()));
                 let part = Part { copy, positions, origin: site.origin, state, revived: 0 };
@@ -208,6 +256,11 @@ impl<F: Fleet> Pool<F> {
     pub async fn stage(&self, to: u32, id: u64) -> Result<Option<Saved<Stage>>> {
         Ok(self.record(to, Stage::key(id)).await?.1)
     }
+}
+
+/// A new copy's shards: one for each `unit` of its `bytes`.
+pub(crate) fn shards_for(bytes: u64, unit: u64) -> u32 {
+    bytes.div_ceil(unit).clamp(1, MOST_SHARDS) as u32
 }
 
 fn busy(Move { positions, target, .. }: &Move) -> Fault {

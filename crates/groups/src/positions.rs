@@ -35,7 +35,7 @@ impl Positions {
 
     /// The same in `count` equal shares, or fewer if it has too few.
     pub fn split(&self, count: u32) -> Vec<Self> {
-        let total: u64 = self.intervals().map(|it| it.end - it.start).sum();
+        let total = self.count();
         // The position that has `rank` others below it.
         let at = |mut rank: u64| {
             let within = |it: Range<u64>| {
@@ -49,6 +49,11 @@ impl Positions {
             |index: u32| at((u128::from(total) * u128::from(index) / u128::from(count)) as u64);
         let share = |index| self.common(&Self::from_iter(Some(edge(index)..edge(index + 1))));
         (0..count).map(share).filter(|share| !share.is_empty()).collect()
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> u64 {
+        self.intervals().map(|it| it.end - it.start).sum()
     }
 
     /// Its intervals, in order. No two touch.

@@ -105,6 +105,7 @@ impl<F: Fleet> Pool<F> {
         let (wins, lost) = decide(&scope, &held);
         let heir = held
             .iter()
+            .filter(|it| it.retirement.is_none())
             .min_by_key(|it| it.parts.len())
             .filter(|_| accepts_loss && !lost.is_empty());
         let revived = match heir.is_some() || wins.iter().any(|it| it.verdict == Verdict::Revived) {

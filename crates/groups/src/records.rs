@@ -7,6 +7,7 @@
 //! | `s/census` | The catalogue whose bookings it takes |
 //! | `s/copies` | The highest number that it has given to a copy |
 //! | `s/founders` | The stores among which the pool's positions were first shared |
+//! | `s/retirement` | Its [`Retirement`] |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `a/COPY` | The ages that came with a copy. The version is the `seq` of its take |
 
@@ -30,6 +31,7 @@ pub(crate) const HOLD: &str = "s/hold";
 pub(crate) const CENSUS: &str = "s/census";
 pub(crate) const COPIES: &str = "s/copies";
 pub(crate) const FOUNDERS: &str = "s/founders";
+pub(crate) const RETIREMENT: &str = "s/retirement";
 
 /// One line of one partition's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,19 @@ pub struct Move {
     pub census: Origin,
     /// How it is to go.
     pub pace: Pace,
+    /// How many shards its copy should have.
+    pub shards: u32,
+    /// Whether the controller began it.
+    pub is_automatic: bool,
+}
+
+/// How far a store has come in leaving the pool. It makes no new copy meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retirement {
+    /// Its ranges are to leave.
+    Begun,
+    /// It is empty, for good.
+    Ended,
 }
 
 /// An operator's settings for a move.
@@ -190,6 +205,8 @@ pub struct Survey {
     pub copies: Option<Saved<u32>>,
     /// The pool's first stores, if it is one of them.
     pub founders: Option<Saved<Vec<Site>>>,
+    /// Set if it is leaving the pool.
+    pub retirement: Option<Saved<Retirement>>,
 }
 
 impl Default for Pace {
@@ -245,6 +262,7 @@ impl Survey {
             census: find(entries, CENSUS)?,
             copies: find(entries, COPIES)?,
             founders: find(entries, FOUNDERS)?,
+            retirement: find(entries, RETIREMENT)?,
         })
     }
 

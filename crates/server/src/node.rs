@@ -132,6 +132,7 @@ impl Listener {
         tokio::spawn(
             cut.clone().run_until_cancelled_owned(pool::keep(service.clone(), is_backed_up)),
         );
+        tokio::spawn(cut.clone().run_until_cancelled_owned(pool::control(service.clone())));
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());
             tokio::spawn(cut.clone().run_until_cancelled_owned(monitor));

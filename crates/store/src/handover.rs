@@ -18,6 +18,21 @@ impl Store {
         states.map(|it| it.tables.bytes() + it.logs.iter().map(|log| log.len).sum::<u64>()).sum()
     }
 
+    /// The key at about every `step`th byte of those, whether or not it has been deleted since.
+    pub fn sample_keys(&self, shards: Range<ShardId>, step: u64) -> crate::Result<Vec<Vec<u8>>> {
+        let mut sample = crate::tree::Sample::every(step);
+        for shard in shards.start..shards.end.min(self.shards()) {
+            sample.add(self.core.tree(shard), &self.core.forest)?;
+        }
+        Ok(sample.keys)
+    }
+
+    /// How long it keeps history. If only its size is limited, this is the default.
+    pub fn history_age(&self) -> std::time::Duration {
+        let own = self.core.shared.options.history_age();
+        own.or(crate::Options::default().history_age()).unwrap_or_default()
+    }
+
     /// The bytes that this copy's disk has left for commits that add data.
     pub fn room_for_puts(&self) -> u64 {
         self.core.space.headroom(0).room(Purpose::Put).bytes

@@ -79,6 +79,19 @@ impl Archive {
         Ok((roots, losses))
     }
 
+    /// Fails if any of the `retired` partitions may still have held groups `at` that time.
+    pub fn check_empty(&self, retired: &[u32], at: Option<Moment>) -> Result<()> {
+        for &number in retired.iter().filter(|_| at.is_some()) {
+            let last = map::placement(&self.map, number).and_then(|it| it.retired);
+            ensure!(
+                self.root(number, at, &[])?.0.is_none_or(|found| Some(found.head.seq) >= last),
+                "partition {number} was retired after that time: give a topology with all {} partitions",
+                self.map.placements.len()
+            );
+        }
+        Ok(())
+    }
+
     /// The root `head` of partition `number`, if its backups still cover that.
     pub fn covering(&self, number: u32, head: &Head) -> Result<Option<Found>> {
         let Some(place) = Place::of_partition(&self.from, number)? else { return Ok(None) };

@@ -41,6 +41,10 @@ pub async fn init_as(
     let mut rest = nodes;
     for (number, machines) in (0..).zip(&topology.partitions) {
         let nodes = rest.split_off(..machines.len()).expect("every machine has answered");
+        // A restore has no machines for one that was retired.
+        if machines.is_empty() {
+            continue;
+        }
         let placement = map.placements.iter_mut().find(|it| it.partition == number);
         let Some(placement) = placement.filter(|it| create::is_on(it, machines)) else {
             bail!(

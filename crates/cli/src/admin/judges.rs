@@ -27,7 +27,7 @@ pub struct Judges(Vec<Host>);
 impl Judges {
     /// The judges of new numbers.
     pub fn of_numbers(map: &ClusterMap) -> Self {
-        Self(map.placements[0].hosts.clone())
+        Self(map::live(map).take(1).flat_map(|first| first.hosts.clone()).collect())
     }
 
     /// Runs `work`, which recreates `partition` on `machines`, unless another command is at that.
@@ -41,7 +41,8 @@ impl Judges {
         let mut hasher = DefaultHasher::new();
         machines.iter().for_each(|machine| machine.addr.hash(&mut hasher));
         let claim = ClaimRequest { partition, token: hasher.finish(), release: false };
-        let others = || map.placements.iter().filter(|it| it.partition != partition);
+        let others =
+            || map.placements.iter().filter(|it| it.partition != partition && it.retired.is_none());
         // If none can judge, a few of their nodes may still have news of the map.
         let first = others().next().map(|it| it.hosts.clone());
         let (mut judges, mut is_granted) = (Self(first.unwrap_or_default()), true);
@@ -105,9 +106,10 @@ impl Judges {
         let agree = held.filter(|held| held.hosts == plan.hosts);
         ensure!(
             self.is_majority(agree.count()),
-            "cannot reserve the number {}: most of partition 0's nodes must be up, and nobody else \
+            "cannot reserve the number {}: most of partition {}'s nodes must be up, and nobody else \
              adding a partition. See `cluster status`, and try again",
-            plan.partition
+            plan.partition,
+            map::live(map).next().map_or(0, |first| first.partition)
         );
         Ok(())
     }

@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod catalogue;
 pub mod census;
+pub mod controller;
 pub mod create;
 pub mod fleet;
 pub mod health;

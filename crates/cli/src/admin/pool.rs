@@ -18,7 +18,7 @@ const NODES: usize = 6;
 /// Calls a few nodes of a cluster.
 pub struct Pool {
     /// The one that answered last is first.
-    nodes: Vec<GroupsClient<Channel>>,
+    nodes: Vec<Channel>,
     patience: Duration,
 }
 
@@ -28,7 +28,7 @@ impl Pool {
         check_catalogue(map)?;
         let placements = map::placement(map, near).into_iter().chain(&map.placements);
         let hosts = placements.flat_map(|placement| &placement.hosts).take(NODES);
-        let nodes = hosts.map(|host| Ok(GroupsClient::new(fleet.channel(&host.addr)?)));
+        let nodes = hosts.map(|host| fleet.channel(&host.addr));
         Ok(Self { nodes: nodes.collect::<Result<_>>()?, patience: patience.timeout.0 })
     }
 
@@ -36,6 +36,14 @@ impl Pool {
     pub async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
         &mut self,
         call: impl Fn(GroupsClient<Channel>) -> F,
+    ) -> Result<T> {
+        self.repeat(|channel| call(GroupsClient::new(channel))).await
+    }
+
+    /// The same for another service.
+    pub async fn repeat<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &mut self,
+        call: impl Fn(Channel) -> F,
     ) -> Result<T> {
         let began = Instant::now();
         loop {
@@ -54,7 +62,7 @@ impl Pool {
 
 /// Gives the pooled partitions of `map` their first ranges, unless the pool has some.
 pub async fn found(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Result<()> {
-    let created = map::partitions(map).iter().filter(|it| it.version > 0);
+    let created = map::live(map).filter(|it| it.version > 0);
     let request = &FoundRequest { partitions: created.map(|it| it.partition).collect() };
     let mut pool = Pool::new(fleet, map, CATALOGUE, patience)?;
     pool.call(async |mut node| node.found(request.clone()).await).await.map(drop)

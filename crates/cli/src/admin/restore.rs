@@ -49,7 +49,10 @@ impl Restore<'_> {
             saved == given,
             "the backups are of {saved} partitions, and this topology has {given}: give it as many"
         );
-        let (roots, losses) = self.archive.roots(partitions, self.at, nodes)?;
+        let (retired, live): (Vec<u32>, Vec<u32>) =
+            partitions.iter().partition(|it| self.topology.partitions[**it as usize].is_empty());
+        self.archive.check_empty(&retired, self.at)?;
+        let (roots, losses) = self.archive.roots(&live, self.at, nodes)?;
         ensure!(
             self.at.is_none() || !roots.is_empty() || partitions.len() < saved,
             "that time is before the cluster's first commit: check the date, and its offset from UTC"
@@ -167,7 +170,8 @@ impl Restore<'_> {
             (0..self.topology.partitions.len() as u32).partition(is_started);
         self.check_stores(&started, nodes)?;
         let mut roots = self.roots(&wanted, nodes)?;
-        Ok(wanted.into_iter().map(|number| (number, roots.remove(&number))).collect())
+        let live = wanted.into_iter().filter(|number| !self.group(nodes, *number).is_empty());
+        Ok(live.map(|number| (number, roots.remove(&number))).collect())
     }
 
     /// The restores that are yet to be made, each with its partition and its node.
@@ -236,6 +240,10 @@ impl Restore<'_> {
         let generation = create::generation_after(latest);
         for plan in &mut map.placements {
             (plan.generation, plan.intent) = (generation, Some(self.intent()));
+            let retired = map::placement(old, plan.partition).and_then(|old| old.retired);
+            if let Some(last) = retired.filter(|_| plan.hosts.is_empty()) {
+                *plan = map::retired(plan.partition, generation, last);
+            }
         }
         map
     }

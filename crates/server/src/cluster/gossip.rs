@@ -87,7 +87,13 @@ where
 }
 
 fn check_generation(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
-    if held.is_some_and(|held| held.generation > seat.generation) {
+    let later = held.filter(|held| held.generation > seat.generation);
+    if later.is_some_and(|later| later.retired.is_some()) {
+        let name = map::name(seat.partition);
+        return Err(format!(
+            "{name} has been retired: empty this directory, or turn the machine off"
+        ));
+    } else if later.is_some() {
         return Err(format!(
             "{} was created again on other nodes, so this copy must not serve: \
              save what you need of it, then empty the directory",
@@ -162,6 +168,7 @@ fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Opt
         hosts,
         former,
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
+        retired: None,
     })
 }
 
@@ -173,7 +180,7 @@ pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
         let map = shared.load_map().await;
         let plan =
             map::placement(&map, seat.partition).filter(is_new).filter(|it| it.partition > 0);
-        let Some((plan, first)) = plan.zip(map::placement(&map, 0)) else { return };
+        let Some((plan, first)) = plan.zip(map::live(&map).next()) else { return };
         if tries > 0 {
             shared.show_closed("it is new, and waits to tell a node of partition 0 so".into());
             sleep(WITNESS_TIMEOUT / 4).await;
@@ -193,7 +200,7 @@ async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {
     // Its command may have died. One that finds only the plan would create it again on empty disks.
     if placement.version == 1 && seat.partition != 0 {
         let map = shared.load_map().await;
-        others.extend(map::placement(&map, 0).into_iter().flat_map(|first| first.hosts.clone()));
+        others.extend(map::live(&map).take(1).flat_map(|first| first.hosts.clone()));
     }
     others.retain(|it| it.id != seat.id);
     let news = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };

@@ -33,6 +33,16 @@ pub fn partitions(map: &ClusterMap) -> &[Placement] {
     &map.placements[..map.placements.partition_point(|it| it.partition < CATALOGUE)]
 }
 
+/// The partitions that have not been retired. The first judges new numbers.
+pub fn live(map: &ClusterMap) -> impl Iterator<Item = &Placement> {
+    partitions(map).iter().filter(|placement| placement.retired.is_none())
+}
+
+/// What stays of a partition that held no group after `last`, so that its number is never used again.
+pub fn retired(partition: u32, generation: u64, last: u64) -> Placement {
+    Placement { partition, generation, version: 1, retired: Some(last), ..Placement::default() }
+}
+
 /// Adds to `map` each of `others` that is later than what it has.
 pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) {
     let mut merged = BTreeMap::new();
@@ -94,7 +104,11 @@ pub(super) fn for_clients(mut map: ClusterMap) -> pb::PartitionMap {
         version,
         members: hosts.into_iter().map(|it| pb::Member { addr: it.addr, zone: it.zone }).collect(),
     };
-    pb::PartitionMap { version, partitions: map.placements.into_iter().map(partition).collect() }
+    let retired =
+        map.placements.iter().filter_map(|it| Some((it.partition, it.retired?))).collect();
+    map.placements.retain(|placement| placement.retired.is_none());
+    let partitions = map.placements.into_iter().map(partition).collect();
+    pb::PartitionMap { version, partitions, retired }
 }
 
 /// A node's copy of the map.

@@ -65,6 +65,10 @@ impl Service {
                     Ok(Reply::Secured(seq)) => {
                         Ok(Reply::Secured(seq.min(self.secured(&store).await)))
                     }
+                    Ok(Reply::Weigh(mut weights)) => {
+                        weights.load = self.deeds.1.take();
+                        Ok(Reply::Weigh(weights))
+                    }
                     reply => reply,
                 }
             }

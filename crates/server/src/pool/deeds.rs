@@ -16,6 +16,7 @@ use shardroot_store::{
 use shardroot_wire::status_of;
 use tonic::Status;
 
+use super::meter::Meter;
 use crate::service::blocking;
 
 pub(super) const PLAIN: &str = "this partition is plain, and holds no groups: name a shard, or use a \
@@ -27,7 +28,7 @@ thread_local! {
 }
 
 #[derive(Default)]
-pub(crate) struct Deeds(RwLock<Option<Arc<View>>>);
+pub(crate) struct Deeds(RwLock<Option<Arc<View>>>, pub(super) Arc<Meter>);
 
 /// A store's deeds at one root.
 pub(crate) struct View {
@@ -35,6 +36,7 @@ pub(crate) struct View {
     /// Indexes `seats`.
     positions: RangeMap<u64, usize>,
     seats: Vec<(Seat, Arc<Deed>)>,
+    meter: Arc<Meter>,
 }
 
 /// The same for the commits of one message. A plain store has none.
@@ -54,7 +56,7 @@ impl Deeds {
             Some(found) => found,
             None => blocking(move || reader.read(&scan)).await?,
         };
-        let view = Arc::new(View::new(site, &found).map_err(status_of)?);
+        let view = Arc::new(View::new(site, &found, self.1.clone()).map_err(status_of)?);
         let mut held = self.0.write();
         held.take_if(|held| held.survey.site != site || held.survey.seq < view.survey.seq);
         Ok(held.get_or_insert(view).clone())
@@ -89,7 +91,7 @@ impl Deeds {
 }
 
 impl View {
-    fn new(site: Site, Reads { head, answers }: &Reads) -> Result<Self> {
+    fn new(site: Site, Reads { head, answers }: &Reads, meter: Arc<Meter>) -> Result<Self> {
         let [Answer::Page(page)] = &answers[..] else { unreachable!("a scan gives a page") };
         let survey = Survey::new(site, head.seq, &page.entries)?;
         let (mut positions, mut seats) = (RangeMap::new(), Vec::new());
@@ -99,7 +101,7 @@ impl View {
             let checked = Deed::new(seat.deed.clone(), seat.tenure).trimming(keys::prefix_len);
             seats.push((seat, Arc::new(checked)));
         }
-        Ok(Self { survey, positions, seats })
+        Ok(Self { survey, positions, seats, meter })
     }
 
     /// Where `group` is, unless its name is wrong or it has moved.
@@ -132,6 +134,7 @@ impl Placer {
             (Some(view), Some(group)) => {
                 let position = Position::of(&group.name);
                 let seat = view.find(&group, position).map(|(seat, _)| seat);
+                seat.inspect(|_| view.meter.count(position));
                 TRANSLATOR.with_borrow_mut(|it| it.commit((&group, position), seat, commit))
             }
         };

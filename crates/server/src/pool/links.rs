@@ -29,7 +29,7 @@ pub(super) struct Lines {
     leaders: Mutex<HashMap<u32, String>>,
 }
 
-pub(super) struct Links(Arc<Service>);
+pub(super) struct Links(pub Arc<Service>);
 
 impl Service {
     pub(super) fn pool(self: &Arc<Self>) -> Pool<Links> {
@@ -72,6 +72,9 @@ impl Fleet for Links {
             let way_out = if partition == CATALOGUE { ": run `cluster add-catalogue`" } else { "" };
             return Err(Fault::Unavailable(format!("{name} is not in the map{way_out}")));
         };
+        if placement.retired.is_some() {
+            return Err(Fault::Plain(partition));
+        }
         let (generation, leaders) = (placement.generation, &service.pooling.lines.leaders);
         let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });
         let request =

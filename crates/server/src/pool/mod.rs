@@ -6,14 +6,18 @@
 //! | `queries` | Routes, ranges, and a group's dump and ages |
 //! | `links`, `calls` | Carries the rules' calls to other partitions, and answers theirs |
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
-//! | `rpc` | The operator's requests |
+//! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
+//! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
+mod controller;
 mod deeds;
 mod keeper;
 mod links;
+mod meter;
 mod queries;
 mod rpc;
+mod steering;
 
 use std::sync::OnceLock;
 use std::time::SystemTime;
@@ -21,6 +25,7 @@ use std::time::SystemTime;
 use shardroot_groups::Host;
 use tokio::sync::{SetOnce, watch};
 
+pub(crate) use controller::control;
 pub(crate) use deeds::{Deeds, check_plain};
 pub(crate) use keeper::keep;
 pub(crate) use rpc::add_services;
@@ -29,6 +34,7 @@ pub(crate) use rpc::add_services;
 #[derive(Default)]
 pub(crate) struct Pooling {
     host: Host,
+    desk: controller::Desk,
     lines: links::Lines,
     hints: queries::Hints,
     /// When its schedule of backups had begun, or `None` if it has none.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
 use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
+use shardroot_wire::pb::controller_server::ControllerServer;
 use shardroot_wire::pb::groups_server::{Groups, GroupsServer};
 use shardroot_wire::pb::pool_server::{Pool, PoolServer};
 use shardroot_wire::pb::{self, MoveStage};
@@ -14,6 +15,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::RoutesBuilder;
 use tonic::{Request, Response, Result, Status};
 
+use super::steering::Steering;
 use crate::service::Service;
 
 /// The largest request about groups. None has keys.
@@ -23,6 +25,10 @@ struct Rpc(Arc<Service>);
 
 pub(crate) fn add_services(service: &Arc<Service>, routes: &mut RoutesBuilder) {
     routes
+        .add_service(
+            ControllerServer::new(Steering(service.clone()))
+                .max_decoding_message_size(REQUEST_BYTES),
+        )
         .add_service(
             GroupsServer::new(Rpc(service.clone())).max_decoding_message_size(REQUEST_BYTES),
         )
@@ -65,7 +71,7 @@ impl Groups for Rpc {
         let pb::MoveRequest { positions, to, id, cancel, rate, linger_micros } =
             request.into_inner();
         let positions: Positions = positions.parse().map_err(Status::invalid_argument)?;
-        let (pool, usual) = (self.0.pool(), Pace::default());
+        let pool = self.0.pool();
         let partitions = pool.0.partitions();
         if partitions.is_empty() {
             return Err(Status::unavailable("this node has no map of the cluster yet"));
@@ -73,14 +79,17 @@ impl Groups for Rpc {
         if !partitions.contains(&to) {
             return Err(Status::failed_precondition(format!("the cluster has no partition {to}")));
         }
-        let linger = linger_micros.map_or(usual.linger, Duration::from_micros);
-        let pace = Pace { rate: NonZeroU64::new(rate).unwrap_or(usual.rate), linger };
         let booked = match (id, cancel) {
             (Some(_), _) => None,
             (None, true) => {
                 pool.cancel(&positions, to, "an operator cancelled it").await.map_err(status)?
             }
-            (None, false) => pool.start(&positions, to, pace).await.map_err(status)?,
+            (None, false) => {
+                let usual = pool.settings().await.map_err(status)?.pace;
+                let linger = linger_micros.map_or(usual.linger, Duration::from_micros);
+                let pace = Pace { rate: NonZeroU64::new(rate).unwrap_or(usual.rate), linger };
+                pool.start(&positions, to, pace).await.map_err(status)?
+            }
         };
         let mut state = pb::MoveState::default();
         if let Some(booked) = &booked {
@@ -159,7 +168,7 @@ fn describe(stage: Option<Saved<Stage>>, mut state: pb::MoveState) -> pb::MoveSt
     pb::MoveState { stage: stage.into(), ..state }
 }
 
-fn status(fault: Fault) -> Status {
+pub(super) fn status(fault: Fault) -> Status {
     match fault {
         Fault::Unavailable(_) | Fault::Changed(_) => Status::unavailable(fault.to_string()),
         Fault::Refused(_) | Fault::Plain(_) => Status::failed_precondition(fault.to_string()),

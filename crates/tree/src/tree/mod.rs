@@ -30,6 +30,7 @@ mod prefetch;
 mod read;
 mod recall;
 mod run;
+mod sample;
 mod scan;
 mod set;
 mod sorted;
@@ -52,6 +53,7 @@ pub use merge::Merge;
 pub use output::Output;
 pub use prefetch::prefetch_reads;
 pub use run::{Run, Totals};
+pub use sample::Sample;
 pub use set::TableSet;
 pub use survey::{Survey, Unreviewed};
 

@@ -149,7 +149,7 @@ impl Tree {
     }
 }
 
-fn op_bytes(op: LoggedOp<'_>) -> u64 {
+pub(super) fn op_bytes(op: LoggedOp<'_>) -> u64 {
     (match op {
         LoggedOp::Put { key, value, .. } => key.len() + value.len(),
         LoggedOp::Delete { key } | LoggedOp::DeleteRange { start: key, .. } => key.len(),

@@ -70,6 +70,7 @@ impl Storm {
         );
         self.check_listings(&surveys);
         self.check_outcomes();
+        self.check_steering(&surveys);
         self.note_changes(&surveys);
         for tenant in 0..self.tenants.len() {
             let position = self.tenants[tenant].position;

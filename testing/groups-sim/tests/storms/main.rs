@@ -7,6 +7,7 @@ mod checks;
 mod network;
 mod partition;
 mod races;
+mod steering;
 mod storm;
 mod tenant;
 
@@ -18,12 +19,16 @@ use crate::storm::{Storm, Weather};
 
 /// Runs the seeds, and requires that each of `expected` happened in some.
 fn blow(weather: Weather, usual_seeds: u64, expected: &[&str]) {
+    blow_on(|seed| Storm::new(seed, weather), usual_seeds, expected);
+}
+
+fn blow_on(storm: impl Fn(u64) -> Storm + Sync, usual_seeds: u64, expected: &[&str]) {
     let seeds = std::env::var("SEEDS").map_or(0..=usual_seeds - 1, |text| {
         let (first, last) = text.split_once('-').unwrap_or((&text, &text));
         first.parse().unwrap()..=last.parse().unwrap()
     });
     let mut tally = BTreeMap::new();
-    let all: Vec<_> = seeds.into_par_iter().map(|seed| Storm::new(seed, weather).run()).collect();
+    let all: Vec<_> = seeds.into_par_iter().map(|seed| storm(seed).run()).collect();
     all.into_iter().flatten().for_each(|(what, count)| *tally.entry(what).or_insert(0) += count);
     println!("{tally:?}");
     let missed = Vec::from_iter(expected.iter().filter(|what| !tally.contains_key(*what)));
@@ -38,6 +43,17 @@ fn moves_change_nothing_that_a_caller_relies_on() {
         24,
         &["taken", "cancelled", "thawed", "dropped", "retried elsewhere", "disk full", "aged"],
     );
+}
+
+#[test]
+fn controllers_split_balance_and_retire_with_no_loss() {
+    let storm = |seed| {
+        let weather = Weather { restores: seed % 2 == 0, loses_catalogue: seed % 4 == 0 };
+        let mut storm = Storm::new(seed, weather);
+        storm.controllers = 2;
+        storm
+    };
+    blow_on(storm, 24, &["taken", "split", "grew", "retired", "revived"]);
 }
 
 #[test]

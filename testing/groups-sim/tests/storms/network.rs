@@ -48,6 +48,9 @@ impl Network {
 }
 
 impl Fleet for Network {
+    /// So that copies of these small ranges differ in their shard counts.
+    const SHARD_BYTES: u64 = 4000;
+
     async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
         if self.is_unlucky() {
             self.push(self.delay(2 * TIMEOUT), Some((partition, call.clone(), Slot::default())));

@@ -40,6 +40,8 @@ pub struct Storm {
     pub seen: Seen,
     pub tally: HashMap<&'static str, u64>,
     pub world: World,
+    /// How many think that they lead the catalogue.
+    pub controllers: usize,
     seed: u64,
     weather: Weather,
     rng: Rng,
@@ -78,6 +80,7 @@ impl Storm {
             seen,
             tally,
             world,
+            controllers: 0,
             seed,
             weather,
             rng,
@@ -105,6 +108,9 @@ impl Storm {
             (0..PARTITIONS as usize * TASKS_EACH).map(|index| self.keeper(index)).collect();
         self.network.slow_one_in.set(self.rng.choice([30, 100, 400]).unwrap());
         let end = self.world.now() + LENGTH;
+        let controllers =
+            (0..self.controllers).map(|_| Self::controller(self.network.clone(), end));
+        self.commands.extend(controllers);
         while self.world.now() < end {
             self.act();
             let pause = Duration::from_millis(self.rng.u64(..40));

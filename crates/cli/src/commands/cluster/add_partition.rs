@@ -26,7 +26,7 @@ pub struct Args {
     /// whatever they saved that the new nodes lack is gone
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(..i64::from(map::CATALOGUE)))]
     recreate: Option<u32>,
-    /// Make it part of the pool that holds groups. Unless it is the first, it starts with none
+    /// Make it part of the pool that holds groups. It fills by itself
     // See `cluster up --groups` for why it is off, and journal/moves.md.
     #[arg(long)]
     groups: bool,
@@ -77,7 +77,7 @@ async fn add_before(
     let mut plan = match (earlier_run, args.recreate) {
         (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => placement,
         (_, Some(number)) => {
-            let Some(lost) = map::placement(&map, number) else {
+            let Some(lost) = map::live(&map).find(|it| it.partition == number) else {
                 bail!("the cluster has no partition {number}: leave --recreate out to add one");
             };
             succession::check(&fleet, lost, &nodes, args.overrides).await?;

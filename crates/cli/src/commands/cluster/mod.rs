@@ -3,6 +3,7 @@
 mod add_catalogue;
 mod add_partition;
 mod add_replicas;
+mod auto;
 mod confirm;
 mod drain;
 mod force_recover;
@@ -11,6 +12,8 @@ mod move_range;
 mod reconcile;
 mod replace;
 mod restore;
+mod retire;
+mod spare;
 mod status;
 mod up;
 
@@ -32,6 +35,13 @@ pub enum Command {
     Drain(drain::Args),
     /// Swap one machine for another
     Replace(replace::Args),
+    /// Enrol, list or strike the machines that replace dead ones
+    #[command(subcommand)]
+    Spare(spare::Command),
+    /// Show or set what the cluster does by itself
+    Auto(auto::Args),
+    /// Move every group off a partition, and later remove it
+    Retire(retire::Args),
     /// Add a partition on new machines
     AddPartition(add_partition::Args),
     /// Move a group or a range to another partition, while it is in use
@@ -56,6 +66,9 @@ pub fn run(command: Command, out: Output) -> Result<()> {
         Command::Status(args) => status::run(args, out),
         Command::Drain(args) => drain::run(args, out),
         Command::Replace(args) => replace::run(args, out),
+        Command::Spare(command) => spare::run(command, out),
+        Command::Auto(args) => auto::run(args, out),
+        Command::Retire(args) => retire::run(args, out),
         Command::AddPartition(args) => add_partition::run(args, out),
         Command::Move(args) => move_range::run(args, out),
         Command::Reconcile(args) => reconcile::run(args, out),

@@ -37,10 +37,10 @@ pub struct Args {
     /// End that move instead, unless it is done
     #[arg(long, conflicts_with_all = ["move_rate", "linger"])]
     cancel: bool,
-    /// The most to copy each second [default: 32MB]
+    /// The most to copy each second [default: as `cluster auto` has it]
     #[arg(long, value_name = "SIZE", value_parser = rate)]
     move_rate: Option<u64>,
-    /// How long the source keeps its copy, at least [default: 5m]
+    /// How long the source keeps its copy, at least [default: as `cluster auto` has it]
     #[arg(long, value_name = "DURATION")]
     linger: Option<Span>,
     #[command(flatten)]
@@ -66,7 +66,7 @@ enum End {
     Needless { already_there: bool },
 }
 
-fn rate(text: &str) -> Result<u64, String> {
+pub fn rate(text: &str) -> Result<u64, String> {
     let Size(bytes) = text.parse()?;
     Some(bytes).filter(|&bytes| bytes > 0).ok_or("give a rate above 0".into())
 }

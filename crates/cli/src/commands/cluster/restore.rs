@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::{Result, anyhow};
+use shardroot_server::cluster::map;
 use shardroot_wire::pb::Placement;
 
 use crate::admin::archive::Archive;
@@ -57,10 +58,15 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let (fleet, archive) = (Fleet::new(&args.tls)?, Archive::open(&args.from)?);
-    let topology = match &args.topology {
+    let mut topology = match &args.topology {
         Some(file) => Topology::read(file)?,
         None => topology_of(&archive)?,
     };
+    if topology.partitions.len() == map::live(&archive.map).count() {
+        for gone in archive.map.placements.iter().filter(|it| it.retired.is_some()) {
+            topology.partitions.insert(gone.partition as usize, Vec::new());
+        }
+    }
     // The backups say which data has which number.
     let topology = Topology { listed: topology.partitions.len(), ..topology };
     let restore = Restore {
@@ -80,7 +86,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         ),
         false => restore.run()?,
     };
-    for placement in &map.placements {
+    for placement in map.placements.iter().filter(|it| it.retired.is_none()) {
         let mut line = create::placement_json(placement);
         let mut text = create::placement_text(placement);
         if let Some(found) = roots.get(&placement.partition) {
@@ -109,7 +115,7 @@ fn topology_of(Archive { map, catalogue, .. }: &Archive) -> Result<Topology> {
         groups: false,
         cluster: map.cluster.clone().unwrap_or_default().name,
         shards: None,
-        partitions: map.placements.iter().map(machines).collect::<Result<_>>()?,
+        partitions: map::live(map).map(machines).collect::<Result<_>>()?,
         listed: map.placements.len(),
         catalogue: catalogue.iter().flat_map(|it| &it.hosts).map(Machine::from).collect(),
     })

@@ -3,11 +3,12 @@
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use shardroot_server::cluster::map::{self, CATALOGUE};
+use shardroot_wire::pb::{MoveSummary, Overview, Retiring, Spare};
 
-use crate::admin::census;
 use crate::admin::fleet::{Report, Seeds};
 use crate::admin::health::{self, Problem, Severity};
 use crate::admin::number;
+use crate::admin::{census, controller};
 use crate::output::Output;
 
 /// In a cluster with more partitions than this, people see only the problems unless they ask.
@@ -37,6 +38,23 @@ struct Status {
     partitions: Vec<Partition>,
     /// Empty if the cluster has none.
     catalogue: Vec<Node>,
+    /// `None` if no leader of a catalogue answers.
+    auto: Option<Auto>,
+}
+
+#[derive(Serialize)]
+struct Auto {
+    #[serde(flatten)]
+    settings: super::auto::Line,
+    braked: bool,
+    spares: Vec<Spare>,
+    moves: Vec<MoveSummary>,
+    retiring: Vec<Retiring>,
+    unowned: String,
+    load_ratio: f64,
+    size_ratio: f64,
+    #[serde(skip)]
+    lines: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -65,6 +83,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
     let (fleet, mut map) = seeds.connect_within(census::PATIENCE).await?;
+    map.placements.retain(|placement| placement.retired.is_none());
     if let Some(only) = only {
         map.placements.retain(|placement| placement.partition == only);
         ensure!(
@@ -73,9 +92,11 @@ async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
             map::name(only).trim_start_matches("the ")
         );
     }
-    let surveys = census::take(&fleet, &map.placements).await?;
-    let (mut problems, mut partitions) = (Vec::new(), Vec::new());
-    for (placement, reports) in map.placements.iter().zip(surveys) {
+    let (surveys, overview) =
+        tokio::join!(census::take(&fleet, &map.placements), controller::glance(&fleet, &map));
+    let (mut problems, mut partitions) =
+        (Vec::from_iter(overview.iter().flat_map(controller::problems)), Vec::new());
+    for (placement, reports) in map.placements.iter().zip(surveys?) {
         problems.extend(health::problems(placement, &reports));
         let nodes = reports.into_iter().map(Node::from).collect();
         partitions.push(Partition { partition: placement.partition, nodes });
@@ -84,7 +105,17 @@ async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
     let cluster = map.cluster.unwrap_or_default().name;
     let healthy = problems.iter().all(|problem| problem.severity == Severity::Warning);
     let catalogue = partitions.pop_if(|it| it.partition == CATALOGUE).map_or(vec![], |it| it.nodes);
-    Ok(Status { cluster, healthy, problems, partitions, catalogue })
+    Ok(Status { cluster, healthy, problems, partitions, catalogue, auto: overview.map(Auto::from) })
+}
+
+impl From<Overview> for Auto {
+    fn from(view: Overview) -> Self {
+        let (lines, settings) =
+            (controller::lines(&view), view.settings.unwrap_or_default().into());
+        let Overview { braked, spares, moves, retiring, unowned, load_ratio, size_ratio, .. } =
+            view;
+        Self { settings, braked, spares, moves, retiring, unowned, load_ratio, size_ratio, lines }
+    }
 }
 
 impl From<Report> for Node {
@@ -126,6 +157,10 @@ impl Status {
             nodes.len(),
             self.problems.len()
         ));
+        let auto = self.auto.as_ref().map_or(&[][..], |auto| &auto.lines);
+        let (shown, rest) = auto.split_at(if all { auto.len() } else { auto.len().min(SCREENFUL) });
+        lines.extend_from_slice(shown);
+        lines.extend((!rest.is_empty()).then(|| format!("and {} more", rest.len())));
         if all || self.partitions.len() <= SCREENFUL {
             let width = |of: fn(&Node) -> &str| {
                 nodes.iter().map(|(_, it)| of(it).len()).fold(4, usize::max)
@@ -177,6 +212,7 @@ mod tests {
             problems: vec![],
             partitions,
             catalogue: vec![],
+            auto: None,
         };
         assert!(status.text(true).ends_with("9.8.7"));
     }

@@ -1,5 +1,6 @@
 //! Clusters of real processes, brought up as an operator would, and kept busy through faults.
 
+mod auto;
 mod backups;
 mod catalogue;
 mod creation;

@@ -1,0 +1,229 @@
+//! What the catalogue's leader does by itself: it replaces dead nodes, balances, splits and retires.
+//!
+//! It only asks for what an operator could, and each partition keeps itself safe. So a controller that
+//! is deposed or wrong may cost copying, and never a commit. It forces no recovery and wipes no disk.
+//!
+//! 1. A node is replaced only once it has been missing at every look for the set time.
+//! 2. Nothing is begun while the brakes hold, and that time does not count.
+//! 3. A spare goes to one partition, in its own zone, and at most 2% of partitions have one at a time.
+//! 4. A partition leaves the map only when it is empty for good, and its history has expired.
+
+mod balance;
+mod machines;
+mod roster;
+mod spares;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+
+pub use balance::Balancer;
+pub use machines::{Machines, Member, Node, Probed};
+pub use roster::{Duty, Roster, Settings, Spare};
+
+use crate::fleet::{Ask, Call, Reply};
+use crate::records::{Move, Retirement};
+use crate::{CATALOGUE, Order, Pool, Positions, Result, Weights};
+use machines::Crew;
+use spares::{Found, Look};
+
+/// The pause after a round that did something, and the longest.
+const PAUSE: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(10)];
+/// No more of the time between two looks counts, since a node may have been back meanwhile.
+const LONGEST_STEP: Duration = Duration::from_secs(20);
+
+/// All that it remembers. A new leader starts afresh, which only delays what it does.
+#[derive(Default)]
+pub struct Controller {
+    crews: BTreeMap<u32, Crew>,
+    spares: BTreeMap<String, Found>,
+    balancer: Balancer,
+    /// The positions that no partition served at the last look.
+    unserved: Positions,
+    looked: Option<Duration>,
+    pause: Duration,
+}
+
+/// What a round found and did.
+#[derive(Clone, Debug, Default)]
+pub struct Overview {
+    /// As the round left it.
+    pub roster: Roster,
+    /// The spares that could be used now.
+    pub ready: BTreeSet<String>,
+    /// Whether too many nodes are missing for anything to be begun.
+    pub is_braked: bool,
+    /// Each with its partition, and the time that counts toward its replacement.
+    pub missing: Vec<(u32, Node, Duration)>,
+    /// Those under way.
+    pub moves: Vec<Move>,
+    /// The partitions that are being retired, each with the number of ranges that it still serves.
+    pub retiring: BTreeMap<u32, usize>,
+    /// Those that wait to be reconciled.
+    pub held: Vec<u32>,
+    /// Positions that nobody served at two looks, but for those of partitions that did not answer.
+    pub unowned: Positions,
+    /// The highest load and the highest size, each over the mean.
+    pub peaks: [f64; 2],
+    /// What it began, or why it could not.
+    pub actions: Vec<(String, Result<()>)>,
+    /// How long to wait for the next round.
+    pub pause: Duration,
+}
+
+impl Controller {
+    /// Looks at the whole cluster, and begins what is due. It writes only if anything is.
+    pub async fn round<M: Machines>(&mut self, pool: &Pool<M>) -> Result<Overview> {
+        let (read, began) = (pool.read_roster().await?, pool.0.now());
+        let passed = (began - self.looked.replace(began).unwrap_or(began)).min(LONGEST_STEP);
+        let mut view = Overview { roster: read.roster(), ..Overview::default() };
+        let settings = view.roster.settings;
+        self.look(&pool.0, passed, &mut view).await;
+
+        let look = Look { crews: &self.crews, spares: &self.spares };
+        let replaces = settings.replaces && !view.is_braked;
+        look.review(&mut view.roster);
+        if replaces {
+            look.assign(&mut view.roster, || pool.0.random());
+        }
+        pool.save_roster(&read, &view.roster).await?;
+        for (leader, old, new) in if replaces { look.requests(&view.roster) } else { Vec::new() } {
+            let what = format!("replacing {} with the spare {}", old.addr, new.addr);
+            view.actions.push((what, pool.0.replace(leader, old.id, new).await));
+        }
+        let free = view.roster.spares.iter().filter(|(_, spare)| spare.duty.is_none());
+        view.ready = free.filter_map(|(addr, _)| look.ready(addr).map(|_| addr.clone())).collect();
+
+        let stores = self.weigh(pool, &settings).await;
+        self.balancer.note(&stores, passed, settings.window, pool.0.random());
+        self.describe(pool, &stores, &mut view).await?;
+        if !view.is_braked {
+            self.balance(pool, &stores, &mut view).await;
+            self.retire(pool, &stores, &mut view).await;
+        }
+
+        let is_busy = view.actions.iter().any(|it| it.1.is_ok()) || !self.unserved.is_empty();
+        let usual = (settings.replace_after / 4).min(settings.window / 32);
+        // However large the cluster, it rests for longer than it works.
+        let least = (2 * (pool.0.now() - began)).max(PAUSE[0]);
+        self.pause = if is_busy { least } else { (2 * self.pause).min(usual).max(least) };
+        Ok(Overview { pause: self.pause.min(PAUSE[1]), ..view })
+    }
+
+    async fn look(&mut self, fleet: &impl Machines, passed: Duration, view: &mut Overview) {
+        let (placements, unseen) = (fleet.placements(), Crew::default());
+        let (numbers, nodes) =
+            (Vec::from_iter(placements.keys().copied()), placements.values().map(Vec::len).sum());
+        let crews = placements
+            .into_iter()
+            .map(|it| self.crews.get(&it.0).unwrap_or(&unseen).next(fleet, it, passed));
+        let spares = view.roster.spares.keys().map(|addr| fleet.probe(addr));
+        let (crews, answers) = join(join_all(crews), join_all(spares)).await;
+        self.crews = numbers.into_iter().zip(crews).collect();
+
+        view.is_braked = Look { crews: &self.crews, spares: &self.spares }.calls_for_brakes(nodes);
+        let found = |(addr, answer): (&String, Option<Probed>)| {
+            let time = match self.spares.get(addr) {
+                Some(Found::Missing(time)) if !view.is_braked => *time + passed,
+                _ => Duration::ZERO,
+            };
+            (addr.clone(), answer.map_or(Found::Missing(time), Found::Answers))
+        };
+        self.spares = view.roster.spares.keys().zip(answers).map(found).collect();
+        for (&partition, crew) in &mut self.crews {
+            for (node, time) in &mut crew.missing {
+                // Or the last nodes of a zone that returns would be replaced at once.
+                if view.is_braked {
+                    *time = Duration::ZERO;
+                }
+                view.missing.push((partition, node.clone(), *time));
+            }
+        }
+    }
+
+    /// The pooled partitions that answer.
+    async fn weigh<M: Machines>(
+        &self,
+        pool: &Pool<M>,
+        settings: &Settings,
+    ) -> BTreeMap<u32, Weights> {
+        let ask =
+            Ask::Weigh { rest: settings.window, large: balance::SPLIT_ABOVE * M::SHARD_BYTES };
+        let led = self.crews.iter().filter(|it| *it.0 != CATALOGUE && it.1.leader.is_some());
+        let (led, call) = (Vec::from_iter(led.map(|it| *it.0)), Call { origin: None, ask });
+        let replies = join_all(led.iter().map(|&it| pool.0.call(it, call.clone()))).await;
+        let weighed = |(partition, reply)| match reply {
+            Ok((_, Reply::Weigh(weights))) => Some((partition, *weights)),
+            _ => None,
+        };
+        led.into_iter().zip(replies).filter_map(weighed).collect()
+    }
+
+    async fn describe<M: Machines>(
+        &mut self,
+        pool: &Pool<M>,
+        stores: &BTreeMap<u32, Weights>,
+        view: &mut Overview,
+    ) -> Result<()> {
+        for (&partition, store) in stores {
+            view.moves.extend(store.incoming.clone());
+            view.held.extend(store.is_held.then_some(partition));
+            view.retiring.extend(store.retirement.map(|_| (partition, store.ranges.len())));
+        }
+        view.peaks = self.balancer.peaks(stores);
+        let served = stores.values().flat_map(|it| &it.ranges).map(|it| &it.positions).collect();
+        let mut unserved =
+            if stores.is_empty() { served } else { Positions::all().without(&served) };
+        if !unserved.is_empty() {
+            let listings = pool.hints().await?.listings;
+            let silent = listings.iter().filter(|(partition, _)| !stores.contains_key(partition));
+            unserved = unserved.without(&silent.map(|(_, listing)| &listing.serves).collect());
+        }
+        // The stores answer at different moments, and a move may have ended between two of them.
+        view.unowned = unserved.common(&self.unserved);
+        self.unserved = unserved;
+        Ok(())
+    }
+
+    async fn balance<M: Machines>(
+        &mut self,
+        pool: &Pool<M>,
+        stores: &BTreeMap<u32, Weights>,
+        view: &mut Overview,
+    ) {
+        let fit = stores.iter().filter(|(at, store)| !store.is_held && self.crews[at].is_steady());
+        let sources = BTreeSet::from_iter(fit.map(|(partition, _)| *partition));
+        let targets = sources.iter().copied().filter(|it| self.crews[it].missing.is_empty());
+        let (targets, settings) = (targets.collect(), view.roster.settings);
+        let scale = (pool.0.now(), M::SHARD_BYTES);
+        let orders = self.balancer.plan(stores, (sources, targets), &settings, scale);
+        let started = join_all(orders.iter().map(|order| pool.obey(order, settings.pace))).await;
+        for (Order { positions, from, to, .. }, started) in orders.into_iter().zip(started) {
+            let what = format!("moving {positions} from partition {from} to {to}");
+            view.actions.push((what, started.map(|booked| view.moves.extend(booked))));
+        }
+    }
+
+    async fn retire<M: Machines>(
+        &self,
+        pool: &Pool<M>,
+        stores: &BTreeMap<u32, Weights>,
+        view: &mut Overview,
+    ) {
+        for (&partition, store) in stores {
+            let is_empty =
+                store.ranges.is_empty() && store.idle.is_empty() && store.incoming.is_none();
+            let (what, done) = match store.retirement {
+                Some((Retirement::Begun, _)) if is_empty && !store.is_held => {
+                    ("closing", pool.end_retirement(partition).await)
+                }
+                Some((Retirement::Ended, last)) if last <= store.expired => {
+                    ("removing", pool.0.remove(partition, last).await)
+                }
+                _ => continue,
+            };
+            view.actions.push((format!("{what} the empty partition {partition}"), done));
+        }
+    }
+}

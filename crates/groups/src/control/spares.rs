@@ -1,0 +1,107 @@
+//! Decides which spare takes whose place.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::machines::Crew;
+use super::{Duty, Node, Probed, Roster, Spare};
+
+/// The share of partitions that may be rebuilt at once. One always may.
+const REBUILT_PERCENT: usize = 2;
+
+/// A spare's machine at one look.
+pub(super) enum Found {
+    Answers(Probed),
+    /// For so long.
+    Missing(Duration),
+}
+
+/// What one look at the cluster showed.
+pub(super) struct Look<'a> {
+    pub crews: &'a BTreeMap<u32, Crew>,
+    /// By address. It has each of the roster's.
+    pub spares: &'a BTreeMap<String, Found>,
+}
+
+impl Look<'_> {
+    /// Whether so many nodes are missing that the cause is likely one, and will pass.
+    pub fn calls_for_brakes(&self, nodes: usize) -> bool {
+        let missing: usize = self.crews.values().map(|crew| crew.missing.len()).sum();
+        missing > 2 && 20 * missing > nodes
+    }
+
+    /// The size of a spare's disk, if it is blank and no partition has its address.
+    pub fn ready(&self, addr: &str) -> Option<u64> {
+        let Found::Answers(Probed { seat: None, disk_bytes, .. }) = self.spares[addr] else {
+            return None;
+        };
+        let mut members = self.crews.values().flat_map(|crew| &crew.members);
+        members.all(|member| member.node.addr != addr).then_some(disk_bytes)
+    }
+
+    /// Strikes the spares that have been used up or have died on duty, and frees those not needed.
+    pub fn review(&self, roster: &mut Roster) {
+        let patience = roster.settings.replace_after;
+        roster.spares.retain(|addr, Spare { duty, .. }| {
+            let (seat, is_dead) = match self.spares[addr] {
+                Found::Answers(Probed { seat, .. }) => (seat, false),
+                Found::Missing(time) => (None, time >= patience),
+            };
+            let Some(Duty { partition, old, id }) = &*duty else { return seat.is_none() };
+            let crew = self.crews.get(partition);
+            let new = crew.and_then(|crew| crew.member(*id));
+            if is_dead || seat.is_some_and(|it| it.1 != *id) || new.is_some_and(|it| it.votes) {
+                return false;
+            }
+            let is_wanted = |crew: &Crew| {
+                crew.leader.is_none() || crew.member(old.id).is_some_and(|it| !it.is_leaving)
+            };
+            if new.is_none() && !crew.is_some_and(is_wanted) {
+                *duty = None;
+            }
+            true
+        });
+    }
+
+    /// Gives spares to the nodes that have been missing longest.
+    pub fn assign(&self, roster: &mut Roster, mut draw: impl FnMut() -> u64) {
+        let mut due = Vec::new();
+        for (&partition, crew) in self.crews.iter().filter(|it| it.1.members.len() >= 3) {
+            let Some((_, disk_bytes)) = crew.leader else { continue };
+            let stays = |node: &Node| crew.member(node.id).is_some_and(|it| !it.is_leaving);
+            for (node, time) in crew.missing.iter().filter(|it| stays(&it.0)) {
+                if *time >= roster.settings.replace_after {
+                    due.push((Reverse(*time), partition, node, disk_bytes));
+                }
+            }
+        }
+        due.sort_by_key(|it| (it.0, it.1));
+        let most = (self.crews.len() * REBUILT_PERCENT / 100).max(1);
+        for (_, partition, old, wanted) in due {
+            let duties = || roster.spares.values().filter_map(|spare| spare.duty.as_ref());
+            if duties().count() >= most || duties().any(|duty| duty.partition == partition) {
+                continue;
+            }
+            let free = roster.spares.iter_mut().filter(|it| it.1.duty.is_none());
+            let near = free.filter(|(_, spare)| spare.zone == old.zone);
+            let ready = near.filter_map(|(addr, spare)| Some((self.ready(addr)?, spare)));
+            // The smallest disk that is as large as the leader's, or else the largest.
+            if let Some((_, spare)) = ready.min_by_key(|it| (wanted.saturating_sub(it.0), it.0)) {
+                spare.duty = Some(Duty { partition, old: old.clone(), id: draw().max(1) });
+            }
+        }
+    }
+
+    /// The replacements that their partitions have yet to begin: the leader, the old node and the new.
+    pub fn requests<'r>(&'r self, roster: &'r Roster) -> Vec<(&'r str, &'r Node, Node)> {
+        let request = |(addr, Spare { zone, duty }): (&String, &'r Spare)| {
+            let Duty { partition, old, id } = duty.as_ref()?;
+            let crew = self.crews.get(partition).filter(|crew| crew.member(*id).is_none())?;
+            let new = Node { id: *id, addr: addr.clone(), zone: zone.clone() };
+            let leader = crew.leader.as_ref()?.0.as_str();
+            matches!(self.spares[addr], Found::Answers(_)).then_some((leader, old, new))
+        };
+        roster.spares.iter().filter_map(request).collect()
+    }
+}
