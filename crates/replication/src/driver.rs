@@ -103,6 +103,9 @@ pub enum Request {
     /// Has a leader that is about to stop with no heir order no more commits. Done when those that it
     /// has ordered have their answers.
     WindDown,
+    /// Has the leader's followers load and index their logs, before this node is stopped. Done when
+    /// all that are sound have.
+    WarmUp(NodeId),
     /// Asks the leader whether a node can be stopped, and moves leadership off it.
     Drain(NodeId),
     /// Asks the leader whether a node can be stopped, and has it refuse every other reservation

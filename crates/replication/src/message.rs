@@ -99,6 +99,8 @@ pub(crate) struct Fitness {
     pub lacks_only_memory: bool,
     /// What it says of its disk rests on the [trial](Beat::trial) for this round, unless it is 0.
     pub tried: u64,
+    /// It has [warmed up](Beat::warm_up) for this round, unless it is 0.
+    pub warmed: u64,
     /// The shards whose damaged logs have used up their memory.
     pub overfull: BTreeSet<ShardId>,
 }
@@ -154,6 +156,8 @@ pub(crate) struct Beat {
     pub verdict: Verdict,
     /// The last round for which every disk is to be tried, or 0.
     pub trial: u64,
+    /// The last round for which the follower is to warm its store up, or 0.
+    pub warm_up: u64,
     /// The answer to an ask that came in an echo.
     pub answer: Option<Answer>,
 }

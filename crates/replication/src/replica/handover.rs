@@ -122,7 +122,7 @@ impl Replica {
     pub(super) fn heir(&self) -> Option<NodeId> {
         let fitness = |&id: &NodeId| {
             let staying = self.membership.seat(id).is_some_and(|seat| !seat.leaving);
-            (!self.is_damaged(id), staying, self.matched(id))
+            (!self.is_damaged(id), staying, self.has_warmed_up(id), self.matched(id))
         };
         self.membership.voters().filter(|&id| self.can_inherit(id)).max_by_key(fitness)
     }

@@ -141,7 +141,7 @@ impl Replica {
     }
 
     /// Whether `id` is a follower that is trusted, is sent entries, and has just answered.
-    fn is_following(&self, id: NodeId) -> bool {
+    pub(super) fn is_following(&self, id: NodeId) -> bool {
         let tracked = self.leader.as_ref().and_then(|leader| leader.followers.get(&id));
         self.peers.get(id).is_some_and(|peer| peer.trusted)
             && tracked.is_some_and(|it| {

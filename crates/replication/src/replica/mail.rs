@@ -58,6 +58,7 @@ impl Replica {
             (Body::Beat(beat, dating), false) => {
                 self.take_leaders_ages(&dating);
                 self.try_disk_for(beat.trial);
+                self.warm_up(beat.warm_up);
                 self.receive_beat(from, &beat);
             }
             (Body::Append { previous, commit, entries }, false) => {

@@ -32,6 +32,7 @@ mod rounds;
 mod stand_in;
 mod steps;
 mod turn;
+mod warmth;
 
 use std::time::Duration;
 
@@ -57,6 +58,7 @@ use self::reads::Reads;
 use self::requests::Pending;
 use self::stand_in::{Opened, open_store};
 use self::steps::{new_raft, read_membership};
+use self::warmth::Warmth;
 use crate::driver::News;
 use crate::log::{self, Log, Position};
 use crate::membership::Membership;
@@ -101,6 +103,7 @@ pub struct Replica {
     /// Set exactly while Raft leads.
     leader: Option<Leader>,
     follower: Follower,
+    warmth: Warmth,
     election: Election,
     inquiry: Inquiry,
     reads: Reads,
@@ -177,6 +180,7 @@ impl Replica {
             disk: Disk::default(),
             leader: None,
             follower: Follower::default(),
+            warmth: Warmth::default(),
             election: Election::default(),
             inquiry: Inquiry::default(),
             reads: Reads::default(),

@@ -77,6 +77,7 @@ impl Replica {
                 Some(DiskHealth::FailsFlushes | DiskHealth::FailsCheckpoints)
             ),
             tried: self.tried_round(),
+            warmed: self.warmed_round(),
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Replica;
 use super::handover::LAST_ANSWERS;
+use super::warmth::LONGEST_WARM_UP;
 use crate::membership::{self, Health, Membership, Seat, VOTERS};
 use crate::{Member, NodeId, Refusal, Reply, Request};
 
@@ -44,6 +45,7 @@ impl Replica {
                 Request::Create(members) => self.create(members, begun),
                 Request::HandOver(to) => self.pass_on(*to, pending.asked, begun),
                 Request::WindDown => done_if(self.leader.is_none() || self.log().wind_down()),
+                Request::WarmUp(id) => self.warm_followers(*id, pending.round),
                 Request::Drain(id) => self.drain(*id, pending.asked, pending.round, begun),
                 &Request::Reserve { node, token } => {
                     self.reserve(node, token, pending.asked, pending.round, begun)
@@ -59,8 +61,10 @@ impl Replica {
                     done_if(true)
                 }
             };
+            let is_warm_up = matches!(pending.request, Request::WarmUp(_));
+            let limit = if is_warm_up { LONGEST_WARM_UP } else { TIME_LIMIT };
             match progress {
-                Ok(Poll::Pending) if self.now < pending.asked + TIME_LIMIT => {
+                Ok(Poll::Pending) if self.now < pending.asked + limit => {
                     self.requests.push(pending)
                 }
                 Ok(Poll::Pending) => (pending.reply)(Err(self.unavailable())),

@@ -258,8 +258,8 @@ impl Replica {
         let answer = tracked.answer.take();
         let (commit, returned) = (self.committed(), self.log().returned());
         let dating = self.dating_for(to).unwrap_or_default();
-        let trial = self.trial_round();
-        let beat = Beat { round, commit, returned, vouch, verdict, trial, answer };
+        let (trial, warm_up) = (self.trial_round(), self.warm_up_for(to));
+        let beat = Beat { round, commit, returned, vouch, verdict, trial, warm_up, answer };
         self.send(to, Body::Beat(beat, dating));
     }
 }

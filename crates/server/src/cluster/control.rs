@@ -119,6 +119,8 @@ impl Cluster for Service {
             return self.request(replication::Request::CancelReservation(id)).await;
         }
         self.request(replication::Request::Reserve { node: id, token }).await?;
+        // It only saves time, so the drain goes on however it ends.
+        self.request(replication::Request::WarmUp(id)).await.ok();
         self.request(replication::Request::Drain(id)).await
     }
 

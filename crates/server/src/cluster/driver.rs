@@ -30,6 +30,8 @@ const TURN: usize = 256;
 const REPLAY_COST: u64 = 4;
 /// How long a stopping leader tries to hand over.
 const HANDOVER: Duration = Duration::from_secs(2);
+/// How long it first lets its followers warm up. Whoever sent the signal may not wait long.
+const WARM_UP: Duration = Duration::from_secs(2);
 
 /// The way to a running replica. Peers keep a bounded amount in flight and each client's request
 /// waits for its answer, so the queue needs no bound of its own.
@@ -235,6 +237,8 @@ impl Driver {
 async fn stop_when_told(shared: Arc<Shared>, inbox: Inbox) {
     shared.stopping.wait().await;
     if shared.view.borrow().leads.is_some() {
+        let me = shared.seat.wait().await.id;
+        let _ = timeout(WARM_UP, inbox.request(Request::WarmUp(me))).await;
         let handed = timeout(HANDOVER, inbox.request(Request::HandOver(None))).await;
         if !matches!(handed, Ok(Ok(()))) {
             tracing::warn!("stopping with no node to hand over to");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_wire::pb;
+use shardroot_wire::pb::{self, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +17,9 @@ use super::Service;
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
 /// How often the node looks at itself while any call is held, however many are.
 const LOOK_GAP: Duration = Duration::from_millis(2);
+/// How long the news that a node has stopped serving is kept back. In an election better news is
+/// about to come, and each caller would only ask again, and miss it while it paused.
+const INTERREGNUM: Duration = Duration::from_millis(100);
 
 /// What the node last saw of itself, while any call is held.
 #[derive(Default)]
@@ -26,9 +29,16 @@ impl Service {
     pub(super) async fn locate(self: &Arc<Self>, request: pb::LocateRequest) -> pb::NodeInfo {
         if let Some(known) = request.known.map(gist) {
             let hold = Duration::from_millis(request.hold_ms.into()).min(LONGEST_HOLD);
-            timeout(hold, self.follow_self().wait_for(|now| *now != known)).await.ok();
+            timeout(hold, self.await_news(known)).await.ok();
         }
         self.info()
+    }
+
+    async fn await_news(self: &Arc<Self>, known: pb::NodeInfo) {
+        let mut mirror = self.follow_self();
+        mirror.wait_for(|now| *now != known).await.ok();
+        let serves = |now: &pb::NodeInfo| matches!(now.role(), Role::Leader | Role::Follower);
+        timeout(INTERREGNUM, mirror.wait_for(serves)).await.ok();
     }
 
     fn follow_self(self: &Arc<Self>) -> watch::Receiver<pb::NodeInfo> {

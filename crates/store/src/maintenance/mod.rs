@@ -18,6 +18,7 @@ mod resident;
 mod reviews;
 mod stats;
 mod warm;
+mod warm_up;
 mod windows;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub use compact::Compacted;
 pub use stats::{ShardStats, StorageStats};
+pub use warm_up::WarmUp;
 
 use self::planner::Planner;
 use self::policy::{Budget, most_logs};

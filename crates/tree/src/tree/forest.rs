@@ -122,8 +122,8 @@ impl Forest {
         self.growth.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// Notes a read that a caller waits for.
-    pub(super) fn note_read(&self) {
+    /// Notes a read that a caller waits for, or soon will.
+    pub fn note_read(&self) {
         // It changes seldom, since every core reads it.
         let until = self.log_growth().next_multiple_of(1 << 20).saturating_add(self.memory);
         if until > self.read_until.load(Ordering::Relaxed) {

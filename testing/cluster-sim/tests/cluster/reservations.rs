@@ -2,7 +2,10 @@
 
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::{Refusal, Request};
+use shardroot_store::Commit;
 
+use crate::flushes::quiet;
+use crate::room::decide;
 use crate::{id, loaded};
 
 fn reserve(cluster: &mut Cluster, node: usize, token: u64) -> Result<(), Refusal> {
@@ -76,4 +79,21 @@ fn no_node_is_drained_beside_one_whose_disk_has_hung_while_idle() {
         assert_eq!(cluster.request(leader, Request::Reserve { node, token: 2 }), Ok(()));
         assert_eq!(cluster.request(leader, Request::Drain(node)), Ok(()), "seed {seed}");
     }
+}
+
+#[test]
+fn a_warm_up_ends_once_the_followers_that_stay_have_indexed_their_logs() {
+    let (mut cluster, [leader, staying, leaving]) = quiet(1);
+    let commit = (0..100).fold(Commit::new(), |it, key| it.put(1, key.to_string(), "v"));
+    decide(&mut cluster, &commit).unwrap();
+    cluster.run_for(ms(500));
+    let memory =
+        |it: &Cluster, node: usize| it.nodes[node].store().unwrap().storage_stats().log_memory;
+    let cold = memory(&cluster, leaving);
+    assert_eq!(memory(&cluster, staying), cold);
+    assert_eq!(cluster.request(leader, Request::WarmUp(id(leaving))), Ok(()));
+    assert!(memory(&cluster, staying) > cold && memory(&cluster, leaving) == cold);
+    cluster.kill(staying);
+    assert_eq!(cluster.request(leader, Request::WarmUp(id(leader))), Ok(()));
+    assert!(memory(&cluster, leaving) > cold);
 }
