@@ -1,0 +1,10 @@
+# 715. `cluster up` fails after a retirement
+
+Status: open
+Found by: a tester who did not write the code
+
+**How it shows.** A partition of a local cluster is retired. The next `cluster up` on that folder fails.
+
+**Cause.** It starts the retired partition's nodes too, which exit.
+
+Expected to fail: stuck/cluster-up-fails-after-a-retirement

@@ -1,0 +1,80 @@
+"""A running pool, for the scripts about groups."""
+
+from __future__ import annotations
+
+import itertools
+import json
+import subprocess
+
+from rig import TMP, Json, free_addrs, kill, lines, need, next_line, run, spawn, within
+
+
+class Pool:
+    """Blank nodes until `form` or a restore. The catalogue's three come last."""
+
+    def __init__(
+        self, *flags: object, partitions: int = 2, replicas: int = 1, name: str = "pool"
+    ) -> None:
+        self.name, self.flags, self.replicas = name, flags, replicas
+        self.addrs = free_addrs(partitions * replicas + 3)
+        self.dirs = [TMP / f"{name}-{addr.split(':')[1]}" for addr in self.addrs]
+        self.at = ("--addr", ",".join(self.addrs[:-3]))
+        self.topology = TMP / f"{name}.toml"
+        self.topology.write_text(
+            f'cluster = "{name}"\nreplicas = {replicas}\nshards = 32\n'
+            + f"catalogue = {json.dumps(self.addrs[-3:])}\n[zones]\n"
+            + "".join(f"z{zone} = {json.dumps(self.addrs[zone::3])}\n" for zone in range(3))
+            + "".join(
+                f"[[partition]]\nnodes = {json.dumps([self.addrs[n] for n in self.nodes(p)])}\n"
+                for p in range(partitions)
+            )
+        )
+        self.children: dict[int, subprocess.Popen[bytes]] = {}
+        self.start(*range(len(self.addrs)))
+
+    def nodes(self, partition: int) -> range:
+        return range(partition * self.replicas, (partition + 1) * self.replicas)
+
+    def start(self, *nodes: int) -> None:
+        for n in nodes:
+            where = ("--cluster", self.name, "--dir", self.dirs[n], "--listen", self.addrs[n])
+            self.children[n] = spawn("serve", *where, "--memory", "32MiB", *self.flags)
+
+    def kill(self, *nodes: int) -> None:
+        """All of them, if none is named."""
+        for n in nodes or self.children:
+            kill(self.children[n])
+
+    def form(self, linger: str = "0s") -> Pool:
+        run("cluster", "init", self.topology, "--groups")
+        run("cluster", "auto", *self.at, "--balance", "off", "--linger", linger)
+        return self
+
+    def group_in(self, partition: int, stem: str = "g") -> str:
+        names = (f"{stem}{n}" for n in itertools.count())
+        return next(it for it in names if self.locate(it) == partition)
+
+    def locate(self, group: str) -> int:
+        return run("locate", *self.at, "--group", group)[0]["partition"]
+
+    def move(self, group: str, to: int) -> None:
+        run("cluster", "move", *self.at, "--group", group, "--to", to)
+
+    def retire(self, partition: int) -> None:
+        """Returns once its nodes have stopped, which needs a short `--history`."""
+        run("cluster", "retire", *self.at, "--partition", partition)
+        own = [self.children[n] for n in self.nodes(partition)]
+        need(within(120, lambda: all(it.poll() is not None for it in own)), "its nodes go on")
+
+
+class Caller:
+    """One `apply`, and so one client, that stays open."""
+
+    def __init__(self, *flags: object) -> None:
+        self.child = spawn("apply", *flags, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def ask(self, request: Json) -> Json:
+        assert self.child.stdin
+        self.child.stdin.write(lines([request]).encode())
+        self.child.stdin.flush()
+        return next_line(self.child) or {"error": "ended"}
