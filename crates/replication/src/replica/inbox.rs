@@ -34,6 +34,8 @@ impl Inbox {
             let mut events = inbox.events.lock();
             events.push(event);
             if events.len() == 1 {
+                // The thread that this wakes may take this core at once, and needs that lock first.
+                drop(events);
                 inbox.post(News::Events);
             }
         }
