@@ -9,8 +9,10 @@ use std::{fmt, fs};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, IsCa, Issuer,
-    KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SerialNumber,
+    KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams, SanType, SerialNumber,
 };
+use shardroot_store::Group;
+use shardroot_wire::Right;
 use time::{Duration, OffsetDateTime};
 use x509_parser::parse_x509_crl;
 use x509_parser::pem::{Pem, parse_x509_pem};
@@ -68,15 +70,34 @@ impl Authority {
     pub fn issue(&self, role: Access, hosts: &[String]) -> io::Result<TlsFiles> {
         let mut params = params(&format!("Shardroot {role}"), hosts, LIFE)?;
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
+        self.sign(params, role == Access::Peer, &role.to_string())
+    }
+
+    /// Writes `NAME.pem` and `NAME.key`, replacing any, with only these rights to these groups.
+    pub fn issue_limited(&self, name: &str, grants: &[(Right, Vec<u8>)]) -> io::Result<TlsFiles> {
+        let is_taken = ["ca", "crl"].contains(&name) || Access::ROLES.iter().any(|it| it.to_string() == name);
+        if is_taken || name.is_empty() || name.contains('/') {
+            return Err(io::Error::other(format!("\"{name}\" cannot name this certificate's files: give another")));
+        }
+        let mut params = params(name, &[], LIFE)?;
+        for (right, group) in grants {
+            Group::new(group.clone()).check().map_err(io::Error::other)?;
+            let uri = right.uri(group).try_into().map_err(io::Error::other)?;
+            params.subject_alt_names.push(SanType::URI(uri));
+        }
+        self.sign(params, false, name)
+    }
+
+    fn sign(&self, mut params: CertificateParams, serves: bool, name: &str) -> io::Result<TlsFiles> {
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         // Only a node's certificate can serve, so no client can pose as a node.
         params.extended_key_usages =
-            if role == Access::Peer { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };
+            if serves { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };
         let pair = new_key()?;
         let signed = params.signed_by(&pair, &self.issuer).map_err(io::Error::other)?;
 
-        let path = |extension| self.dir.join(format!("{role}.{extension}"));
+        let path = |extension| self.dir.join(format!("{name}.{extension}"));
         let files = TlsFiles { ca: self.dir.join("ca.pem"), cert: path("pem"), key: path("key") };
         save(&files.key, &pair.serialize_pem(), 0o600)?;
         save(&files.cert, &signed.pem(), 0o644)?;

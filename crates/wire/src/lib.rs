@@ -27,7 +27,7 @@ pub use dial::{
 };
 pub use history::parse_cursor;
 pub use status::{commit_status, status_of, trailers};
-pub use tls::{Tls, TlsFiles, Trusted};
+pub use tls::{Grants, Right, Tls, TlsFiles, Trusted};
 
 /// The messages and services of package `shardroot.v1`.
 #[allow(missing_docs, clippy::all, reason = "generated")]

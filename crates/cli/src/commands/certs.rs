@@ -1,15 +1,19 @@
 //! `shardroot certs`: a test authority, and a certificate for each role.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use shardroot_server::Access;
 use shardroot_server::certs::Authority;
+use shardroot_wire::{Right, TlsFiles};
 
 use crate::output::Output;
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("grants").args(["read", "write"]).multiple(true)))]
 pub struct Args {
     /// Where to write them. An authority that is already there is kept, and signs the new ones
     #[arg(long)]
@@ -25,26 +29,40 @@ pub struct Args {
     /// Renew nothing, and add this certificate to crl.pem, which is for --tls-crl
     #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
     revoke: Vec<PathBuf>,
+    /// Renew nothing, and write NAME.pem and NAME.key, which are limited to some groups
+    #[arg(long, requires = "grants", conflicts_with_all = ["hosts", "revoke"])]
+    name: Option<String>,
+    /// A group that it may read. Repeat it for several
+    #[arg(long, value_name = "G", requires = "name")]
+    read: Vec<OsString>,
+    /// A group that it may read and write
+    #[arg(long, value_name = "G", requires = "name")]
+    write: Vec<OsString>,
 }
 
-pub fn run(Args { dir, hosts, revoke }: Args, out: Output) -> Result<()> {
-    ensure!(revoke.is_empty() || dir.join("ca.key").exists(), "{} has no ca.key", dir.display());
+pub fn run(Args { dir, hosts, revoke, name, read, write }: Args, out: Output) -> Result<()> {
+    let may_be_new = revoke.is_empty() && name.is_none();
+    ensure!(may_be_new || dir.join("ca.key").exists(), "{} has no ca.key", dir.display());
     let authority = Authority::open(&dir)?;
     let crl = authority.revoke(&revoke)?.display().to_string();
     if !revoke.is_empty() {
         return out.line_as(&json!({"crl": crl}), || format!("--tls-crl {crl}"));
     }
+    if let Some(name) = name {
+        let grants = [(Right::Read, read), (Right::Write, write)].into_iter();
+        let grants = grants.flat_map(|(right, all)| all.into_iter().map(move |it| (right, it.into_vec())));
+        return print(authority.issue_limited(&name, &Vec::from_iter(grants))?, &name, out);
+    }
     // The node's comes first: a bad host then stops the command before it replaces anything.
     for role in Access::ROLES.into_iter().rev() {
         let files = authority.issue(role, if role == Access::Peer { &hosts } else { &[] })?;
-        let [ca, cert, key] =
-            [files.ca, files.cert, files.key].map(|path| path.display().to_string());
-        let flags =
-            format!("{:<5}  --tls-ca {ca} --tls-cert {cert} --tls-key {key}", role.to_string());
-        out.line_as(
-            &json!({"role": role.to_string(), "ca": ca, "cert": cert, "key": key}),
-            || flags,
-        )?;
+        print(files, &role.to_string(), out)?;
     }
     Ok(())
+}
+
+fn print(files: TlsFiles, role: &str, out: Output) -> Result<()> {
+    let [ca, cert, key] = [files.ca, files.cert, files.key].map(|path| path.display().to_string());
+    let flags = || format!("{role:<5}  --tls-ca {ca} --tls-cert {cert} --tls-key {key}");
+    out.line_as(&json!({"role": role, "ca": ca, "cert": cert, "key": key}), flags)
 }

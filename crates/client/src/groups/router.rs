@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use shardroot_groups::Position;
+use shardroot_wire::Right;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -70,6 +71,13 @@ impl Router {
         };
         if let Err(why) = group.check() {
             return job.fail(Cause::Closed, Error::Invalid(why));
+        }
+        // A node would end the stream, and so fail other groups' requests too.
+        let right = if let Job::Commit { .. } = job { Right::Write } else { Right::Read };
+        if let Some(tls) = &self.client.route().fleet.config.tls
+            && let Err(why) = tls.check_grant(right, &group.name)
+        {
+            return job.fail(Cause::Closed, Error::Denied(why));
         }
         if id.is_some_and(|id| id.born.is_some()) {
             return self.look_up(job);
@@ -213,6 +221,7 @@ impl Job {
             Self::Commit { commit, done, .. } => {
                 let error = match &why {
                     Error::Invalid(why) => CommitError::Invalid(why.clone()),
+                    Error::Denied(why) if commit.id.is_none() => CommitError::Invalid(why.clone()),
                     // An earlier process may have sent it.
                     _ if commit.id.is_some() => CommitError::Unknown(cause, why.to_string()),
                     _ => CommitError::Refused(cause, why.to_string()),

@@ -3,9 +3,6 @@
 use std::fmt;
 
 use rustls_pki_types::CertificateDer;
-use shardroot_wire::trailers;
-use tonic::Status;
-use tonic::metadata::MetadataValue;
 
 /// A role, named by an organizational unit (OU) in a certificate's subject. Each role may do all
 /// that the ones before it may.
@@ -58,18 +55,12 @@ impl Access {
         }
     }
 
-    pub(crate) fn check(self, path: &str) -> Result<(), Status> {
+    pub(crate) fn check(self, path: &str) -> Result<(), String> {
         let needed = Self::needed_for(path);
         if self >= needed {
             return Ok(());
         }
-        let mut denial = Status::permission_denied(format!(
-            "{path} needs the {needed} role, and this certificate has {self}: \
-             use one with OU={needed}"
-        ));
-        // This tells it from a proxy's. An earlier attempt at a commit may still have applied.
-        denial.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static("unknown"));
-        Err(denial)
+        Err(format!("{path} needs the {needed} role, and this certificate has {self}: use one with OU={needed}"))
     }
 }
 

@@ -9,9 +9,11 @@ use hyper::HeaderMap;
 use hyper::header::USER_AGENT;
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES, STREAM_WINDOW};
+use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, Grants, PEER_FRAME_BYTES, STREAM_WINDOW, trailers};
 use tonic::Status;
+use tonic::metadata::MetadataValue;
 
+use super::gate::Gate;
 use super::greeting::Greeting;
 use super::room::Holders;
 use super::{Access, Who};
@@ -37,6 +39,8 @@ const GRACE: Duration = Duration::from_millis(250);
 pub(super) struct Caller {
     /// Its certificate's role. Without TLS there is nothing to check.
     pub access: Option<Access>,
+    /// The groups that its certificate is limited to. Its role then counts for nothing.
+    pub grants: Option<Arc<Grants>>,
     pub who: Who,
     /// Opened at its first call that needs one.
     pub share: OnceLock<Share>,
@@ -48,17 +52,26 @@ pub(super) struct Caller {
     pub holders: Holders,
 }
 
+/// Counts and logs that `request` is denied, and gives its status.
+pub(super) fn deny(who: &Who, metrics: &Metrics, request: &str, why: String) -> Status {
+    metrics.denied.inc();
+    who.is_denied(request);
+    let mut denial = Status::permission_denied(why);
+    // This tells it from a proxy's. An earlier attempt at a commit may still have applied.
+    denial.metadata_mut().insert(trailers::ERROR, MetadataValue::from_static("unknown"));
+    denial
+}
+
 impl Caller {
-    /// Whether it may make the call at `path`.
-    pub fn admit(&self, path: &str, metrics: &Metrics) -> Result<(), Status> {
-        if let Some(access) = self.access {
-            access.check(path).inspect_err(|_| {
-                metrics.denied.inc();
-                self.who.is_denied(path);
-            })?;
-        }
+    /// Whether it may make the call at `path`, and what must then check its messages.
+    pub fn admit(&self, path: &str, metrics: &Metrics) -> Result<Option<Gate>, Status> {
+        let allowed = match &self.grants {
+            Some(grants) => Gate::new(grants, path).map(Some),
+            None => self.access.map_or(Ok(()), |access| access.check(path)).map(|()| None),
+        };
+        let gate = allowed.map_err(|why| deny(&self.who, metrics, path, why))?;
         self.who.calls(path);
-        let Some(is_peer) = &self.spare else { return Ok(()) };
+        let Some(is_peer) = &self.spare else { return Ok(gate) };
         match Access::needed_for(path) {
             Access::Peer => is_peer.store(true, Relaxed),
             Access::Read | Access::Write if !is_peer.load(Relaxed) => {
@@ -71,7 +84,7 @@ impl Caller {
             }
             _ => {}
         }
-        Ok(())
+        Ok(gate)
     }
 
     /// Its share. The project's clients put their process's id in `user-agent`.

@@ -2,6 +2,7 @@
 
 mod access;
 mod caller;
+mod gate;
 mod greeting;
 mod intake;
 pub(crate) mod outflow;
@@ -22,6 +23,7 @@ use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
 use hyper::body::{Bytes, Incoming};
 use hyper::{Request, service::service_fn};
 use hyper_util::rt::TokioIo;
+use shardroot_wire::Grants;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -38,6 +40,7 @@ pub(crate) use who::Who;
 use crate::service::Service;
 use crate::top::Asked;
 use caller::Caller;
+use gate::Gate;
 use greeting::Greeting;
 use intake::Meter;
 use outgoing::Outgoing;
@@ -85,6 +88,7 @@ impl Front {
             tasks.spawn(async move {
                 let caller = Caller {
                     access: None,
+grants: None,
                     share: Default::default(),
                     who: Who::new(from, &[]),
                     open,
@@ -121,8 +125,10 @@ impl Front {
                 self.service.metrics.bad_handshakes.inc();
                 who::note_failed_handshake(from, error);
             })?;
-            let (access, who) = (Some(Access::of(stream.chain())), Who::new(from, stream.chain()));
-            self.converse(stream, Caller { access, who, ..caller }).await
+            let (chain, who) = (stream.chain(), Who::new(from, stream.chain()));
+            let grants = chain.first().and_then(|own| Grants::of(own)).map(Arc::new);
+            let access = Some(if grants.is_some() { Access::None } else { Access::of(chain) });
+            self.converse(stream, Caller { access, grants, who, ..caller }).await
         })
         .await
     }
@@ -163,16 +169,15 @@ impl Front {
         caller: &Caller,
     ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
         let path = request.uri().path();
-        if let Err(refusal) = caller.admit(path, &self.service.metrics) {
-            return Either::Left(ready(Ok(refusal.into_http())));
-        }
-        let meter = |request: Request<Incoming>| {
-            Meter::new(request.into_body(), &self.rooms, &caller.holders)
+        let gate = match caller.admit(path, &self.service.metrics) {
+            Ok(gate) => gate,
+            Err(refusal) => return Either::Left(ready(Ok(refusal.into_http()))),
         };
+        let messages = |request| self.messages(request, caller, gate.clone());
         let counted = |request, asked: fn(&Bytes) -> Asked<'_>| {
             let (service, who) = (self.service.clone(), caller.who.clone());
             let count = move |message: &Bytes| service.top.note(&who, asked(message));
-            Box::pin(streams::encoded_requests(meter(request)).inspect_ok(count))
+            Box::pin(messages(request).inspect_ok(count))
         };
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
@@ -190,18 +195,31 @@ impl Front {
             "/shardroot.v1.Store/Watch" => {
                 let service = self.service.clone();
                 let open = |request| async move { service.watch(request).await }.boxed();
-                return Either::Right(Either::Left(streams::serve(meter(request), open)));
+                return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
             "/shardroot.v1.Store/Dump" => {
                 let service = self.service.clone();
                 let open = |request| async move { service.dump(request).await }.boxed();
-                return Either::Right(Either::Left(streams::serve(meter(request), open)));
+                return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
-            _ => match self.route(request, caller) {
+            _ => match self.route(request, caller, gate) {
                 Ok(answer) => return Either::Right(Either::Right(answer)),
                 Err(refusal) => refusal.into_http(),
             },
         })))
+    }
+
+    /// A call's messages, up to the first that `gate` denies.
+    fn messages(&self, request: Request<Incoming>, caller: &Caller, gate: Option<Gate>) -> Requests<Bytes> {
+        let (head, body) = request.into_parts();
+        let messages = streams::encoded_requests(Meter::new(body, &self.rooms, &caller.holders));
+        let Some(gate) = gate else { return messages };
+        let (service, who) = (self.service.clone(), caller.who.clone());
+        Box::pin(messages.and_then(move |message| {
+            ready(gate.check(&message).map(|()| message).map_err(|why| {
+                caller::deny(&who, &service.metrics, &format!("{}: {why}", head.uri.path()), why)
+            }))
+        }))
     }
 
     /// Hands a call to the generated services.
@@ -209,6 +227,7 @@ impl Front {
         &self,
         request: Request<Incoming>,
         caller: &Caller,
+        gate: Option<Gate>,
     ) -> Result<impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<>, Status>
     {
         let path = request.uri().path();
@@ -222,6 +241,11 @@ impl Front {
         let turn =
             turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
         let mut request = match Access::needed_for(path) {
+            _ if gate.is_some() => {
+                let (head, body) = request.into_parts();
+                let messages = self.messages(Request::from_parts(head.clone(), body), caller, gate);
+                Request::from_parts(head, streams::body_of(messages))
+            }
             // Replication must not wait behind clients: they are waiting for it.
             Access::Peer => request.map(Body::new),
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),

@@ -28,13 +28,18 @@ pub(super) fn encoded_requests(meter: Meter) -> Requests<Bytes> {
     }))
 }
 
-pub(super) fn requests<T: Message + Default + 'static>(meter: Meter) -> Requests<T> {
-    Box::pin(encoded_requests(meter).map(|message| shardroot_wire::decode(message?)))
+/// The body that `messages` came in.
+pub(super) fn body_of(messages: Requests<Bytes>) -> Body {
+    Body::new(StreamBody::new(messages.map(|message| {
+        let mut framed = Framed::with_capacity(0);
+        framed.buffer().extend_from_slice(&message?);
+        Ok::<_, Status>(Frame::data(framed.finish()))
+    })))
 }
 
 /// Answers a call that has one request with the framed replies that `open` gives for it.
 pub(super) fn serve<T: Message + Default + 'static, R>(
-    meter: Meter,
+    mut requests: Requests<Bytes>,
     open: impl FnOnce(T) -> BoxFuture<'static, Result<R, Status>> + Send + 'static,
 ) -> BoxFuture<'static, Result<Response<Body>, Infallible>>
 where
@@ -42,8 +47,9 @@ where
 {
     Box::pin(async {
         let opened = async {
-            let request = requests(meter).next().await;
-            open(request.ok_or(Malformed("the call has no request"))??).await
+            let request = requests.next().await.ok_or(Malformed("the call has no request"))?;
+            drop(requests);
+            open(shardroot_wire::decode(request?)?).await
         };
         Ok(opened.await.map_or_else(Status::into_http, respond))
     })

@@ -1,5 +1,6 @@
 //! Mutual TLS: one identity, and the authority that both sides must be signed by.
 
+mod grants;
 mod reload;
 mod revoked;
 mod set;
@@ -15,6 +16,7 @@ use tokio_rustls::rustls::Error;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+pub use self::grants::{Grants, Right};
 use self::reload::Loaded;
 use self::set::Set;
 pub use self::trusted::Trusted;
@@ -106,6 +108,11 @@ impl Tls {
     /// The certificate that new connections present, in DER form.
     pub fn certificate(&self) -> Arc<[u8]> {
         self.current().own().as_ref().into()
+    }
+
+    /// Fails if that is limited to groups, and lacks `right` for `group`.
+    pub fn check_grant(&self, right: Right, group: &[u8]) -> Result<(), String> {
+        self.current().grants.as_ref().map_or(Ok(()), |it| it.check(right, group))
     }
 
     /// When that or an intermediate next expires, as a Unix time, or when one did that it needs.

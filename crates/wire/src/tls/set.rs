@@ -20,12 +20,13 @@ use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 
 use super::revoked::{self, Revoked};
-use super::{Paths, Pems, TlsFiles, blame};
+use super::{Grants, Paths, Pems, TlsFiles, blame};
 
 pub(super) struct Set {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub has_foreign_crl: bool,
+    pub grants: Option<Grants>,
     chain: Vec<CertificateDer<'static>>,
     of_callers: Arc<dyn ClientCertVerifier>,
     of_nodes: Arc<WebPkiServerVerifier>,
@@ -102,6 +103,7 @@ impl Set {
         Ok(Self {
             client,
             server,
+            grants: Grants::of(&chain[0]),
             chain,
             of_callers,
             of_nodes,

@@ -1,0 +1,103 @@
+//! Keeps a certificate that is limited to some groups from all else.
+//!
+//! Each of its messages is checked before any service sees it, and a call that is not listed here is
+//! denied. Every occurrence of a field counts, so it does not matter which one a decoder keeps.
+
+use std::sync::Arc;
+
+use prost::encoding::{WireType, decode_key, decode_varint, skip_field};
+use shardroot_store::limits;
+use shardroot_wire::{Grants, Right};
+
+/// The fields of `commit.proto` and `read.proto` that lead to groups' names.
+const HEADER: u32 = 1;
+const REQUESTS: u32 = 2;
+const GROUP: u32 = 15;
+const NAME: u32 = 1;
+
+const UNNAMED: &str = "this certificate is limited to some groups: name one of them";
+
+/// What one call's messages may name.
+#[derive(Clone)]
+pub(super) struct Gate(Arc<Grants>, Shape);
+
+#[derive(Clone, Copy)]
+enum Shape {
+    /// It tells only of nodes and routes.
+    Open,
+    /// It has commits or queries, each with its own group.
+    Requests(Right),
+    /// It reads the group at these fields.
+    Reads(&'static [u32]),
+}
+
+impl Gate {
+    /// Fails unless the call at `path` is one that can stay within groups.
+    pub fn new(grants: &Arc<Grants>, path: &str) -> Result<Self, String> {
+        let shape = match path.strip_prefix("/shardroot.v1.") {
+            Some("Store/Locate" | "Store/Map" | "Groups/Routes" | "Groups/Ranges") => Shape::Open,
+            Some("Store/Commit" | "Store/CommitStream") => Shape::Requests(Right::Write),
+            Some("Store/ReadStream") => Shape::Requests(Right::Read),
+            Some("Store/Get" | "Store/Scan" | "Store/Read" | "Store/SeqAt") => {
+                Shape::Reads(&[HEADER, GROUP, NAME])
+            }
+            Some("Store/Watch") => Shape::Reads(&[5, 1, NAME]),
+            Some("Groups/Dump" | "Feeds/Look" | "Feeds/Snapshot") => Shape::Reads(&[2, NAME]),
+            _ if super::Access::needed_for(path) == super::Access::None => Shape::Open,
+            _ => return Err(format!("{path} needs a certificate that is not limited to groups")),
+        };
+        Ok(Self(grants.clone(), shape))
+    }
+
+    pub fn check(&self, message: &[u8]) -> Result<(), String> {
+        match self.1 {
+            Shape::Open => Ok(()),
+            Shape::Reads(path) => self.require(Right::Read, message, path),
+            Shape::Requests(right) => visit(message, &[REQUESTS], &mut |request| {
+                // One with no more than an identity or a tag touches no key.
+                let mut is_empty = true;
+                fields(request, |field, _| {
+                    is_empty &= field == 1;
+                    Ok(())
+                })?;
+                if is_empty { Ok(()) } else { self.require(right, request, &[GROUP, NAME]) }
+            }),
+        }
+    }
+
+    /// There must be a name at `path`, and each must be granted.
+    fn require(&self, right: Right, message: &[u8], path: &[u32]) -> Result<(), String> {
+        let mut is_named = false;
+        visit(message, path, &mut |name| {
+            is_named = true;
+            self.0.check(right, &name[..name.len().min(limits::GROUP_BYTES + 1)])
+        })?;
+        if is_named { Ok(()) } else { Err(UNNAMED.into()) }
+    }
+}
+
+type Visitor<'a> = dyn FnMut(&[u8]) -> Result<(), String> + 'a;
+
+/// Gives `each` whatever lies at `path` in `message`.
+fn visit(message: &[u8], path: &[u32], each: &mut Visitor<'_>) -> Result<(), String> {
+    let Some((first, rest)) = path.split_first() else { return each(message) };
+    fields(message, |field, inner| if field == *first { visit(inner, rest, each) } else { Ok(()) })
+}
+
+/// Gives `each` the fields that have a length. It allocates nothing, however many there are.
+fn fields(
+    mut message: &[u8],
+    mut each: impl FnMut(u32, &[u8]) -> Result<(), String>,
+) -> Result<(), String> {
+    let malformed = |error| format!("malformed message: {error}");
+    while !message.is_empty() {
+        let (field, kind) = decode_key(&mut message).map_err(malformed)?;
+        let mut inner = message;
+        skip_field(kind, field, &mut message, <_>::default()).map_err(malformed)?;
+        if kind == WireType::LengthDelimited {
+            let length = decode_varint(&mut inner).map_err(malformed)?;
+            each(field, &inner[..length as usize])?;
+        }
+    }
+    Ok(())
+}
