@@ -14,11 +14,12 @@ use crate::fleet::Fleet;
 use crate::groups::Routing;
 use crate::lane::Lane;
 use crate::readers::Readers;
+use crate::reads::Query;
 use crate::route::{Failure, Node, Route};
 use crate::search::Want;
 use crate::{
-    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Group, Outcome, Page, Read, Reads,
-    Result, Scan, ShardId, Versioned,
+    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Outcome, Page, Read, Reads, Result,
+    Scan, ShardId, Versioned,
 };
 
 /// The size of the pages that a long scan is fetched in.
@@ -122,17 +123,10 @@ impl Client {
 
     /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
     pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        self.session.readers.submit(reads, None, self.is_named, contained(done));
-    }
-
-    /// The same for a `group` that is thought to be in this partition.
-    pub(crate) fn submit_read_of(
-        &self,
-        group: Group,
-        reads: Vec<Read>,
-        done: impl FnOnce(Result<Reads>) + Send + 'static,
-    ) {
-        self.session.readers.submit(reads, Some(group), true, done);
+        match Query::new(reads, None) {
+            Ok(query) => self.readers().submit(query, self.is_named, contained(done)),
+            Err(error) => contained(done)(Err(error)),
+        }
     }
 
     /// Reads one key.
@@ -159,6 +153,10 @@ impl Client {
         F: Future<Output = Result<T, Failure>>,
     {
         self.route().retry(want, self.is_named, call).await
+    }
+
+    pub(crate) fn readers(&self) -> &Arc<Readers> {
+        &self.session.readers
     }
 
     pub(crate) fn commits(&self) -> &Lane<Commits> {

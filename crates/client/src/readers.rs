@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock};
 use tokio::time::Instant;
 
 use crate::lane::Lane;
-use crate::reads::{Queries, Request};
+use crate::reads::{Queries, Query, Request};
 use crate::route::Route;
 use crate::spread::{REPLICAS, Spread};
-use crate::{Group, Read, Reads, Result, ShardId};
+use crate::{Reads, Result, ShardId};
 
 pub(crate) struct Readers {
     route: Arc<Route>,
@@ -23,22 +23,15 @@ impl Readers {
 
     pub fn submit(
         self: &Arc<Self>,
-        reads: Vec<Read>,
-        group: Option<Group>,
+        query: Query,
         is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
     ) {
-        let first = reads.first().map_or(0, Read::shard);
-        // Any number will do that is the same for a lane each time.
-        let mix = |sum: ShardId, byte: &u8| sum.wrapping_mul(31).wrapping_add((*byte).into());
-        let shard = group
-            .as_ref()
-            .map_or(first, |it| it.lanes.iter().flatten().chain(&it.name).fold(0, mix));
         let (replica, is_timed) = match self.route.fleet.config.follower_reads {
-            true => self.choose(shard),
+            true => self.choose(query.shard),
             false => (0, false),
         };
-        self.lane(replica).query(reads, group, is_timed, is_named, done);
+        self.lane(replica).query(query, is_timed, is_named, done);
     }
 
     /// As [`Spread::choose`], but a read is turned away only if no lane has room for it.

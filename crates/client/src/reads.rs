@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_types::limits;
-use shardroot_wire::{pb, repeated};
+use shardroot_wire::{EncodedQuery, QueryBatch, pb, query_stream};
 use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Response, Status, Streaming};
@@ -17,7 +17,7 @@ use crate::lane::{Lane, TICK, Traffic};
 use crate::readers::Readers;
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
-use crate::{Error, Group, Read, Reads, Result};
+use crate::{Error, Group, Read, Reads, Result, Seq, ShardId};
 
 /// Roughly what a query and each of its reads hold besides keys.
 const OVERHEAD: usize = 100;
@@ -35,9 +35,16 @@ pub(crate) struct Queries {
     unhedged: u64,
 }
 
+/// Reads as their caller's thread leaves them.
+pub(crate) struct Query {
+    query: EncodedQuery,
+    pub cost: usize,
+    /// What picks their replica.
+    pub shard: ShardId,
+}
+
 pub(crate) struct Request {
-    reads: Vec<pb::Read>,
-    group: Option<Box<pb::Group>>,
+    query: EncodedQuery,
     done: Done,
     queued: Instant,
     /// Whether its wait counts toward its replica's speed.
@@ -61,15 +68,8 @@ impl Request {
                 finish(result);
             }
         });
-        let (reads, queued) = (self.reads.clone(), Instant::now());
-        Request {
-            reads,
-            group: self.group.clone(),
-            done,
-            queued,
-            is_timed: self.is_timed,
-            is_hedge: true,
-        }
+        let (query, queued) = (self.query.clone(), Instant::now());
+        Request { query, done, queued, is_timed: self.is_timed, is_hedge: true }
     }
 }
 
@@ -86,27 +86,22 @@ impl Queries {
 impl Lane<Queries> {
     pub fn query(
         &self,
-        reads: Vec<Read>,
-        group: Option<Group>,
+        Query { query, cost, .. }: Query,
         is_timed: bool,
         is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
     ) {
-        let cost = match self.admit(&reads) {
-            Ok(cost) => cost,
-            Err(error) => return done(Err(error)),
-        };
-        let (reads, done, queued) = (repeated(reads), Box::new(done), Instant::now());
-        let group = group.map(|group| Box::new(group.into()));
-        self.push(
-            Request { reads, group, done, queued, is_timed, is_hedge: false },
-            cost,
-            is_named,
-        );
+        if !self.has_room() {
+            let why = "overloaded: the client's queue of reads is full; wait for some answers";
+            return done(Err(Error::Unavailable(why.into())));
+        }
+        let (done, queued) = (Box::new(done), Instant::now());
+        self.push(Request { query, done, queued, is_timed, is_hedge: false }, cost, is_named);
     }
+}
 
-    /// What `reads` cost the queue, if it can take them.
-    fn admit(&self, reads: &[Read]) -> Result<usize> {
+impl Query {
+    pub fn new(reads: Vec<Read>, group: Option<Group>) -> Result<Self> {
         let cost = reads.iter().map(Read::bytes).sum::<usize>() + OVERHEAD * (1 + reads.len());
         if cost > limits::COMMIT_BYTES {
             return Err(Error::Invalid(format!(
@@ -120,17 +115,24 @@ impl Lane<Queries> {
                 "too many reads: {count}, and the limit is {limit}"
             )));
         }
-        if !self.has_room() {
-            let why = "overloaded: the client's queue of reads is full; wait for some answers";
-            return Err(Error::Unavailable(why.into()));
-        }
-        Ok(cost)
+        // Any number will do that is the same for a lane each time.
+        let mix = |sum: ShardId, byte: &u8| sum.wrapping_mul(31).wrapping_add((*byte).into());
+        let shard = match &group {
+            Some(group) => group.lanes.iter().flatten().chain(&group.name).fold(0, mix),
+            None => reads.first().map_or(0, Read::shard),
+        };
+        Ok(Self { query: EncodedQuery::new(reads, group), cost, shard })
+    }
+
+    /// The same, with its group's `tenure`.
+    pub fn under(&self, tenure: Seq) -> Self {
+        Self { query: self.query.under(tenure), ..*self }
     }
 }
 
 impl Traffic for Queries {
     type Request = Request;
-    type Batch = pb::ReadBatch;
+    type Batch = QueryBatch;
     type Answers = pb::AnswerBatch;
 
     // A busy node takes reads once a millisecond, and the oldest may be waiting for its disk.
@@ -142,9 +144,9 @@ impl Traffic for Queries {
 
     async fn open(
         node: &Node,
-        batches: ReceiverStream<pb::ReadBatch>,
+        batches: ReceiverStream<QueryBatch>,
     ) -> tonic::Result<Response<Streaming<pb::AnswerBatch>>> {
-        node.rpc().read_stream(batches).await
+        query_stream(node.line.channel.clone(), batches).await
     }
 
     fn tick(&self) -> Duration {
@@ -170,17 +172,13 @@ impl Traffic for Queries {
         longest.inspect(|&wait| readers.spread.note(self.replica, wait));
     }
 
-    fn new_batch(route: &Route, _: &Node) -> pb::ReadBatch {
-        pb::ReadBatch { header: route.header(), queries: Vec::new() }
+    fn new_batch(route: &Route, _: &Node) -> QueryBatch {
+        QueryBatch::new(route.header())
     }
 
-    fn add(&mut self, window: &mut Window<Request>, batch: &mut pb::ReadBatch) {
+    fn add(&mut self, window: &mut Window<Request>, batch: &mut QueryBatch) {
         if let Some((_, tag, request)) = window.advance() {
-            batch.queries.push(pb::Query {
-                tag,
-                reads: request.reads.clone(),
-                group: request.group.as_deref().cloned(),
-            });
+            batch.push(tag, &request.query);
         }
     }
 

@@ -75,9 +75,12 @@ impl Authority {
 
     /// Writes `NAME.pem` and `NAME.key`, replacing any, with only these rights to these groups.
     pub fn issue_limited(&self, name: &str, grants: &[(Right, Vec<u8>)]) -> io::Result<TlsFiles> {
-        let is_taken = ["ca", "crl"].contains(&name) || Access::ROLES.iter().any(|it| it.to_string() == name);
+        let is_taken =
+            ["ca", "crl"].contains(&name) || Access::ROLES.iter().any(|it| it.to_string() == name);
         if is_taken || name.is_empty() || name.contains('/') {
-            return Err(io::Error::other(format!("\"{name}\" cannot name this certificate's files: give another")));
+            return Err(io::Error::other(format!(
+                "\"{name}\" cannot name this certificate's files: give another"
+            )));
         }
         let mut params = params(name, &[], LIFE)?;
         for (right, group) in grants {
@@ -88,7 +91,12 @@ impl Authority {
         self.sign(params, false, name)
     }
 
-    fn sign(&self, mut params: CertificateParams, serves: bool, name: &str) -> io::Result<TlsFiles> {
+    fn sign(
+        &self,
+        mut params: CertificateParams,
+        serves: bool,
+        name: &str,
+    ) -> io::Result<TlsFiles> {
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         // Only a node's certificate can serve, so no client can pose as a node.

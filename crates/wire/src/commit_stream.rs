@@ -7,16 +7,13 @@
 use prost::Message;
 use prost::bytes::BufMut;
 use prost::encoding::{WireType, encode_key, encode_varint, message};
-use shardroot_types::{Bytes, Commit};
-use tonic::client::Grpc;
-use tonic::codec::{Codec, EncodeBuf, Encoder};
-use tonic::codegen::http::uri::PathAndQuery;
+use shardroot_types::{Commit, Seq};
 use tonic::codegen::tokio_stream::Stream;
 use tonic::transport::Channel;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Response, Streaming};
 
-use crate::codec::Decoder;
 use crate::commit_batch::COMMITS;
+use crate::encoded::{Batch, Encoded, open};
 use crate::pb;
 
 /// The field number of `Commit.id`.
@@ -27,7 +24,7 @@ const ID: u32 = 1;
 pub struct EncodedCommit {
     /// Its identity.
     pub id: Option<pb::Identity>,
-    rest: Bytes,
+    rest: Encoded,
 }
 
 /// A [`pb::CommitBatch`], and more commits for it.
@@ -41,11 +38,21 @@ pub struct EncodedBatch {
 impl From<Commit> for EncodedCommit {
     fn from(commit: Commit) -> Self {
         let mut commit = pb::Commit::from(commit);
-        Self { id: commit.id.take(), rest: commit.encode_to_vec().into() }
+        Self { id: commit.id.take(), rest: Encoded::new(&commit) }
     }
 }
 
-impl EncodedBatch {
+impl EncodedCommit {
+    /// The same, with its group's `tenure`.
+    pub fn under(&self, tenure: Seq) -> Self {
+        Self { id: self.id.clone(), rest: self.rest.under(tenure) }
+    }
+}
+
+impl Batch for EncodedBatch {
+    const PATH: &str = "/shardroot.v1.Store/CommitStream";
+    type Answers = pb::OutcomeBatch;
+
     fn encode(&self, out: &mut impl BufMut) {
         self.head.encode_raw(out);
         for EncodedCommit { id, rest } in &self.commits {
@@ -53,7 +60,7 @@ impl EncodedBatch {
             encode_key(COMMITS, WireType::LengthDelimited, out);
             encode_varint((id_len + rest.len()) as u64, out);
             id.iter().for_each(|id| message::encode(ID, id, out));
-            out.put_slice(rest);
+            rest.put(out);
         }
     }
 }
@@ -63,37 +70,7 @@ pub async fn commit_stream(
     channel: Channel,
     batches: impl Stream<Item = EncodedBatch> + Send + 'static,
 ) -> tonic::Result<Response<Streaming<pb::OutcomeBatch>>> {
-    let mut grpc = Grpc::new(channel).max_decoding_message_size(usize::MAX);
-    grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
-    let path = PathAndQuery::from_static("/shardroot.v1.Store/CommitStream");
-    grpc.streaming(Request::new(batches), path, BatchCodec).await
-}
-
-struct BatchCodec;
-
-impl Codec for BatchCodec {
-    type Encode = EncodedBatch;
-    type Decode = pb::OutcomeBatch;
-    type Encoder = Self;
-    type Decoder = Decoder<pb::OutcomeBatch>;
-
-    fn encoder(&mut self) -> Self {
-        Self
-    }
-
-    fn decoder(&mut self) -> Self::Decoder {
-        Decoder::default()
-    }
-}
-
-impl Encoder for BatchCodec {
-    type Item = EncodedBatch;
-    type Error = Status;
-
-    fn encode(&mut self, batch: EncodedBatch, out: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        batch.encode(out);
-        Ok(())
-    }
+    open(channel, batches).await
 }
 
 #[cfg(test)]

@@ -7,7 +7,9 @@ mod commit;
 mod commit_batch;
 mod commit_stream;
 mod dial;
+mod encoded;
 mod history;
+mod query_stream;
 mod read;
 pub mod read_stream;
 mod status;
@@ -26,6 +28,7 @@ pub use dial::{
     dial_untimed,
 };
 pub use history::parse_cursor;
+pub use query_stream::{EncodedQuery, QueryBatch, query_stream};
 pub use status::{commit_status, status_of, trailers};
 pub use tls::{Grants, Right, Tls, TlsFiles, Trusted};
 

@@ -50,7 +50,8 @@ pub fn run(Args { dir, hosts, revoke, name, read, write }: Args, out: Output) ->
     }
     if let Some(name) = name {
         let grants = [(Right::Read, read), (Right::Write, write)].into_iter();
-        let grants = grants.flat_map(|(right, all)| all.into_iter().map(move |it| (right, it.into_vec())));
+        let grants =
+            grants.flat_map(|(right, all)| all.into_iter().map(move |it| (right, it.into_vec())));
         return print(authority.issue_limited(&name, &Vec::from_iter(grants))?, &name, out);
     }
     // The node's comes first: a bad host then stops the command before it replaces anything.

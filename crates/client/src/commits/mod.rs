@@ -12,25 +12,23 @@
 //! wait at the same time have no order among them, and a caller may leave, or be given the identity.
 
 mod caller;
+mod prepared;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_types::limits;
 use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Response, Streaming};
 
 pub(crate) use self::caller::{Caller, Departures};
+pub(crate) use self::prepared::Prepared;
 use crate::lane::{Lane, SLOWEST_BYTES, TOO_FAST, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
-use crate::{Bytes, Cause, Commit, CommitError, Error, Identity, Op, Receipt, Result, Seq};
-
-/// Roughly what a commit and each of its parts hold besides keys and values.
-const OVERHEAD: usize = 100;
+use crate::{Bytes, Cause, Commit, CommitError, Error, Identity, Receipt, Result, Seq};
 
 const OUTRUN: &str =
     "so many other clients came at once that the store forgot this one; send it anew";
@@ -113,30 +111,17 @@ impl Commits {
 impl Lane<Commits> {
     pub fn submit(
         &self,
-        commit: Commit,
+        commit: Prepared,
         is_named: bool,
         caller: Option<Arc<Caller>>,
         done: impl FnOnce(Result<Receipt, Unsaved>) + Send + 'static,
     ) {
-        let name = commit.id.as_ref().map_or(0, |id| id.client.len());
-        let parts = 1 + commit.ops.len() + commit.conditions.len();
-        let cost = commit.bytes() + name + OVERHEAD * parts;
-        // The node checks every commit, but one that breaks the limits may not fit in a message.
-        if cost > limits::VALUE_BYTES
-            && let Err(error) = commit.validate(u32::MAX)
-        {
-            return done(Err(Unsaved { error, identity: None, stopped_by: None }));
-        }
-        let foreign = commit.id.is_some();
+        let foreign = commit.commit.id.is_some();
         if !self.has_room() {
             let error = unsaved(foreign, Cause::Overloaded, TOO_FAST.into());
-            return done(Err(Unsaved { error, identity: commit.id, stopped_by: None }));
+            return done(Err(Unsaved { error, identity: commit.identity(), stopped_by: None }));
         }
-        let is_add = |op: &Op| matches!(op, Op::Add { .. });
-        let may_be_void = !commit.conditions.is_empty()
-            || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
-        let is_empty = commit.ops.is_empty() && commit.conditions.is_empty();
-        let (commit, done) = (commit.into(), Box::new(done));
+        let (Prepared { commit, cost, is_empty, may_be_void }, done) = (commit, Box::new(done));
         let (is_hollow, sent_under) = (false, (0, 0));
         let request =
             Request { commit, is_empty, foreign, may_be_void, is_hollow, sent_under, caller, done };

@@ -16,9 +16,9 @@ use tokio::sync::oneshot;
 use tonic::transport::Channel;
 
 pub use self::dump::{GroupDump, LaneEntries};
-use self::router::{Job, Router};
+use self::router::Router;
 use crate::client::{contained, scan_in_pages};
-use crate::commits::{Caller, Unsaved};
+use crate::commits::{Caller, Prepared, Unsaved};
 use crate::route::{Failure, Node};
 use crate::{
     Answer, Bytes, Client, Commit, Error, Group, Outcome, Page, Read, Reads, Receipt, Result, Scan,
@@ -103,9 +103,12 @@ impl Client {
         caller: Option<Arc<Caller>>,
         done: impl FnOnce(Result<Receipt, Unsaved>, Option<u32>) + Send + 'static,
     ) {
-        match commit.group {
-            Some(_) => self.router().submit(Job::Commit { commit, caller, done: Box::new(done) }),
-            None => self.commits().submit(commit, self.is_named, caller, |it| done(it, None)),
+        if commit.group.is_some() {
+            return self.router().commit(commit, caller, Box::new(done));
+        }
+        match Prepared::new(commit) {
+            Ok(commit) => self.commits().submit(commit, self.is_named, caller, |it| done(it, None)),
+            Err(error) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
         }
     }
 
@@ -131,8 +134,9 @@ impl GroupReader {
         done: impl FnOnce(Result<Reads>, Option<u32>) + Send + 'static,
     ) {
         let done = contained(|(answers, partition)| done(answers, partition));
-        let done = Box::new(|answers, partition| done((answers, partition)));
-        self.router.submit(Job::Read { group: self.group, reads, done });
+        let done =
+            Box::new(|answers, at: Option<Location>| done((answers, at.map(|it| it.partition))));
+        self.router.read(self.group, reads, done);
     }
 
     /// Reads one key.
@@ -151,7 +155,11 @@ impl GroupReader {
     /// Where the group is served now.
     pub async fn locate(&self) -> Result<Location> {
         let (done, found) = oneshot::channel();
-        self.router.submit(Job::Locate { group: self.group.clone(), done });
+        // A read of nothing shows that the tenure holds.
+        let done = |answers: Result<_>, at: Option<_>| {
+            drop(done.send(answers.map(|_| at.expect("it was answered"))))
+        };
+        self.router.read(self.group.clone(), Vec::new(), Box::new(done));
         found.await.unwrap_or_else(|_| Err(Error::stopped()))
     }
 

@@ -7,28 +7,29 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard};
 use shardroot_groups::Position;
 use shardroot_wire::Right;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::routes::{Fate, Out, Routes, Ticket, WayId};
 use super::seeker::{self, Knowledge};
 use super::{Location, is_moved};
-use crate::commits::{Caller, Unsaved};
+use crate::commits::{Caller, Prepared, Unsaved};
 use crate::lane::TOO_FAST;
+use crate::reads::Query;
 use crate::{
-    Cause, Client, Commit, CommitError, Error, Group, Identity, Read, Reads, Receipt, Result, Seq,
+    Bytes, Cause, Client, Commit, CommitError, Error, Group, Identity, Read, Reads, Receipt,
+    Result, Seq,
 };
 
 /// Roughly what a waiting request holds besides its keys and values.
 const OVERHEAD: usize = 500;
 
-/// Gets a result, and the partition that gave it.
-type Done<T> = Box<dyn FnOnce(T, Option<u32>) + Send>;
+/// Each gets a result, and where that came from.
+type Committed = Box<dyn FnOnce(Result<Receipt, Unsaved>, Option<u32>) + Send>;
+type Answered = Box<dyn FnOnce(Result<Reads>, Option<Location>) + Send>;
 
 pub(super) enum Job {
-    Commit { commit: Commit, caller: Option<Arc<Caller>>, done: Done<Result<Receipt, Unsaved>> },
-    Read { group: Group, reads: Vec<Read>, done: Done<Result<Reads>> },
-    Locate { group: Group, done: oneshot::Sender<Result<Location>> },
+    Commit { commit: Prepared, caller: Option<Arc<Caller>>, done: Committed },
+    Read { query: Query, done: Answered },
 }
 
 pub(super) struct Request {
@@ -60,29 +61,53 @@ impl Router {
         Arc::new(Self { client, is_loader, state })
     }
 
-    pub fn submit(self: &Arc<Self>, job: Job) {
-        let (group, id, bytes) = match &job {
-            Job::Commit { commit, .. } => (
-                &**commit.group.as_ref().expect("it has a group"),
-                commit.id.as_ref(),
-                commit.bytes(),
-            ),
-            Job::Read { group, .. } | Job::Locate { group, .. } => (group, None, 0),
+    pub fn commit(
+        self: &Arc<Self>,
+        mut commit: Commit,
+        caller: Option<Arc<Caller>>,
+        done: Committed,
+    ) {
+        let group = commit.group.as_deref().expect("it has a group");
+        let position = match self.admit(Right::Write, group) {
+            Ok(position) => position,
+            Err(why) => return done(Err(unsent(commit.id, Cause::Closed, why)), None),
         };
-        if let Err(why) = group.check() {
-            return job.fail(Cause::Closed, Error::Invalid(why));
+        let name = commit.id.as_ref().map(|id| id.client.clone());
+        let pinned = commit.id.as_mut().filter(|id| id.born.is_some()).map(unpin);
+        match (Prepared::new(commit), pinned) {
+            (Err(error), _) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
+            (Ok(commit), None) => self.submit(Job::Commit { commit, caller, done }, position, name),
+            (Ok(commit), Some(Some(way))) => self.look_up(&commit, way, caller, done),
+            (Ok(commit), Some(None)) => {
+                let why = "`born` names one store's fence, and a group may move: leave it out";
+                done(
+                    Err(unsent(commit.identity(), Cause::Closed, Error::Invalid(why.into()))),
+                    None,
+                )
+            }
         }
+    }
+
+    pub fn read(self: &Arc<Self>, group: Group, reads: Vec<Read>, done: Answered) {
+        let position = self.admit(Right::Read, &group);
+        match position.and_then(|position| Ok((position, Query::new(reads, Some(group))?))) {
+            Ok((position, query)) => self.submit(Job::Read { query, done }, position, None),
+            Err(why) => done(Err(why), None),
+        }
+    }
+
+    fn admit(&self, right: Right, group: &Group) -> Result<Position> {
+        group.check().map_err(Error::Invalid)?;
         // A node would end the stream, and so fail other groups' requests too.
-        let right = if let Job::Commit { .. } = job { Right::Write } else { Right::Read };
-        if let Some(tls) = &self.client.route().fleet.config.tls
-            && let Err(why) = tls.check_grant(right, &group.name)
-        {
-            return job.fail(Cause::Closed, Error::Denied(why));
+        if let Some(tls) = &self.client.route().fleet.config.tls {
+            tls.check_grant(right, &group.name).map_err(Error::Denied)?;
         }
-        if id.is_some_and(|id| id.born.is_some()) {
-            return self.look_up(job);
-        }
-        let (position, name) = (Position::of(&group.name), id.map(|id| id.client.clone()));
+        Ok(Position::of(&group.name))
+    }
+
+    fn submit(self: &Arc<Self>, job: Job, position: Position, name: Option<Bytes>) {
+        let (Job::Commit { commit: Prepared { cost: bytes, .. }, .. }
+        | Job::Read { query: Query { cost: bytes, .. }, .. }) = job;
         let (is_commit, submitted) = (matches!(job, Job::Commit { .. }), Instant::now());
         let mut state = self.state.lock();
         let waiting = state.routes.held.len();
@@ -101,14 +126,14 @@ impl Router {
     }
 
     /// Finds out about a commit that ended unknown, in the one place where it can have been saved.
-    fn look_up(&self, mut job: Job) {
-        let Job::Commit { commit, .. } = &mut job else { unreachable!("it has an identity") };
-        let Some((partition, tenure)) = commit.id.as_mut().and_then(unpin) else {
-            let why = "`born` names one store's fence, and a group may move: leave it out";
-            return job.fail(Cause::Closed, Error::Invalid(why.into()));
-        };
-        let Job::Commit { mut commit, caller, done } = job else { unreachable!("it was matched") };
-        commit.group.as_mut().expect("it has a group").tenure = tenure;
+    fn look_up(
+        &self,
+        commit: &Prepared,
+        (partition, tenure): (u32, Seq),
+        caller: Option<Arc<Caller>>,
+        done: Committed,
+    ) {
+        let commit = commit.under(tenure);
         self.client.partition(partition).commits().submit(commit, true, caller, move |outcome| {
             done(outcome.map_err(|it| pin(it, (partition, tenure))), Some(partition));
         });
@@ -149,20 +174,15 @@ impl Router {
         let (router, (partition, tenure)) = (self.clone(), route);
         match &ticket.request.job {
             Job::Commit { commit, caller, .. } => {
-                let (mut commit, caller) = (commit.clone(), caller.clone());
-                commit.group.as_mut().expect("it has a group").tenure = tenure;
+                let (commit, caller) = (commit.under(tenure), caller.clone());
                 if self.is_loader.load(Relaxed) {
                     client.route().is_loader.store(true, Relaxed);
                 }
                 let answered = move |outcome| router.committed(ticket, way, route, outcome);
                 client.commits().submit(commit, true, caller, answered);
             }
-            job @ (Job::Read { group, .. } | Job::Locate { group, .. }) => {
-                // A read of nothing shows that the tenure holds.
-                let reads =
-                    if let Job::Read { reads, .. } = job { reads.clone() } else { Vec::new() };
-                let group = Group { tenure, ..group.clone() };
-                client.submit_read_of(group, reads, move |answers| {
+            Job::Read { query, .. } => {
+                client.readers().submit(query.under(tenure), true, move |answers| {
                     if answers.as_ref().is_err_and(is_moved) {
                         return router.settle(way, false, Fate::Moved(ticket));
                     }
@@ -170,11 +190,10 @@ impl Router {
                         router.settle(way, false, Fate::Unanswered);
                     }
                     let location = Location { position: ticket.position, partition, tenure };
-                    match ticket.request.job {
-                        Job::Read { done, .. } => done(answers, Some(partition)),
-                        Job::Locate { done, .. } => drop(done.send(answers.map(|_| location))),
-                        Job::Commit { .. } => unreachable!("it was sent as a read"),
-                    }
+                    let Job::Read { done, .. } = ticket.request.job else {
+                        unreachable!("it was sent as one")
+                    };
+                    done(answers, Some(location));
                 });
             }
         }
@@ -219,19 +238,22 @@ impl Job {
     pub fn fail(self, cause: Cause, why: Error) {
         match self {
             Self::Commit { commit, done, .. } => {
-                let error = match &why {
-                    Error::Invalid(why) => CommitError::Invalid(why.clone()),
-                    Error::Denied(why) if commit.id.is_none() => CommitError::Invalid(why.clone()),
-                    // An earlier process may have sent it.
-                    _ if commit.id.is_some() => CommitError::Unknown(cause, why.to_string()),
-                    _ => CommitError::Refused(cause, why.to_string()),
-                };
-                done(Err(Unsaved { error, identity: commit.id, stopped_by: Some(why) }), None);
+                done(Err(unsent(commit.identity(), cause, why)), None)
             }
             Self::Read { done, .. } => done(Err(why), None),
-            Self::Locate { done, .. } => drop(done.send(Err(why))),
         }
     }
+}
+
+fn unsent(identity: Option<Identity>, cause: Cause, why: Error) -> Unsaved {
+    let error = match &why {
+        Error::Invalid(why) => CommitError::Invalid(why.clone()),
+        // An earlier process may have sent it.
+        _ if identity.is_some() => CommitError::Unknown(cause, why.to_string()),
+        Error::Denied(why) => CommitError::Invalid(why.clone()),
+        _ => CommitError::Refused(cause, why.to_string()),
+    };
+    Unsaved { error, identity, stopped_by: Some(why) }
 }
 
 /// The lane's own identities stay in their store, so one that a caller is given names its way.

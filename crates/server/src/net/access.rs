@@ -60,7 +60,9 @@ impl Access {
         if self >= needed {
             return Ok(());
         }
-        Err(format!("{path} needs the {needed} role, and this certificate has {self}: use one with OU={needed}"))
+        Err(format!(
+            "{path} needs the {needed} role, and this certificate has {self}: use one with OU={needed}"
+        ))
     }
 }
 

@@ -9,7 +9,9 @@ use hyper::HeaderMap;
 use hyper::header::USER_AGENT;
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use shardroot_wire::{CONNECTION_WINDOW, FRAME_BYTES, Grants, PEER_FRAME_BYTES, STREAM_WINDOW, trailers};
+use shardroot_wire::{
+    CONNECTION_WINDOW, FRAME_BYTES, Grants, PEER_FRAME_BYTES, STREAM_WINDOW, trailers,
+};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
 

@@ -88,7 +88,7 @@ impl Front {
             tasks.spawn(async move {
                 let caller = Caller {
                     access: None,
-grants: None,
+                    grants: None,
                     share: Default::default(),
                     who: Who::new(from, &[]),
                     open,
@@ -210,7 +210,12 @@ grants: None,
     }
 
     /// A call's messages, up to the first that `gate` denies.
-    fn messages(&self, request: Request<Incoming>, caller: &Caller, gate: Option<Gate>) -> Requests<Bytes> {
+    fn messages(
+        &self,
+        request: Request<Incoming>,
+        caller: &Caller,
+        gate: Option<Gate>,
+    ) -> Requests<Bytes> {
         let (head, body) = request.into_parts();
         let messages = streams::encoded_requests(Meter::new(body, &self.rooms, &caller.holders));
         let Some(gate) = gate else { return messages };

@@ -51,7 +51,9 @@ impl Grants {
         for (_, grant) in split.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME)) {
             let (Self(all), (role, group)) =
                 (grants.get_or_insert_default(), grant.split_once(':').unwrap_or_default());
-            if let Some(right) = [Right::Read, Right::Write].into_iter().find(|it| it.name() == role) {
+            if let Some(right) =
+                [Right::Read, Right::Write].into_iter().find(|it| it.name() == role)
+            {
                 let held = all.entry(percent_decode_str(group).collect()).or_insert(right);
                 *held = right.max(*held);
             }

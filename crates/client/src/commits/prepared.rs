@@ -1,0 +1,44 @@
+//! A commit as its caller's thread leaves it.
+
+use shardroot_types::limits;
+use shardroot_wire::{EncodedCommit, pb};
+
+use crate::{Commit, CommitError, Identity, Op, Seq};
+
+/// Roughly what a commit and each of its parts hold besides keys and values.
+const OVERHEAD: usize = 100;
+
+/// A commit that is encoded. See [`Request`](super::Request) for the rest.
+pub(crate) struct Prepared {
+    pub(super) commit: EncodedCommit,
+    pub cost: usize,
+    pub(super) is_empty: bool,
+    pub(super) may_be_void: bool,
+}
+
+impl Prepared {
+    pub fn new(commit: Commit) -> Result<Self, CommitError> {
+        let name = commit.id.as_ref().map_or(0, |id| id.client.len());
+        let parts = 1 + commit.ops.len() + commit.conditions.len();
+        let cost = commit.bytes() + name + OVERHEAD * parts;
+        // The node checks every commit, but one that breaks the limits may not fit in a message.
+        if cost > limits::VALUE_BYTES {
+            commit.validate(u32::MAX)?;
+        }
+        let is_add = |op: &Op| matches!(op, Op::Add { .. });
+        let may_be_void = !commit.conditions.is_empty()
+            || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
+        Ok(Self { commit: commit.into(), cost, is_empty: parts == 1, may_be_void })
+    }
+
+    /// The same, with its group's `tenure`.
+    pub fn under(&self, tenure: Seq) -> Self {
+        Self { commit: self.commit.under(tenure), ..*self }
+    }
+
+    /// The one that its caller gave.
+    pub fn identity(self) -> Option<Identity> {
+        let pb::Identity { client, number, settled_below, since, born } = self.commit.id?;
+        Some(Identity { settled_below, since, born, ..Identity::new(client, number) })
+    }
+}

@@ -1,0 +1,90 @@
+//! A stream of reads whose queries were encoded beforehand, as [commits are](crate::commit_stream).
+
+use prost::Message;
+use prost::bytes::BufMut;
+use prost::encoding::{WireType, encode_key, encode_varint, uint64};
+use shardroot_types::{Group, Read, Seq};
+use tonic::codegen::tokio_stream::Stream;
+use tonic::transport::Channel;
+use tonic::{Response, Streaming};
+
+use crate::encoded::{Batch, Encoded, open};
+use crate::{pb, repeated};
+
+/// The field numbers of `ReadBatch.queries` and `Query.tag`.
+const QUERIES: u32 = 2;
+const TAG: u32 = 1;
+
+/// A [`pb::Query`] with no tag. Clones are cheap.
+#[derive(Clone)]
+pub struct EncodedQuery(Encoded);
+
+/// A [`pb::ReadBatch`].
+pub struct QueryBatch(Vec<u8>);
+
+impl EncodedQuery {
+    /// Encodes `reads`.
+    pub fn new(reads: Vec<Read>, group: Option<Group>) -> Self {
+        Self(Encoded::new(&pb::Query {
+            tag: 0,
+            reads: repeated(reads),
+            group: group.map(Into::into),
+        }))
+    }
+
+    /// The same, with its group's `tenure`.
+    pub fn under(&self, tenure: Seq) -> Self {
+        Self(self.0.under(tenure))
+    }
+}
+
+impl QueryBatch {
+    /// One with no queries.
+    pub fn new(header: Option<pb::Header>) -> Self {
+        Self(pb::ReadBatch { header, queries: Vec::new() }.encode_to_vec())
+    }
+
+    /// Adds a query.
+    pub fn push(&mut self, tag: u64, EncodedQuery(rest): &EncodedQuery) {
+        encode_key(QUERIES, WireType::LengthDelimited, &mut self.0);
+        encode_varint((uint64::encoded_len(TAG, &tag) + rest.len()) as u64, &mut self.0);
+        uint64::encode(TAG, &tag, &mut self.0);
+        rest.put(&mut self.0);
+    }
+}
+
+impl Batch for QueryBatch {
+    const PATH: &str = "/shardroot.v1.Store/ReadStream";
+    type Answers = pb::AnswerBatch;
+
+    fn encode(&self, out: &mut impl BufMut) {
+        out.put_slice(&self.0);
+    }
+}
+
+/// Calls `Store.ReadStream`.
+pub async fn query_stream(
+    channel: Channel,
+    batches: impl Stream<Item = QueryBatch> + Send + 'static,
+) -> tonic::Result<Response<Streaming<pb::AnswerBatch>>> {
+    open(channel, batches).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_has_the_tenure_that_it_was_last_given() {
+        let group = Group { lanes: vec!["bob".into()], tenure: 3, ..Group::new("acme") };
+        let reads = vec![Read::Get { shard: 1, key: "k".into() }];
+        let mut batch = QueryBatch::new(None);
+        batch.push(
+            7,
+            &EncodedQuery::new(reads.clone(), Some(group.clone())).under(4).under(1 << 40),
+        );
+        let group = Some(Group { tenure: 1 << 40, ..group }.into());
+        let expected = pb::Query { tag: 7, reads: repeated(reads), group };
+        assert_eq!(pb::ReadBatch::decode(&batch.0[..]).unwrap().queries, [expected]);
+    }
+}
