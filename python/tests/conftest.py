@@ -161,7 +161,12 @@ class Awaited:
         return Awaited(self.client.group(name), self.loop)
 
     def watch(self, *args):
-        feed = self.client.watch(*args)
+        return self.batches(self.client.watch(*args))
+
+    def follow(self, *args, **options):
+        return self.batches(self.client.follow(*args, **options))
+
+    def batches(self, feed):
         while True:
             yield self.wait(anext(feed))
 

@@ -5,7 +5,18 @@ import json
 import pytest
 
 from conftest import SHARDROOT, run
-from shardroot import Commit, Conflict, Get, Identity, Invalid, Scan
+from shardroot import (
+    Commit,
+    Conflict,
+    DeleteRange,
+    Entries,
+    Entry,
+    Get,
+    Identity,
+    Invalid,
+    Reset,
+    Scan,
+)
 
 
 @pytest.fixture
@@ -30,6 +41,44 @@ def test_a_group_keeps_its_keys_versions_and_receipts_through_moves(pool, connec
     found = acme.read([Get("c/9", entry.key), Get("bob", "unread")]).results
     assert [it.value for it in found] == [b"hello", b"1"]
     assert acme.seq_older_than(3600) < first.seq
+
+
+def until_caught_up(feed):
+    events = []
+    for batch in feed:
+        events += batch.events
+        if batch.caught_up:
+            return events, batch.cursor
+
+
+def test_feeds_of_the_pool_and_of_a_lane_give_a_snapshot_and_resume_across_moves(pool, connect):
+    client = connect(pool)
+    acme, zeta = client.group("acme"), client.group("z/*")
+    first = acme.commit(Commit().put("c/9", "k", "old"))
+    feeds = [(client, {}), (acme, {"lanes": ["c/9"]})]
+    starts = [until_caught_up(it.follow(snapshot=True, **lanes)) for it, lanes in feeds]
+    snapshot = [Entries(b"acme", b"c/9", [Entry(b"k", b"old", first.seq)])]
+    assert [events for events, _ in starts] == [snapshot, snapshot]
+    seqs = []
+    for to in "010":
+        run(SHARDROOT, "cluster", "move", "--addr", pool, "--group", "acme", "--to", to)
+        seqs.append(acme.commit(Commit().delete_range("c/9", "k", None).add("", "n", 1)).seq)
+    zeta.commit(Commit().put("c/9", "k", "other"))
+    of_pool, of_lane = (
+        until_caught_up(it.follow(cursor, **lanes))[0]
+        for (it, lanes), (_, cursor) in zip(feeds, starts, strict=True)
+    )
+    cleared = [(b"c/9", DeleteRange(1, b"k", None, None))]
+    assert [(it.seq, it.ops) for it in of_lane] == [(seq, cleared) for seq in seqs]
+    assert [(it.seq, it.ops[1][1].value) for it in of_pool if it.group == b"acme"] == list(
+        zip(seqs, [b"1", b"2", b"3"], strict=True)
+    )
+    assert [it.group for it in of_pool if it.group != b"acme"] == [b"z/*"]
+    for wrong in "7", starts[0][1], starts[1][1][:-2]:
+        with pytest.raises(Invalid):
+            next(acme.follow(wrong))
+    abc = Reset([(0xBA7816BF8F01, 0xBA7816BF8F01)])
+    assert abc.covers(b"abc") and not abc.covers(b"acme")
 
 
 def test_groups_and_lanes_are_apart_and_never_taken_for_shards(pool, connect):

@@ -17,7 +17,7 @@ import {
   scanFields,
   u32,
 } from "./requests.js";
-import type { Changes, Info, Page, Reads, Receipt, Versioned } from "./results.js";
+import type { Changes, Events, Info, Page, Reads, Receipt, Versioned } from "./results.js";
 
 /** The paths of PEM files for mutual TLS. The client follows a change of the files. */
 export interface Tls {
@@ -48,6 +48,15 @@ export interface WatchOptions extends Options {
   shards?: readonly number[];
   /** Keeps only the operations that may change a key with one of these prefixes. */
   prefixes?: readonly Data[];
+}
+
+export interface FollowOptions extends Options {
+  /** The `cursor` of an earlier batch. */
+  after?: string;
+  /** Keeps only these lanes of a group. */
+  lanes?: readonly Data[];
+  /** Gives each group's keys before its commits. */
+  snapshot?: boolean;
 }
 
 type ResultOf<Read> = Read extends Get ? Versioned | null : Page;
@@ -140,26 +149,38 @@ export class Client {
     const { shards = [], prefixes = [], signal, ...rest } = options;
     only(rest);
     const filter = [shards.map((it) => u32(it, "shard")), prefixes.map(data)] as const;
-    let feed: Feed;
-    try {
-      feed = this.#core.watch(String(after), ...filter);
-    } catch (error) {
-      throw new Invalid((error as Error).message);
-    }
-    try {
-      for (;;)
-        yield await this.#link.call<Changes>(
-          (tag) => this.#core.next(tag, this.#group, feed),
-          signal,
-        );
-    } finally {
-      feed.close();
-    }
+    yield* this.#batches(() => this.#core.watch(String(after), ...filter), signal);
+  }
+
+  /**
+   * Follows this client's group, or with none every group, without end and through moves. With no
+   * cursor it has every commit that is saved after its first batch. While idle it gives empty ones.
+   */
+  async *follow(options: FollowOptions = {}): AsyncGenerator<Events, void> {
+    const { after, lanes = [], snapshot = false, signal, ...rest } = options;
+    only(rest);
+    const names = lanes.map(data);
+    yield* this.#batches(() => this.#core.follow(this.#group, names, after, snapshot), signal);
   }
 
   /** Closes the connections. A commit that is under way may end as `Unknown`. */
   close(): void {
     this.#core.close();
+  }
+
+  async *#batches<T>(open: () => Feed, signal: AbortSignal | undefined): AsyncGenerator<T, void> {
+    let feed: Feed;
+    try {
+      feed = open();
+    } catch (error) {
+      throw new Invalid((error as Error).message);
+    }
+    try {
+      for (;;)
+        yield await this.#link.call<T>((tag) => this.#core.next(tag, this.#group, feed), signal);
+    } finally {
+      feed.close();
+    }
   }
 
   /** A bad field rejects the promise, like any other failure. */

@@ -1,4 +1,11 @@
-export { Client, type Options, type Settings, type Tls, type WatchOptions } from "./client.js";
+export {
+  Client,
+  type FollowOptions,
+  type Options,
+  type Settings,
+  type Tls,
+  type WatchOptions,
+} from "./client.js";
 export {
   Conflict,
   Denied,
@@ -9,6 +16,7 @@ export {
   Unavailable,
   Unknown,
 } from "./errors.js";
+export { covers } from "./positions.js";
 export {
   Commit,
   type Data,

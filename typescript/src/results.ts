@@ -68,3 +68,33 @@ export interface Changes {
   changes: Change[];
   cursor: string;
 }
+
+/** Each interval's first and last. See `covers`. */
+export type Positions = [number, number][];
+
+/** One saved commit of a group. Each operation has its lane, or null if it is for all lanes. */
+export interface GroupChange {
+  kind: "commit";
+  group: Buffer;
+  partition: number;
+  seq: bigint;
+  timeMs: number;
+  ops: [Buffer | null, Op][];
+}
+
+export type Event =
+  | GroupChange
+  /** Part of a snapshot. */
+  | { kind: "entries"; group: Buffer; lane: Buffer; entries: Entry[] }
+  /** A commit that expired keys in all lanes of these groups. */
+  | ({ kind: "expiry"; positions: Positions } & Change)
+  /** Forget what the feed gave of these groups. A snapshot gives them again. */
+  | { kind: "reset"; positions: Positions };
+
+/** What a feed of groups has next, and the cursor to resume after that. */
+export interface Events {
+  events: Event[];
+  cursor: string;
+  /** It has given any snapshot, and every commit that was saved before it was started. */
+  caughtUp: boolean;
+}

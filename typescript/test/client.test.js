@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { Client, Commit, Conflict, Denied, Invalid, Unknown } from "shardroot";
+import { Client, Commit, Conflict, covers, Denied, Invalid, Unknown } from "shardroot";
 import { connect, folder, run, serve, start, swallow } from "./nodes.js";
 
 const count = () => new Commit().add(0, "n", 1);
@@ -165,6 +165,8 @@ test("groups are apart, and keep their keys through a move", async (t) => {
   const client = connect(t, addr);
   const [acme, zeta] = [client.group("acme"), client.group("zeta")];
   const send = () => acme.commit(new Commit().append("c/9", "m/", "hi").add("bob", "unread", 1));
+  const feeds = [client.follow(), acme.follow({ lanes: ["bob"] })];
+  for (const feed of feeds) await feed.next();
   for (const to of ["0", "1"]) {
     await send();
     run("cluster", "move", "--addr", addr, "--group", "acme", "--to", to);
@@ -172,6 +174,14 @@ test("groups are apart, and keep their keys through a move", async (t) => {
   await send();
   const { results } = await acme.read([{ lane: "c/9" }, { lane: "bob", key: "unread" }]);
   assert.deepEqual([texts(results[0]), `${results[1].value}`], [["hi", "hi", "hi"], "3"]);
+  for (const feed of feeds) {
+    const puts = [];
+    for await (const { events } of feed) {
+      if (puts.push(...events.map((it) => it.ops.at(-1))) >= 3) break;
+    }
+    assert.equal(`${puts.map(([lane, op]) => `${lane}=${op.value}`)}`, "bob=1,bob=2,bob=3");
+  }
+  assert.ok(covers({ positions: [[0xba7816bf8f01, 0xba7816bf8f01]] }, "abc"));
   assert.equal(await zeta.get("bob", "unread"), null);
   await assert.rejects(acme.commit(count()), Invalid);
   await assert.rejects(client.get("bob", "unread"), Invalid);

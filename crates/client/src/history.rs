@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_wire::{Line, parse_all, parse_cursor, pb};
+use shardroot_wire::{Line, Malformed, parse_all, parse_cursor, pb};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
@@ -22,7 +22,8 @@ pub struct Watch {
     route: Arc<Route>,
     is_named: bool,
     cursor: Cursor,
-    selection: Selection,
+    /// It has no header and no cursor.
+    request: pb::WatchRequest,
     open: Option<Open>,
     /// It has a task of its own, so that a caller who keeps cancelling its wait still gets there.
     opening: Option<AbortOnDropHandle<(Opened, Instant)>>,
@@ -42,7 +43,9 @@ impl Client {
     /// empty lists come less often once the node has hundreds of such feeds.
     pub fn watch_keys(&self, from: Cursor, selection: Selection) -> Watch {
         let (route, is_named) = (self.route().clone(), self.is_named);
-        Watch { route, is_named, cursor: from, selection, open: None, opening: None }
+        let Selection { shards, prefixes } = selection;
+        let request = pb::WatchRequest { shards, prefixes, ..<_>::default() };
+        Watch { route, is_named, cursor: from, request, open: None, opening: None }
     }
 
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
@@ -71,10 +74,22 @@ impl Client {
 }
 
 impl Watch {
+    pub(crate) fn of_pool(route: Arc<Route>, cursor: Cursor, feed: pb::PoolFeed) -> Self {
+        let request = pb::WatchRequest { pool: Some(feed), ..<_>::default() };
+        Self { route, is_named: true, cursor, request, open: None, opening: None }
+    }
+
     /// The next changes, and the cursor to resume from after them. While there are none, it gives
     /// an empty list a few times a second. After an error, calling again goes on from the same place,
     /// as it does after a cancellation.
     pub async fn next(&mut self) -> Result<(Vec<Change>, Cursor)> {
+        self.next_with(|batch| parse_all(batch.changes)).await
+    }
+
+    pub(crate) async fn next_with<T>(
+        &mut self,
+        parse: impl FnOnce(pb::ChangeBatch) -> Result<T, Malformed>,
+    ) -> Result<(T, Cursor)> {
         let batch = match self.receive().await {
             Some(batch) => batch,
             None => self.reopen().await?,
@@ -82,7 +97,7 @@ impl Watch {
         // The stream is past this batch, so it is kept only if the cursor is too.
         let open = self.open.take();
         self.route.seen.check()?;
-        let (changes, cursor) = (parse_all(batch.changes)?, parse_cursor(&batch.cursor)?);
+        let (cursor, changes) = (parse_cursor(&batch.cursor)?, parse(batch)?);
         self.route.seen.saw(cursor.seq);
         (self.cursor, self.open) = (cursor, open);
         Ok((changes, cursor))
@@ -94,8 +109,10 @@ impl Watch {
         let (node, batches, _) = self.open.as_mut()?;
         let rival = async {
             sleep(SILENCE).await;
+            let is_narrow = !self.request.prefixes.is_empty()
+                || self.request.pool.as_ref().is_some_and(|it| it.group.is_some());
             // Such feeds are often silent, and may be thousands. Their line's pings find a dead node.
-            if !self.selection.prefixes.is_empty() && self.route.fleet.config.follower_reads {
+            if is_narrow && self.route.fleet.config.follower_reads {
                 return std::future::pending().await;
             }
             self.route.rival(node, self.route.reader(0)).await
@@ -114,7 +131,7 @@ impl Watch {
         let (first, open) = loop {
             let opening = self.opening.get_or_insert_with(|| {
                 let work =
-                    open(self.route.clone(), self.is_named, self.cursor, self.selection.clone());
+                    open(self.route.clone(), self.is_named, self.cursor, self.request.clone());
                 let timed = async { (work.await, Instant::now()) };
                 AbortOnDropHandle::new(self.route.fleet.runtime.spawn(timed))
             });
@@ -130,15 +147,20 @@ impl Watch {
     }
 }
 
-async fn open(route: Arc<Route>, is_named: bool, cursor: Cursor, selection: Selection) -> Opened {
-    let (route, selection, place) = (&route, &selection, &Mutex::new(None));
+async fn open(
+    route: Arc<Route>,
+    is_named: bool,
+    cursor: Cursor,
+    request: pb::WatchRequest,
+) -> Opened {
+    let (route, request, place) = (&route, &request, &Mutex::new(None));
     let connect = |node: Node| {
         let line = route.fleet.feed_line(&node.addr)?;
         Ok(Node { line: Line::clone(place.lock().insert(line)), ..node })
     };
     let call = |node: Node| async move {
-        let (cursor, Selection { shards, prefixes }) = (cursor.to_string(), selection.clone());
-        let request = pb::WatchRequest { header: route.header(), cursor, shards, prefixes };
+        let (header, cursor) = (route.header(), cursor.to_string());
+        let request = pb::WatchRequest { header, cursor, ..request.clone() };
         let mut batches = node.rpc().watch(request).await?.into_inner();
         let first = batches.message().await?.ok_or(Error::Unavailable("the feed ended".into()))?;
         Ok((first, (node, batches, place.lock().take().expect("each call follows a connect"))))

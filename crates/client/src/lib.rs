@@ -36,7 +36,8 @@ mod window;
 
 use std::time::Duration;
 
-pub use shardroot_groups::Position;
+pub use shardroot_groups::feed::{ALL_LANES, Entries, Event, PoolCursor};
+pub use shardroot_groups::{Position, Positions};
 pub use shardroot_types::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
     Outcome, Page, Read, Reads, Receipt, Retention, Root, Scan, Seq, ShardId, Versioned,
@@ -46,7 +47,7 @@ pub use shardroot_wire::{Tls, TlsFiles, pb};
 
 pub use client::Client;
 pub use error::{Error, Result};
-pub use groups::{GroupDump, GroupReader, LaneEntries, Location};
+pub use groups::{GroupDump, GroupReader, GroupWatch, LaneEntries, Location};
 pub use history::Watch;
 pub use inspect::{Dump, Leader, NodeStatus, PartitionStatus};
 

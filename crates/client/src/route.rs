@@ -62,8 +62,20 @@ pub(crate) struct Route {
 
 impl Route {
     pub fn new(fleet: Arc<Fleet>, partition: u32) -> Arc<Self> {
+        let seen = fleet.known.seen(partition);
+        Self::having_seen(fleet, partition, seen)
+    }
+
+    /// A route to the same partition, which takes whatever store and epoch that has now.
+    pub fn anew(&self) -> Arc<Self> {
+        let seen = Seen::default();
+        seen.addrs.lock().clone_from(&self.seen.addrs.lock());
+        Self::having_seen(self.fleet.clone(), self.partition, seen.into())
+    }
+
+    fn having_seen(fleet: Arc<Fleet>, partition: u32, seen: Arc<Seen>) -> Arc<Self> {
         let (vigils, is_loader, has_copies, absent, trouble) = Default::default();
-        let (seen, leader) = (fleet.known.seen(partition), usize::MAX.into());
+        let leader = usize::MAX.into();
         let route = Arc::new(Self {
             fleet,
             partition,

@@ -115,11 +115,25 @@ pub fn prefix_len(key: &[u8]) -> usize {
 /// The lane that a stored key is in.
 pub fn lane_of(key: &[u8]) -> Option<Vec<u8>> {
     let mut ends = ends_of_pieces(key).skip(1);
-    let (mut spelled, mut lane) = (key.get(ends.next()? + 1..ends.next()? - 1)?, Vec::new());
-    while let Some(&byte) = spelled.split_off_first() {
-        lane.push(if byte == ESCAPE { hex(spelled.split_off(..2)?)? as u8 } else { byte });
+    name_in(&Bytes::copy_from_slice(key.get(ends.next()? + 1..ends.next()? - 1)?)).map(Vec::from)
+}
+
+/// The position and the name of the group that a stored key has `spelled` in its second piece.
+pub fn group_in(spelled: &Bytes) -> Option<(Position, Bytes)> {
+    let position = Position(hex(spelled.get(..POSITION_DIGITS)?)?);
+    Some((position, name_in(&spelled.slice(POSITION_DIGITS..))?))
+}
+
+/// The name that a stored key has `spelled`.
+pub fn name_in(spelled: &Bytes) -> Option<Bytes> {
+    if !spelled.contains(&ESCAPE) {
+        return Some(spelled.clone());
     }
-    Some(lane)
+    let (mut spelled, mut name) = (&spelled[..], Vec::with_capacity(spelled.len()));
+    while let Some(&byte) = spelled.split_off_first() {
+        name.push(if byte == ESCAPE { hex(spelled.split_off(..2)?)? as u8 } else { byte });
+    }
+    Some(name.into())
 }
 
 /// The copy's number in a stored key, and the rest.

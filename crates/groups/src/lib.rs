@@ -15,6 +15,7 @@ mod catalogue;
 #[cfg(feature = "host")]
 pub mod control;
 mod edits;
+pub mod feed;
 pub mod fleet;
 #[cfg(feature = "host")]
 mod host;

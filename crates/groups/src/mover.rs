@@ -277,7 +277,8 @@ impl<F: Fleet> Mover<'_, F> {
         let carry = self.hand_over().await?;
         let deed =
             Part { state: State::Owned, revived: seal.value.revived, ..self.part.value.clone() };
-        let taken = Taken { bytes: self.progress.value.bytes, report: None };
+        let taken =
+            Taken { bytes: self.progress.value.bytes, copy: self.to().number, report: None };
         let commit = self.commit(&Stage::Taken(taken)).replace(self.part, [deed]);
         let commit = commit.record(ages_key(self.to()), ages);
         let tenure = self.pool.step(self.target, commit, carry).await?;

@@ -174,6 +174,8 @@ pub struct Place {
 pub struct Taken {
     /// What its pages had.
     pub bytes: u64,
+    /// The number of the copy that it made.
+    pub copy: u32,
     /// Its tenure, and the time from the seal to the take if one mover did both. They are added just
     /// after the take. Until then the tenure is this record's version.
     pub report: Option<(Seq, Option<Duration>)>,
@@ -217,7 +219,8 @@ impl Default for Pace {
 }
 
 impl Stage {
-    pub(crate) fn key(id: u64) -> Bytes {
+    /// That of the move `id`.
+    pub fn key(id: u64) -> Bytes {
         format!("m/{id:016x}").into()
     }
 }

@@ -40,6 +40,12 @@ impl Group {
         (self.lanes.len() - back.unwrap_or(0)) as ShardId
     }
 
+    /// The name of the lane that `number` stands for, if it stands for one.
+    pub fn lane_name(&self, number: ShardId) -> Option<&Bytes> {
+        static NAMELESS: Bytes = Bytes::new();
+        number.checked_sub(1).map_or(Some(&NAMELESS), |at| self.lanes.get(at as usize))
+    }
+
     /// Checks the names against the [`limits`].
     pub fn check(&self) -> Result<(), String> {
         let (length, most) = (self.name.len(), limits::GROUP_BYTES);

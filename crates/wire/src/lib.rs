@@ -8,6 +8,7 @@ mod commit_batch;
 mod commit_stream;
 mod dial;
 mod encoded;
+mod feed;
 mod history;
 mod query_stream;
 mod read;
@@ -27,6 +28,7 @@ pub use dial::{
     PING_TIMEOUT, STREAM_WINDOW, dial, dial_peer, dial_peer_for_bulk, dial_peer_untimed,
     dial_untimed,
 };
+pub use feed::{parse_positions, parse_site};
 pub use history::parse_cursor;
 pub use query_stream::{EncodedQuery, QueryBatch, query_stream};
 pub use status::{commit_status, status_of, trailers};

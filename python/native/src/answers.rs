@@ -5,7 +5,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use shardroot_client::hosted::{Fault, Reply};
-use shardroot_client::{Answer, Change, Head, Identity, Item, Op, Receipt};
+use shardroot_client::{Answer, Change, Event, Head, Identity, Item, Op, Positions, Receipt};
 
 type Built<'py> = PyResult<Bound<'py, PyAny>>;
 
@@ -42,6 +42,9 @@ pub fn build(py: Python, reply: Reply) -> Built {
         Reply::Partitions(numbers) => numbers.into_bound_py_any(py),
         Reply::Changes((changes, cursor)) => {
             new!(py, Changes(each(py, &changes, change)?, cursor.to_string()))
+        }
+        Reply::Events { events, cursor, has_caught_up } => {
+            new!(py, Events(each(py, &events, event)?, cursor, has_caught_up))
         }
     }
 }
@@ -96,7 +99,29 @@ fn entry<'py>(py: Python<'py>, item: &Item) -> Built<'py> {
 }
 
 fn change<'py>(py: Python<'py>, change: &Change) -> Built<'py> {
-    new!(py, Change(change.seq, change.wall_micros as f64 / 1e6, each(py, &change.ops, op)?))
+    new!(py, Change(change.seq, time(change), each(py, &change.ops, op)?))
+}
+
+fn event<'py>(py: Python<'py>, event: &Event) -> Built<'py> {
+    let ends = |all: &Positions| Vec::from_iter(all.intervals().map(|it| (it.start, it.end - 1)));
+    match event {
+        Event::Commit { partition, group, change: it } => {
+            let lanes = it.ops.iter().map(|op| group.lane_name(op.shard()).map(|it| &it[..]));
+            let ops = Vec::from_iter(lanes.zip(each(py, &it.ops, op)?));
+            new!(py, GroupChange(&group.name[..], partition, it.seq, time(it), ops))
+        }
+        Event::Expiry { positions, change: it, .. } => {
+            new!(py, Expiry(ends(positions), it.seq, time(it), each(py, &it.ops, op)?))
+        }
+        Event::Entries(it) => {
+            new!(py, Entries(&it.group[..], &it.lane[..], each(py, &it.items, entry)?))
+        }
+        Event::Reset(positions) => new!(py, Reset(ends(positions))),
+    }
+}
+
+fn time(change: &Change) -> f64 {
+    change.wall_micros as f64 / 1e6
 }
 
 fn op<'py>(py: Python<'py>, op: &Op) -> Built<'py> {

@@ -152,6 +152,18 @@ impl Core {
         feed.map(Feed).map_err(|fault| answers::error(py, fault))
     }
 
+    fn follow(
+        &self,
+        py: Python,
+        after: Option<&str>,
+        lanes: Vec<requests::Data>,
+        snapshot: bool,
+    ) -> PyResult<Feed> {
+        let lanes = lanes.into_iter().map(|it| it.0).collect();
+        let feed = self.hosted.follow((self.group.clone(), lanes), after, snapshot);
+        feed.map(Feed).map_err(|fault| answers::error(py, fault))
+    }
+
     fn next(&self, pending: &Pending, feed: &Feed) {
         pending.send(&self.hosted, self.places(), Request::Next(feed.0.clone()));
     }

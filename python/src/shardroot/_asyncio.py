@@ -4,7 +4,7 @@ import time as clock
 from collections.abc import AsyncGenerator, Sequence
 from typing import ParamSpec, Self, TypeVar
 
-from shardroot._feed import Following
+from shardroot import _feed
 from shardroot._link import Handle, Request
 from shardroot._native import Core
 from shardroot._requests import (
@@ -21,7 +21,7 @@ from shardroot._requests import (
     read_fields,
     time_micros,
 )
-from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
+from shardroot._results import Changes, Events, Info, Page, Reads, Receipt, Versioned
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -69,7 +69,15 @@ class AsyncClient(Handle):
         self, after: int | str, shards: Sequence[int] = (), prefixes: Sequence[Data] = ()
     ) -> AsyncGenerator[Changes, None]:
         """See `Client.watch`."""
-        feed = Following(after, shards, prefixes)
+        feed = _feed.of_shards(after, shards, prefixes)
+        while True:
+            yield feed.note(await self._run(feed.next))
+
+    async def follow(
+        self, after: str | None = None, *, lanes: Sequence[Data] = (), snapshot: bool = False
+    ) -> AsyncGenerator[Events, None]:
+        """See `Client.follow`."""
+        feed = _feed.of_groups(after, lanes, snapshot)
         while True:
             yield feed.note(await self._run(feed.next))
 

@@ -4,8 +4,7 @@ import time as clock
 from collections.abc import Generator, Sequence
 from typing import ParamSpec, Self, TypeVar
 
-from shardroot import _green
-from shardroot._feed import Following
+from shardroot import _feed, _green
 from shardroot._link import Handle, Request
 from shardroot._native import Core, Pending
 from shardroot._requests import (
@@ -22,7 +21,7 @@ from shardroot._requests import (
     read_fields,
     time_micros,
 )
-from shardroot._results import Changes, Info, Page, Reads, Receipt, Versioned
+from shardroot._results import Changes, Events, Info, Page, Reads, Receipt, Versioned
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -76,7 +75,19 @@ class Client(Handle):
         With `prefixes`, it has only the operations that may change a key under one of them.
         While nothing changes, it yields an empty batch a few times a second.
         """
-        feed = Following(after, shards, prefixes)
+        feed = _feed.of_shards(after, shards, prefixes)
+        while True:
+            yield feed.note(self._run(feed.next))
+
+    def follow(
+        self, after: str | None = None, *, lanes: Sequence[Data] = (), snapshot: bool = False
+    ) -> Generator[Events, None, None]:
+        """Follows this client's group, or with none every group, without end and through moves.
+
+        With no cursor it has every commit that is saved after its first batch. With `snapshot`, a
+        group's keys come before its commits. While nothing changes, it yields empty batches.
+        """
+        feed = _feed.of_groups(after, lanes, snapshot)
         while True:
             yield feed.note(self._run(feed.next))
 

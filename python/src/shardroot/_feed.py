@@ -1,27 +1,47 @@
 """The change feed."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Generic, TypeVar
 
 from shardroot._native import Core, Feed, Pending
+from shardroot._process import Process, this_process
 from shardroot._requests import Data, encode, unsigned
-from shardroot._results import Changes
+from shardroot._results import Changes, Events
+
+Batch = TypeVar("Batch", Changes, Events)
 
 
-class Following:
+class Following(Generic[Batch]):
     """A feed's place. In a forked child it goes on from there, on the child's own connection."""
 
-    def __init__(self, after: int | str, shards: Sequence[int], prefixes: Sequence[Data]) -> None:
-        if isinstance(prefixes, str | bytes):
-            raise TypeError("prefixes must be a list")
-        self._prefixes = list(map(encode, prefixes))
-        self._cursor, self._shards = str(after), [unsigned(it, "shard") for it in shards]
-        self._open: tuple[Core, Feed] | None = None
+    def __init__(self, start: Callable[[Core, str | None], Feed]) -> None:
+        self._start = start
+        self._cursor: str | None = None
+        self._open: tuple[Process, Feed] | None = None
 
-    def next(self, core: Core, pending: Pending[Changes]) -> None:
-        if self._open is None or self._open[0] is not core:
-            self._open = core, core.watch(self._cursor, self._shards, self._prefixes)
+    def next(self, core: Core, pending: Pending[Batch]) -> None:
+        if self._open is None or self._open[0] != this_process():
+            self._open = this_process(), self._start(core, self._cursor)
         core.next(pending, self._open[1])
 
-    def note(self, changes: Changes) -> Changes:
-        self._cursor = changes.cursor
-        return changes
+    def note(self, batch: Batch) -> Batch:
+        self._cursor = batch.cursor
+        return batch
+
+
+def of_shards(
+    after: int | str, shards: Sequence[int], prefixes: Sequence[Data]
+) -> Following[Changes]:
+    keys, numbers = _encode_all(prefixes, "prefixes"), [unsigned(it, "shard") for it in shards]
+    return Following(lambda core, cursor: core.watch(cursor or str(after), numbers, keys))
+
+
+def of_groups(after: str | None, lanes: Sequence[Data], snapshot: bool) -> Following[Events]:
+    names = _encode_all(lanes, "lanes")
+    return Following(lambda core, cursor: core.follow(cursor or after, names, snapshot))
+
+
+def _encode_all(names: Sequence[Data], what: str) -> list[bytes]:
+    if isinstance(names, str | bytes):
+        raise TypeError(f"{what} must be a list")
+    return list(map(encode, names))

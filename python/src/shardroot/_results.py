@@ -1,6 +1,7 @@
 """What a caller gets back."""
 
 from dataclasses import dataclass
+from hashlib import sha256
 
 
 @dataclass(frozen=True)
@@ -145,3 +146,58 @@ class Changes:
 
     changes: list[Change]
     cursor: str
+
+
+@dataclass(frozen=True)
+class GroupChange:
+    """One saved commit of a group. Each operation has its lane, or None if it is for all lanes."""
+
+    group: bytes
+    partition: int
+    seq: int
+    time: float
+    ops: list[tuple[bytes | None, Op]]
+
+
+@dataclass(frozen=True)
+class Entries:
+    """Part of a feed's snapshot: some keys of one lane."""
+
+    group: bytes
+    lane: bytes
+    entries: list[Entry]
+
+
+@dataclass(frozen=True)
+class _OfPositions:
+    #: Each interval's first and last.
+    positions: list[tuple[int, int]]
+
+    def covers(self, group: bytes) -> bool:
+        """Whether it is about `group`."""
+        position = int.from_bytes(sha256(group).digest()[:6])
+        return any(first <= position <= last for first, last in self.positions)
+
+
+@dataclass(frozen=True)
+class Expiry(_OfPositions):
+    """A commit that expired keys in all lanes of the groups that it covers."""
+
+    seq: int
+    time: float
+    ops: list[Expire]
+
+
+@dataclass(frozen=True)
+class Reset(_OfPositions):
+    """Forget what the feed gave of the groups that this covers. A snapshot gives them again."""
+
+
+@dataclass(frozen=True)
+class Events:
+    """What a feed of groups has next, and the cursor to resume after that."""
+
+    events: list[GroupChange | Entries | Expiry | Reset]
+    cursor: str
+    #: It has given any snapshot, and every commit that was saved before it was started.
+    caught_up: bool

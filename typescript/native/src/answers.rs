@@ -9,7 +9,7 @@ use crate::data::{Data, Exact};
 use crate::requests::Identity;
 
 type Found = Either3<Versioned, Page, Null>;
-type Value = Either7<Receipt, Found, Reads, Exact, Info, Vec<u32>, Changes>;
+type Value = Either8<Receipt, Found, Reads, Exact, Info, Vec<u32>, Changes, Events>;
 
 #[napi(object, object_from_js = false)]
 pub struct Letter {
@@ -96,6 +96,21 @@ pub enum Op {
     Backdate { shard: u32, first: Data, last: Data, age_ms: f64 },
 }
 
+#[napi(object, object_from_js = false)]
+pub struct Events {
+    pub events: Vec<Event>,
+    pub cursor: String,
+    pub caught_up: bool,
+}
+
+#[napi(object_from_js = false, discriminant = "kind", discriminant_case = "camelCase")]
+pub enum Event {
+    Commit { group: Data, partition: u32, seq: Exact, time_ms: f64, ops: Vec<(Option<Data>, Op)> },
+    Expiry { positions: Vec<(i64, i64)>, seq: Exact, time_ms: f64, ops: Vec<Op> },
+    Entries { group: Data, lane: Data, entries: Vec<Entry> },
+    Reset { positions: Vec<(i64, i64)> },
+}
+
 impl Letter {
     pub fn new(tag: i64, answer: std::result::Result<Reply, Fault>) -> Self {
         match answer.and_then(value) {
@@ -125,14 +140,44 @@ fn value(reply: Reply) -> std::result::Result<Value, Fault> {
         }),
         Reply::Partitions(numbers) => Value::F(numbers),
         Reply::Changes((changes, cursor)) => {
-            let change = |client::Change { seq, wall_micros, ops }| {
-                let ops = ops.into_iter().map(op).collect::<Option<_>>()?;
-                Some(Change { seq: Exact(seq), time_ms: wall_micros as f64 / 1e3, ops })
-            };
             let changes = changes.into_iter().map(change).collect::<Option<_>>();
             let changes = changes.ok_or_else(Fault::unknown_operation)?;
             Value::G(Changes { changes, cursor: cursor.to_string() })
         }
+        Reply::Events { events, cursor, has_caught_up: caught_up } => {
+            let events = events.into_iter().map(event).collect::<Option<_>>();
+            let events = events.ok_or_else(Fault::unknown_operation)?;
+            Value::H(Events { events, cursor, caught_up })
+        }
+    })
+}
+
+fn change(client::Change { seq, wall_micros, ops }: client::Change) -> Option<Change> {
+    let ops = ops.into_iter().map(op).collect::<Option<_>>()?;
+    Some(Change { seq: Exact(seq), time_ms: wall_micros as f64 / 1e3, ops })
+}
+
+fn event(event: client::Event) -> Option<Event> {
+    let ends = |all: client::Positions| {
+        all.intervals().map(|it| (it.start as i64, it.end as i64 - 1)).collect()
+    };
+    Some(match event {
+        client::Event::Commit { partition, group, change: it } => {
+            let lane = |op: &client::Op| group.lane_name(op.shard()).cloned().map(Data);
+            let lanes = Vec::from_iter(it.ops.iter().map(lane));
+            let Change { seq, time_ms, ops } = change(it)?;
+            let ops = lanes.into_iter().zip(ops).collect();
+            Event::Commit { group: Data(group.name), partition, seq, time_ms, ops }
+        }
+        client::Event::Expiry { positions, change: it, .. } => {
+            let Change { seq, time_ms, ops } = change(it)?;
+            Event::Expiry { positions: ends(positions), seq, time_ms, ops }
+        }
+        client::Event::Entries(client::Entries { group, lane, items }) => {
+            let entries = items.into_iter().map(Entry::from).collect();
+            Event::Entries { group: Data(group), lane: Data(lane), entries }
+        }
+        client::Event::Reset(positions) => Event::Reset { positions: ends(positions) },
     })
 }
 

@@ -92,8 +92,19 @@ impl Core {
     #[napi]
     pub fn watch(&self, after: String, shards: Vec<u32>, prefixes: Vec<Data>) -> Result<Feed> {
         let prefixes = prefixes.into_iter().map(|it| it.0).collect();
-        let feed = self.hosted.watch(&after, Selection { shards, prefixes });
-        Ok(Feed(Some(feed.map_err(|it| Error::from_reason(answers::Failure::from(it).message))?)))
+        Feed::new(self.hosted.watch(&after, Selection { shards, prefixes }))
+    }
+
+    #[napi]
+    pub fn follow(
+        &self,
+        group: Option<Data>,
+        lanes: Vec<Data>,
+        after: Option<String>,
+        snapshot: bool,
+    ) -> Result<Feed> {
+        let group = (group.map(|it| it.0), lanes.into_iter().map(|it| it.0).collect());
+        Feed::new(self.hosted.follow(group, after.as_deref(), snapshot))
     }
 
     #[napi]
@@ -139,6 +150,10 @@ impl Core {
 
 #[napi]
 impl Feed {
+    fn new(feed: std::result::Result<hosted::Feed, Fault>) -> Result<Self> {
+        Ok(Self(Some(feed.map_err(|it| Error::from_reason(answers::Failure::from(it).message))?)))
+    }
+
     #[napi]
     pub fn close(&mut self) {
         self.0 = None;

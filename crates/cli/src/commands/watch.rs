@@ -4,15 +4,17 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::thread;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
+use shardroot_client::PoolCursor;
 use shardroot_store::observer::{Change, Cursor, Feed, Observer, POLL_INTERVAL, Selection, Stale};
-use shardroot_store::{Bytes, Op, Read, Seq, ShardId};
+use shardroot_store::{Bytes, Group, Read, Seq, ShardId};
 
-use crate::args::{Place, Remote, Span, Target};
-use crate::json::Field;
+use crate::args::{Place, Remote, Target};
+use crate::groups::GroupArgs;
+use crate::json::{OpLine, Where, time_of};
 use crate::output::{Lines, Output};
 use crate::runtime::block_on;
 
@@ -20,11 +22,13 @@ use crate::runtime::block_on;
 const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
-#[command(group(clap::ArgGroup::new("start").required(true)))]
+#[command(group(clap::ArgGroup::new("start")))]
+#[command(group(clap::ArgGroup::new("feed").args(["from", "since", "group", "groups"]).multiple(true).required(true)))]
+#[command(group(clap::ArgGroup::new("pooled").args(["group", "groups"]).conflicts_with_all(["since", "until", "shard", "prefix", "dir", "partition"])))]
 pub struct Args {
-    /// Start after a line's `cursor`, or after a seq if the store was never restored
-    #[arg(long, value_name = "SEQ", group = "start")]
-    from: Option<Cursor>,
+    /// Start after a `cursor`, the one in @FILE, or a seq of a plain store that was never restored
+    #[arg(long, value_name = "CURSOR", group = "start", value_parser = read_cursor)]
+    from: Option<Start>,
     /// Start after this time, such as 2027-01-04T09:30:00Z
     #[arg(long, value_name = "TIME", group = "start", value_parser = super::restore::parse_time)]
     since: Option<SystemTime>,
@@ -40,8 +44,28 @@ pub struct Args {
     /// Show only operations that may change a key with this prefix. Repeat it for several
     #[arg(long, value_name = "PREFIX")]
     prefix: Vec<OsString>,
+    /// Follow every group of the pool. Without --from, a feed of groups starts now
+    #[arg(long)]
+    groups: bool,
+    /// Print each group's keys before its commits, and again after a reset
+    #[arg(long, requires = "pooled")]
+    snapshot: bool,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    tenant: GroupArgs,
+}
+
+#[derive(Clone)]
+enum Start {
+    Plain(Cursor),
+    Pooled(PoolCursor),
+}
+
+fn read_cursor(given: &str) -> Result<Start> {
+    let text = given.strip_prefix('@').map_or(Ok(given.into()), std::fs::read_to_string)?;
+    let (plain, pooled) = (text.trim().parse().map(Start::Plain), text.trim().parse());
+    Ok(pooled.map(Start::Pooled).or(plain)?)
 }
 
 /// The date of `--since`, until a later commit has come. The feed may start before that one: a node's
@@ -58,42 +82,36 @@ struct ChangeLine<'a> {
     stale: Option<bool>,
 }
 
-/// An operation as `apply` takes it.
-#[derive(Serialize)]
-struct OpLine<'a> {
-    op: &'static str,
-    shard: ShardId,
-    #[serde(flatten)]
-    first: Field<'a>,
-    #[serde(flatten)]
-    second: Option<Field<'a>>,
-    /// `"end":null`, for a range that runs to the shard's end.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    end: Option<()>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    before_seq: Option<Seq>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    version: Option<Seq>,
-    /// A rule's age, or `null` where it is removed.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    after: Option<Option<String>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    of_shard: Option<ShardId>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    age: Option<String>,
-}
-
 pub fn run(args: Args, out: Output) -> Result<()> {
     match args.target.place() {
         Place::Dir(dir) => watch_dir(&args, dir, out.lines()),
+        Place::Remote(remote) if args.groups || args.tenant.group().is_some() => {
+            block_on(watch_groups(&args, remote, out.lines()))
+        }
         Place::Remote(remote) => block_on(watch_cluster(&args, remote, out.lines())),
     }
+}
+
+async fn watch_groups(args: &Args, remote: &Remote, lines: Lines) -> Result<()> {
+    let after = match args.from.clone() {
+        Some(Start::Plain(_)) => {
+            bail!(
+                "groups move between stores, so no seq can start their feed: give one of its cursors"
+            )
+        }
+        Some(Start::Pooled(cursor)) => Some(cursor),
+        None => None,
+    };
+    let lanes = Vec::from_iter(args.tenant.lane());
+    let group = args.tenant.group().map(|group| Group { lanes, ..group });
+    let watch = remote.connect().await?.watch_groups(group, after, args.snapshot)?;
+    crate::groups::watch::print(watch, args.groups, !args.no_follow, lines).await
 }
 
 fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
     let observer = Observer::open(dir)?;
     args.check_shards(observer.info().shards)?;
-    let from = match args.from {
+    let from = match args.cursor()? {
         Some(from) => from,
         None => Cursor::at(observer.info(), observer.seq_at(args.since_micros())?),
     };
@@ -135,7 +153,7 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
 async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result<()> {
     let client = remote.connect().await?;
     args.check_shards(client.shards().await?)?;
-    let mut cursor = match args.from {
+    let mut cursor = match args.cursor()? {
         Some(from) => from,
         None => {
             let seq = client.seq_in_history_at(args.since_micros()).await?;
@@ -174,17 +192,14 @@ fn print(
     mut is_stale: impl FnMut(Seq) -> Option<bool>,
 ) -> Result<()> {
     let covered = changes.iter().skip(1).map(|next| next.seq - 1).chain([cursor.seq]);
-    for (&Change { seq, wall_micros, ref ops }, covered) in
+    for (change @ &Change { seq, ref ops, .. }, covered) in
         changes.iter().take_while(|change| change.seq <= until).zip(covered)
     {
-        let time =
-            humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(wall_micros))
-                .to_string();
         let cursor = Cursor { seq, ..cursor }.to_string();
         lines.push(&ChangeLine {
             seq,
-            time,
-            ops: ops.iter().map(OpLine::from).collect(),
+            time: time_of(change),
+            ops: ops.iter().map(|op| OpLine::new(op, Where::Shard { shard: op.shard() })).collect(),
             cursor,
             stale: is_stale(covered),
         })?;
@@ -209,6 +224,14 @@ impl Early {
 }
 
 impl Args {
+    fn cursor(&self) -> Result<Option<Cursor>> {
+        match self.from {
+            Some(Start::Pooled(_)) => bail!("that cursor needs --group or --groups"),
+            Some(Start::Plain(cursor)) => Ok(Some(cursor)),
+            None => Ok(None),
+        }
+    }
+
     /// With `--since`, no feed sees them until a later commit has come.
     fn check_shards(&self, count: u32) -> shardroot_store::Result<()> {
         self.shard
@@ -236,52 +259,5 @@ impl Args {
 
     fn last_seq(&self, head: Seq) -> Seq {
         if self.no_follow { head } else { self.until.unwrap_or(Seq::MAX) }
-    }
-}
-
-impl<'a> From<&'a Op> for OpLine<'a> {
-    fn from(op: &'a Op) -> Self {
-        let line = |name, first, second| OpLine {
-            op: name,
-            shard: op.shard(),
-            first,
-            second,
-            end: None,
-            before_seq: None,
-            version: None,
-            after: None,
-            of_shard: None,
-            age: None,
-        };
-        match op {
-            Op::Put { key, value, .. } => line("put", Field::Key(key), Some(Field::Value(value))),
-            Op::PutAt { key, value, version, .. } => OpLine {
-                version: Some(*version),
-                ..line("put_at", Field::Key(key), Some(Field::Value(value)))
-            },
-            Op::Delete { key, .. } => line("delete", Field::Key(key), None),
-            Op::DeleteRange { start, end, before_seq, .. } => {
-                let bound = end.as_deref().map(Field::End);
-                let range = line("delete_range", Field::Start(start), bound);
-                OpLine { end: end.is_none().then_some(()), before_seq: *before_seq, ..range }
-            }
-            Op::Expire { pattern, before_seq, .. } => OpLine {
-                before_seq: Some(*before_seq),
-                ..line("expire", Field::Keys(pattern), None)
-            },
-            Op::SetRetention { pattern, after } => {
-                let after = Some(after.map(|after| Span(after).to_string()));
-                OpLine { after, ..line("set_retention", Field::Keys(pattern), None) }
-            }
-            Op::Backdate { of_shard, first, last, age } => {
-                let (of_shard, age) = (Some(*of_shard), Some(Span(*age).to_string()));
-                OpLine {
-                    of_shard,
-                    age,
-                    ..line("backdate", Field::First(first), Some(Field::Last(last)))
-                }
-            }
-            Op::Add { .. } | Op::Append { .. } => unreachable!("these are logged as puts"),
-        }
     }
 }

@@ -3,6 +3,7 @@
 pub mod dump;
 pub mod load;
 pub mod traffic;
+pub mod watch;
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;

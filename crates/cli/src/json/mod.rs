@@ -1,10 +1,12 @@
 //! Requests and results as JSON.
 
+mod change;
 mod dumped;
 mod input;
 mod request;
 mod result;
 
+pub use change::{OpLine, Where, time_of};
 pub use dumped::{CUT_SHORT, DumpLine, DumpSource, Dumped, is_first_of_a_dump, key_mark};
 pub use input::{Input, Mistake};
 pub use request::{Asked, Line};

@@ -119,6 +119,7 @@ fn a_plain_cluster_refuses_groups() {
     let dir = tempdir().unwrap();
     let cluster = Cluster::start(&dir, 1, 1, &["--shards=8"]);
     cluster.call(["put", "--group=a", "k", "v"]).run().fails_with("holds no groups");
+    cluster.call(["watch", "--groups"]).run().fails_with("holds no groups");
     cluster.call(["ranges"]).run().fails_with("--groups");
 }
 
@@ -127,6 +128,10 @@ fn a_group_keeps_its_order_versions_and_receipts_through_moves_and_a_failover() 
     let pool = Pool::start(3);
     let own = json!({"group": "g", "id": {"client": "api", "n": 1}, "ops": [{"op": "add", "key": "once", "by": 1}]});
     let (receipt, mut home) = (pool.apply(std::slice::from_ref(&own)).remove(0), pool.home_of("g"));
+    let feeds = ["--groups", "--group=g --lane=chat --follower-reads"].map(|which| {
+        let feed = pool.call(&format!("watch {which} --timeout=90s")).spawn();
+        (which, feed.line()["cursor"].as_str().unwrap().to_owned(), feed)
+    });
     let mut apply = pool.call("apply --group=g --lane=chat --timeout=90s").spawn();
     let (mut input, stop, mut seqs) = (apply.stdin(), AtomicBool::new(false), Vec::new());
     let sent = thread::scope(|scope| {
@@ -168,6 +173,24 @@ fn a_group_keeps_its_order_versions_and_receipts_through_moves_and_a_failover() 
     let entry = |(index, seq): (usize, &u64)| json!({"key": format!("m/{seq:020}"), "value": index.to_string(), "version": seq});
     let saved = pool.last("scan --group=g --lane=chat --limit=1000000 --follower-reads");
     assert!(saved["entries"] == Value::from_iter(seqs.iter().enumerate().map(entry)));
+    for (which, cursor, live) in feeds {
+        let file = pool.dir.path().join("cursor");
+        std::fs::write(&file, cursor).unwrap();
+        let again = pool.call(&format!("watch {which} --no-follow --from=@{}", file.display()));
+        let put = |it: Value| {
+            let op = it.get("ops")?.get(0).filter(|op| op["lane"] == "chat" && it["group"] == "g");
+            Some(
+                json!({"key": op.unwrap()["key"], "value": op.unwrap()["value"], "version": it["seq"]}),
+            )
+        };
+        let live = std::iter::repeat_with(|| live.line()).filter_map(put).take(sent);
+        assert!(saved["entries"] == Value::from_iter(live));
+        let again = again.run().success().lines().into_iter().filter_map(put);
+        assert!(saved["entries"] == Value::from_iter(again));
+        pool.call(&format!("watch --group=h --from=@{}", file.display()))
+            .run()
+            .fails_with("from a feed of");
+    }
     let again = pool.apply(&[own]).remove(0);
     assert_eq!([&again["seq"], &again["root"]], [&receipt["seq"], &receipt["root"]]);
     assert_eq!(pool.last(&format!("cluster move --group=g --to={home}"))["already_there"], true);
@@ -260,6 +283,7 @@ fn a_restored_partition_serves_only_what_a_reconcile_gives_it() {
     pool.last(&format!("cluster move --group={leaves} --to=0"));
     pool.last(&format!("cluster move --group={arrives} --to=1"));
     let lost = [&stays, &leaves, &arrives].map(|group| put(group, "new"));
+    let cursor = pool.last("watch --groups --snapshot --no-follow")["cursor"].clone();
 
     let recreate = |flags: &str| {
         let node = format!("r0={}", pool.cluster.nodes[1]["addr"].as_str().unwrap());
@@ -278,6 +302,15 @@ fn a_restored_partition_serves_only_what_a_reconcile_gives_it() {
         [&stays, &leaves, &arrives].map(|it| (get(it), pool.home_of(it))),
         [(json!("old"), 1), (json!("new"), 0), (json!("old"), 0)]
     );
+    let resumed =
+        pool.call(&format!("watch --groups --no-follow --from={}", cursor.as_str().unwrap()));
+    let mut lines = resumed.run().success().lines();
+    lines.retain(|it| it.get("cursor").is_none());
+    assert!(lines[0]["reset"].is_array());
+    let fed = |group: &String| {
+        Vec::from_iter(lines.iter().filter(|it| it["group"] == *group).map(|it| &it["value"]))
+    };
+    assert_eq!([&stays, &leaves, &arrives].map(fed), [vec!["old"], vec![], vec!["old"]]);
     assert!(put(&stays, "newer") > lost[0] && put(&arrives, "newer") > lost[2]);
 
     node.stop(Signal::KILL);

@@ -1,6 +1,7 @@
 //! Requests of groups, which find their own partitions.
 
 mod dump;
+mod feed;
 mod router;
 mod routes;
 mod seeker;
@@ -16,6 +17,7 @@ use tokio::sync::oneshot;
 use tonic::transport::Channel;
 
 pub use self::dump::{GroupDump, LaneEntries};
+pub use self::feed::GroupWatch;
 use self::router::Router;
 use crate::client::{contained, scan_in_pages};
 use crate::commits::{Caller, Prepared, Unsaved};

@@ -8,12 +8,14 @@ use tokio::sync::Mutex;
 
 use super::{Fault, Hosted, Pending, Places, Unforked};
 use crate::{
-    Bytes, Change, Client, Commit, Cursor, Error, Group, Leader, Page, Read, Reads, Receipt,
-    Result, Scan, Selection, Seq, ShardId, Versioned, Watch,
+    Bytes, Change, Client, Commit, Cursor, Error, Event, Group, GroupWatch, Leader, Page, Read,
+    Reads, Receipt, Result, Scan, Selection, Seq, ShardId, Versioned, Watch,
 };
 
 /// In a read at one root, a scan ends after this much.
 const PAGE_BYTES: usize = 1 << 20;
+const ONLY_PLAIN: &str =
+    "only a plain partition has `watch`, a leader and seqs by date: a group's feed is `follow`";
 
 /// See the [`Client`] method of the same name.
 #[expect(missing_docs, reason = "the methods have them")]
@@ -50,11 +52,17 @@ pub enum Reply {
     Leader(Leader),
     Partitions(Vec<u32>),
     Changes((Vec<Change>, Cursor)),
+    Events { events: Vec<Event>, cursor: String, has_caught_up: bool },
 }
 
 /// A change feed. Its stream ends when its last clone is dropped.
 #[derive(Clone)]
-pub struct Feed(Arc<Unforked<Mutex<Watch>>>);
+pub struct Feed(Arc<Unforked<Mutex<AnyWatch>>>);
+
+enum AnyWatch {
+    Plain(Box<Watch>),
+    Groups(Box<GroupWatch>),
+}
 
 impl Hosted {
     /// Starts `request`, whose shards `places` has numbered. `done` gets its reply exactly once.
@@ -86,10 +94,8 @@ impl Hosted {
             (Request::Partitions, _) => {
                 self.run(partitions(client).map_ok(Reply::Partitions), done)
             }
-            (_, Some(_)) => {
-                let why = "only a plain partition has a feed, a leader and seqs by date";
-                self.run(async { Err(Error::Invalid(why.into())) }, done)
-            }
+            (Request::Next(feed), group) => self.run(feed.next(group.is_some()), done),
+            (_, Some(_)) => self.run(async { Err(Error::Invalid(ONLY_PLAIN.into())) }, done),
             (Request::SeqAt(micros, now), None) => {
                 let system = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 let then = system();
@@ -99,10 +105,6 @@ impl Hosted {
             (Request::Leader, None) => {
                 self.run(async move { client.leader().await.map(Reply::Leader) }, done)
             }
-            (Request::Next(Feed(watch)), None) => {
-                let next = async move { watch.get().lock().await.next().await };
-                self.run(next.map_ok(Reply::Changes), done)
-            }
         }
     }
 
@@ -110,7 +112,39 @@ impl Hosted {
     pub fn watch(&self, after: &str, selection: Selection) -> Result<Feed, Fault> {
         let why = || format!("{after:?} is no cursor: give a seq such as 0, or one from a feed");
         let after = after.parse().map_err(|_| Fault::Invalid(why()))?;
-        Ok(Feed(Arc::new(Unforked::new(Mutex::new(self.client().watch_keys(after, selection))))))
+        Ok(Feed::new(AnyWatch::Plain(self.client().watch_keys(after, selection).into())))
+    }
+
+    /// See [`Client::watch_groups`].
+    pub fn follow(
+        &self,
+        (name, lanes): (Option<Bytes>, Vec<Bytes>),
+        after: Option<&str>,
+        snapshot: bool,
+    ) -> Result<Feed, Fault> {
+        if name.is_none() && !lanes.is_empty() {
+            return Err(Fault::Invalid("only one group's feed takes lanes".into()));
+        }
+        let group = name.map(|name| Group { lanes, ..Group::new(name) });
+        let after = after.map(str::parse).transpose().map_err(Error::from)?;
+        Ok(Feed::new(AnyWatch::Groups(self.client().watch_groups(group, after, snapshot)?.into())))
+    }
+}
+
+impl Feed {
+    fn new(watch: AnyWatch) -> Self {
+        Self(Arc::new(Unforked::new(Mutex::new(watch))))
+    }
+
+    async fn next(self, is_of_group: bool) -> Result<Reply> {
+        match &mut *self.0.get().lock().await {
+            AnyWatch::Plain(_) if is_of_group => Err(Error::Invalid(ONLY_PLAIN.into())),
+            AnyWatch::Plain(watch) => watch.next().await.map(Reply::Changes),
+            AnyWatch::Groups(watch) => {
+                let (events, cursor) = (watch.next().await?, watch.cursor().to_string());
+                Ok(Reply::Events { events, cursor, has_caught_up: watch.has_caught_up() })
+            }
+        }
     }
 }
 

@@ -43,6 +43,7 @@ impl Access {
                 | "/SeqAt" | "/ListRetention" | "/Locate" | "/Map" | "/Status",
             ) => Access::Read,
             ("/shardroot.v1.Groups", "/Routes" | "/Ranges" | "/Dump") => Access::Read,
+            ("/shardroot.v1.Feeds", "/Look" | "/Snapshot") => Access::Read,
             ("/shardroot.v1.Pool", _) => Access::Peer,
             (
                 "/grpc.health.v1.Health"

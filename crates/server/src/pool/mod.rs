@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `deeds` | Places a group's commits and reads |
 //! | `queries` | Routes, ranges, and a group's dump and ages |
+//! | `feed` | Feeds of groups, and their snapshots |
 //! | `links`, `calls` | Carries the rules' calls to other partitions, and answers theirs |
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
@@ -12,6 +13,7 @@
 mod calls;
 mod controller;
 mod deeds;
+mod feed;
 mod keeper;
 mod links;
 mod meter;
@@ -27,6 +29,7 @@ use tokio::sync::{SetOnce, watch};
 
 pub(crate) use controller::control;
 pub(crate) use deeds::{Deeds, check_plain};
+pub(crate) use feed::Form;
 pub(crate) use keeper::keep;
 pub(crate) use rpc::add_services;
 

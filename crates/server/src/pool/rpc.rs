@@ -7,6 +7,7 @@ use std::time::Duration;
 use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
 use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
 use shardroot_wire::pb::controller_server::ControllerServer;
+use shardroot_wire::pb::feeds_server::FeedsServer;
 use shardroot_wire::pb::groups_server::{Groups, GroupsServer};
 use shardroot_wire::pb::pool_server::{Pool, PoolServer};
 use shardroot_wire::pb::{self, MoveStage};
@@ -24,7 +25,9 @@ const REQUEST_BYTES: usize = 256 << 10;
 struct Rpc(Arc<Service>);
 
 pub(crate) fn add_services(service: &Arc<Service>, routes: &mut RoutesBuilder) {
+    let feeds = FeedsServer::new(super::feed::Rpc(service.clone()));
     routes
+        .add_service(feeds.max_decoding_message_size(REQUEST_BYTES))
         .add_service(
             ControllerServer::new(Steering(service.clone()))
                 .max_decoding_message_size(REQUEST_BYTES),

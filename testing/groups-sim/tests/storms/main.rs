@@ -4,6 +4,7 @@
 //! A partition is one store here, since `cluster-sim` covers replication. `SEEDS=FIRST-LAST` runs others.
 
 mod checks;
+mod consumer;
 mod network;
 mod partition;
 mod races;
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 
+use crate::consumer::Consumer;
 use crate::storm::{Storm, Weather};
 
 /// Runs the seeds, and requires that each of `expected` happened in some.
@@ -54,6 +56,25 @@ fn controllers_split_balance_and_retire_with_no_loss() {
         storm
     };
     blow_on(storm, 24, &["taken", "split", "grew", "retired", "revived"]);
+}
+
+fn with_feeds(seed: u64, restores: bool) -> Storm {
+    let mut storm =
+        Storm::new(seed, Weather { restores, loses_catalogue: restores && seed % 4 == 1 });
+    storm.controllers = usize::from(seed.is_multiple_of(3));
+    storm.consumers =
+        Consumer::of_each_kind(&storm.tenants, restores, &mut fastrand::Rng::with_seed(!seed));
+    storm
+}
+
+#[test]
+fn a_feed_gives_each_commit_once_and_in_order_through_moves() {
+    blow_on(|seed| with_feeds(seed, false), 12, &["fed across a move", "thawed", "dump reset"]);
+}
+
+#[test]
+fn a_feed_resets_what_a_restore_has_undone() {
+    blow_on(|seed| with_feeds(seed, true), 12, &["fed across a move", "rolled back", "feed reset"]);
 }
 
 #[test]

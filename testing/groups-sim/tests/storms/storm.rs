@@ -13,6 +13,7 @@ use shardroot_sim::World;
 use shardroot_store::{Cause, CommitError, Error};
 
 use crate::checks::Seen;
+use crate::consumer::Consumer;
 use crate::network::Network;
 use crate::partition::Partition;
 use crate::tenant::Tenant;
@@ -42,6 +43,7 @@ pub struct Storm {
     pub world: World,
     /// How many think that they lead the catalogue.
     pub controllers: usize,
+    pub consumers: Vec<Consumer>,
     seed: u64,
     weather: Weather,
     rng: Rng,
@@ -81,6 +83,7 @@ impl Storm {
             tally,
             world,
             controllers: 0,
+            consumers: Vec::new(),
             seed,
             weather,
             rng,
@@ -113,6 +116,7 @@ impl Storm {
         self.commands.extend(controllers);
         while self.world.now() < end {
             self.act();
+            self.consumers.iter_mut().for_each(|it| it.step(&self.partitions, &self.tenants));
             let pause = Duration::from_millis(self.rng.u64(..40));
             self.pass(pause);
         }
@@ -128,6 +132,10 @@ impl Storm {
             }
         }
         self.check_all();
+        for mut consumer in std::mem::take(&mut self.consumers) {
+            consumer.finish(&self.partitions, &self.tenants);
+            consumer.news.into_iter().for_each(|what| self.count(what));
+        }
         self.tally.drain().collect()
     }
 

@@ -30,7 +30,36 @@ pub struct Tenant {
     pub sent: Vec<(Commit, Receipt, (u32, u32))>,
     /// When each version was written.
     pub written: BTreeMap<Seq, Duration>,
+    /// Each commit ever saved, with the `seq` of the one before it, and what it left.
+    pub commits: BTreeMap<Seq, (Seq, Contents)>,
+    pub last_commit: Seq,
     numbers: u64,
+}
+
+/// Does to `all` what a commit of `ops` does that is saved as `seq`.
+pub fn apply(all: &mut Contents, ops: Vec<Op>, seq: Seq) {
+    for op in ops {
+        match op {
+            Op::Put { shard, key, value } => drop(all.insert((shard, key), (value, seq))),
+            Op::Delete { shard, key } => drop(all.remove(&(shard, key))),
+            Op::Append { shard, prefix, value } => {
+                all.insert((shard, appended_key(&prefix, seq).into()), (value, seq));
+            }
+            Op::Add { shard, key, .. } => {
+                let count = all.get(&(shard, key.clone())).map(|it| str::from_utf8(&it.0).unwrap());
+                let count = count.map_or(0, |text| text.parse().unwrap()) + 1;
+                all.insert((shard, key), (count.to_string().into(), seq));
+            }
+            Op::DeleteRange { shard, start, end, before_seq } => all.retain(|(lane, key), it| {
+                let is_inside = *key >= start && end.as_ref().is_none_or(|end| key < end);
+                !(*lane == shard && is_inside && it.1 < before_seq.unwrap_or(Seq::MAX))
+            }),
+            Op::Expire { shard, before_seq, .. } => all.retain(|(lane, key), it| {
+                !(*lane == shard && key.starts_with(b"k/") && it.1 < before_seq.min(seq))
+            }),
+            _ => unreachable!("it invents no others"),
+        }
+    }
 }
 
 impl Tenant {
@@ -45,6 +74,8 @@ impl Tenant {
             last_seq: 0,
             sent: Vec::new(),
             written: BTreeMap::new(),
+            commits: BTreeMap::new(),
+            last_commit: 0,
             numbers: 0,
         }
     }
@@ -98,31 +129,8 @@ impl Tenant {
     pub fn apply(&mut self, commit: &Commit, seq: Seq, now: Duration) {
         assert!(seq > self.last_seq, "a seq went back, from {} to {seq}", self.last_seq);
         let mut all = self.truth().clone();
-        for op in commit.ops.iter().cloned() {
-            match op {
-                Op::Put { shard, key, value } => drop(all.insert((shard, key), (value, seq))),
-                Op::Delete { shard, key } => drop(all.remove(&(shard, key))),
-                Op::Append { shard, prefix, value } => {
-                    all.insert((shard, appended_key(&prefix, seq).into()), (value, seq));
-                }
-                Op::Add { shard, key, .. } => {
-                    let count =
-                        all.get(&(shard, key.clone())).map(|it| str::from_utf8(&it.0).unwrap());
-                    let count = count.map_or(0, |text| text.parse().unwrap()) + 1;
-                    all.insert((shard, key), (count.to_string().into(), seq));
-                }
-                Op::DeleteRange { shard, start, end, before_seq } => {
-                    all.retain(|(lane, key), it| {
-                        let is_inside = *key >= start && end.as_ref().is_none_or(|end| key < end);
-                        !(*lane == shard && is_inside && it.1 < before_seq.unwrap_or(Seq::MAX))
-                    })
-                }
-                Op::Expire { shard, before_seq, .. } => all.retain(|(lane, key), it| {
-                    !(*lane == shard && key.starts_with(b"k/") && it.1 < before_seq.min(seq))
-                }),
-                _ => unreachable!("it invents no others"),
-            }
-        }
+        apply(&mut all, commit.ops.clone(), seq);
+        self.commits.insert(seq, (std::mem::replace(&mut self.last_commit, seq), all.clone()));
         self.history.push(all);
         self.written.insert(seq, now);
         self.last_seq = seq;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message;
-use shardroot_store::observer::{Cursor, Feed, Selection, Sieve};
+use shardroot_store::observer::{Cursor, Feed, Sieve};
 use shardroot_store::{Bytes, Memory, Seq, Use};
-use shardroot_wire::{pb, repeated, status_of};
+use shardroot_wire::{pb, status_of};
 use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
@@ -15,6 +15,7 @@ use tonic::Status;
 use super::fan::{Dealt, Seat};
 use super::{CHUNK_BYTES, HEARTBEAT, View};
 use crate::net::{Framed, frame};
+use crate::pool::Form;
 use crate::service::parcel::Parcel;
 use crate::service::relay::{Copy, is_lack, pass_on};
 use crate::service::{Sender, Service};
@@ -26,6 +27,7 @@ const POLL: Duration = Duration::from_millis(5);
 struct Following<'a> {
     service: &'a Arc<Service>,
     view: Arc<View>,
+    form: Form,
     header: &'a pb::Header,
     sender: &'a Sender<Bytes>,
     /// It keeps up with what the caller has been given.
@@ -39,11 +41,7 @@ impl Service {
     ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
         let mut from = shardroot_wire::parse_cursor(&request.cursor)?;
         let header = request.header.clone().unwrap_or_default();
-        if self.serving(&header)?.info().is_pooled() {
-            return Err(Status::invalid_argument("a partition that holds groups has no feed yet"));
-        }
-        let (shards, prefixes) = (request.shards.clone(), request.prefixes.clone());
-        let sieve = Sieve::from(Selection { shards, prefixes });
+        let (form, sieve) = Form::of(&request, &self.serving(&header)?)?;
         let opened = async {
             let (view, head) = self.view(&header).await?;
             from.check_reached(head).map_err(status_of)?;
@@ -58,7 +56,7 @@ impl Service {
                 Ok((feed, view)) => {
                     let (service, header, sender, sent) = (&service, &header, &sender, &mut from);
                     let Err(ended) =
-                        Following { service, view, header, sender, sent }.run(feed).await;
+                        Following { service, view, form, header, sender, sent }.run(feed).await;
                     ended
                 }
                 Err(lack) => lack,
@@ -117,11 +115,15 @@ impl Following<'_> {
             let (memory, head) = self.service.vouch_for(&self.view, self.header).await?;
             let (after_seq, mut news) = (Some(self.sent.seq), None);
             if head > feed.cursor().seq {
+                let form = self.form.clone();
                 let next = move || {
-                    let changes = repeated(feed.advance(CHUNK_BYTES)?);
+                    let batch = form.batch(feed.advance(CHUNK_BYTES)?);
+                    let has_changes = !(batch.changes.is_empty() && batch.notes.is_empty());
                     let cursor = feed.cursor().to_string();
-                    let batch = pb::ChangeBatch { changes, cursor, after_seq };
-                    Ok((frame(&batch), (!batch.changes.is_empty(), feed)))
+                    Ok((
+                        frame(&pb::ChangeBatch { cursor, after_seq, ..batch }),
+                        (has_changes, feed),
+                    ))
                 };
                 let (batch, has_changes);
                 (batch, (has_changes, feed)) = self.service.build(&memory, next).await?;
@@ -134,7 +136,7 @@ impl Following<'_> {
             let is_due = Instant::now() >= heartbeat || (is_seated && cursor != *self.sent);
             if news.is_some() || is_due {
                 let empty =
-                    pb::ChangeBatch { changes: vec![], cursor: cursor.to_string(), after_seq };
+                    pb::ChangeBatch { cursor: cursor.to_string(), after_seq, ..<_>::default() };
                 news.unwrap_or_else(|| Parcel::of(&empty, &memory)).send(self.sender).await?;
                 (*self.sent, heartbeat) = (cursor, Instant::now() + HEARTBEAT);
             }
@@ -143,7 +145,8 @@ impl Following<'_> {
                 _ if !is_caught_up => {}
                 Some(_) => sleep(POLL).await,
                 None => {
-                    seat = self.service.take_seat(&self.view, feed.sieve().clone(), cursor).await;
+                    let wanted = (self.form.clone(), feed.sieve().clone());
+                    seat = self.service.take_seat(&self.view, wanted, cursor).await;
                     sleep(if seat.is_some() { Duration::ZERO } else { POLL }).await;
                 }
             }
@@ -156,8 +159,11 @@ impl Following<'_> {
         let (after, (memory, _)) =
             (self.sent.seq, self.service.vouch_for(&self.view, self.header).await?);
         let cursor = Cursor { seq: through.max(after), ..*self.sent };
-        let rest =
-            pb::ChangeBatch { changes: vec![], cursor: cursor.to_string(), after_seq: Some(after) };
+        let rest = pb::ChangeBatch {
+            cursor: cursor.to_string(),
+            after_seq: Some(after),
+            ..<_>::default()
+        };
         let bytes: usize = changes.iter().map(|(_, change)| change.len()).sum();
         let mut framed = Framed::with_capacity(bytes + rest.encoded_len());
         for (_, change) in changes.into_iter().filter(|&(seq, _)| seq > after) {

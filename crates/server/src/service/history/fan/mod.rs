@@ -21,6 +21,7 @@ use tonic::Status;
 use self::index::Index;
 pub(super) use self::seat::{Dealt, Seat};
 use super::{CHUNK_BYTES, HEARTBEAT, View};
+use crate::pool::Form;
 use crate::service::Service;
 
 /// It looks again after the first of these, slowing to the second while nothing is saved.
@@ -32,7 +33,7 @@ const BEATS: usize = 250;
 #[derive(Default)]
 pub(super) struct Door(Mutex<Option<mpsc::UnboundedSender<Arrival>>>);
 
-type Arrival = (Sieve, oneshot::Sender<(Arc<Seat>, Seq)>);
+type Arrival = ((Form, Sieve), oneshot::Sender<(Arc<Seat>, Seq)>);
 
 struct Fan {
     feed: Feed,
@@ -55,7 +56,7 @@ impl Service {
     pub(super) async fn take_seat(
         self: &Arc<Self>,
         view: &Arc<View>,
-        sieve: Sieve,
+        wanted: (Form, Sieve),
         head: Cursor,
     ) -> Option<(Arc<Seat>, Seq)> {
         let (reply, seated) = oneshot::channel();
@@ -68,7 +69,7 @@ impl Service {
                 tokio::spawn(async move { service.fan(&view, head, arrivals).await });
                 door
             });
-            door.send((sieve, reply)).ok()?;
+            door.send((wanted, reply)).ok()?;
         }
         seated.await.ok()
     }
@@ -85,8 +86,8 @@ impl Service {
         let mut fan = Fan { feed, seats: closing.0.clone(), dealt: Arc::new(from.seq.into()) };
         let (mut pause, mut beat, mut next_beat) = (POLL.0, 0, Instant::now() + HEARTBEAT);
         loop {
-            while let Ok((sieve, reply)) = arrivals.try_recv() {
-                let seat = Arc::new(Seat::new(sieve, fan.dealt.clone()));
+            while let Ok((wanted, reply)) = arrivals.try_recv() {
+                let seat = Arc::new(Seat::new(wanted, fan.dealt.clone()));
                 fan.seats.lock().add(&seat);
                 reply.send((seat, fan.feed.cursor().seq)).ok();
             }

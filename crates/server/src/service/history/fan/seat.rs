@@ -7,14 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use shardroot_store::observer::{Change, Sieve};
 use shardroot_store::{Charge, Memory, Seq, Use};
-use shardroot_wire::pb;
 use tokio::sync::Notify;
 
+use crate::pool::Form;
 use crate::service::history::CHUNK_BYTES;
 
 /// Until it is dismissed, it is dealt every change that its sieve keeps, after the `seq` it came at.
 pub(in crate::service) struct Seat {
     pub sieve: Sieve,
+    form: Form,
     /// The fan has dealt everything up to this.
     dealt: Arc<AtomicU64>,
     tray: Mutex<Tray>,
@@ -40,8 +41,8 @@ pub(in crate::service) struct Dealt {
 }
 
 impl Seat {
-    pub(super) fn new(sieve: Sieve, dealt: Arc<AtomicU64>) -> Self {
-        Self { sieve, dealt, tray: Mutex::default(), woken: Notify::new() }
+    pub(super) fn new((form, sieve): (Form, Sieve), dealt: Arc<AtomicU64>) -> Self {
+        Self { sieve, form, dealt, tray: Mutex::default(), woken: Notify::new() }
     }
 
     /// Waits for changes, a heartbeat's turn or its dismissal.
@@ -66,8 +67,7 @@ impl Seat {
             tray.is_dismissed = true;
             return;
         }
-        let batch = pb::ChangeBatch { changes: vec![change.into()], ..<_>::default() };
-        let encoded = prost::Message::encode_to_vec(&batch);
+        let encoded = prost::Message::encode_to_vec(&self.form.batch([change]));
         let cost = (encoded.len() + size_of::<(Seq, Vec<u8>)>()) as u64;
         let Some(room) = memory.try_charge(Use::Watchers, cost) else {
             tray.is_dismissed = true;

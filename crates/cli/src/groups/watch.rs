@@ -1,0 +1,109 @@
+//! `shardroot watch --group` and `--groups`
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+use shardroot_client::{Entries, Error, Event, GroupWatch, Position, Positions};
+use shardroot_store::observer::Change;
+use shardroot_store::{Group, Op, Seq};
+
+use crate::json::{Field, ItemLine, OpLine, Where, time_of};
+use crate::output::Lines;
+
+const CURSOR_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Line<'a> {
+    Commit {
+        #[serde(flatten)]
+        group: Option<Field<'a>>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        positions: Vec<[String; 2]>,
+        partition: u32,
+        seq: Seq,
+        time: String,
+        ops: Vec<OpLine<'a>>,
+    },
+    Entry {
+        #[serde(flatten)]
+        group: Field<'a>,
+        #[serde(flatten)]
+        lane: Field<'a>,
+        #[serde(flatten)]
+        item: ItemLine<'a>,
+    },
+    Reset {
+        reset: Vec<[String; 2]>,
+    },
+    Cursor {
+        cursor: String,
+    },
+}
+
+/// Prints `watch`, without end if it `follows`. The pool's cursor is long, so it is printed rarely.
+pub async fn print(
+    mut watch: GroupWatch,
+    is_of_pool: bool,
+    follows: bool,
+    mut lines: Lines,
+) -> Result<()> {
+    let mut printed: Option<Instant> = None;
+    loop {
+        let events = match watch.next().await {
+            Err(Error::Unavailable(why)) if is_of_pool && follows && printed.is_some() => {
+                tracing::warn!("some groups' commits wait: {why}");
+                continue;
+            }
+            events => events?,
+        };
+        events.iter().try_for_each(|event| print_event(event, &mut lines))?;
+        let ends = !follows && watch.has_caught_up();
+        let is_due = printed.is_none_or(|at| at.elapsed() >= CURSOR_EVERY);
+        if ends || is_due || !(is_of_pool || events.is_empty()) {
+            lines.push(&Line::Cursor { cursor: watch.cursor().to_string() })?;
+            printed = Some(Instant::now());
+        }
+        lines.flush()?;
+        if ends {
+            return Ok(());
+        }
+    }
+}
+
+fn print_event(event: &Event, lines: &mut Lines) -> Result<()> {
+    match event {
+        Event::Commit { partition, group, change } => {
+            lines.push(&commit(Some(group), Vec::new(), *partition, change))
+        }
+        Event::Expiry { partition, positions, change } => {
+            lines.push(&commit(None, intervals(positions), *partition, change))
+        }
+        Event::Entries(Entries { group, lane, items }) => items.iter().try_for_each(|item| {
+            let (group, lane, item) = (Field::Group(group), Field::Lane(lane), ItemLine(item));
+            lines.push(&Line::Entry { group, lane, item })
+        }),
+        Event::Reset(positions) => lines.push(&Line::Reset { reset: intervals(positions) }),
+    }
+}
+
+fn commit<'a>(
+    group: Option<&'a Group>,
+    positions: Vec<[String; 2]>,
+    partition: u32,
+    change: &'a Change,
+) -> Line<'a> {
+    let lane = |op: &Op| match group.and_then(|it| it.lane_name(op.shard())) {
+        Some(name) => Where::Lane(Field::Lane(name)),
+        None => Where::AllLanes { lane: () },
+    };
+    let group = group.map(|it| Field::Group(&it.name));
+    let ops = change.ops.iter().map(|op| OpLine::new(op, lane(op))).collect();
+    Line::Commit { group, positions, partition, seq: change.seq, time: time_of(change), ops }
+}
+
+fn intervals(positions: &Positions) -> Vec<[String; 2]> {
+    let ends = positions.intervals().map(|it| [it.start, it.end - 1]);
+    ends.map(|ends| ends.map(|it| Position(it).to_string())).collect()
+}

@@ -1,0 +1,287 @@
+//! A feed of the pool or of one group. [`shardroot_groups::feed`] has the rules, and this asks the nodes.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryFutureExt};
+use shardroot_groups::Positions;
+use shardroot_groups::feed::{Answer, Event, Feed, PoolCursor, Question, Source};
+use shardroot_groups::records::Site;
+use shardroot_wire::pb::feeds_client::FeedsClient;
+use shardroot_wire::pb::sight::Outcome;
+use shardroot_wire::{Malformed, parse_all, parse_site, pb, repeated};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::transport::Channel;
+
+use crate::route::{Backoff, Node, Route};
+use crate::{Client, Cursor, Error, Group, Result, Seq, Watch};
+
+/// How long a feed with no events takes to say so.
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// The pause before all partitions are asked again for positions that none had.
+const SEARCH_PAUSE: Duration = Duration::from_millis(250);
+
+/// The commits of every group, or of one. It never ends, and goes on through moves and failovers.
+pub struct GroupWatch {
+    feed: Feed<Nodes>,
+    timeout: Duration,
+}
+
+#[derive(Clone)]
+struct Nodes {
+    client: Client,
+    group: Option<Group>,
+}
+
+type Answers = BoxStream<'static, Result<Answer>>;
+
+impl Client {
+    /// Follows the lanes that `group` lists, all of its lanes if it lists none, or with no group the
+    /// whole pool. It starts `after` a cursor of such a feed. With none, it starts during the first
+    /// [`next`](GroupWatch::next), and with `snapshot` it gives each group's keys before its commits.
+    pub fn watch_groups(
+        &self,
+        group: Option<Group>,
+        after: Option<PoolCursor>,
+        snapshot: bool,
+    ) -> Result<GroupWatch> {
+        let cursor = PoolCursor::new(group.as_ref(), after, snapshot)?;
+        let feed = Feed::new(Nodes { client: self.clone(), group }, cursor);
+        Ok(GroupWatch { feed, timeout: self.route().fleet.config.timeout })
+    }
+}
+
+impl GroupWatch {
+    /// The next events. While there are none, it gives an empty list a few times a second. After an
+    /// error or a cancellation, calling again goes on from the same place. A partition that is down
+    /// gives an error at each timeout, and holds up no other once the feed has started.
+    pub async fn next(&mut self) -> Result<Vec<Event>> {
+        let (called, had_caught_up) = (Instant::now(), self.has_caught_up());
+        let mut due = called + HEARTBEAT;
+        loop {
+            if let Ok(events) = timeout_at(due, poll_fn(|it| self.feed.poll_next(it))).await {
+                let events = events?;
+                if !events.is_empty() || self.has_caught_up() != had_caught_up {
+                    return Ok(events);
+                }
+            }
+            if Instant::now() < due {
+                continue;
+            }
+            if self.cursor().has_begun() {
+                return Ok(Vec::new());
+            }
+            if called.elapsed() >= self.timeout {
+                let (positions, timeout) = (self.cursor().unplaced(), self.timeout);
+                return Err(Error::Unavailable(format!(
+                    "no partition served {positions} in {timeout:?}: see `shardroot ranges`"
+                )));
+            }
+            due += HEARTBEAT;
+        }
+    }
+
+    /// Where to resume after the events that it has given.
+    pub fn cursor(&self) -> &PoolCursor {
+        self.feed.cursor()
+    }
+
+    /// Whether it has given any snapshot, and all that was saved before the first [`next`](Self::next).
+    pub fn has_caught_up(&self) -> bool {
+        self.feed.has_caught_up()
+    }
+}
+
+impl Source for Nodes {
+    type Error = Error;
+    type Answers = Answers;
+
+    /// Each question has a task, so that its timeouts do not run out while the consumer is busy.
+    fn ask(&self, question: Question) -> Answers {
+        let (sender, mut receiver) = mpsc::channel(1);
+        let mut answers = self.clone().answer(question).try_flatten_stream().boxed();
+        let task = AbortOnDropHandle::new(self.client.route().fleet.runtime.spawn(async move {
+            while let Ok(place) = sender.reserve().await {
+                let answer = answers.next().await;
+                let is_last = !matches!(answer, Some(Ok(_)));
+                place.send(answer);
+                if is_last {
+                    break;
+                }
+            }
+        }));
+        let next = move |context: &mut std::task::Context<'_>| {
+            let _runs = &task;
+            receiver.poll_recv(context).map(|it| it.unwrap_or(Some(Err(Error::stopped()))))
+        };
+        stream::poll_fn(next).boxed()
+    }
+}
+
+impl Nodes {
+    async fn answer(self, question: Question) -> Result<Answers> {
+        let only = match question {
+            Question::Partitions { again } => Answer::Partitions(self.partitions(again).await?),
+            Question::Find { partition, positions, dumps } => {
+                let (route, sight) = match self.look(partition, &positions, None).await {
+                    Err(error) if error == Error::retired() => return Ok(stream::empty().boxed()),
+                    found => found?,
+                };
+                if dumps && !sight.deeds.is_empty() {
+                    return self.dump(&route, &positions).await;
+                }
+                deeds(partition, sight)?
+            }
+            Question::Follow { site, after, copy } => return self.follow(site, after, copy).await,
+            Question::Outcome { site, id } => self.outcome(site, id).await?,
+        };
+        Ok(stream::iter([Ok(only)]).boxed())
+    }
+
+    async fn partitions(&self, again: bool) -> Result<Vec<u32>> {
+        if again {
+            sleep(SEARCH_PAUSE).await;
+        } else if let Some(group) = &self.group {
+            match self.client.group(group.clone()).locate().await {
+                // A feed outlives a recovery, as the rest of a client does not.
+                Err(Error::Failed(_)) => {}
+                found => return Ok(vec![found?.partition]),
+            }
+        } else if !self.client.is_given_a_pool().await.unwrap_or(true) {
+            // Any group's route will show whether there is a pool.
+            let found = self.client.group(Group::new("-")).locate().await;
+            found.err().filter(|it| matches!(it, Error::Invalid(_))).map_or(Ok(()), Err)?;
+        }
+        Ok(self.client.map().await?.partitions.iter().map(|it| it.id).collect())
+    }
+
+    async fn dump(&self, route: &Arc<Route>, positions: &Positions) -> Result<Answers> {
+        let open = |node| async move {
+            let request = self.request(route, positions, None);
+            let mut chunks = rpc(&node).snapshot(request).await?.into_inner();
+            let first = chunks.message().await?.and_then(|first| first.sight);
+            Ok((first.ok_or(Error::Unavailable("the snapshot ended".into()))?, chunks))
+        };
+        let (sight, chunks) = route.stream(true, open).await?;
+        let rest = chunks.map(|chunk| match chunk? {
+            pb::SnapshotChunk { last: true, .. } => Ok(Answer::Dumped),
+            chunk => Ok(Answer::Entries(repeated(chunk.lanes))),
+        });
+        // The feed starts a dump again if that ends early.
+        let rest =
+            rest.take_while(|it| std::future::ready(!matches!(it, Err(Error::Unavailable(_)))));
+        Ok(stream::iter([deeds(route.partition, sight)]).chain(rest).boxed())
+    }
+
+    async fn follow(self, site: Site, after: Seq, copy: u32) -> Result<Answers> {
+        let Some((route, sight)) = self.look_at(site, None).await? else {
+            return Ok(stream::iter([Ok(Answer::Recovered)]).boxed());
+        };
+        let head = Answer::Head(parse_site(site.partition, &sight.cursor)?.1);
+        let asked = pb::PoolFeed { group: self.group.clone().map(Into::into), copy };
+        let watch = Watch::of_pool(route, Cursor::at(site.origin, after), asked);
+        let rest = stream::try_unfold((self, watch), move |(nodes, mut watch)| async move {
+            let answer = match watch.next_with(|batch| parse_all(batch.notes)).await {
+                Ok((notes, cursor)) => Answer::Notes { notes, reached: cursor.seq },
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                Err(error) => match nodes.look_at(site, None).await? {
+                    Some(_) => return Err(of_partition(error, site.partition)),
+                    None => Answer::Recovered,
+                },
+            };
+            Ok(Some((answer, (nodes, watch))))
+        });
+        Ok(stream::iter([Ok(head)]).chain(rest).boxed())
+    }
+
+    async fn outcome(&self, site: Site, id: u64) -> Result<Answer> {
+        let mut pause = Backoff::default();
+        loop {
+            return Ok(match self.look_at(site, Some(id)).await?.map(|it| it.1.outcome) {
+                Some(Some(Outcome::Taken(it))) => {
+                    Answer::Taken { tenure: it.tenure, copy: it.copy }
+                }
+                Some(Some(Outcome::Cancelled(true))) => Answer::Cancelled,
+                Some(Some(Outcome::Cancelled(false))) | None => Answer::Recovered,
+                Some(None) => {
+                    pause.wait().await;
+                    continue;
+                }
+            });
+        }
+    }
+
+    /// As [`look`](Self::look), unless the epoch of `site` has ended.
+    async fn look_at(
+        &self,
+        site: Site,
+        id: Option<u64>,
+    ) -> Result<Option<(Arc<Route>, pb::Sight)>> {
+        let (route, sight) = match self.look(site.partition, &Positions::default(), id).await {
+            Err(error) if error == Error::retired() => {
+                let why = "too_old: it has been retired; start again with a snapshot";
+                return Err(of_partition(Error::TooOld(why.into()), site.partition));
+            }
+            found => found?,
+        };
+        let found = parse_site(site.partition, &sight.cursor)?.0;
+        if found.origin.id != site.origin.id {
+            return Err(Error::Invalid(format!(
+                "the cursor is of another store than partition {} has: check the address, or start \
+                 again with a snapshot",
+                site.partition
+            )));
+        }
+        Ok((found == site).then_some((route, sight)))
+    }
+
+    /// Asks `partition` in its present epoch, and gives the route to that.
+    async fn look(
+        &self,
+        partition: u32,
+        positions: &Positions,
+        id: Option<u64>,
+    ) -> Result<(Arc<Route>, pb::Sight)> {
+        let ask = |route: Arc<Route>| async move {
+            let by = &route;
+            let call = |node| async move {
+                Ok(rpc(&node).look(self.request(by, positions, id)).await?.into_inner())
+            };
+            let sight = route.retry(route.reader(0), true, call).await?;
+            Ok((route, sight))
+        };
+        let known = self.client.partition(partition).route().clone();
+        match ask(known.clone()).await {
+            Err(Error::Failed(_)) => ask(known.anew()).await,
+            answer => answer,
+        }
+    }
+
+    fn request(&self, route: &Route, positions: &Positions, id: Option<u64>) -> pb::LookRequest {
+        let (header, group) = (route.header(), self.group.clone().map(Into::into));
+        pb::LookRequest { header, group, positions: positions.to_string(), r#move: id }
+    }
+}
+
+fn deeds(partition: u32, sight: pb::Sight) -> Result<Answer> {
+    let parse = || {
+        let (site, seq) = parse_site(partition, &sight.cursor)?;
+        Ok::<_, Malformed>(Answer::Deeds { site, seq, deeds: parse_all(sight.deeds)? })
+    };
+    Ok(parse()?)
+}
+
+fn of_partition(error: Error, partition: u32) -> Error {
+    match error {
+        Error::TooOld(why) => Error::TooOld(format!("{why} (partition {partition})")),
+        error => error,
+    }
+}
+
+fn rpc(node: &Node) -> FeedsClient<Channel> {
+    FeedsClient::new(node.line.channel.clone()).max_decoding_message_size(usize::MAX)
+}

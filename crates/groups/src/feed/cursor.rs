@@ -1,0 +1,158 @@
+//! How far a feed has come, for each of its positions.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+use shardroot_types::{Error, Group, Result, Seq};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::records::{self, Site};
+use crate::{Position, Positions};
+
+/// Where a feed of the pool, or of one group, resumes. Its text has about 70 bytes for each partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolCursor {
+    /// Positions begin with a snapshot, and get another after a reset.
+    pub(super) dumps: bool,
+    is_of_group: bool,
+    /// Each of its positions is in exactly one. No two have the same leg.
+    legs: Vec<(Leg, Positions)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Leg {
+    /// Nothing has been given.
+    New,
+    /// What has been given leads nowhere. A reset is due.
+    Lost,
+    At(Place),
+    Sealed {
+        seal: Place,
+        id: u64,
+        target: Site,
+    },
+}
+
+/// The positions were `site`'s at `seq`, and their commits up to that have been given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Place {
+    pub site: Site,
+    pub seq: Seq,
+    /// It is 0 in the pool's feed, so that a store's ranges share a leg.
+    pub copy: u32,
+    pub revived: Seq,
+}
+
+impl PoolCursor {
+    /// The start of a feed of `group` or the pool: `after` a cursor of such a feed, or else at the
+    /// present. A cursor remembers `snapshot`.
+    pub fn new(group: Option<&Group>, after: Option<Self>, snapshot: bool) -> Result<Self> {
+        group.map_or(Ok(()), Group::check).map_err(Error::Invalid)?;
+        let own = group.map_or_else(Positions::all, |it| Position::of(&it.name).into());
+        let Some(after) = after else {
+            let legs = vec![(Leg::New, own)];
+            return Ok(Self { dumps: snapshot, is_of_group: group.is_some(), legs });
+        };
+        if Positions::from_iter(after.legs.iter().map(|it| &it.1)) != own {
+            let whose = match (after.is_of_group, group) {
+                (false, _) => "the whole pool",
+                (true, None) => "one group",
+                (true, Some(_)) => "another group",
+            };
+            return Err(Error::Invalid(format!("that cursor is from a feed of {whose}")));
+        }
+        Ok(Self { dumps: after.dumps || snapshot, ..after })
+    }
+
+    /// Whether every commit that is saved from now on comes after it.
+    pub fn has_begun(&self) -> bool {
+        self.dumps || self.legs().all(|leg| *leg != Leg::New)
+    }
+
+    /// The positions whose owner it has yet to find.
+    pub fn unplaced(&self) -> Positions {
+        [self.of(Leg::New), self.of(Leg::Lost)].iter().collect()
+    }
+
+    pub(super) fn legs(&self) -> impl Iterator<Item = &Leg> {
+        self.legs.iter().map(|it| &it.0)
+    }
+
+    pub(super) fn of(&self, leg: Leg) -> Positions {
+        self.legs.iter().filter(|it| it.0 == leg).map(|it| &it.1).collect()
+    }
+
+    /// Puts back `positions` that were taken.
+    pub(super) fn add(&mut self, mut leg: Leg, positions: Positions) {
+        if let (Leg::At(place), false) = (&mut leg, self.is_of_group) {
+            place.copy = 0;
+        }
+        match self.legs.iter_mut().find(|it| it.0 == leg) {
+            Some((_, own)) => own.add(&positions),
+            None if positions.is_empty() => {}
+            None => self.legs.push((leg, positions)),
+        }
+    }
+
+    /// Gives `positions`, which are unplaced, another leg.
+    pub(super) fn place(&mut self, leg: Leg, positions: Positions) {
+        debug_assert!(self.unplaced().covers(&positions));
+        for (_, own) in self.legs.iter_mut().filter(|it| matches!(it.0, Leg::New | Leg::Lost)) {
+            *own = own.without(&positions);
+        }
+        self.legs.retain(|it| !it.1.is_empty());
+        self.add(leg, positions);
+    }
+
+    pub(super) fn take_at(&mut self, site: Site) -> Vec<(Place, Positions)> {
+        self.take(|leg, own| match leg {
+            Leg::At(place) if place.site == site => Some((place, std::mem::take(own))),
+            _ => None,
+        })
+    }
+
+    /// Each with its seal and its target.
+    pub(super) fn take_sealed(&mut self, by: u64) -> Vec<(Place, Site, Positions)> {
+        self.take(|leg, own| match leg {
+            Leg::Sealed { seal, id, target } if id == by => {
+                Some((seal, target, std::mem::take(own)))
+            }
+            _ => None,
+        })
+    }
+
+    fn take<T>(&mut self, pick: impl Fn(Leg, &mut Positions) -> Option<T>) -> Vec<T> {
+        let taken = self.legs.iter_mut().filter_map(|(leg, own)| pick(*leg, own)).collect();
+        self.legs.retain(|it| !it.1.is_empty());
+        taken
+    }
+}
+
+fn checksum(record: &[u8]) -> [u8; 4] {
+    (xxh3_64(record) as u32).to_le_bytes()
+}
+
+impl fmt::Display for PoolCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let record = records::encode(self);
+        formatter
+            .write_str(&BASE64_URL_SAFE_NO_PAD.encode([&record, &checksum(&record)[..]].concat()))
+    }
+}
+
+impl FromStr for PoolCursor {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+        match bytes.split_last_chunk() {
+            Some((record, sum)) if checksum(record) == *sum => records::decode(record),
+            _ => Err(Error::Invalid(
+                "that is no cursor of a feed of groups: give one as it came, or none".into(),
+            )),
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! A node's side of a feed: turns what its store has into what callers wrote.
+
+use bytes::Bytes;
+use shardroot_types::{Change, DEEDS_SHARD, Group, Item, Op, Scan};
+
+use super::{ALL_LANES, Answer, Deed, Entries, Note};
+use crate::keys::{self, Copy};
+use crate::records::{self, PARTS, Part, Saved, Stage, State};
+use crate::{Position, Positions};
+
+/// In a commit that expires keys of a whole range, the record of its positions.
+pub(crate) const EXPIRED: &str = "x/";
+
+/// What one stream is about.
+#[derive(Clone, Debug)]
+pub enum Scope {
+    /// Every group.
+    Pool,
+    /// The lanes that this group lists, or all if it lists none.
+    Group(Group),
+}
+
+/// Whose keys an operation changes: a group as keys spell it, or with none a whole range.
+type Owner = Option<Bytes>;
+
+impl Scope {
+    /// What the keys of the operations that it needs of `copy` begin with. With none, it needs all.
+    pub fn prefixes(&self, copy: u32) -> Vec<Bytes> {
+        let Self::Group(group) = self else { return Vec::new() };
+        let lanes = lane_prefixes(group, Copy { number: copy, first_shard: 0, shards: 1 });
+        lanes.into_iter().chain([format!("{PARTS}{copy:x}/").into()]).collect()
+    }
+
+    /// What to read for a snapshot of `positions` in `copy`.
+    pub fn scans(&self, copy: Copy, positions: &Positions) -> Vec<Scan> {
+        let Self::Group(group) = self else {
+            let spans = |shard| positions.intervals().map(move |it| copy.span(shard, it));
+            return copy.all_shards().flat_map(spans).collect();
+        };
+        let scans = |prefix: Bytes| {
+            let own = keys::split(&prefix).map(|(_, it)| copy.shard_of(keys::hash(it.stem)));
+            let shards = own.map_or(copy.all_shards(), |shard| shard..shard + 1);
+            shards.map(move |shard| Scan::prefix(shard, prefix.clone()))
+        };
+        lane_prefixes(group, copy).into_iter().flat_map(scans).collect()
+    }
+
+    /// What a feed needs to know of `change`, which has passed its [prefixes](Self::prefixes).
+    pub fn notes(&self, Change { seq, wall_micros, ops }: Change) -> Vec<Note> {
+        let is_step = |(shard, key): (_, &Bytes)| {
+            shard == DEEDS_SHARD && (key.starts_with(b"m/") || key.starts_with(b"s/"))
+        };
+        if ops.iter().filter_map(keys::of_op).any(is_step) {
+            return steps(seq, records_in(&ops, PARTS));
+        }
+        let expired = Positions::from_iter(&records_in::<Positions>(&ops, EXPIRED));
+        let mut owners: Vec<(Owner, Group, Vec<Op>)> = Vec::new();
+        for (mut owner, lane, mut op) in ops.into_iter().filter_map(unplace) {
+            owner.take_if(|_| matches!(self, Self::Group(_)));
+            let at = owners.iter().rposition(|it| it.0 == owner).unwrap_or_else(|| {
+                owners.push((owner, Group::default(), Vec::new()));
+                owners.len() - 1
+            });
+            let (_, group, ops) = &mut owners[at];
+            let number = lane.map_or(ALL_LANES, |lane| group.lane(lane));
+            *keys::of_op_mut(&mut op).expect("it changes keys").0 = number;
+            // Each of the copy's shards has such an operation.
+            if number != ALL_LANES || !ops.contains(&op) {
+                ops.push(op);
+            }
+        }
+        let note = |(owner, group, ops): (Owner, Group, _)| {
+            let change = Change { seq, wall_micros, ops };
+            let (position, name) = match (self, owner) {
+                (Self::Group(own), _) => (Position::of(&own.name), own.name.clone()),
+                (Self::Pool, Some(spelled)) => keys::group_in(&spelled)?,
+                (Self::Pool, None) => {
+                    return Some(Note::Expiry { positions: expired.clone(), change });
+                }
+            };
+            Some(Note::Commit { position, group: Group { name, ..group }, change })
+        };
+        owners.into_iter().filter_map(note).collect()
+    }
+}
+
+/// Those of the lanes that `group` lists, or else the one that all of its lanes share.
+fn lane_prefixes(group: &Group, copy: Copy) -> Vec<Bytes> {
+    let shared = copy.group_prefix(&group.name);
+    let of_lane = |lane: &Bytes| {
+        let mut prefix = shared.to_vec();
+        keys::put_lane(&mut prefix, lane);
+        Bytes::from(prefix)
+    };
+    let lanes = std::collections::BTreeSet::from_iter(group.lanes.iter().map(of_lane));
+    if lanes.is_empty() { vec![shared] } else { lanes.into_iter().collect() }
+}
+
+fn records_in<T: serde::de::DeserializeOwned>(ops: &[Op], prefix: &str) -> Vec<T> {
+    let record = |op: &Op| match op {
+        Op::Put { shard: DEEDS_SHARD, key, value } if key.starts_with(prefix.as_bytes()) => Some(
+            records::decode(value).expect("a node reads the records of a store that it serves"),
+        ),
+        _ => None,
+    };
+    ops.iter().filter_map(record).collect()
+}
+
+/// What the `parts` that one commit saved mean for the positions that the store served.
+fn steps(seq: u64, parts: Vec<Part>) -> Vec<Note> {
+    let owned = parts.iter().filter(|it| it.state == State::Owned);
+    let owned = Positions::from_iter(owned.map(|it| &it.positions));
+    let note = |part: Part| match &part.state {
+        State::Incoming(_) => None,
+        State::Owned => Some(Note::Owned(Deed::from(&Saved { value: part, version: seq }))),
+        State::Sealed(by) => {
+            Some(Note::Sealed { seq, id: by.id, target: by.target, positions: part.positions })
+        }
+        // An earlier copy may lose to another in the same store.
+        State::Left(_) => Some(Note::Left { seq, positions: part.positions.without(&owned) }),
+    };
+    parts.into_iter().filter_map(note).collect()
+}
+
+/// `op` with its caller's keys, and the lane that it stays in, if any. `None` if it changes no lane.
+fn unplace(mut op: Op) -> Option<(Owner, Option<Bytes>, Op)> {
+    let key = keys::of_op(&op)?.1.clone();
+    let mut pieces = key.splitn(4, |byte| *byte == b'/').skip(1).map(|it| key.slice_ref(it));
+    let (group, lane, rest) = (pieces.next()?, pieces.next()?, pieces.next());
+    if let Op::DeleteRange { end, .. } = &mut op {
+        // The bound above all of a lane's keys is no key of that lane.
+        let prefix = &key[..keys::prefix_len(&key)];
+        let within = end.take().filter(|end| rest.is_some() && end.starts_with(prefix));
+        *end = within.map(|end| end.slice(prefix.len()..));
+    }
+    let lane = (rest.is_some() && lane.starts_with(b"0")).then(|| keys::name_in(&lane.slice(1..)));
+    *keys::of_op_mut(&mut op)?.1 = rest.unwrap_or_default();
+    Some(((group != "*").then_some(group), lane.flatten(), op))
+}
+
+/// The callers' keys among stored `items`.
+pub fn entries_of(items: &[Item]) -> impl Iterator<Item = Entries> {
+    fn prefix(item: &Item) -> &[u8] {
+        &item.key[..keys::prefix_len(&item.key)]
+    }
+    items.chunk_by(|left, right| prefix(left) == prefix(right)).filter_map(|items| {
+        let (key, length) = (items[0].key.clone(), prefix(&items[0]).len());
+        let (group, lane, _) = unplace(Op::Delete { shard: 0, key })?;
+        let items = items.iter().map(|it| Item { key: it.key.slice(length..), ..it.clone() });
+        Some(Entries { group: keys::group_in(&group?)?.1, lane: lane?, items: items.collect() })
+    })
+}
+
+impl From<&Saved<Part>> for Deed {
+    fn from(Saved { value, version }: &Saved<Part>) -> Self {
+        let Part { positions, copy, revived, .. } = value;
+        Self {
+            positions: positions.clone(),
+            tenure: *version,
+            copy: copy.number,
+            revived: *revived,
+        }
+    }
+}
+
+impl Answer {
+    /// The outcome of a sealed move whose target has `stage`, once it has one.
+    pub fn of_move(stage: Option<Saved<Stage>>) -> Option<Self> {
+        let Some(Saved { value, version }) = stage else { return Some(Self::Recovered) };
+        match value {
+            Stage::Copying(_) => None,
+            Stage::Cancelled(_) => Some(Self::Cancelled),
+            Stage::Taken(it) => {
+                Some(Self::Taken { tenure: it.report.map_or(version, |it| it.0), copy: it.copy })
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The `Feeds` service, and the form in which `Watch` gives a pooled store's commits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use shardroot_groups::feed::{Answer, Deed, Scope, entries_of};
+use shardroot_groups::records::{self, Part, Saved, Site, Stage, Survey};
+use shardroot_groups::{Position, Positions};
+use shardroot_store::observer::{Change, Cursor, Selection, Sieve, Snapshot};
+use shardroot_store::{DEEDS_SHARD, Group, Scan, Seq, Store};
+use shardroot_wire::pb::feeds_server::Feeds;
+use shardroot_wire::pb::sight::Outcome;
+use shardroot_wire::{parse_positions, pb};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Request, Response, Result, Status};
+
+use super::deeds::PLAIN;
+use crate::service::{Service, blocking};
+
+/// A snapshot takes no further range once it has this much. It pins its files until it has been read.
+const SNAPSHOT_BYTES: u64 = 256_000_000;
+const CHUNK_BYTES: usize = 256 << 10;
+/// What an entry counts toward that, besides its key and value.
+const ENTRY_BYTES: usize = 32;
+
+pub(super) struct Rpc(pub Arc<Service>);
+
+/// How one stream gives its commits: as they are stored, or else as notes.
+#[derive(Clone)]
+pub(crate) struct Form(Option<Arc<Scope>>);
+
+impl Form {
+    /// That which `request` asks of `store`, and the operations that it needs.
+    pub fn of(request: &pb::WatchRequest, store: &Store) -> Result<(Self, Sieve)> {
+        let asked =
+            Selection { shards: request.shards.clone(), prefixes: request.prefixes.clone() };
+        match (request.pool.clone(), store.info().is_pooled()) {
+            (None, false) => Ok((Self(None), asked.into())),
+            (Some(_), false) => Err(Status::invalid_argument(PLAIN)),
+            (Some(pb::PoolFeed { group, copy }), true) if asked == Selection::default() => {
+                let scope = scope_of(group)?;
+                let selection = Selection { prefixes: scope.prefixes(copy), ..asked };
+                Ok((Self(Some(scope.into())), selection.into()))
+            }
+            (_, true) => Err(Status::invalid_argument(
+                "this partition holds groups, which move: watch one group, or all of them",
+            )),
+        }
+    }
+
+    /// A batch of `changes`, with no cursor yet.
+    pub fn batch(&self, changes: impl IntoIterator<Item = Change>) -> pb::ChangeBatch {
+        let changes = changes.into_iter();
+        let Some(scope) = &self.0 else {
+            return pb::ChangeBatch {
+                changes: changes.map(Into::into).collect(),
+                ..<_>::default()
+            };
+        };
+        let notes = changes.flat_map(|change| scope.notes(change)).map(Into::into).collect();
+        pb::ChangeBatch { notes, ..<_>::default() }
+    }
+}
+
+#[tonic::async_trait]
+impl Feeds for Rpc {
+    type SnapshotStream = ReceiverStream<Result<pb::SnapshotChunk>>;
+
+    async fn look(&self, request: Request<pb::LookRequest>) -> Result<Response<pb::Sight>> {
+        let id = request.get_ref().r#move;
+        let (header, _, positions) = parse(request)?;
+        let store = self.0.for_reads(&header).await?;
+        if !store.info().is_pooled() {
+            return Ok(Response::new(sight_of_plain(&store)));
+        }
+        // A view from an earlier root is kept only if no deed has changed up to this one.
+        let head = store.head().seq;
+        let survey = &self.0.deeds.refresh(&store, self.0.standing().partition).await?.survey;
+        let mut sight = sight(survey.site, survey.seq.max(head), &deeds_for(survey, &positions));
+        if let Some(id) = id {
+            let read = move || {
+                let found = store.get(DEEDS_SHARD, Stage::key(id))?;
+                found.map(|it| records::saved(&it.value, it.version)).transpose()
+            };
+            sight.outcome = Answer::of_move(blocking(read).await?).map(|answer| match answer {
+                Answer::Taken { tenure, copy } => {
+                    Outcome::Taken(pb::Deed { tenure, copy, ..<_>::default() })
+                }
+                other => Outcome::Cancelled(matches!(other, Answer::Cancelled)),
+            });
+        }
+        Ok(Response::new(sight))
+    }
+
+    async fn snapshot(
+        &self,
+        request: Request<pb::LookRequest>,
+    ) -> Result<Response<Self::SnapshotStream>> {
+        let (header, scope, positions) = parse(request)?;
+        let store = self.0.for_reads(&header).await?;
+        let (mut first, mut rest) = (sight_of_plain(&store), None);
+        if store.info().is_pooled() {
+            let snapshot = self.0.snapshot(&header).await?;
+            let site = Site { partition: 0, origin: snapshot.info().into() };
+            let read = snapshot.clone();
+            let survey = self.0.read_history(move || {
+                Survey::new(site, read.head().seq, &read.scan(Survey::scan())?.entries)
+            });
+            let (survey, mut bytes) = (survey.await?, 0);
+            let mut deeds = deeds_for(&survey, &positions);
+            deeds.retain(|it| {
+                let fits = bytes < SNAPSHOT_BYTES;
+                bytes += store.bytes_in(it.value.copy.all_shards());
+                fits
+            });
+            let scans = deeds.iter().flat_map(|it| scope.scans(it.value.copy, &it.value.positions));
+            (first, rest) =
+                (sight(site, survey.seq, &deeds), Some((snapshot, VecDeque::from_iter(scans))));
+        }
+        Ok(Response::new(self.0.spawn_stream(async move |service, sender| {
+            let send = async |chunk| {
+                sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))
+            };
+            send(pb::SnapshotChunk { sight: Some(first), ..<_>::default() }).await?;
+            while let Some((snapshot, mut scans)) = rest.take().filter(|it| !it.1.is_empty()) {
+                let read = move || Ok((chunk(&snapshot, &mut scans)?, Some((snapshot, scans))));
+                let lanes;
+                (lanes, rest) = service.read_history(read).await?;
+                send(pb::SnapshotChunk { lanes, ..<_>::default() }).await?;
+            }
+            send(pb::SnapshotChunk { last: true, ..<_>::default() }).await
+        })))
+    }
+}
+
+fn parse(request: Request<pb::LookRequest>) -> Result<(pb::Header, Scope, Positions)> {
+    let pb::LookRequest { header, group, positions, .. } = request.into_inner();
+    let (scope, mut positions) = (scope_of(group)?, parse_positions(&positions)?);
+    if let Scope::Group(group) = &scope {
+        positions = positions.common(&Position::of(&group.name).into());
+    }
+    Ok((header.unwrap_or_default(), scope, positions))
+}
+
+fn scope_of(group: Option<pb::Group>) -> Result<Scope> {
+    let Some(group) = group.map(Group::from) else { return Ok(Scope::Pool) };
+    group.check().map(|()| Scope::Group(group)).map_err(Status::invalid_argument)
+}
+
+/// The deeds, each cut down to its share of `positions`.
+fn deeds_for(survey: &Survey, positions: &Positions) -> Vec<Saved<Part>> {
+    let mut deeds =
+        Vec::from_iter(survey.deeds().filter(|it| it.value.positions.overlaps(positions)).cloned());
+    deeds.iter_mut().for_each(|it| it.value.positions = it.value.positions.common(positions));
+    deeds
+}
+
+fn sight(site: Site, seq: Seq, deeds: &[Saved<Part>]) -> pb::Sight {
+    let cursor = Cursor::at(site.origin, seq).to_string();
+    pb::Sight {
+        cursor,
+        deeds: deeds.iter().map(|it| Deed::from(it).into()).collect(),
+        outcome: None,
+    }
+}
+
+fn sight_of_plain(store: &Store) -> pb::Sight {
+    pb::Sight { cursor: Cursor::at(store.info(), store.head().seq).to_string(), ..<_>::default() }
+}
+
+/// Reads on in `scans`, until it has enough for a message.
+fn chunk(
+    snapshot: &Snapshot,
+    scans: &mut VecDeque<Scan>,
+) -> shardroot_store::Result<Vec<pb::LaneChunk>> {
+    let (mut lanes, mut room) = (Vec::new(), CHUNK_BYTES);
+    while let Some(scan) = scans.pop_front_if(|_| room > 0) {
+        let page = snapshot.scan(Scan {
+            max_bytes: room,
+            limit: 1 + room / ENTRY_BYTES,
+            ..scan.clone()
+        })?;
+        let bytes = page.entries.iter().map(|it| ENTRY_BYTES + it.key.len() + it.value.len());
+        room = room.saturating_sub(bytes.sum());
+        lanes.extend(entries_of(&page.entries).map(pb::LaneChunk::from));
+        page.cursor.into_iter().for_each(|cursor| scans.push_front(scan.clone().resume(cursor)));
+    }
+    Ok(lanes)
+}

@@ -1,0 +1,112 @@
+"""A certificate that is limited to some groups, through the client and through plain gRPC."""
+
+import json
+from importlib import import_module
+from pkgutil import iter_modules
+from types import SimpleNamespace
+
+import grpc
+import pytest
+from google.protobuf.message_factory import GetMessageClass
+
+from conftest import DIRECT, SHARDROOT, Processes, free_addr, run
+from shardroot import Client, Commit, Denied, Tls, v1
+
+FILES = [import_module(f"shardroot.v1.{it.name}").DESCRIPTOR for it in iter_modules(v1.__path__)]
+CALLS = {
+    f"{service.name}/{method.name}": GetMessageClass(method.input_type)
+    for file in FILES
+    for service in file.services_by_name.values()
+    for method in service.methods
+}
+ABOUT_ROUTES = {"Store/Locate", "Store/Map", "Groups/Routes", "Groups/Ranges"}
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    """Its certificate `tenant` may write acme and read news."""
+    dir, addrs = tmp_path_factory.mktemp("pool"), [free_addr() for _ in range(4)]
+    run(SHARDROOT, "certs", "--dir", dir)
+    run(SHARDROOT, "certs", "--dir", dir, "--name=tenant", "--write=acme", "--read=news")
+
+    def files(name):
+        return [dir / it for it in ["ca.pem", f"{name}.pem", f"{name}.key"]]
+
+    def flags(name):
+        return map("--tls-{}={}".format, ["ca", "cert", "key"], files(name))
+
+    (dir / "topology").write_text(
+        f'cluster = "c"\nreplicas = 1\nshards = 16\ncatalogue = {json.dumps(addrs[1:])}\n'
+        f'zones.only = ["{addrs[0]}"]'
+    )
+    with Processes() as processes:
+        for addr in addrs:
+            serve = [SHARDROOT, "serve", "--cluster=c", "--dir", dir / addr, "--listen", addr]
+            processes.start([*serve, *flags("peer")])
+        run(SHARDROOT, "cluster", "init", "--groups", dir / "topology", *flags("admin"))
+        yield SimpleNamespace(addr=addrs[0], files=files)
+
+
+def requests_of(name):
+    """For each call that takes a group, a request of the one with this name."""
+    group = None if name is None else {"name": name}
+    header, get = {"group": group}, {"get": {"key": b"k"}}
+    commit = {"group": group, "ops": [{"delete": {"key": b"none"}}]}
+    look = {"group": group, "positions": "000000000000-ffffffffffff"}
+    fields = {
+        "Store/Commit": {"commit": commit},
+        "Store/CommitStream": {"commits": [commit]},
+        "Store/Get": {"header": header, **get},
+        "Store/Scan": {"header": header, "scan": {}},
+        "Store/Read": {"header": header, "reads": [get]},
+        "Store/ReadStream": {"queries": [{"group": group, "reads": [get]}]},
+        "Store/SeqAt": {"header": header, "age_micros": 1},
+        "Store/Watch": {"cursor": "0", "pool": {"group": group}},
+        "Groups/Dump": {"group": group},
+        "Feeds/Look": look,
+        "Feeds/Snapshot": look,
+    }
+    return {call: CALLS[call](**it).SerializeToString() for call, it in fields.items()}
+
+
+def allowed(pool, messages):
+    """The calls that the tenant is not denied. Each of those must succeed."""
+    ca, cert, key = (it.read_bytes() for it in pool.files("tenant"))
+    credentials, passed = grpc.ssl_channel_credentials(ca, key, cert), set()
+    with grpc.secure_channel(pool.addr, credentials, DIRECT) as channel:
+        for call, message in messages.items():
+            try:
+                next(channel.unary_stream(f"/shardroot.v1.{call}")(message, timeout=60))
+                passed.add(call)
+            except grpc.RpcError as error:
+                assert error.code() == grpc.StatusCode.PERMISSION_DENIED, call
+    return passed
+
+
+def test_a_node_denies_every_call_that_does_not_stay_in_the_granted_groups(pool):
+    own, other = requests_of(b"acme"), requests_of(b"zeta")
+    assert allowed(pool, own) == own.keys()
+    assert allowed(pool, requests_of(b"news")) == {it for it in own if "Commit" not in it}
+    assert allowed(pool, dict.fromkeys(CALLS, b"") | requests_of(None)) == ABOUT_ROUTES
+    assert allowed(pool, other) == allowed(pool, requests_of(b"")) == set()
+    # Messages that are joined merge their fields.
+    for first, second in (own, other), (other, own):
+        assert allowed(pool, {call: first[call] + second[call] for call in own}) == set()
+
+
+def test_a_client_uses_its_own_groups_and_no_other(pool):
+    with Client(pool.addr, tls=Tls(*pool.files("tenant"))) as client:
+        acme, news, zeta = map(client.group, ["acme", "news", "zeta"])
+        acme.commit(put := Commit().put("", "k", "v"))
+        assert (acme.get("", "k").value, news.get("", "k")) == (b"v", None)
+        first = next(it.events[0] for it in acme.follow(snapshot=True) if it.events)
+        assert first.entries[0].value == b"v"
+        for denied in [
+            lambda: news.commit(put),
+            lambda: zeta.get("", "k"),
+            lambda: [it for it in zeta.follow() if it.caught_up and pytest.fail()],
+            lambda: [it for it in client.follow(snapshot=True) if it.caught_up and pytest.fail()],
+            lambda: client.get(1, "k"),
+        ]:
+            with pytest.raises(Denied):
+                denied()
