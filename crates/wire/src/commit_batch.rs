@@ -24,6 +24,31 @@ pub struct ReceivedBatch {
     scratch: pb::Commit,
 }
 
+/// Whose a commit is.
+pub struct Sender {
+    /// Its group's name, or empty.
+    pub group: Bytes,
+    /// The client's name in its identity, and whether that lacks `born`, as a caller's own does.
+    pub identity: Option<(Bytes, bool)>,
+    /// Its encoded size.
+    pub bytes: usize,
+}
+
+/// The fields of a [`pb::Commit`] that a [`Sender`] needs.
+#[derive(Message)]
+struct Names {
+    #[prost(message, optional, tag = 1)]
+    id: Option<pb::Identity>,
+    #[prost(message, optional, tag = 15)]
+    group: Option<GroupName>,
+}
+
+#[derive(Message)]
+struct GroupName {
+    #[prost(bytes = "bytes", tag = 1)]
+    name: Bytes,
+}
+
 impl ReceivedBatch {
     /// Reads all of `message` but what is inside its commits.
     pub fn split(message: Bytes) -> Result<Self, Status> {
@@ -47,6 +72,15 @@ impl ReceivedBatch {
     /// How many commits it has.
     pub fn count(&self) -> usize {
         self.commits.len()
+    }
+
+    /// Whose each commit is. One that does not decode is nobody's.
+    pub fn senders(&self) -> impl Iterator<Item = Sender> + Send {
+        self.commits.iter().map(|commit| {
+            let Names { id, group } = Names::decode(commit.clone()).unwrap_or_default();
+            let identity = id.map(|id| (id.client, id.born.is_none()));
+            Sender { group: group.unwrap_or_default().name, identity, bytes: commit.len() }
+        })
     }
 
     /// Puts the commit at `index` in place of `commit`, as an attempt under `fence`. Call it once.
@@ -74,7 +108,7 @@ mod tests {
         let sent = [Some(full), Some(Commit::new()), None, Some(Commit::new().delete(3, "k"))];
 
         let header = Some(pb::Header { seen_seq: 4, ..Default::default() });
-        let head = pb::CommitBatch { header, commits: Vec::new(), fence: Some(9) };
+        let head = pb::CommitBatch { header, commits: Vec::new(), fence: Some(9), waits: true };
         let commits = sent.iter().map(|it| it.clone().map_or(half.clone(), Into::into)).collect();
         let message = pb::CommitBatch { commits, ..head.clone() }.encode_to_vec();
         let mut batch = ReceivedBatch::split(message.into()).unwrap();

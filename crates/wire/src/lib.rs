@@ -21,7 +21,7 @@ use tonic::Status;
 
 pub use codec::decode;
 pub use commit::is_undecided;
-pub use commit_batch::ReceivedBatch;
+pub use commit_batch::{ReceivedBatch, Sender};
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
 pub use dial::{
     CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, Line, PEER_FRAME_BYTES, PEER_STREAM_WINDOW,

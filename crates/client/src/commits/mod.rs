@@ -17,6 +17,7 @@ mod prepared;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
@@ -179,8 +180,8 @@ impl Traffic for Commits {
     }
 
     fn new_batch(route: &Route, node: &Node) -> EncodedBatch {
-        let fence = Some(node.info.fence);
-        let head = pb::CommitBatch { header: route.header(), commits: Vec::new(), fence };
+        let (fence, waits) = (Some(node.info.fence), route.is_loader.load(Relaxed));
+        let head = pb::CommitBatch { header: route.header(), commits: Vec::new(), fence, waits };
         EncodedBatch { head, commits: Vec::new() }
     }
 

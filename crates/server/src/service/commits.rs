@@ -21,7 +21,7 @@ use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
 use crate::net::{Carried, Label, Requests, Who};
-use crate::shares::{Share, Turn};
+use crate::shares::{Pass, Share, Usher};
 
 /// How long a lone commit waits for its turn. A short stall of the store must refuse nothing.
 const LONGEST_LINE: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ struct Taken {
     service: Arc<Service>,
     at: Instant,
     _room: Charge,
-    _turn: Turn,
+    pass: Pass,
 }
 
 impl Drop for Taken {
@@ -49,12 +49,23 @@ impl Drop for Taken {
 /// The commits of one message on a stream.
 struct Message {
     outbox: Arc<Outbox>,
-    _taken: Taken,
+    /// The position of the first.
+    first: u64,
+    taken: Taken,
 }
 
 impl Recipient for Message {
-    fn take(&self, position: u64, outcome: Outcome) {
+    fn take(&self, position: u64, mut outcome: Outcome) {
+        if let Err(CommitError::Refused(Cause::Overloaded, why)) = &mut outcome
+            && self.sheds(position)
+        {
+            *why = over_share("this group", PATIENCE);
+        }
         self.outbox.push(position, outcome);
+    }
+
+    fn sheds(&self, position: u64) -> bool {
+        self.taken.pass.refuses((position - self.first) as usize)
     }
 
     fn flush(&self) {
@@ -102,16 +113,15 @@ impl Service {
         hold_back: &mut Duration,
     ) -> Outcome {
         let cost = queue::cost(commit.bytes(), 1, commit.ops.len() + commit.conditions.len());
-        let turn = share.try_join(cost, store.memory().limit(Use::Commits)).map_err(|wait| {
-            *hold_back = wait;
-            let why = format!(
-                "this connection is over its share of the node: slow down, and retry in {} ms",
-                wait.as_millis()
-            );
-            not_run(&commit, Cause::Overloaded, &why)
-        })?;
+        let group = commit.group.as_ref().map(|group| &group.name[..]);
+        let turn =
+            share.try_join(cost, store.memory().limit(Use::Commits), group).map_err(|wait| {
+                *hold_back = wait;
+                let who = group.map_or("this connection", |_| "this connection or this group");
+                not_run(&commit, Cause::Overloaded, &over_share(who, wait))
+            })?;
         let (at, turn) = (Instant::now(), timeout(LONGEST_LINE, turn.come()).await);
-        let taking = async { timeout(PATIENCE, self.take(store, turn?, at)).await };
+        let taking = async { timeout(PATIENCE, self.take(store, turn?.into(), at)).await };
         let Ok(taken) = taking.await else {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
@@ -155,7 +165,7 @@ impl Service {
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
         let mut bound: Option<(Stream, u64)> = None;
-        let mut turn = 0;
+        let (mut usher, mut turn) = (Usher::new(share.clone()), 0);
         while let Some(message) = batches.try_next().await? {
             let (bytes, mut batch) = (message.len(), ReceivedBatch::split(message)?);
             let store = self.for_commits(batch.head.header.get_or_insert_default()).await;
@@ -169,11 +179,15 @@ impl Service {
             let fence = batch.head.fence.unwrap_or(*first_fence);
             let (count, parts) = (batch.count(), batch.parts);
             let (at, cost) = (Instant::now(), queue::cost(bytes, count, parts - count));
-            let called = share.join(cost, store.memory().limit(Use::Commits)).come().await;
-            let taken = self.take(&store, called, at).await;
+            let room = store.memory().limit(Use::Commits);
+            let pass = match store.info().is_pooled() {
+                true => usher.admit((cost, room), batch.senders(), batch.head.waits).await,
+                false => share.join(cost, room).come().await.into(),
+            };
+            let taken = self.take(&store, pass, at).await;
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
-            let recipient = Arc::new(Message { outbox: outbox.clone(), _taken: taken });
+            let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken });
             let who = who.clone();
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
@@ -195,14 +209,18 @@ impl Service {
         Ok(())
     }
 
-    async fn take(self: &Arc<Self>, store: &Store, turn: Turn, at: Instant) -> Taken {
-        let room = store.memory().charge(Use::Commits, turn.cost()).await;
-        Taken { _room: room, _turn: turn, service: self.clone(), at }
+    async fn take(self: &Arc<Self>, store: &Store, pass: Pass, at: Instant) -> Taken {
+        let room = store.memory().charge(Use::Commits, pass.cost()).await;
+        Taken { _room: room, pass, service: self.clone(), at }
     }
 }
 
 fn bind(store: &Store) -> (Stream, u64) {
     (store.stream(), store.fence())
+}
+
+fn over_share(who: &str, wait: Duration) -> String {
+    format!("{who} is over its share of the node: slow down, and retry in {} ms", wait.as_millis())
 }
 
 /// Only the store can tell whether an earlier attempt under an identity was applied.

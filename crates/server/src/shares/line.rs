@@ -89,6 +89,27 @@ impl Line {
         whole / (self.origins.len() as u64 * self.kin_of(caller)).max(2)
     }
 
+    fn enrol(&mut self, id: Id, cost: u64) -> &mut Caller {
+        assert!(cost > 0, "a caller with no cost counts as gone");
+        self.callers.entry(id).or_insert_with(|| {
+            *self.origins.entry(id.origin).or_default() += 1;
+            Caller::default()
+        })
+    }
+
+    /// What a caller that cannot wait may add: up to its `part`, or what nobody else wants of `size`.
+    pub fn room_for(&self, id: Id, part: u64, size: u64) -> u64 {
+        let own = self.callers.get(&id).map_or(0, |it| it.in_store);
+        part.saturating_sub(own).max(size.saturating_sub(self.in_store + self.waiting))
+    }
+
+    /// Gives a ticket that goes at once.
+    pub fn enter(&mut self, id: Id, cost: u64) -> Ticket {
+        self.enrol(id, cost).in_store += cost;
+        self.in_store += cost;
+        Ticket { cost, caller: id, place: None }
+    }
+
     /// Gives a ticket, and what to wait for unless it may go at once. The store may hold `size`.
     pub fn join(
         &mut self,
@@ -97,11 +118,7 @@ impl Line {
         size: u64,
         now: Instant,
     ) -> (Ticket, Option<oneshot::Receiver<()>>) {
-        assert!(cost > 0, "a caller with no cost counts as gone");
-        self.callers.entry(id).or_insert_with(|| {
-            *self.origins.entry(id.origin).or_default() += 1;
-            Caller::default()
-        });
+        self.enrol(id, cost);
         let span = cost * self.kin_of(id);
         let (part, is_free) =
             (self.part_of(size, id), self.waiters.is_empty() && self.fits(cost, size));

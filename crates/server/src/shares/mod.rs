@@ -3,11 +3,12 @@
 //! Whatever the store has taken is ahead of every later commit, in one log. So a flood must wait
 //! outside it: the [`Window`] says how much the store may hold, and a [`Line`] whose work goes next.
 //!
-//! A share is a connection's, and its origin is the caller's process.
-//! Anything else that is to count as one, such as a group, can
-//! [open](Shares::open) its own.
+//! A share is a connection's, and its origin is the caller's process. A group that takes most of a
+//! crowded node is one origin too, whoever sends its commits: see [`Usher`].
 
+mod census;
 mod line;
+mod usher;
 mod window;
 
 use std::hash::{BuildHasher, Hash, RandomState};
@@ -20,7 +21,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use census::{Census, GroupId};
 use line::{Id, Line, Ticket};
+pub(crate) use usher::{Pass, Usher};
 use window::Window;
 
 /// A message of this cost holds every commit up, however few are ahead of it. So these have a line
@@ -54,6 +57,10 @@ struct Gate {
     room: u64,
     heaviest: Usage,
     light_until: Instant,
+    /// The connection that last set that, if one did.
+    light: Option<u64>,
+    /// Only while groups crowd the node.
+    census: Option<Census>,
 }
 
 /// One caller's share.
@@ -82,9 +89,18 @@ pub(crate) struct Turn {
 impl Shares {
     pub fn new() -> Arc<Self> {
         let now = Instant::now();
-        let (small, large, room) = Default::default();
+        let (small, large, room, light, census) = Default::default();
         let (window, heaviest) = (Window::new(now), Usage(0.0, now));
-        let gate = Mutex::new(Gate { window, small, large, room, heaviest, light_until: now });
+        let gate = Mutex::new(Gate {
+            window,
+            small,
+            large,
+            room,
+            heaviest,
+            light_until: now,
+            light,
+            census,
+        });
         Arc::new(Self {
             gate,
             opened: 0.into(),
@@ -99,6 +115,28 @@ impl Shares {
         !(gate.small.is_empty() && gate.large.is_empty())
     }
 
+    fn is_crowded(&self) -> bool {
+        self.gate.lock().census.is_some()
+    }
+
+    fn group_id(&self, name: &[u8]) -> GroupId {
+        self.origins.hash_one(name)
+    }
+
+    /// Counts what some groups ask for. Gives the hogs, and whether any of these groups is light.
+    fn count(&self, costs: &[(GroupId, u64)]) -> (Vec<GroupId>, bool) {
+        let (mut gate, now) = (self.gate.lock(), Instant::now());
+        gate.census = gate.census.take().and_then(|census| census.at(now));
+        let Some(census) = &mut gate.census else { return (Vec::new(), false) };
+        costs.iter().for_each(|&(group, cost)| census.count(group, cost));
+        let has_light = costs.iter().any(|&(group, _)| census.is_light(group));
+        let hogs = Vec::from_iter(census.hogs());
+        if !hogs.is_empty() {
+            (gate.light, gate.light_until) = (None, now + LINGER);
+        }
+        (hogs, has_light)
+    }
+
     /// The shares of one `origin` together get as much as those of any other.
     pub fn open(self: &Arc<Self>, origin: impl Hash) -> Share {
         let (origin, number) = (self.origins.hash_one(origin), self.opened.fetch_add(1, Relaxed));
@@ -110,41 +148,68 @@ impl Shares {
 impl Share {
     /// Joins the line with work of `cost`, for a store with `room` for commits.
     pub fn join(&self, cost: u64, room: u64) -> Turn {
-        let (Holder { shares, id, usage }, now) = (&*self.0, Instant::now());
+        self.join_as(self.0.id, cost, room)
+    }
+
+    /// The same for groups' work, which may be a `hog`'s.
+    fn join_for(&self, hog: Option<GroupId>, cost: u64, room: u64) -> Turn {
+        let turn = self.join_as(self.id_for(hog), cost, room);
+        if turn.call.is_some() {
+            self.0.shares.gate.lock().hold_back(cost, turn.began);
+        }
+        turn
+    }
+
+    fn id_for(&self, hog: Option<GroupId>) -> Id {
+        hog.map_or(self.0.id, |origin| Id { origin, ..self.0.id })
+    }
+
+    fn join_as(&self, id: Id, cost: u64, room: u64) -> Turn {
+        let (Holder { shares, usage, .. }, now) = (&*self.0, Instant::now());
         let used = usage.lock().add(cost, now);
         let mut gate = shares.gate.lock();
         gate.room = room;
-        gate.weigh(used, now);
+        gate.weigh(id.number, used, now);
         let (line, size) = gate.line(cost, now);
-        let (ticket, call) = line.join(*id, cost.max(1), size, now);
+        let (ticket, call) = line.join(id, cost.max(1), size, now);
         Turn { shares: shares.clone(), ticket, call, began: now }
     }
 
-    /// The same for work that is held in memory while it waits, and that its caller can send again.
-    /// If the caller is over its share, this says instead how long it should hold back.
-    pub fn try_join(&self, cost: u64, room: u64) -> Result<Turn, Duration> {
-        let (Holder { shares, id, usage }, now) = (&*self.0, Instant::now());
-        let used = usage.lock().add(0, now);
+    /// Joins with work that is held in memory while it waits, and that its caller can send again.
+    /// If the caller or the `group` is over its share, this says instead how long to hold back.
+    pub fn try_join(&self, cost: u64, room: u64, group: Option<&[u8]>) -> Result<Turn, Duration> {
+        let (Holder { shares, usage, .. }, now) = (&*self.0, Instant::now());
+        let group = group.map(|name| shares.group_id(name));
+        let hog = group.filter(|&group| shares.count(&[(group, cost)]).0.contains(&group));
+        let (id, used) = (self.id_for(hog), usage.lock().add(0, now));
         let mut gate = shares.gate.lock();
-        let is_heavy = now < gate.light_until && !gate.is_light(used, now);
+        let is_heavy = hog.is_some() || (now < gate.light_until && !gate.is_light(used, now));
         let (line, _) = gate.line(cost, now);
-        let wait = line.wait_of(*id);
-        if (is_heavy && wait >= PATIENCE) || line.is_too_long_for(*id, cost, room) {
+        let wait = line.wait_of(id);
+        if (is_heavy && wait >= PATIENCE) || line.is_too_long_for(id, cost, room) {
+            gate.census.iter_mut().for_each(|census| census.hold_back(cost));
             return Err(wait.max(PATIENCE));
         }
         drop(gate);
-        Ok(self.join(cost, room))
+        Ok(if group.is_some() { self.join_for(hog, cost, room) } else { self.join(cost, room) })
     }
 }
 
 impl Gate {
+    fn hold_back(&mut self, cost: u64, now: Instant) {
+        self.census.get_or_insert_with(|| Census::new(now)).hold_back(cost);
+    }
+
     fn is_light(&mut self, used: f64, now: Instant) -> bool {
         used * LIGHTER <= self.heaviest.add(0, now)
     }
 
-    fn weigh(&mut self, used: f64, now: Instant) {
+    fn weigh(&mut self, caller: u64, used: f64, now: Instant) {
         if self.is_light(used, now) {
-            self.light_until = now + LINGER;
+            (self.light, self.light_until) = (Some(caller), now + LINGER);
+        } else if self.light == Some(caller) {
+            // Every caller is light at its start.
+            (self.light, self.light_until) = (None, now);
         }
         self.heaviest.0 = self.heaviest.0.max(used);
     }
@@ -173,10 +238,6 @@ impl Usage {
 }
 
 impl Turn {
-    pub fn cost(&self) -> u64 {
-        self.ticket.cost
-    }
-
     /// Waits until the message may go to the store.
     pub async fn come(mut self) -> Self {
         if let Some(call) = &mut self.call {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use shardroot_wire::Sender;
 use tokio::spawn;
 use tokio::time::sleep_until;
 
@@ -32,8 +33,12 @@ impl Store {
     }
 
     fn answer(&self, turn: Turn) -> impl Future<Output = ()> + use<> {
+        self.work(turn.ticket.cost, turn)
+    }
+
+    fn work<T>(&self, cost: u64, turn: T) -> impl Future<Output = ()> + use<T> {
         let mut busy_until = self.busy_until.lock();
-        let work = Duration::from_secs_f64(turn.ticket.cost as f64 / SPEED as f64);
+        let work = Duration::from_secs_f64(cost as f64 / SPEED as f64);
         *busy_until = busy_until.max(Instant::now()) + work;
         let done = *busy_until + *self.delay.lock();
         async move {
@@ -66,7 +71,7 @@ impl Store {
         while let asked = Instant::now()
             && asked < end
         {
-            self.answer(share.try_join(COMMIT, ROOM).unwrap().come().await).await;
+            self.answer(share.try_join(COMMIT, ROOM, None).unwrap().come().await).await;
             waits.push(asked.elapsed());
         }
         self.is_over.store(true, Relaxed);
@@ -121,7 +126,7 @@ async fn single_commits_beyond_their_share_are_refused_and_told_how_long_to_hold
         while !own.is_over.load(Relaxed) {
             for _ in 0..20 {
                 let own = own.clone();
-                match share.try_join(10 * COMMIT, ROOM) {
+                match share.try_join(10 * COMMIT, ROOM, None) {
                     Ok(turn) => drop(spawn(async move { own.answer(turn.come().await).await })),
                     Err(hold_back) => refusals.push(hold_back),
                 }
@@ -143,12 +148,12 @@ async fn a_stall_refuses_only_what_would_not_fit_in_memory_and_those_who_leave_h
     let [heavy, light] = [(); 2].map(|()| shares.open(0_u8));
     let mut turns = vec![heavy.join(1 << 20, ROOM), light.join(COMMIT, ROOM)];
     sleep(ms(1000)).await;
-    turns.extend(std::iter::from_fn(|| heavy.try_join(1 << 20, ROOM).ok()));
+    turns.extend(std::iter::from_fn(|| heavy.try_join(1 << 20, ROOM, None).ok()));
     assert!((64..=70).contains(&turns.len()), "{}", turns.len());
-    turns.push(light.try_join(COMMIT, ROOM).unwrap());
+    turns.push(light.try_join(COMMIT, ROOM, None).unwrap());
     drop(turns);
     assert_eq!(shares.gate.lock().small.in_store(), 0);
-    assert!(heavy.try_join(1 << 20, ROOM).unwrap().call.is_none());
+    assert!(heavy.try_join(1 << 20, ROOM, None).unwrap().call.is_none());
 }
 
 #[tokio::test(start_paused = true)]
@@ -190,5 +195,105 @@ async fn commits_that_are_answered_at_once_neither_open_nor_shut_the_window() {
         });
         let (wait, part) = (store.polite_wait().await, flood.await);
         assert!(wait <= ms(longest) && part > 0.85, "{wait:?}, {part}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_is_not_light_just_because_it_has_started_a_moment_later() {
+    let shares = Shares::new();
+    let [early, late] = [0_u8, 1].map(|origin| shares.open(origin));
+    let is_spared = || Instant::now() < shares.gate.lock().light_until;
+    drop((early.join(4 * COMMIT, ROOM), late.join(COMMIT, ROOM)));
+    assert!(is_spared());
+    drop(late.join(COMMIT, ROOM));
+    assert!(!is_spared());
+}
+
+/// What became of one stream's commits, after its first two seconds.
+#[derive(Debug, Default)]
+struct Fared {
+    /// Parts of the store's speed.
+    taken: f64,
+    refused: f64,
+    /// How late its last message was taken.
+    lag: Duration,
+}
+
+impl Store {
+    /// A process that offers `load` times the store's speed, in messages with a commit for each of `groups`.
+    fn offer(
+        self: &Arc<Self>,
+        (origin, load): (u8, f64),
+        groups: Vec<u8>,
+        waits: bool,
+    ) -> impl Future<Output = Fared> + use<> {
+        let (store, mut usher) = (self.clone(), Usher::new(self.shares.open(origin)));
+        let (cost, began) = (groups.len() as u64 * COMMIT, Instant::now());
+        let offering = spawn(async move {
+            let (mut due, mut fared) = (began, Fared::default());
+            while began.elapsed() < RUN + ms(2000) {
+                due += Duration::from_secs_f64(cost as f64 / SPEED as f64 / load);
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                let sender = |&name| Sender { group: vec![name].into(), identity: None, bytes: 1 };
+                let senders = Vec::from_iter(groups.iter().map(sender)).into_iter();
+                let pass = usher.admit((cost, ROOM), senders, waits).await;
+                for (index, &group) in groups.iter().enumerate() {
+                    assert!(group == HOG || !pass.refuses(index), "group {group} was refused");
+                    let part =
+                        if pass.refuses(index) { &mut fared.refused } else { &mut fared.taken };
+                    if began.elapsed() >= ms(2000) {
+                        *part += COMMIT as f64 / (SPEED * RUN.as_secs()) as f64;
+                    }
+                }
+                fared.lag = due.elapsed();
+                spawn(store.work(pass.cost(), pass));
+            }
+            fared
+        });
+        async { offering.await.unwrap() }
+    }
+}
+
+const HOG: u8 = 0;
+
+/// So many commits of [`HOG`], and one each of so many other groups.
+fn mix(hogs: usize, others: u8) -> Vec<u8> {
+    std::iter::repeat_n(HOG, hogs).chain(1..=others).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_processes_gain_a_group_nothing() {
+    let store = Store::new(ms(2));
+    let others = store.offer((0, 0.4), mix(0, 64), false);
+    let hog = (1..=32).map(|origin| store.offer((origin, 0.1), mix(64, 0), false));
+    let hog = futures_util::future::join_all(hog).await;
+    let others = others.await;
+    assert!(others.taken > 0.38, "{others:?}");
+    assert!(hog.iter().all(|it| it.refused == 0.0 && it.taken > 0.01), "{hog:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_floods_a_stream_is_refused_so_that_the_others_on_it_do_not_wait() {
+    let store = Store::new(ms(2));
+    let streams = (0..4).map(|origin| store.offer((origin, 0.4), mix(56, 8), false));
+    let fared = futures_util::future::join_all(streams).await;
+    assert!(fared.iter().all(|it| it.lag < ms(10)), "{fared:?}");
+    assert!(fared.iter().map(|it| it.taken).sum::<f64>() > 0.72, "{fared:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_refused_to_a_loader_or_among_equal_groups_or_after_a_stall() {
+    let equals = Vec::from_iter((0..63).map(|index| index % 3));
+    for (load, groups, waits) in
+        [(2.0, mix(56, 8), true), (2.0, equals, false), (0.5, mix(56, 8), false)]
+    {
+        let store = Store::new(ms(2));
+        let fared = store.offer((0, load), groups, waits);
+        sleep(ms(2000)).await;
+        *store.busy_until.lock() += ms(700);
+        let fared = fared.await;
+        assert!(fared.refused == 0.0 && fared.taken > 0.45, "{fared:?}");
     }
 }

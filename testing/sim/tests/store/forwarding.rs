@@ -16,6 +16,7 @@ const MOMENT: Duration = Duration::from_millis(30);
 struct Kept {
     outcomes: Mutex<Vec<(u64, Option<u64>)>>,
     flushes: Mutex<Vec<usize>>,
+    shed: Vec<u64>,
 }
 
 impl Recipient for Kept {
@@ -25,6 +26,10 @@ impl Recipient for Kept {
 
     fn flush(&self) {
         self.flushes.lock().push(self.outcomes.lock().len());
+    }
+
+    fn sheds(&self, tag: u64) -> bool {
+        self.shed.contains(&tag)
     }
 }
 
@@ -44,6 +49,24 @@ fn forwarded_commits_share_a_batch_and_a_flush_and_an_invalid_one_is_answered_at
     rig.world.run_for(MOMENT);
     assert_eq!(*kept.outcomes.lock(), [(9, None), (7, Some(3)), (8, Some(3)), (10, Some(3))]);
     assert_eq!(*kept.flushes.lock(), [1, 4]);
+}
+
+#[test]
+fn a_commit_that_is_shed_never_runs_and_a_saved_one_still_gets_its_receipt() {
+    let rig = Rig::opened(1, roomy_options(4, 0));
+    let kept = Arc::new(Kept { shed: vec![1, 2], ..Kept::default() });
+    let stream = rig.store().stream();
+    for (tag, number) in (0..).zip([1, 1, 2, 2, 3]) {
+        stream.forward([tag], kept.clone(), |_, commit| {
+            *commit = put_in([0]).id("api", number);
+            true
+        });
+        rig.world.run_for(MOMENT);
+    }
+    assert_eq!(
+        *kept.outcomes.lock(),
+        [(0, Some(1)), (1, Some(1)), (2, None), (3, None), (4, Some(2))]
+    );
 }
 
 #[test]
