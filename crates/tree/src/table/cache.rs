@@ -11,6 +11,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use super::frame::Location;
 use super::parts::{Cached, Part};
 use super::pins::Allowance;
+use super::sieve::Sieves;
 use super::{Excerpt, TableMeta};
 
 /// A table's identity and a block's offset, or the tag of an excerpt's scan.
@@ -21,6 +22,7 @@ pub struct Cache {
     blocks: quick_cache::sync::Cache<Key, Cached, ByMemory, FixedState>,
     capacity: AtomicU64,
     pub(super) pins: Allowance,
+    pub(crate) sieves: Sieves,
     /// Blocks that reads had to fetch from a file.
     pub misses: AtomicU64,
     /// Threads that are waiting for a block from a file.
@@ -69,6 +71,7 @@ impl Cache {
             blocks,
             capacity: capacity.into(),
             pins: Allowance::new(capacity / 4),
+            sieves: Sieves::new(capacity / 16),
             misses: 0.into(),
             waiting: 0.into(),
             is_direct: false.into(),
@@ -110,12 +113,16 @@ impl Cache {
 
     /// Bytes in use.
     pub fn memory(&self) -> u64 {
-        self.blocks.weight() + self.pins.used()
+        self.blocks.weight() + self.pinned()
+    }
+
+    fn pinned(&self) -> u64 {
+        self.pins.used() + self.sieves.allowance.used()
     }
 
     /// Evicts down to `capacity`, or allows growth up to it, unless it is within `slack` already.
     pub fn resize(&self, capacity: u64, slack: u64) {
-        let capacity = capacity.saturating_sub(self.pins.used());
+        let capacity = capacity.saturating_sub(self.pinned());
         if self.capacity.load(Ordering::Relaxed).abs_diff(capacity) > slack {
             self.capacity.store(capacity, Ordering::Relaxed);
             self.blocks.set_capacity(capacity);

@@ -35,7 +35,7 @@ pub struct Sketch {
 /// A key that a point read looks for, with what each table would otherwise work out anew.
 pub struct Sought<'a> {
     pub(super) key: &'a [u8],
-    pub(super) hash: u64,
+    pub(crate) hash: u64,
     forms: Forms,
     parts: Option<Parts>,
 }

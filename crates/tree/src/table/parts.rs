@@ -44,12 +44,12 @@ pub struct Record<'a> {
 }
 
 /// A table's range deletes, and where its partitions are.
-pub(super) struct Top {
+pub(crate) struct Top {
     pub ranges: Ranges,
     pub stems: Stems,
-    pub partitions: Block,
+    pub(super) partitions: Block,
     /// Those of the first partitions.
-    pub indexes: Box<[Index]>,
+    pub(super) indexes: Box<[Index]>,
 }
 
 /// The indexes that a new table's top block will hold.

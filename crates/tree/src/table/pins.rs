@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use xorf::Xor8;
 
+use super::Sieve;
 use super::directory::Directory;
 use super::parts::{Part, Top};
 use crate::prefetch::prefetch;
@@ -29,6 +30,7 @@ pub struct Pins(Arc<Slots>);
 struct Slots {
     table: OnceLock<Pinned<Table>>,
     directory: OnceLock<Pinned<Directory>>,
+    sieve: OnceLock<Pinned<Box<Sieve>>>,
 }
 
 struct Table {
@@ -55,6 +57,10 @@ impl Allowance {
 
     pub fn used(&self) -> u64 {
         self.used.load(Relaxed)
+    }
+
+    pub fn left(&self) -> u64 {
+        self.most.saturating_sub(self.used())
     }
 
     fn pin<T>(&self, slot: &OnceLock<Pinned<T>>, bytes: u64, value: impl FnOnce() -> T) {
@@ -96,7 +102,7 @@ impl Pins {
         self.directory().inspect(|directory| directory.0.prefetch(owner));
     }
 
-    pub(super) fn top(&self) -> Option<&Arc<Top>> {
+    pub(crate) fn top(&self) -> Option<&Arc<Top>> {
         Some(&self.0.table.get()?.value.top)
     }
 
@@ -106,6 +112,15 @@ impl Pins {
 
     pub(super) fn filter(&self, partition: usize) -> Option<&Arc<Xor8>> {
         Some(&self.0.table.get()?.value.filters.get(partition)?.get()?.value)
+    }
+
+    /// What its writer left, if anything.
+    pub fn sieve(&self) -> Option<&Sieve> {
+        Some(&self.0.sieve.get()?.value)
+    }
+
+    pub(super) fn offer_sieve(&self, sieve: Sieve, allowance: &Allowance) {
+        allowance.pin(&self.0.sieve, sieve.memory(), || Box::new(sieve));
     }
 
     pub(super) fn offer_top(&self, top: &Arc<Top>, allowance: &Allowance) {

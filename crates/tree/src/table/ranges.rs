@@ -114,6 +114,12 @@ impl Ranges {
             || self.steps.get(steps).is_some_and(|next| span.end.is_above(&next.0))
     }
 
+    /// Whether each is one range with an end, and this deletes all that `other` does.
+    pub fn takes_in(&self, other: &Self) -> bool {
+        let ([from, to], [start, end]) = (&self.steps[..], &other.steps[..]) else { return false };
+        from.0 <= start.0 && end.0 <= to.0 && from.1 >= start.1 && end.1 == Moment::default()
+    }
+
     /// From the first key that it deletes to the last, if there are any.
     pub fn span(&self) -> Option<Span> {
         let last = self.steps.len().checked_sub(1)?;

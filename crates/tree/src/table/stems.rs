@@ -13,7 +13,7 @@ const STEP: usize = 8;
 const LENGTHS: usize = 5;
 
 /// The shared starts of some ranges, each with the `T` of its latest range.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stems<T = ()> {
     /// Whether any stem is that many steps long.
     lengths: [bool; LENGTHS],

@@ -11,10 +11,12 @@ use super::forms::{Forms, Prefix};
 use super::frame::{self, Location};
 use super::parts::{Partition, TopIndexes, encode_filter};
 use super::pins::Pins;
+use super::sieve::SieveBuilder;
 use super::{Edge, Moment, Outline, Ranges, Record, Span, TableMeta, key_hash};
 use crate::commit::number_ahead;
 use crate::disk::{Files, Handle, Mode, STEP_BYTES};
 use crate::format::{Name, VERSION};
+use crate::tree::Totals;
 use crate::{Result, Root, ShardId, limits};
 
 /// Ends every table.
@@ -49,6 +51,7 @@ pub struct Writer<'a> {
     top_indexes: TopIndexes,
     directory: directory::Builder<'a>,
     counters: Counters,
+    sieve: Option<SieveBuilder<'a>>,
     forms: Forms,
     ceilings: Ceilings,
     ranges: Ranges,
@@ -85,6 +88,7 @@ impl<'a> Writer<'a> {
         block_bytes: usize,
         backdrop: &'a Backdrop,
         is_above_older: IsAboveOlder<'a>,
+        sieve: Option<SieveBuilder<'a>>,
     ) -> Self {
         let salt = key_hash([id, shard.into()].map(u64::to_le_bytes).as_flattened()) as u32;
         let meta = TableMeta {
@@ -128,6 +132,7 @@ impl<'a> Writer<'a> {
             top_indexes: TopIndexes::default(),
             directory: directory::Builder::new(backdrop, is_above_older, guide(block_bytes)),
             counters: Counters::default(),
+            sieve,
             forms: backdrop.forms,
             ceilings: Ceilings::new(backdrop.forms),
             ranges: Ranges::default(),
@@ -150,6 +155,7 @@ impl<'a> Writer<'a> {
     pub fn add(&mut self, key: &[u8], record: Record<'_>) -> Result<()> {
         let size = key.len() + record.value.map_or(0, <[u8]>::len);
         let shared = shared_prefix(&self.last_key, key);
+        self.sieve.take_if(|sieve| !sieve.add(key, shared));
         self.directory.leave(Some(shared));
         self.unsplit.take_if(|len| *len > shared);
         // A block ends between owners if it can: a scan then reads one, and its bound is short.
@@ -216,7 +222,7 @@ impl<'a> Writer<'a> {
         let (horizon, outline) =
             (self.meta.horizon.max(deletes_below), Some(Outline { deletes_below, ..outline }));
         let has_ranges = self.ranges.span().is_some();
-        Ok(Some(TableMeta {
+        let table = TableMeta {
             size,
             hash,
             span,
@@ -227,7 +233,15 @@ impl<'a> Writer<'a> {
             has_ranges,
             top,
             ..self.meta
-        }))
+        };
+        // Otherwise its bands and its directory do that work.
+        if let Some(sieve) = self.sieve
+            && *end == Edge::End
+            && !Totals::of_table(&table).has_few_strays()
+        {
+            sieve.finish(&table, &self.ranges);
+        }
+        Ok(Some(table))
     }
 
     fn span(&self) -> Option<Span> {

@@ -54,7 +54,7 @@ impl<'a> Cover<'a> {
         span: &Span,
     ) -> Step<Self> {
         let mut layers: Vec<_> = log.into_iter().map(Layer::Log).collect();
-        for run in runs {
+        for run in runs.iter().filter(|run| run.may_delete_in(span)) {
             for table in overlapping(&run.tables, span).iter().filter(|it| it.has_ranges) {
                 // A scan of many tables may never reach the others, so their blocks stay unread.
                 if table.span.end < span.end || reader.deletes_in(table, span)? {

@@ -33,6 +33,8 @@ pub struct Deletes {
 struct Link {
     seq: Seq,
     earlier: Option<u32>,
+    /// Whether it deletes all that those before it do, as each trim of a conversation does.
+    is_widest: bool,
 }
 
 impl Deletes {
@@ -44,10 +46,13 @@ impl Deletes {
     /// Adds the range delete that was logged at `moment`.
     pub fn push(&mut self, moment: Moment, start: &[u8], end: Option<&[u8]>, before_seq: Seq) {
         let earlier = self.stems.add(start, end, self.links.len() as u32);
-        self.links.push(Link { seq: moment.seq, earlier });
+        let mut ranges = Ranges::one(start, end, moment, before_seq);
+        let is_widest = earlier.map(|it| it as usize).is_none_or(|earlier| {
+            self.links[earlier].is_widest && ranges.takes_in(&self.levels[0][earlier])
+        });
+        self.links.push(Link { seq: moment.seq, earlier, is_widest });
         self.last_seq = moment.seq;
         self.memory += start.len() + end.map_or(0, <[u8]>::len) + 128;
-        let mut ranges = Ranges::one(start, end, moment, before_seq);
         for (depth, level) in self.levels.iter_mut().enumerate() {
             self.memory += ranges.memory();
             level.push(Arc::new(ranges));
@@ -94,7 +99,10 @@ impl Deletes {
         let Some(stems) = stems else { return self.layers(*seqs.end()).for_each(visit) };
         let link = |number: u32| &self.links[number as usize];
         for last in stems {
-            let numbers = successors(Some(last), |&number| link(number).earlier);
+            let numbers = successors(Some(last), |&number| {
+                let Link { seq, earlier, is_widest } = link(number);
+                earlier.filter(|_| !is_widest || seq > seqs.end())
+            });
             let numbers = numbers.take_while(|&number| link(number).seq >= *seqs.start());
             if numbers.clone().nth(GROUP).is_some() {
                 return self.layers(*seqs.end()).for_each(visit);
@@ -135,19 +143,22 @@ mod tests {
         #[test]
         fn a_read_meets_every_delete_of_its_keys_and_no_later_one(
             ranges in prop::collection::vec((0..40u8, 0..10u8, 0..10u8, 0..30u8), 0..300),
+            are_trims: bool,
             reads in prop::collection::vec((0..40u8, 0..10u8, 0..160u64, 0..160u64), 30),
         ) {
             let (mut deletes, mut all) = (Deletes::default(), Vec::new());
             for (op, (chat, from, to, width)) in (2..).zip(ranges) {
+                let (from, to) = if are_trims { (from / 9, op as u8 / 32 + to / 5) } else { (from, to) };
                 let (start, end) = (key(chat, from), key(chat + 9 * u8::from(width == 0), to));
                 let moment = Moment { seq: u64::from(op / 2), op };
-                deletes.push(moment, &start, Some(&end), Seq::MAX);
-                all.push((start..end, moment));
+                let before_seq = if width == 1 { moment.seq / 2 } else { Seq::MAX };
+                deletes.push(moment, &start, Some(&end), before_seq);
+                all.push((start..end, moment.min(Moment::of(before_seq)), moment.seq));
             }
             for (chat, id, written, at) in reads {
                 let (start, end) = (Edge::before(&key(chat, 0)), Edge::after(&key(chat + id % 2, 9)));
                 let (key, written) = (key(chat, id), Moment::of(written));
-                let hits = all.iter().filter(|(range, it)| it.seq <= at && range.contains(&key));
+                let hits = all.iter().filter(|(range, _, seq)| *seq <= at && range.contains(&key));
                 let below = hits.map(|hit| hit.1).max().unwrap_or_default();
                 prop_assert_eq!(deletes.below(&key, at), below);
                 prop_assert_eq!(deletes.hides(&key, written, at), written < below);

@@ -4,7 +4,7 @@ use super::backlog::{Backlog, Group};
 use super::deletes::Deletes;
 use super::expiry::LogFloors;
 use super::gaps::Gaps;
-use super::latest::Latest;
+use super::latest::{Hint, Latest};
 use super::log::{Log, Place};
 use super::order::{GROUP, Order};
 use crate::Seq;
@@ -30,7 +30,7 @@ pub(super) struct Index {
     newest: Vec<(u32, Place)>,
     /// Those before them, if it began with a whole log. Only gets can use it while there are any.
     backlog: Option<Box<Backlog>>,
-    /// Of the others, the newest version of some keys, and of every key.
+    /// Of the others, the newest version of each key: by its hash, and in order.
     latest: Latest,
     pub order: Order,
     /// Each version that is not its key's first, and the one before it, in the log's order.
@@ -130,8 +130,9 @@ impl Index {
     fn put_in_order(&mut self, log: &Log, group: &Group) {
         let places = group.map(|(_, place)| place);
         places.iter().for_each(|&place| log.prefetch_key(place));
-        self.latest.add(log, group);
+        group.iter().for_each(|&(hash, _)| self.latest.prefetch(hash));
         self.order.add(log, &places, |new, old| self.replaced.push((new, old)));
+        self.latest.add(group);
     }
 
     /// The last put or delete of `key` as of `at`. `hash` is the key's [`key_hash`].
@@ -140,8 +141,12 @@ impl Index {
         let is_it = |place: &Place| has_key(place) && log.seq(*place) <= at;
         let in_backlog = || self.backlog.as_ref()?.with(hash as u32).find(is_it);
         self.newest_with(hash).find(is_it).or_else(in_backlog).or_else(|| {
-            let latest = self.latest.get(hash as u32).filter(has_key);
-            self.version(log, latest.or_else(|| self.order.get(log, key))?, at)
+            let latest = match self.latest.get(hash as u32) {
+                Hint::Absent => return None,
+                Hint::At(place) if has_key(&place) => place,
+                _ => self.order.get(log, key)?,
+            };
+            self.version(log, latest, at)
         })
     }
 
@@ -156,7 +161,10 @@ impl Index {
 
     /// The first place that [`find`](Self::find) would look at.
     pub fn guess(&self, hash: u64) -> Option<Place> {
-        self.newest_with(hash).next().or_else(|| self.latest.get(hash as u32))
+        self.newest_with(hash).next().or_else(|| match self.latest.get(hash as u32) {
+            Hint::At(place) => Some(place),
+            _ => None,
+        })
     }
 
     /// The places in `newest` whose keys may have this `hash`, last first.

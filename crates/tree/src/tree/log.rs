@@ -55,11 +55,23 @@ impl Place {
     /// An entry starts within the largest usual chunk. It is not much larger than a commit.
     const ENTRY_BITS: u32 = CHUNK_BYTES.end().ilog2();
     const OP_BITS: u32 = COMMIT_BYTES.ilog2() + 2;
+    pub const SHORT_BITS: u32 = 40;
+    const SHORT_OP_BITS: u32 = 13;
 
     /// The start of the entry at `offset`, or of the next chunk if no entry can start there.
     fn new(chunk: usize, offset: usize) -> Self {
         let offset = offset.min(1 << Self::ENTRY_BITS);
         Self((((chunk << Self::ENTRY_BITS) + offset) as u64) << Self::OP_BITS)
+    }
+
+    /// The same in [`SHORT_BITS`](Self::SHORT_BITS), unless its log or its entry is very large.
+    pub fn short(self) -> Option<u64> {
+        let short = self.0 >> Self::OP_BITS << Self::SHORT_OP_BITS | self.op() as u64;
+        (self.op() >> Self::SHORT_OP_BITS == 0 && short >> Self::SHORT_BITS == 0).then_some(short)
+    }
+
+    pub fn from_short(short: u64) -> Self {
+        Self(short >> Self::SHORT_OP_BITS << Self::OP_BITS | (short % (1 << Self::SHORT_OP_BITS)))
     }
 
     fn with_op(self, op: usize) -> Self {

@@ -56,12 +56,11 @@ impl<'a> Merged<'a> {
     pub fn new(
         mut sources: Vec<Box<dyn Source + 'a>>,
         reader: Reader<'a>,
-        runs: &'a [Run],
+        runs: impl IntoIterator<Item = &'a Run>,
         span: &Span,
         direction: Direction,
         wanted: usize,
     ) -> Step<Self> {
-        sources.reserve(runs.len() + 1);
         for run in runs {
             let cursor = Cursor::new(reader, &run.tables, span, direction, wanted)?;
             if cursor.key().is_some() {

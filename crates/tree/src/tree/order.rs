@@ -108,9 +108,11 @@ impl Order {
                 *at = if is_root { &self.root } else { &self.branches[*at] }.child(key);
             }
             if level > 0 {
+                found.iter().for_each(|&at| prefetch(&self.branches[at]));
                 found.iter().for_each(|&at| self.branches[at].prefetch());
             }
         }
+        found.iter().for_each(|&at| prefetch(&self.leaves[at]));
         found.iter().for_each(|&at| self.leaves[at].node.prefetch());
     }
 

@@ -7,7 +7,7 @@ use super::Forest;
 use super::cover::Cover;
 use super::merged::Merged;
 use crate::format::Name;
-use crate::table::{Backdrop, Edge, IsAboveOlder, Span, Step, TableMeta, Writer};
+use crate::table::{Access, Backdrop, Edge, IsAboveOlder, Span, Step, TableMeta, Writer};
 use crate::{Error, Result, ShardId};
 
 /// Bytes of input from one pause to the next.
@@ -72,6 +72,9 @@ impl Output<'_> {
         span: &Span,
     ) -> Result<(Option<TableMeta>, Edge)> {
         let id = (self.next_id)();
+        // Only a run of one table has a use for one.
+        let sieves = &forest.reader(shard, Access::Once).cache.sieves;
+        let sieve = (*span == Span::ALL && forest.is_being_read()).then(|| sieves.builder());
         let mut writer = Writer::new(
             forest.files(),
             shard,
@@ -79,6 +82,7 @@ impl Output<'_> {
             self.block_bytes,
             input.backdrop,
             input.is_above_older,
+            sieve,
         );
         let written = self.fill(&mut writer, input, span).map_err(Error::from);
         let written = written.and_then(|end| {

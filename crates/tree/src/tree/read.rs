@@ -8,6 +8,7 @@ use super::logged::Logged;
 use super::memtable::{Memtable, indexed};
 use super::prefetch::prefetched_tables;
 use super::{Forest, Run, TableSet};
+use crate::prefetch::prefetch;
 use crate::table::{Moment, Reader, Sought, Step, key_hash};
 use crate::{Seq, Versioned};
 
@@ -51,11 +52,13 @@ impl View<'_> {
         drop(memtable);
 
         below = below.max(Moment::of(self.tables.expiry.below(key)));
-        runs.iter().for_each(Run::prefetch);
+        prefetch(runs);
+        for run in runs {
+            run.sieve().map_or_else(|| run.prefetch(), |sieve| sieve.prefetch(hash));
+        }
         let sought = Sought::new(key, hash, self.tables.forms());
-        let may_have = |run: &&Run| run.sketch().is_none_or(|sketch| sketch.may_have(&sought));
         let mut likely = Vec::with_capacity(runs.len());
-        likely.extend(runs.iter().filter(may_have));
+        likely.extend(runs.iter().filter(|run| run.may_have(&sought)));
         for some in likely.chunks(TOGETHER) {
             let owner = sought.owner().filter(|_| some.iter().any(|run| run.has_stretches()));
             let tables = prefetched_tables(some.iter().copied(), key, owner);
@@ -65,7 +68,7 @@ impl View<'_> {
             for (run, table) in some.iter().zip(tables) {
                 let Some(table) = table.filter(|it| it.horizon > below.seq) else { continue };
                 let is_last = likely.last().is_some_and(|last| last.seq == run.seq);
-                if !self.reader.may_have(table, &sought, is_last)?
+                if (run.sieve().is_none() && !self.reader.may_have(table, &sought, is_last)?)
                     || self.is_deleted(key, table.horizon - 1, run)?
                 {
                     continue;
@@ -77,7 +80,7 @@ impl View<'_> {
                         .filter(|_| is_live)
                         .map(|value| (Versioned { value, version }, Some(run.seq))));
                 }
-                if is_last {
+                if is_last && run.sieve().is_none() {
                     self.reader.missed(table, &sought)?;
                 }
             }
@@ -88,7 +91,7 @@ impl View<'_> {
     /// Whether a range delete in a run above `run` hides that `version` of `key`.
     fn is_deleted(&self, key: &[u8], version: Seq, run: &Run) -> Step<bool> {
         let newer = self.tables.runs().iter().take_while(|newer| newer.seq > run.seq);
-        for table in newer.filter(|it| it.deletes(version)).filter_map(|it| it.find(key)) {
+        for table in newer.filter(|it| it.may_delete(key, version)).filter_map(|it| it.find(key)) {
             if self.reader.deletes(table, key, version)? {
                 return Ok(true);
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Seq;
-use crate::table::{Edge, Sketch, Span, TableMeta};
+use crate::table::{Edge, Sieve, Sketch, Sought, Span, TableMeta};
 
 const KEYS_PER_STRAY: u64 = 5;
 
@@ -19,6 +19,7 @@ pub struct Run {
     pub tables: Arc<[TableMeta]>,
     totals: Totals,
     sketch: Option<Sketch>,
+    sieve: Option<Sieve>,
     has_stretches: bool,
     /// The highest of its tables'.
     deletes_below: Seq,
@@ -56,7 +57,7 @@ impl Totals {
         self.strays.saturating_mul(KEYS_PER_STRAY) < self.records
     }
 
-    fn of_table(table: &TableMeta) -> Self {
+    pub(crate) fn of_table(table: &TableMeta) -> Self {
         let TableMeta { size, records, tombstones, strays, ahead, has_ranges, .. } = *table;
         Self { tables: 1, bytes: size, records, tombstones, strays, ahead, has_ranges }
     }
@@ -100,7 +101,16 @@ impl Run {
         let totals = tables.iter().map(Totals::of_table).fold(Totals::default(), Totals::and);
         let deletes_below = tables.iter().map(TableMeta::deletes_below).max().unwrap_or(0);
         let has_stretches = tables.iter().any(TableMeta::has_stretches);
-        Self { seq, totals, sketch: Sketch::of(&tables), has_stretches, deletes_below, tables }
+        let sieve = if let [table] = &*tables { table.pins.sieve().cloned() } else { None };
+        Self {
+            seq,
+            totals,
+            sketch: Sketch::of(&tables),
+            sieve,
+            has_stretches,
+            deletes_below,
+            tables,
+        }
     }
 
     /// Whether an earlier release wrote it.
@@ -117,13 +127,41 @@ impl Run {
         self.sketch().inspect(|sketch| sketch.prefetch());
     }
 
+    pub(super) fn sieve(&self) -> Option<&Sieve> {
+        self.sieve.as_ref()
+    }
+
+    /// False if it does not have the key. It touches no table.
+    pub(super) fn may_have(&self, sought: &Sought<'_>) -> bool {
+        self.sieve().is_none_or(|sieve| sieve.may_have(sought.hash))
+            && self.sketch().is_none_or(|sketch| sketch.may_have(sought))
+    }
+
+    /// Likewise for the keys that start with `prefix`.
+    pub(super) fn may_have_any(&self, prefix: &[u8]) -> bool {
+        self.sieve().is_none_or(|it| it.start(prefix).is_none_or(|hash| it.may_have(hash)))
+    }
+
+    /// Prefetches for that, and for [`may_delete_in`](Self::may_delete_in).
+    pub(super) fn prefetch_any(&self, prefix: &[u8]) {
+        if let Some(sieve) = self.sieve() {
+            sieve.start(prefix).inspect(|&hash| sieve.prefetch(hash));
+            sieve.prefetch_deletes();
+        }
+    }
+
+    /// False if its range deletes hide nothing in `span`.
+    pub(super) fn may_delete_in(&self, span: &Span) -> bool {
+        self.has_ranges() && self.sieve().is_none_or(|sieve| sieve.may_delete_in(span))
+    }
+
     pub(super) fn has_stretches(&self) -> bool {
         self.has_stretches
     }
 
-    /// Whether its range deletes hide that `version` of any key.
-    pub(super) fn deletes(&self, version: Seq) -> bool {
-        version < self.deletes_below
+    /// False if its range deletes do not hide that `version` of `key`.
+    pub(super) fn may_delete(&self, key: &[u8], version: Seq) -> bool {
+        version < self.deletes_below && self.sieve().is_none_or(|sieve| sieve.may_delete(key))
     }
 
     /// Its size on disk.

@@ -143,6 +143,9 @@ impl View<'_> {
             return Ok(Walk::default());
         }
 
+        let prefix = span.prefix();
+        self.reader.cache.sieves.note_scan(prefix);
+        runs.iter().for_each(|run| run.prefetch_any(prefix));
         let memtable = self.indexed(at)?;
         let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(&span, at));
         let known = memtable.index().and_then(|index| index.gaps.list());
@@ -165,11 +168,11 @@ impl View<'_> {
                 Merged::of(log, Some(waiting), direction)?
             }
             None => {
-                direction
-                    .entry(&span)
-                    .key()
-                    .inspect(|key| drop(prefetched_tables(runs.iter(), key, None)));
-                Merged::new(log, self.reader, runs, &span, direction, scan.limit)?
+                let likely = Vec::from_iter(runs.iter().filter(|run| run.may_have_any(prefix)));
+                if let Some(key) = direction.entry(&span).key() {
+                    prefetched_tables(likely.iter().copied(), key, None);
+                }
+                Merged::new(log, self.reader, likely, &span, direction, scan.limit)?
             }
         };
         if let Some(excerpt) = under {

@@ -80,6 +80,9 @@ impl<'a> Waiting<'a> {
             if let Some(passed) = self.passed.take() {
                 self.skip_to(&self.direction.past(&passed));
             }
+            if !run.may_have_any(self.rest.prefix()) {
+                continue;
+            }
             let listing = match overlapping(&run.tables, &self.rest) {
                 [] => Listing::Nothing,
                 [table] => self.reader.listing(table, &self.owner, &self.rest)?,

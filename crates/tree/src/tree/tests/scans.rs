@@ -272,3 +272,33 @@ fn a_key_is_not_tried_against_floors_that_cannot_match_it() {
         rig.flush(2);
     }
 }
+
+#[test]
+fn sieves_spare_the_runs_that_lack_a_key_or_a_conversation_and_hide_no_delete() {
+    let mut rig = Rig::new(1 << 22, 1 << 20);
+    let chat = |number: u16| Scan::prefix(SHARD, key(3 * number + 2).slice(..28));
+    rig.commit(&put(1..2));
+    rig.check(chat(1), 1);
+    for run in 1..=6 {
+        let own = (run..100).step_by(6).flat_map(|chat| put(3 * chat..3 * chat + 3));
+        rig.commit(&Vec::from_iter(own));
+        rig.flush(rig.last());
+    }
+    let has_been_read = |run: &Run| run.tables[0].pins.top().is_some();
+    assert!(rig.tree.tables().0.runs().iter().all(|run| run.sieve().is_some()));
+    rig.tree.get(&rig.forest, &key(150), rig.last(), Reach::Disk).unwrap();
+    rig.tree.scan(&rig.forest, &chat(50), rig.last(), Reach::Disk).unwrap();
+    assert_eq!(rig.tree.tables().0.runs().iter().filter(|run| has_been_read(run)).count(), 1);
+
+    for (start, end) in [(150, 153), (152, 200), (30, 31)] {
+        rig.commit(&[Change::DeleteRange { start, end: Some(end), age: None }]);
+        rig.commit(&put(start + 1..start + 2));
+        rig.flush(rig.last());
+    }
+    // The second prefix is a whole key, of just the length that the sieves have.
+    for number in 1..100 {
+        rig.check(chat(number), rig.last());
+        rig.check(Scan::prefix(SHARD, key(3 * number + 1)), rig.last());
+    }
+    rig.check_all();
+}
