@@ -134,7 +134,18 @@ impl Shard {
         }
         let claimed = self.claims.iter().map(|claim| *claim.merge.runs.end()).max();
         let sizes = self.sizes_above(claimed.max(self.blocked()));
-        let tier = self.windows.map_or_else(|| policy::next_tier(&sizes), |it| it.next(&sizes))?;
+        let mut tier =
+            self.windows.map_or_else(|| policy::next_tier(&sizes), |it| it.next(&sizes))?;
+        // The first run above those with other forms has only strays, and would keep the shard from
+        // its windows. So they are taken along, once that at most doubles a merge.
+        let forms = |run: &Run| run.tables.first().map(|table| table.bands.forms);
+        if self.windows.is_none()
+            && sizes.len() == runs.len()
+            && runs.last().map(forms) != runs.first().map(forms)
+            && sizes[tier.end..].iter().sum::<u64>() <= sizes[tier.clone()].iter().sum()
+        {
+            tier.end = runs.len();
+        }
         let mut claim = Claim::new(&runs[tier.clone()], None);
         claim.merge.seals = self.windows.is_some_and(|it| it.seals(sizes[tier].iter().sum()));
         Some(claim)
