@@ -141,6 +141,8 @@ impl Traffic for Queries {
     const LONGEST_HOLD: Duration = Duration::from_micros(1);
     // One slow read would hold up all that come after it.
     const DRAINS: bool = false;
+    // A late answer is of little use, and a refused read is safe to ask again.
+    const HASTE: u32 = 2;
 
     async fn open(
         node: &Node,

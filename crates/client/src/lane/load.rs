@@ -26,9 +26,9 @@ pub(super) struct Load {
 }
 
 impl Load {
-    pub fn new(route: Arc<Route>) -> Self {
+    pub fn new(route: Arc<Route>, haste: u32) -> Self {
         let (cost, fell, turned_away, promised) = Default::default();
-        let overload = Mutex::new(Overload::new(Instant::now()));
+        let overload = Mutex::new(Overload::new(haste, Instant::now()));
         Self {
             route,
             cost,

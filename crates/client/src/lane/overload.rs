@@ -37,6 +37,8 @@ pub(super) struct Answered {
 }
 
 pub(super) struct Overload {
+    /// Growth and waits count for this many times as much.
+    haste: u32,
     period: Period,
     /// The backlog that a period must pass to count as growth.
     highest: Backlog,
@@ -66,8 +68,9 @@ impl Period {
 }
 
 impl Overload {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(haste: u32, now: Instant) -> Self {
         Self {
+            haste,
             period: Period::new(now),
             highest: Backlog::default(),
             growth: 0,
@@ -91,7 +94,7 @@ impl Overload {
     pub fn note(&mut self, answered: &Answered, now: Instant) {
         if self.has_lapsed(now) {
             let gap = Some(now - self.period.began).filter(|_| answered.longest_wait >= LONG_WAIT);
-            *self = Self { gap, ..Self::new(now) };
+            *self = Self { gap, ..Self::new(self.haste, now) };
         }
         let period = &mut self.period;
         period.peak.count = period.peak.count.max(answered.backlog.count);
@@ -110,7 +113,7 @@ impl Overload {
         self.gap = Some(now - began).filter(|&gap| gap >= LONG_WAIT && longest_wait >= LONG_WAIT);
         let periods = if self.gap.is_some() { SUSTAINED / 2 } else { 1 };
         self.growth = match has_grown || turned_away {
-            true => SUSTAINED.min(self.growth + periods),
+            true => SUSTAINED.min(self.growth + self.haste * periods),
             false => self.growth.saturating_sub(periods),
         };
         if has_grown || self.growth == 0 {
@@ -122,7 +125,9 @@ impl Overload {
         self.capacity += (answered - self.capacity) / 3.0;
         if self.growth == 0 {
             self.least_limit = None;
-        } else if self.growth == SUSTAINED && (longest_wait >= LONG_WAIT || turned_away) {
+        } else if self.growth == SUSTAINED
+            && (self.haste * longest_wait >= LONG_WAIT || turned_away)
+        {
             self.least_limit.get_or_insert(1 + self.capacity as usize / 2);
         }
     }
@@ -147,13 +152,21 @@ mod tests {
         longest_wait: usize,
     }
 
-    /// Runs 30 s. `offered` gets the millisecond and the backlog, and `capacity` the millisecond.
     fn run(
         offered: impl Fn(usize, usize) -> usize,
         capacity: impl Fn(usize) -> usize,
     ) -> impl Fn(Range<usize>) -> Fate {
+        run_with(1, offered, capacity)
+    }
+
+    /// Runs 30 s. `offered` gets the millisecond and the backlog, and `capacity` the millisecond.
+    fn run_with(
+        haste: u32,
+        offered: impl Fn(usize, usize) -> usize,
+        capacity: impl Fn(usize) -> usize,
+    ) -> impl Fn(Range<usize>) -> Fate {
         let (start, ms) = (Instant::now(), |count: usize| Duration::from_millis(count as u64));
-        let (mut overload, mut turned_away) = (Overload::new(start), false);
+        let (mut overload, mut turned_away) = (Overload::new(haste, start), false);
         let (mut waiting, mut fates) = (VecDeque::new(), vec![Fate::default(); 30_000]);
         for now in 0..fates.len() {
             let limit = overload.limit(start + ms(now)).unwrap_or(QUEUE);
@@ -233,6 +246,16 @@ mod tests {
     fn a_node_that_keeps_up_in_bursts_is_not_shed() {
         let fate = run(|_, _| 1, |now| if now % 3_000 == 2_999 { 9_000 } else { 0 });
         assert_eq!(fate(0..30_000).refused, 0);
+    }
+
+    #[test]
+    fn with_haste_a_flood_is_shed_in_half_the_time_and_an_outage_is_still_waited_out() {
+        let early = |haste| run_with(haste, |_, _| 8, |_| 1)(0..1_600).refused;
+        assert!(early(1) == 0 && early(2) > 0);
+        for outage in [600, 1_500, 4_000] {
+            let capacity = |now| if (1_000..1_000 + outage).contains(&now) { 0 } else { CAPACITY };
+            assert_eq!(run_with(2, |_, _| CAPACITY * 3 / 4, capacity)(0..30_000).refused, 0);
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The terms of one connection.
 
+use std::hash::Hash;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -89,9 +90,13 @@ impl Caller {
         Ok(gate)
     }
 
-    /// Its share. The project's clients put their process's id in `user-agent`.
+    /// Names its process. The project's clients put that one's id in `user-agent`.
+    pub fn origin(&self, headers: &HeaderMap) -> impl Hash {
+        (self.who.origin(), headers.get(USER_AGENT))
+    }
+
     pub fn share(&self, shares: &Arc<Shares>, headers: &HeaderMap) -> Share {
-        self.share.get_or_init(|| shares.open((self.who.origin(), headers.get(USER_AGENT)))).clone()
+        self.share.get_or_init(|| shares.open(self.origin(headers))).clone()
     }
 
     /// Ends if the connection has to go, and otherwise never.

@@ -189,9 +189,11 @@ impl Front {
                 response.extensions_mut().insert(label);
                 response
             }
-            "/shardroot.v1.Store/ReadStream" => streams::respond(
-                self.service.read_stream(counted(request, |it| Asked::ReadBatch(it))),
-            ),
+            "/shardroot.v1.Store/ReadStream" => {
+                let origin = self.service.reader(caller.origin(request.headers()));
+                let batches = counted(request, |it| Asked::ReadBatch(it));
+                streams::respond(self.service.read_stream(batches, origin))
+            }
             "/shardroot.v1.Store/Watch" => {
                 let service = self.service.clone();
                 let open = |request| async move { service.watch(request).await }.boxed();

@@ -11,6 +11,7 @@ use shardroot_store::{Read, Store};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::queries::{Queries, Query};
+use super::read_line::Origin;
 use super::read_stream::Later;
 use super::read_threads::Inbox;
 use super::reads::{Found, PATIENCE, Reply, disk_is_behind, found};
@@ -20,6 +21,9 @@ use super::replies::Outgoing;
 const TURN: Duration = Duration::from_micros(300);
 /// While the disk gives nothing, a thread looks for new jobs this often.
 const SLOW_TURN: Duration = Duration::from_millis(1);
+
+/// Once in so many queries, a thread looks whether their caller's turn is over.
+const TIME_EVERY: usize = 8;
 
 /// A query that may ask for more entries than this is long.
 const LONG: usize = 256;
@@ -57,6 +61,8 @@ pub(super) struct Answerer {
     most_suspended: usize,
     /// It takes the first store's way to the disk, which serves any later store too.
     ring: Option<Ring<Done>>,
+    /// Whether the last wait for the disk gave anything.
+    is_disk_quick: bool,
     /// They wait for room on the ring.
     lone: VecDeque<Lone>,
     outgoing: Outgoing,
@@ -64,6 +70,11 @@ pub(super) struct Answerer {
 }
 
 impl Job {
+    /// Single requests together count as one caller.
+    pub fn origin(&self) -> Origin {
+        if let Job::Share(share) = self { share.queries.cleared.outlet.origin } else { 0 }
+    }
+
     pub fn quick_queries(&self) -> usize {
         match self {
             Job::Share(share) => share.queries.left(),
@@ -76,12 +87,12 @@ impl Job {
 impl Answerer {
     pub fn new(inbox: Arc<Inbox>, most_suspended: usize, cold_reads: Counter) -> Self {
         let (ring, lone, outgoing) = Default::default();
-        Self { inbox, most_suspended, ring, lone, outgoing, cold_reads }
+        Self { inbox, most_suspended, ring, is_disk_quick: true, lone, outgoing, cold_reads }
     }
 
     pub fn run(mut self) {
         let mut now = Instant::now();
-        let (mut turned, mut slow_from, mut is_disk_quick) = (now, now, true);
+        let (mut turned, mut slow_from) = (now, now);
         loop {
             if let Some(job) = self.inbox.take(now >= slow_from) {
                 let (is_slow, began) = (job.quick_queries() == 0, now);
@@ -98,7 +109,7 @@ impl Answerer {
                 }
                 self.turn(Duration::ZERO);
             } else if self.suspended() > 0 || !self.lone.is_empty() {
-                is_disk_quick = self.wait_for_disk(is_disk_quick);
+                self.wait_for_disk();
             } else {
                 self.outgoing.send_all();
                 if !self.inbox.sleep() {
@@ -115,12 +126,11 @@ impl Answerer {
         self.ring.as_ref().map_or(0, Ring::waiting)
     }
 
-    /// Says whether the disk gave anything.
-    fn wait_for_disk(&mut self, is_quick: bool) -> bool {
-        if !is_quick {
+    fn wait_for_disk(&mut self) {
+        if !self.is_disk_quick {
             self.outgoing.send_all();
         }
-        self.turn(if is_quick { TURN } else { SLOW_TURN })
+        self.is_disk_quick = self.turn(if self.is_disk_quick { TURN } else { SLOW_TURN });
     }
 
     /// As [`Ring::turn`].
@@ -183,13 +193,14 @@ impl Answerer {
         }
     }
 
-    /// Goes through its quick queries, or else answers one long one.
+    /// Goes through its quick queries until another caller's turn, or else answers one long one.
     fn answer_share(&mut self, mut share: Box<Share>) {
         let (cleared, is_slow) = (share.queries.cleared.clone(), share.queries.left() == 0);
         if cleared.outlet.sender.is_closed() {
             return;
         }
         self.outgoing.begin(&cleared, share.queries.left());
+        let mut turn_ends = Instant::now() + TURN;
         while !cleared.outlet.is_held_up() {
             if is_slow {
                 share.long.pop_front().into_iter().for_each(|it| self.answer_long(it));
@@ -203,6 +214,12 @@ impl Answerer {
                 Ok(Some(query)) => share.long.push_back((query.clone(), true)),
                 Ok(None) => break,
                 Err(malformed) => return cleared.outlet.fail(malformed),
+            }
+            if share.queries.left() % TIME_EVERY == TIME_EVERY - 1 && Instant::now() > turn_ends {
+                if self.inbox.has_others(cleared.outlet.origin) {
+                    break;
+                }
+                turn_ends += TURN;
             }
         }
         if share.queries.left() == 0 && share.long.is_empty() {
@@ -226,7 +243,8 @@ impl Answerer {
             return true;
         }
         if !self.ring(query.store()).has_room() {
-            self.turn(Duration::ZERO);
+            // The way round a full ring is a task, on the threads that commits need.
+            self.is_disk_quick = self.turn(if self.is_disk_quick { TURN } else { Duration::ZERO });
         }
         let (ring, own) = (self.ring(query.store()), query.clone());
         let has_room = ring.has_room();

@@ -12,6 +12,7 @@ mod parcel;
 mod queries;
 mod queue;
 mod read_batches;
+mod read_line;
 mod read_stream;
 mod read_threads;
 mod reads;

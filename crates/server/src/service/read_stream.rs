@@ -2,6 +2,7 @@
 //! they are a few gets that are at hand, the read threads then answer them. The rare one that those
 //! cannot answer gets a task of its own.
 
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use futures_util::future::join;
@@ -18,6 +19,7 @@ use super::Service;
 use super::answerer::{Job, Share};
 use super::queries::{Cleared, Queries, Query};
 use super::read_batches::{BARRIERS, Batch};
+use super::read_line::Origin;
 use super::read_threads::SHARE_QUERIES;
 use super::reads::found;
 use super::replies::{Outgoing, Outlet, lone_reply, size_of_reply};
@@ -45,12 +47,18 @@ pub(super) enum Later {
 }
 
 impl Service {
+    /// The streams of one `caller` together get as much of the read threads as any other's.
+    pub fn reader(&self, caller: impl Hash) -> Origin {
+        self.read_threads.origins.hash_one(caller)
+    }
+
     pub fn read_stream(
         self: &Arc<Self>,
         batches: Requests<Bytes>,
+        origin: Origin,
     ) -> ReceiverStream<Result<Bytes, Status>> {
-        self.spawn_stream_of(UNSENT_MESSAGES, async |service, sender| {
-            service.answer_all(batches, &Arc::new(Outlet::new(sender))).await
+        self.spawn_stream_of(UNSENT_MESSAGES, async move |service, sender| {
+            service.answer_all(batches, &Arc::new(Outlet::new(sender, origin))).await
         })
     }
 

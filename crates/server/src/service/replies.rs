@@ -14,6 +14,7 @@ use tonic::Status;
 
 use super::Sender;
 use super::queries::{Cleared, Query};
+use super::read_line::Origin;
 use super::read_stream::Later;
 use crate::net::Framed;
 use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, holding};
@@ -27,14 +28,15 @@ const UNREAD_PER_STREAM: usize = 8 << 20;
 
 /// How far back in its message a scan looks for one that asked the same.
 const RECENT_SCANS: usize = 32;
-/// About what a reply to a get takes.
-const USUAL_REPLY: usize = 512;
+/// About what a reply takes, among gets and a few pages.
+const USUAL_REPLY: usize = 1000;
 /// The most that a reply adds to its response: a tag and two lengths, each with its key.
 const REPLY_OVERHEAD: usize = 33;
 
 /// Where a stream's replies go, and what those on their way may hold.
 pub(super) struct Outlet {
     pub sender: Sender<Bytes>,
+    pub origin: Origin,
     pub unread: Allowance,
     pub backlog: Allowance,
     pub cold_turns: Semaphore,
@@ -162,11 +164,11 @@ impl Message {
 }
 
 impl Outlet {
-    pub fn new(sender: Sender<Bytes>) -> Self {
+    pub fn new(sender: Sender<Bytes>, origin: Origin) -> Self {
         let (unread, backlog) = (Allowance::new(UNREAD_PER_STREAM), Allowance::new(COLD_BACKLOG));
         let (cold_turns, holdups, eased) =
             (Semaphore::new(COLD_PER_STREAM), 0.into(), Notify::new());
-        Self { sender, unread, backlog, cold_turns, holdups, eased }
+        Self { sender, origin, unread, backlog, cold_turns, holdups, eased }
     }
 
     /// Does `work` here, unless it must wait. Then it [holds the stream up](Self::hold_up).
