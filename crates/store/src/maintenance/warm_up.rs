@@ -45,7 +45,7 @@ impl Maintenance {
         let (forest, pacer) = (&self.shared.forest, self.shared.pacer(Backlog::Logs));
         pacer.lag.set(LAG);
         // Appends then keep each index up.
-        forest.note_read();
+        forest.expect_reads();
         for shard in shards.drain(shards.len().saturating_sub(TOGETHER)..) {
             let tree = self.shared.tree(shard);
             let room = self.spendable().cold_logs().saturating_sub(forest.log_memory());

@@ -12,6 +12,10 @@ use crate::disk::Files;
 use crate::format::Name;
 use crate::table::{Access, Cache, Reader};
 
+/// Each read has the logs kept indexed while they grow by this much more. So a few stray reads, as a
+/// leader gets when its followers stall for a moment, do not make it index them all.
+const GROWTH_PER_READ: u64 = 1 << 20;
+
 /// Rings read past the kernel's cache once the tables are this many times the memory that is left
 /// for it. Filling it then costs more than its hits save.
 const BUFFERED_MULTIPLE: u64 = 8;
@@ -122,16 +126,28 @@ impl Forest {
         self.growth.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    /// Notes a read that a caller waits for, or soon will.
-    pub fn note_read(&self) {
-        // It changes seldom, since every core reads it.
-        let until = self.log_growth().next_multiple_of(1 << 20).saturating_add(self.memory);
-        if until > self.read_until.load(Ordering::Relaxed) {
+    /// Notes a read that a caller waits for.
+    pub(super) fn note_read(&self) {
+        self.stay_ready(GROWTH_PER_READ);
+    }
+
+    /// Notes that many reads are to come.
+    pub fn expect_reads(&self) {
+        self.stay_ready(self.memory);
+    }
+
+    fn stay_ready(&self, more_growth: u64) {
+        // Under many reads it changes seldom, since every core reads it.
+        let now = self.log_growth().next_multiple_of(1 << 20);
+        let known = self.read_until.load(Ordering::Relaxed);
+        let until = known.max(now).saturating_add(more_growth).min(now.saturating_add(self.memory));
+        if until > known {
             self.read_until.store(until, Ordering::Relaxed);
         }
     }
 
-    /// Whether there was such a read in the time that the logs took to grow by the whole budget.
+    /// Whether reads come often enough for appends to keep every log indexed. After the last, that
+    /// lasts at most while the logs grow by the whole budget.
     pub(super) fn is_being_read(&self) -> bool {
         self.log_growth() < self.read_until.load(Ordering::Relaxed)
     }

@@ -36,6 +36,8 @@ pub(super) struct Memtable {
     index: Option<Box<Index>>,
     /// Operations appended since an append last had its turn to index.
     lag: usize,
+    /// That turn did not reach the log's end, so the next will take a whole slice too.
+    is_far_behind: bool,
     /// What will take its place once it is flushed up to that `seq`. It may lack the last entries.
     successor: Option<(Seq, Box<Memtable>)>,
     charge: Charge,
@@ -55,12 +57,14 @@ impl Memtable {
             forest.add_growth((self.log.memory().saturating_sub(before) + reserved) as u64);
             self.recharge(forest, shard);
         }
-        if self.lag >= LAG && forest.is_being_read() {
+        let turn = if self.is_far_behind { SLICE / 2 } else { LAG };
+        if self.lag >= turn && forest.is_being_read() {
             // Twice as many as came, so that an index which is far behind gains on its log.
-            let slices = (2 * self.lag).div_ceil(SLICE);
-            self.catch_up(forest, shard, (self.log.last_seq(), Need::Upkeep), slices);
+            let slices = (2 * self.lag / SLICE).max(1);
+            self.is_far_behind =
+                !self.catch_up(forest, shard, (self.log.last_seq(), Need::Upkeep), slices);
         }
-        self.lag %= LAG;
+        self.lag %= turn;
         if !std::mem::replace(&mut self.is_changed, true) {
             forest.notice(shard);
         }

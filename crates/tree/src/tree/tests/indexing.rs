@@ -39,6 +39,28 @@ fn a_read_of_one_shard_has_appends_index_the_others_for_a_while() {
 }
 
 #[test]
+fn one_read_does_not_have_a_large_budget_of_logs_indexed() {
+    let rig = Rig::new(1 << 30, 1 << 20);
+    let mebibytes_after = |reads| {
+        (0..reads).for_each(|_| rig.forest.note_read());
+        let grow = |_| rig.forest.is_being_read().then(|| rig.forest.add_growth(1 << 20));
+        (0..).map_while(grow).count()
+    };
+    assert_eq!([1, 10, 5000].map(mebibytes_after), [1, 10, 1024]);
+}
+
+#[test]
+fn small_appends_index_an_old_log_only_twice_as_fast_as_they_come() {
+    for (commits, has_caught_up) in [(100, false), (1000, true)] {
+        let mut rig = Rig::new(1 << 24, 1 << 20);
+        (0..3).for_each(|_| commit_many(&mut rig));
+        rig.forest.expect_reads();
+        (0..commits).for_each(|_| rig.commit(&put(0..20)));
+        assert_eq!(is_quick(&rig), has_caught_up);
+    }
+}
+
+#[test]
 fn a_flush_leaves_the_rest_of_the_log_indexed() {
     let mut rig = Rig::new(1 << 24, 1 << 20);
     commit_many(&mut rig);
