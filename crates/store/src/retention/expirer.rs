@@ -115,7 +115,7 @@ impl Expirer {
         if !work.rules.is_empty() {
             let ages = self.shared.ages();
             for rule in &mut work.rules {
-                rule.by_floor.start_if_due(&ages, now);
+                rule.by_floor.start_if_due(|age| ages.seq_older_than(age), now);
                 rule.loaded.start_if_due(&ages, now);
             }
         }
@@ -232,7 +232,7 @@ impl Work {
             let kept = old.remove(&rule.pattern).filter(|old| old.by_floor.serves(&rule, slots));
             let mut rule = kept.unwrap_or_else(|| Rule {
                 loaded: LoadPasses::new(rule.clone(), loads.clone()),
-                by_floor: Passes::new(rule, shards, slots),
+                by_floor: Passes::new(rule, 0..shards, slots),
             });
             if has_new_loads {
                 rule.loaded.set_loads(loads.clone());

@@ -9,10 +9,12 @@ mod load_passes;
 mod notices;
 mod pass;
 mod search;
+mod sweep;
 
 pub(crate) use expirer::Expirer;
 pub(crate) use notices::{Basis, LoadNotice, Notices};
 pub use shardroot_tree::retention::*;
+pub use sweep::Sweep;
 
 use crate::shared::{Part, Shared};
 use crate::tree::Expiry;

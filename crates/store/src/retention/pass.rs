@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use super::search::{Found, Search};
 use super::{Retention, pattern};
-use crate::catalog::{Ages, Catalog};
+use crate::catalog::Catalog;
 use crate::ledger::Ledger;
 use crate::shared::Shared;
 use crate::{Error, Op, Scan, Seq, ShardId};
@@ -58,7 +58,7 @@ impl Saved {
 /// One rule, and how far it has been carried out.
 pub(super) struct Passes {
     rule: Retention,
-    shards: u32,
+    shards: Range<ShardId>,
     /// For each group of neighbouring shards: no key of the kind has a version below this, unless
     /// a long search is still looking for it. A group is one shard, unless the rules are too many for that.
     oldest: Vec<Seq>,
@@ -66,7 +66,7 @@ pub(super) struct Passes {
     oldest_so_far: Seq,
     /// The latest pass deletes versions below this.
     before_seq: Seq,
-    /// The shard that it has come to, or the shard count once it has ended.
+    /// The shard that it has come to, or the one past its last once it has ended.
     shard: ShardId,
     search: Option<Search>,
     /// The searches that were set aside, by their shard and the `before_seq` that they answer for.
@@ -83,14 +83,14 @@ pub(super) struct Passes {
 
 impl Passes {
     /// It remembers at most about so many `slots` of versions, and as much again of searches.
-    pub fn new(rule: Retention, shards: u32, slots: usize) -> Self {
+    pub fn new(rule: Retention, shards: Range<ShardId>, slots: usize) -> Self {
         Self {
             rule,
-            shards,
-            oldest: vec![1; slots.clamp(1, shards as usize)],
+            oldest: vec![1; slots.clamp(1, shards.len())],
             oldest_so_far: Seq::MAX,
             before_seq: 1,
-            shard: shards,
+            shard: shards.end,
+            shards,
             search: None,
             long: BTreeMap::new(),
             turn: (0, 0),
@@ -117,27 +117,37 @@ impl Passes {
     /// Whether the pass, at its pace so far, will not have ended when the next is due.
     pub fn is_late(&self, now: Duration) -> bool {
         let left =
-            gap(&self.rule).mul_f64(f64::from(self.shards - self.shard) / f64::from(self.shards));
+            gap(&self.rule).mul_f64(f64::from(self.shards.end - self.shard) / self.shards.len() as f64);
         self.is_in_pass() && now + left > self.next_pass + SHORTEST_GAP
     }
 
     fn is_in_pass(&self) -> bool {
-        self.shard < self.shards
+        self.shard < self.shards.end
+    }
+
+    /// Whether the latest pass could not read some shard.
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+
+    /// The latest pass's operation, for every shard.
+    pub fn operations(&self) -> Vec<Op> {
+        self.shards.clone().map(|shard| self.operation(shard)).collect()
     }
 
     /// Forgets what it has found, since some operations were not saved.
     pub fn start_over(&mut self) {
-        *self = Self::new(self.rule.clone(), self.shards, self.slots);
+        *self = Self::new(self.rule.clone(), self.shards.clone(), self.slots);
     }
 
     /// Starts a pass if it is time for one, and more commits have come of age since the last.
-    pub fn start_if_due(&mut self, ages: &Ages, now: Duration) {
+    pub fn start_if_due(&mut self, seq_older_than: impl FnOnce(Duration) -> Seq, now: Duration) {
         if self.is_in_pass() || now < self.next_pass {
             return;
         }
-        let before_seq = ages.seq_older_than(self.rule.after) + 1;
+        let before_seq = seq_older_than(self.rule.after) + 1;
         if std::mem::take(&mut self.is_incomplete) || before_seq > self.before_seq {
-            (self.before_seq, self.shard) = (before_seq, 0);
+            (self.before_seq, self.shard) = (before_seq, self.shards.start);
             self.next_pass = now + gap(&self.rule);
         }
     }
@@ -220,10 +230,9 @@ impl Passes {
 
     /// Notes that no key of the kind in `shard` has any of these `versions`.
     fn learn(&mut self, shard: ShardId, versions: Range<Seq>) {
-        if self.oldest.len() == self.shards as usize
-            && versions.contains(&self.oldest[shard as usize])
-        {
-            self.oldest[shard as usize] = versions.end;
+        let group = self.group(shard);
+        if self.oldest.len() == self.shards.len() && versions.contains(&self.oldest[group]) {
+            self.oldest[group] = versions.end;
         }
     }
 
@@ -239,9 +248,9 @@ impl Passes {
         }
     }
 
-    /// The shard count itself is past the last group.
+    /// The shard past the last is past the last group too.
     fn group(&self, shard: ShardId) -> usize {
-        shard as usize * self.oldest.len() / self.shards as usize
+        (shard - self.shards.start) as usize * self.oldest.len() / self.shards.len()
     }
 
     /// Moves on from a shard that will have no key of the kind below `oldest`.

@@ -1,0 +1,66 @@
+//! Finds what is due under a rule that the store does not keep, such as a group's.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Retention;
+use super::pass::{Passes, Saved, gap};
+use crate::shared::Part;
+use crate::{Error, Op, Result, Seq, ShardId, Store};
+
+/// Enough for a version of each of 512 shards, and so for 32 long searches.
+const SLOTS: usize = 512;
+
+/// Searches some shards for one rule's keys. It commits nothing.
+///
+/// Once it is made, no key of the kind may be put there with an earlier version.
+pub struct Sweep {
+    passes: Passes,
+    found: Vec<Op>,
+    /// Ages are not asked for before this.
+    next_look: Duration,
+}
+
+impl Sweep {
+    /// One that has seen nothing yet.
+    pub fn new(rule: Retention, shards: Range<ShardId>) -> Self {
+        Self { passes: Passes::new(rule, shards, SLOTS), found: Vec::new(), next_look: Duration::ZERO }
+    }
+
+    /// Its rule.
+    pub fn rule(&self) -> &Retention {
+        self.passes.rule()
+    }
+
+    /// Goes on for as many as `pages`, which it counts down. `seq_older_than` is asked when a pass starts.
+    ///
+    /// At the end of a pass it gives one operation for each shard that has a key due, and these delete
+    /// just what they would in all of its shards. The caller must save them, or else make a new sweep.
+    pub fn advance(
+        &mut self,
+        store: &Store,
+        seq_older_than: impl FnOnce(Duration) -> Seq,
+        pages: &mut usize,
+    ) -> Result<Vec<Op>> {
+        let shared = store.core.enter().ok_or_else(Error::closed)?;
+        if !self.passes.is_running() && shared.now() >= self.next_look {
+            self.passes.start_if_due(seq_older_than, shared.now());
+            self.next_look = shared.now() + gap(self.rule());
+        }
+        if self.passes.is_running() {
+            let saved = Saved::of(&shared.ledger.lock());
+            while self.passes.is_running() && *pages > 0 {
+                *pages -= 1;
+                self.found.extend(self.passes.step(&shared, &saved));
+            }
+        }
+        if self.passes.is_running() {
+            return Ok(Vec::new());
+        }
+        let mut found = std::mem::take(&mut self.found);
+        if self.passes.is_incomplete() && !found.is_empty() {
+            found = self.passes.operations();
+        }
+        Ok(found)
+    }
+}
