@@ -403,7 +403,7 @@ impl Attempt<'_> {
 fn publish(place: &Place, record: &Record) -> Result<Option<u64>> {
     let of_history: Needs = record.history.iter().flat_map(History::chunks).collect();
     let is_needed = |pack| [&record.needs, &of_history].iter().any(|it| it.0.contains_key(&pack));
-    let (bytes, stock) = (record.encode(), Stock::list_some(place, is_needed)?);
+    let (bytes, stock) = (record.encode(place)?, Stock::list_some(place, is_needed)?);
     // Asking first covers a number that was taken so long ago that a prune has freed it again.
     if Numbers::list(place)?.newest() >= record.number {
         return Ok(None);

@@ -94,6 +94,7 @@ pub fn backup_latest(
     scope: Scope,
     work: &Work,
 ) -> Result<Made> {
+    place.prepare_key()?;
     let mut progress = Progress::avoiding(damaged);
     // A fork that is found after this was not the operator's to settle.
     let disputed = if scope.take_over { Forks::list(place)?.open() } else { None };
@@ -267,7 +268,7 @@ mod tests {
         let first = Record::read(&place, 1).unwrap();
         // As release 0.2.0 writes one that shares nothing with it.
         let later = Record { number: 2, needs: Default::default(), trailer: None, ..first.clone() };
-        assert!(place.put_new(&record::name(2), later.encode()).unwrap());
+        assert!(place.put_new(&record::name(2), later.encode(&place).unwrap()).unwrap());
 
         give_room_back(&place).unwrap();
         Stock::list(&place).unwrap().meets(&first.needs).unwrap();
@@ -290,7 +291,7 @@ mod tests {
             let first = in_full();
             let later =
                 Record { number: 2, needs: Default::default(), trailer: None, ..first.clone() };
-            assert!(place.put_new(&record::name(2), later.encode()).unwrap());
+            assert!(place.put_new(&record::name(2), later.encode(&place).unwrap()).unwrap());
             if is_pruned {
                 place.shrink(&record::name(1), record::PRUNED).unwrap();
             }

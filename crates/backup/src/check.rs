@@ -270,13 +270,13 @@ fn check_pack(
         false => Err(Error::damaged(pack, format!("it ends at byte {len}"))),
     };
     // Damage that no backup needs is still a sign of a failing medium.
-    let (listed, bad_list) = match pack.list_in(len, slice) {
+    let (listed, bad_list) = match pack.list_in(place, len, slice) {
         Ok(list) => (list.chunks, None),
         Err(error) => (Vec::new(), Some(Damage::of(error, []))),
     };
     let chunks = uses.keys().chain(listed.iter().filter(|chunk| !uses.contains_key(chunk)));
     let bad_chunks = chunks.filter_map(|chunk| {
-        let error = slice(chunk.range()).and_then(|stored| chunk.unpack(stored)).err()?;
+        let error = slice(chunk.range()).and_then(|stored| chunk.unpack(place, stored)).err()?;
         Some(Damage::of(error, uses.get(chunk).into_iter().flatten().cloned().flatten()))
     });
     bad_chunks.chain(bad_list).collect()

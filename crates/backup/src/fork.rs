@@ -83,6 +83,11 @@ pub fn branch(fork: u64) -> String {
     format!("fork-{fork}")
 }
 
+/// The names of the branches that `place` may have.
+pub fn branches(place: &Place) -> Result<Vec<String>> {
+    Ok(Forks::list(place)?.0.into_keys().map(branch).collect())
+}
+
 /// Removes the branches of forks that were settled before backup `oldest`.
 pub fn prune(place: &Place, oldest: u64) -> Result<()> {
     let mut forks = Forks::list(place)?.0;
@@ -95,7 +100,7 @@ fn remove(place: &Place, prefix: &str) -> Result<()> {
     for inner in Forks::list_under(place, prefix)?.0.into_keys() {
         remove(place, &format!("{prefix}{}/", branch(inner)))?;
     }
-    [record::DIR, pack::DIR].into_iter().try_for_each(|dir| {
+    [record::DIR, pack::DIR, crate::key::DIR].into_iter().try_for_each(|dir| {
         let objects = place.list(&format!("{prefix}{dir}"))?;
         place.remove(objects.into_iter().map(|(name, _)| name).collect())
     })

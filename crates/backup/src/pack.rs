@@ -5,7 +5,8 @@
 //! ```
 //!
 //! A large chunk has a pack to itself, so its space comes back as soon as no backup needs it. Small
-//! ones share, so that thousands of changed shards cost a few requests.
+//! ones share, so that thousands of changed shards cost a few requests. In an [encrypted](crate::key)
+//! place, each chunk and the list are encrypted by themselves.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -46,7 +47,7 @@ pub struct Chunk {
     pub len: u64,
     pub pack: PackId,
     offset: u64,
-    /// Less than `len` if they are compressed.
+    /// Their length once they are compressed, if that makes them shorter, and encrypted.
     stored: u64,
 }
 
@@ -111,18 +112,23 @@ impl PackId {
         self.backup > if self.backup > FULL { last_full } else { newest }
     }
 
+    fn site(self, offset: u64) -> String {
+        format!("{self}@{offset}")
+    }
+
     /// Reads the pack's own list of its chunks, given its length.
     pub fn read_list(self, place: &Place, len: u64) -> Result<List> {
-        self.list_in(len, |range| Ok(place.get_ranges(&self.to_string(), &[range])?.remove(0)))
+        self.list_in(place, len, |range| Ok(place.get_ranges(&self.to_string(), &[range])?.remove(0)))
     }
 
     /// The list at the end of a pack of `len` bytes, whose ranges `read` gives.
-    pub fn list_in(self, len: u64, read: impl Fn(Range<u64>) -> Result<Bytes>) -> Result<List> {
+    pub fn list_in(self, place: &Place, len: u64, read: impl Fn(Range<u64>) -> Result<Bytes>) -> Result<List> {
         let damaged = || Error::damaged(self, "its list of chunks is not whole");
         let end = len.checked_sub(4).ok_or_else(damaged)?;
         let list_len = u32::from_le_bytes(*read(end..len)?.first_chunk().ok_or_else(damaged)?);
         let start = end.checked_sub(list_len.into()).filter(|&start| start < end);
-        let sealed = read(start.ok_or_else(damaged)?..end)?;
+        let start = start.ok_or_else(damaged)?;
+        let sealed = place.decrypt(&self.site(start), read(start..end)?)?.ok_or_else(damaged)?;
         let list =
             unseal(&sealed).or_else(|| Some(List { chunks: unseal(&sealed)?, tables: vec![] }));
         list.filter(|list| list.chunks.iter().all(|chunk| chunk.pack == self)).ok_or_else(damaged)
@@ -147,11 +153,12 @@ impl Chunk {
     }
 
     /// Turns what is stored in [`range`](Self::range) back into the bytes, and checks them.
-    pub fn unpack(&self, stored: Bytes) -> Result<Bytes> {
-        let bytes = match self.stored < self.len {
+    pub fn unpack(&self, place: &Place, stored: Bytes) -> Result<Bytes> {
+        let stored = place.decrypt(&self.pack.site(self.offset), stored)?;
+        let bytes = stored.and_then(|stored| match (stored.len() as u64) < self.len {
             true => zstd::bulk::decompress(&stored, self.len as usize).ok().map(Bytes::from),
             false => Some(stored),
-        };
+        });
         bytes.filter(|bytes| hash(bytes) == self.hash).ok_or_else(|| {
             Error::damaged(
                 self.pack,
@@ -171,7 +178,7 @@ pub fn read(place: &Place, chunks: &[Chunk]) -> Result<Vec<Bytes>> {
     for (pack, members) in by_pack {
         let ranges: Vec<_> = members.iter().map(|&at| chunks[at].range()).collect();
         for (at, stored) in members.into_iter().zip(place.get_ranges(&pack.to_string(), &ranges)?) {
-            found[at] = chunks[at].unpack(stored)?;
+            found[at] = chunks[at].unpack(place, stored)?;
         }
     }
     Ok(found)
@@ -274,15 +281,15 @@ impl<'a> Packer<'a> {
         let stored = squeezed.as_deref().filter(|less| less.len() < bytes.len()).unwrap_or(bytes);
         let add_to = |draft: &mut Draft| {
             draft.list.tables.extend(ends);
-            draft.add(hash, bytes.len(), stored)
+            draft.add(self.place, hash, bytes.len(), stored)
         };
         if stored.len() >= ALONE_BYTES {
             let mut draft = Draft::new(self.backup);
-            let chunk = add_to(&mut draft);
+            let chunk = add_to(&mut draft)?;
             return self.write(draft).map(|()| chunk);
         }
         let mut shared = self.shared[class as usize].lock();
-        let chunk = add_to(shared.get_or_insert_with(|| Draft::new(self.backup)));
+        let chunk = add_to(shared.get_or_insert_with(|| Draft::new(self.backup)))?;
         let full = shared.take_if(|draft| draft.bytes.len() >= SHARED_BYTES);
         drop(shared);
         full.map_or(Ok(()), |draft| self.write(draft)).map(|()| chunk)
@@ -297,9 +304,9 @@ impl<'a> Packer<'a> {
     }
 
     fn write(&self, Draft { id, mut bytes, list }: Draft) -> Result<()> {
-        let list = seal(&list);
-        bytes.extend_from_slice(&list);
-        bytes.extend_from_slice(&(list.len() as u32).to_le_bytes());
+        let start = bytes.len();
+        self.place.encrypt(&id.site(start as u64), &seal(&list), &mut bytes)?;
+        bytes.extend_from_slice(&((bytes.len() - start) as u32).to_le_bytes());
         self.written.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         self.place.put_pack(&id.to_string(), bytes.into(), self.snapshot)
     }
@@ -311,13 +318,14 @@ impl Draft {
         Self { id: PackId { backup, random }, bytes: Vec::new(), list: List::default() }
     }
 
-    fn add(&mut self, hash: Root, len: usize, stored: &[u8]) -> Chunk {
+    fn add(&mut self, place: &Place, hash: Root, len: usize, stored: &[u8]) -> Result<Chunk> {
         let (len, offset) = (len as u64, self.bytes.len() as u64);
-        let chunk = Chunk { hash, len, pack: self.id, offset, stored: stored.len() as u64 };
         // Room for the list too, so that a large pack is not copied again.
         self.bytes.reserve(stored.len() + 256);
-        self.bytes.extend_from_slice(stored);
+        place.encrypt(&self.id.site(offset), stored, &mut self.bytes)?;
+        let stored = self.bytes.len() as u64 - offset;
+        let chunk = Chunk { hash, len, pack: self.id, offset, stored };
         self.list.chunks.push(chunk);
-        chunk
+        Ok(chunk)
     }
 }

@@ -21,6 +21,7 @@ use tokio::runtime::Runtime;
 use crate::bucket::Bucket;
 use crate::fault::{self, Fault};
 use crate::folder::{Folder, is_full};
+use crate::key::Ring;
 use crate::{Error, Result, lease, mounts, pack, record};
 
 /// What the name of a partition's place begins with.
@@ -46,6 +47,7 @@ pub struct Place {
     halted: Arc<AtomicBool>,
     /// A pack could not be written for lack of room.
     ran_out: AtomicBool,
+    pub(crate) ring: Ring,
 }
 
 impl Place {
@@ -109,7 +111,7 @@ impl Place {
             }
             _ => Self::create(&name),
         };
-        Ok(Self { halted: self.halted.clone(), ..place? })
+        Ok(Self { halted: self.halted.clone(), ring: self.ring.another(), ..place? })
     }
 
     pub(crate) fn name_of(&self, inner: &str) -> String {
@@ -141,6 +143,7 @@ impl Place {
             runtime,
             halted: Arc::default(),
             ran_out: AtomicBool::new(false),
+            ring: Ring::usual(),
         })
     }
 

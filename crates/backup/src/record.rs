@@ -3,6 +3,8 @@
 //! ```text
 //! record = seal("shardroot backup", version, postcard(Record))  |  "pruned\n"
 //! ```
+//!
+//! In an [encrypted](crate::key) place, the last field is a zero byte and then the same, encrypted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -19,6 +21,8 @@ use crate::{Error, Place, Result};
 
 pub const DIR: &str = "backups";
 const MAGIC: &str = "shardroot backup";
+/// No plain record begins with this, since none has the number 0.
+const ENCRYPTED: &[u8] = &[0];
 /// What is left of a pruned record. It keeps the number taken, and unlike a removal it is durable.
 pub const PRUNED: &[u8] = b"pruned\n";
 /// Shards in a page of the index.
@@ -116,6 +120,10 @@ pub fn name(number: u64) -> String {
     format!("{DIR}/{number:010}.backup")
 }
 
+fn site(number: u64, version: u32) -> String {
+    format!("{}@{version}", name(number))
+}
+
 pub fn micros(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
@@ -199,13 +207,20 @@ impl Record {
             let file = name(number).into();
             return Err(shardroot_store::Error::Version { file, found: version }.into());
         }
-        let record = Self::decode_as(version, body).map(|record| Self { version, ..record });
+        let body = match (body.strip_prefix(ENCRYPTED), place.is_encrypted()) {
+            (Some(_), false) => return Err(place.mismatch()),
+            (encrypted, _) => bytes.slice_ref(encrypted.unwrap_or(body)),
+        };
+        let body = place.decrypt(&site(number, version), body)?.ok_or_else(damaged)?;
+        let record = Self::decode_as(version, &body).map(|record| Self { version, ..record });
         record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
     }
 
-    pub fn encode(&self) -> Bytes {
+    pub fn encode(&self, place: &Place) -> Result<Bytes> {
         assert_eq!(self.version, VERSION, "only the current format is written");
-        seal(&(MAGIC, VERSION, serialized(self))).into()
+        let mut body = if place.is_encrypted() { ENCRYPTED.to_vec() } else { Vec::new() };
+        place.encrypt(&site(self.number, VERSION), &serialized(self), &mut body)?;
+        Ok(seal(&(MAGIC, VERSION, body)).into())
     }
 
     /// How its line began. Without a trailer, one that `follows_another` may have begun just then.

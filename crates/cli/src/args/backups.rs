@@ -1,11 +1,12 @@
 //! Where and when a node backs up its partition.
 
 use std::num::NonZeroU64;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ValueHint;
-use shardroot_backup::Place;
+use shardroot_backup::{Keys, Place};
 use shardroot_server::Backups;
 
 use super::{Size, Span};
@@ -26,11 +27,30 @@ pub struct BackupArgs {
     /// The most that a backup reads each second [default: no limit]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     backup_rate: Option<Size>,
+    #[command(flatten)]
+    key: BackupKey,
+}
+
+/// `--backup-key FILE`
+#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
+pub struct BackupKey {
+    /// Encrypt backups, and read only encrypted ones. Each line is a key of 64 hex digits
+    #[arg(long, value_name = "FILE")]
+    backup_key: Option<PathBuf>,
+}
+
+impl BackupKey {
+    /// Checks the file, and has every place use it.
+    pub fn apply(&self) -> Result<()> {
+        Ok(self.backup_key.clone().map_or(Ok(()), Keys::use_file)?)
+    }
 }
 
 impl BackupArgs {
     /// The schedule that they make, if any.
-    pub fn settings(self) -> Result<Option<Backups>> {
+    pub fn settings(mut self) -> Result<Option<Backups>> {
+        // A node that makes no backups may still restore one.
+        std::mem::take(&mut self.key).apply()?;
         let Some(to) = self.backup_to.clone() else {
             ensure!(self == Self::default(), "say where backups go, with --backup-to");
             return Ok(None);

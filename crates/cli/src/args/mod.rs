@@ -7,7 +7,7 @@ mod store;
 mod target;
 mod units;
 
-pub use backups::BackupArgs;
+pub use backups::{BackupArgs, BackupKey};
 pub use member::MemberArgs;
 pub use scrub::ScrubArgs;
 pub use store::{Create, StoreArgs, default_memory};

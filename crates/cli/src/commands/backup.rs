@@ -12,7 +12,7 @@ use shardroot_store::Error;
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, Status};
 
-use crate::args::{Size, Span, default_memory};
+use crate::args::{BackupKey, Size, Span, default_memory};
 use crate::json::HeadLine;
 use crate::output::Output;
 use crate::progress;
@@ -48,6 +48,8 @@ pub struct Args {
     #[arg(long)]
     take_over: bool,
     #[command(flatten)]
+    key: BackupKey,
+    #[command(flatten)]
     pace: Pace,
 }
 
@@ -77,6 +79,8 @@ enum Action {
         #[arg(long)]
         dry_run: bool,
     },
+    /// Put a place, or all of a cluster's, under the first key of --backup-key. No data is copied
+    Rekey(Where),
 }
 
 #[derive(clap::Args)]
@@ -84,6 +88,15 @@ struct Where {
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(long, visible_alias = "to", value_name = "PLACE")]
     from: String,
+    #[command(flatten)]
+    key: BackupKey,
+}
+
+impl Where {
+    fn open(&self) -> Result<Place> {
+        self.key.apply()?;
+        Ok(Place::open(&self.from)?)
+    }
 }
 
 /// How hard a backup, check or restore works.
@@ -113,11 +126,12 @@ impl Pace {
 pub fn run(args: Args, out: Output) -> Result<()> {
     match &args.action {
         None => make(&args, out),
-        Some(Action::List(place)) => list(&Place::open(&place.from)?, out),
-        Some(Action::Check { place, pace }) => check(&Place::open(&place.from)?, pace, out),
+        Some(Action::List(place)) => list(&place.open()?, out),
+        Some(Action::Rekey(place)) => rekey(place, out),
+        Some(Action::Check { place, pace }) => check(&place.open()?, pace, out),
         Some(Action::Prune { place, keep, keep_within, dry_run }) => {
             let (last, within) = (keep.unwrap_or(NonZeroU64::MIN), keep_within.map(|span| span.0));
-            let place = Place::open(&place.from)?;
+            let place = place.open()?;
             let pruned = shardroot_backup::prune(&place, Keep { last, within }, *dry_run)?;
             out.line(&json!({
                 "removed": pruned.removed,
@@ -129,7 +143,24 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
 }
 
+fn rekey(all: &Where, out: Output) -> Result<()> {
+    let own = Ok(Some(all.open()?));
+    let numbers = Place::partitions_under(&all.from)?.into_iter();
+    let mut has_changed = false;
+    for place in [own].into_iter().chain(numbers.map(|it| Place::of_partition(&all.from, it))) {
+        if let Some(place) = place?
+            && shardroot_backup::rekey(&place)?
+        {
+            has_changed = true;
+            out.line(&json!({"rekeyed": place.to_string()}))?;
+        }
+    }
+    ensure!(has_changed, "{} has no encrypted backups", all.from);
+    Ok(())
+}
+
 fn make(args: &Args, out: Output) -> Result<()> {
+    args.key.apply()?;
     let (dir, to) = args.dir.as_ref().zip(args.to.as_ref()).expect("both are required");
     let snapshot = match args.durable {
         true => match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {

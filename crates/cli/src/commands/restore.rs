@@ -10,6 +10,7 @@ use serde_json::json;
 use shardroot_backup::{InFlight, Moment, Place, Target};
 
 use super::backup::Pace;
+use crate::args::BackupKey;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -32,6 +33,8 @@ pub struct Args {
     /// Use only this backup, by its number in `backup list`
     #[arg(long, value_name = "NUMBER")]
     backup: Option<u64>,
+    #[command(flatten)]
+    key: BackupKey,
     #[command(flatten)]
     pace: Pace,
 }
@@ -75,6 +78,7 @@ pub(super) fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    args.key.apply()?;
     let place = Place::open(&args.from)?;
     let target = match args.at {
         Some(time) => Target::at(&place, args.in_flight.at(time))?,

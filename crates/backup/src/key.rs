@@ -1,0 +1,237 @@
+//! Encryption. Each place has a random key of its own, which it keeps under the operator's.
+//!
+//! ```text
+//! encrypted = nonce:24  XChaCha20-Poly1305(bytes, with where they lie as associated data)
+//! keys/a, keys/b = seal(the place's key, encrypted)
+//! ```
+//!
+//! So a change of the operator's key rewrites only those two, and no piece passes for another.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use chacha20poly1305::aead::{Aead, AeadInOut, Payload};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use hex::FromHex;
+use parking_lot::Mutex;
+use shardroot_store::format::{seal, unseal};
+
+use crate::lease::if_whole;
+use crate::{Error, Place, Result, fork, pack, record};
+
+pub(crate) const DIR: &str = "keys";
+/// Every backup is lost with the place's key, so it is kept twice.
+const COPIES: [&str; 2] = ["keys/a", "keys/b"];
+const NONCE_BYTES: usize = 24;
+
+type Source = dyn Fn() -> Result<Keys> + Send + Sync;
+static USUAL: OnceLock<Arc<Source>> = OnceLock::new();
+
+/// An operator's keys. Any of them opens a place, and a new or rekeyed place gets the first.
+#[derive(Clone)]
+pub struct Keys(Vec<Key>);
+
+#[derive(Clone, Copy)]
+struct Key([u8; 32]);
+
+/// Where a place gets the operator's keys, and its own once that was read.
+pub(crate) struct Ring {
+    source: Option<Arc<Source>>,
+    own: Mutex<Option<Key>>,
+}
+
+impl Keys {
+    /// Reads a text file, as [`from_str`](Self::from_str) does.
+    pub fn read(file: &std::path::Path) -> Result<Self> {
+        let wrong = |why: String| Error::Invalid(format!("the key file {}: {why}", file.display()));
+        let bytes = std::fs::read(file).map_err(|error| wrong(error.to_string()))?;
+        encoding_rs::UTF_8.decode(&bytes).0.parse().map_err(wrong)
+    }
+
+    /// Has every place that this process opens from now on use the keys in `file`, as it uses the
+    /// `AWS_*` variables. The file is read again for each backup. Only the first call counts.
+    pub fn use_file(file: PathBuf) -> Result<()> {
+        Self::read(&file)?;
+        USUAL.get_or_init(|| Arc::new(move || Self::read(&file)));
+        Ok(())
+    }
+}
+
+impl FromStr for Keys {
+    type Err = String;
+
+    /// Each line has a key of 64 hex digits, or is blank or begins with `#`. No error shows one.
+    fn from_str(text: &str) -> Result<Self, String> {
+        let advice = "`openssl rand -hex 32` makes one";
+        let lines = text.split(['\n', '\r']).map(str::trim);
+        let lines = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
+        match lines.map(|line| FromHex::from_hex(line).map(Key)).collect::<Result<Vec<_>, _>>() {
+            Ok(keys) if keys.is_empty() => Err(format!("it has no key, and {advice}")),
+            Ok(keys) => Ok(Self(keys)),
+            Err(_) => Err(format!("each line must be a key of 64 hex digits, and {advice}")),
+        }
+    }
+}
+
+impl Key {
+    fn encrypt(self, site: &str, bytes: &[u8], out: &mut Vec<u8>) {
+        let (nonce, start) = (random::<NONCE_BYTES>(), out.len() + NONCE_BYTES);
+        out.extend_from_slice(&nonce);
+        out.extend_from_slice(bytes);
+        let tag = XChaCha20Poly1305::new(&self.0.into())
+            .encrypt_inout_detached(&nonce.into(), site.as_bytes(), (&mut out[start..]).into())
+            .expect("no object nears the cipher's limit of 256 GiB");
+        out.extend_from_slice(&tag);
+    }
+
+    fn decrypt(self, site: &str, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (&nonce, msg) = bytes.split_first_chunk::<NONCE_BYTES>()?;
+        let cipher = XChaCha20Poly1305::new(&self.0.into());
+        cipher.decrypt(&nonce.into(), Payload { msg, aad: site.as_bytes() }).ok()
+    }
+
+    /// What a place stores of this key.
+    fn under(self, keys: &Keys) -> Bytes {
+        let mut bytes = Vec::new();
+        keys.0[0].encrypt(DIR, &self.0, &mut bytes);
+        seal(&bytes).into()
+    }
+}
+
+impl Ring {
+    pub fn usual() -> Self {
+        Self { source: USUAL.get().cloned(), own: Mutex::default() }
+    }
+
+    /// One for another place, with the same operator.
+    pub fn another(&self) -> Self {
+        Self { source: self.source.clone(), own: Mutex::default() }
+    }
+}
+
+impl Place {
+    /// Encrypts its backups under `keys`, and reads only those that are.
+    pub fn with_keys(mut self, keys: Keys) -> Self {
+        self.ring = Ring { source: Some(Arc::new(move || Ok(keys.clone()))), ..Ring::usual() };
+        self
+    }
+
+    pub(crate) fn is_encrypted(&self) -> bool {
+        self.ring.source.is_some()
+    }
+
+    /// Appends `bytes` as they are stored at `site`, which no other bytes of the place have.
+    pub(crate) fn encrypt(&self, site: &str, bytes: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        match self.own_key()? {
+            Some(key) => key.encrypt(site, bytes, out),
+            None => out.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    /// The other way. `None` if they were changed, or are another site's.
+    pub(crate) fn decrypt(&self, site: &str, stored: Bytes) -> Result<Option<Bytes>> {
+        Ok(match self.own_key()? {
+            Some(key) => key.decrypt(site, &stored).map(Bytes::from),
+            None => Some(stored),
+        })
+    }
+
+    /// Comes before a backup. It gives a new place its key, mends a bad copy of that, and keeps any
+    /// place from holding backups both with a key and without.
+    pub(crate) fn prepare_key(&self) -> Result<()> {
+        let has_key = self.has_key()?;
+        let Some(source) = &self.ring.source else {
+            return if has_key { Err(self.mismatch()) } else { Ok(()) };
+        };
+        let keys = source()?;
+        if !has_key && self.list(record::DIR)?.is_empty() && self.list(pack::DIR)?.is_empty() {
+            // Of two first backups, one saves its key and both read that.
+            self.put_new(COPIES[0], Key(random()).under(&keys))?;
+        }
+        let (key, stored) = self.unlock(&keys)?;
+        for copy in COPIES {
+            if self.read_key(copy)?.is_none() {
+                self.put(copy, seal(&stored).into())?;
+            }
+        }
+        *self.ring.own.lock() = Some(key);
+        Ok(())
+    }
+
+    /// Says that it was opened with a key and has none, or the other way round.
+    pub(crate) fn mismatch(&self) -> Error {
+        Error::Invalid(match self.is_encrypted() {
+            true => format!(
+                "{self} has backups that are not encrypted, or has lost its folder `{DIR}`: leave out \
+                 --backup-key, or give encrypted backups a new place"
+            ),
+            false => format!("{self} is encrypted: give its key with --backup-key"),
+        })
+    }
+
+    fn has_key(&self) -> Result<bool> {
+        Ok(!self.list_some(DIR, |name| COPIES.contains(&name))?.is_empty())
+    }
+
+    fn own_key(&self) -> Result<Option<Key>> {
+        let Some(source) = &self.ring.source else { return Ok(None) };
+        let mut own = self.ring.own.lock();
+        if own.is_none() {
+            *own = Some(self.unlock(&source()?)?.0);
+        }
+        Ok(*own)
+    }
+
+    /// Its own key, also as that is encrypted.
+    fn unlock(&self, keys: &Keys) -> Result<(Key, Vec<u8>)> {
+        let mut has_whole = false;
+        for copy in COPIES {
+            let Some(stored) = self.read_key(copy)? else { continue };
+            has_whole = true;
+            if let Some(key) = keys.0.iter().find_map(|it| it.decrypt(DIR, &stored)?.try_into().ok()) {
+                return Ok((Key(key), stored));
+            }
+        }
+        Err(if has_whole {
+            Error::Invalid(format!("no key in --backup-key opens {self}: give the one that it has now"))
+        } else if self.has_key()? {
+            Error::Invalid(format!(
+                "both objects in {} are damaged: put one back from a copy, or start a new place",
+                self.name_of(DIR)
+            ))
+        } else {
+            self.mismatch()
+        })
+    }
+
+    fn read_key(&self, copy: &str) -> Result<Option<Vec<u8>>> {
+        Ok(if_whole(self.get(copy))?.and_then(|bytes| unseal(&bytes)))
+    }
+}
+
+/// Puts `place` and the branches of its forks under the first of its keys, so that no other opens them.
+/// It may run beside a backup, and again after an interruption. It says whether there was any key to change.
+pub fn rekey(place: &Place) -> Result<bool> {
+    let why = "give --backup-key, with the new key on its first line and the old one below";
+    let keys = place.ring.source.as_ref().ok_or_else(|| Error::Invalid(why.into()))?()?;
+    if !place.has_key()? {
+        return Ok(false);
+    }
+    let stored = place.unlock(&keys)?.0.under(&keys);
+    COPIES.iter().try_for_each(|copy| place.put(copy, stored.clone()))?;
+    for branch in fork::branches(place)? {
+        if !place.list(&format!("{branch}/{DIR}"))?.is_empty() {
+            rekey(&place.inside(&branch)?)?;
+        }
+    }
+    Ok(true)
+}
+
+fn random<const BYTES: usize>() -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    getrandom::fill(&mut bytes).expect("Linux always has random bytes");
+    bytes
+}
