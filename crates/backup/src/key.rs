@@ -191,12 +191,16 @@ impl Place {
         for copy in COPIES {
             let Some(stored) = self.read_key(copy)? else { continue };
             has_whole = true;
-            if let Some(key) = keys.0.iter().find_map(|it| it.decrypt(DIR, &stored)?.try_into().ok()) {
+            if let Some(key) =
+                keys.0.iter().find_map(|it| it.decrypt(DIR, &stored)?.try_into().ok())
+            {
                 return Ok((Key(key), stored));
             }
         }
         Err(if has_whole {
-            Error::Invalid(format!("no key in --backup-key opens {self}: give the one that it has now"))
+            Error::Invalid(format!(
+                "no key in --backup-key opens {self}: give the one that it has now"
+            ))
         } else if self.has_key()? {
             Error::Invalid(format!(
                 "both objects in {} are damaged: put one back from a copy, or start a new place",

@@ -118,11 +118,18 @@ impl PackId {
 
     /// Reads the pack's own list of its chunks, given its length.
     pub fn read_list(self, place: &Place, len: u64) -> Result<List> {
-        self.list_in(place, len, |range| Ok(place.get_ranges(&self.to_string(), &[range])?.remove(0)))
+        self.list_in(place, len, |range| {
+            Ok(place.get_ranges(&self.to_string(), &[range])?.remove(0))
+        })
     }
 
     /// The list at the end of a pack of `len` bytes, whose ranges `read` gives.
-    pub fn list_in(self, place: &Place, len: u64, read: impl Fn(Range<u64>) -> Result<Bytes>) -> Result<List> {
+    pub fn list_in(
+        self,
+        place: &Place,
+        len: u64,
+        read: impl Fn(Range<u64>) -> Result<Bytes>,
+    ) -> Result<List> {
         let damaged = || Error::damaged(self, "its list of chunks is not whole");
         let end = len.checked_sub(4).ok_or_else(damaged)?;
         let list_len = u32::from_le_bytes(*read(end..len)?.first_chunk().ok_or_else(damaged)?);

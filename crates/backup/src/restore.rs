@@ -82,13 +82,13 @@ impl Target {
 }
 
 /// The way to a root: an image, and the history after it.
-struct Route {
-    head: Head,
+pub(crate) struct Route {
+    pub head: Head,
     /// The backup that covers the root.
-    covering: Record,
+    pub covering: Record,
     /// With none, the route starts from the empty store.
-    base: Option<Record>,
-    history: Option<History>,
+    pub base: Option<Record>,
+    pub history: Option<History>,
 }
 
 /// Rebuilds a store in `dir`, which must be missing or empty, and checks every file and the root.
@@ -164,7 +164,7 @@ impl Route {
     }
 
     /// A record that cannot be read is an error: to pass over it could give another epoch's root.
-    fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
+    pub fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
         let notes = if target.backup.is_none() { place.list(lease::DIR)? } else { Vec::new() };
         Forks::of(&notes).expect_settled(place)?;
         let candidates = numbers.kept.iter().rev();
@@ -231,7 +231,7 @@ impl Route {
 }
 
 /// Reads each pack that has something lacking once, and installs the image.
-fn install(place: &Place, contents: &Contents, env: &Env, meter: &Meter) -> Result<()> {
+pub(crate) fn install(place: &Place, contents: &Contents, env: &Env, meter: &Meter) -> Result<()> {
     let staging = Staging::begin(env, contents.image.clone(), &[])?;
     let mut packs: Vec<Vec<(Chunk, Piece)>> = Vec::new();
     // In the order of the blobs, so that few files are half-written at a time.

@@ -120,8 +120,11 @@ impl Host {
                 .feed(cursor, &Vec::from_iter(copy.all_shards()))?,
         };
         let mut changes = feed.advance(CHANGES_BYTES)?;
-        let moves =
-            |op: &Op| keys::of_op(op).is_some_and(|(_, key)| copy.holds(key, positions).is_some());
+        let moves = |op: &Op| {
+            keys::of_op(op).is_some_and(|(_, key)| {
+                copy.holds(key, positions).is_some() || copy.spans_lanes(key, positions)
+            })
+        };
         changes.iter_mut().for_each(|change| change.ops.retain(moves));
         changes.retain(|change| !change.ops.is_empty());
         let (reached, mut feeds) = (feed.cursor().seq, self.feeds.lock());

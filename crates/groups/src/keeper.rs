@@ -179,8 +179,12 @@ impl<F: Fleet> Pool<F> {
         let others = self.survey(survey.site.partition).await?.parts;
         let (mut commit, mut carry) = (Commit::new().erase(part), Carry::Nothing);
         if others.iter().all(|other| other.value.copy != *copy || other == part) {
-            (commit, carry) =
-                (commit.delete(DEEDS_SHARD, ages_key(*copy)), Carry::Forget(copy.number));
+            (commit, carry) = (
+                commit
+                    .delete(DEEDS_SHARD, ages_key(*copy))
+                    .delete(DEEDS_SHARD, crate::rules::mark(*copy)),
+                Carry::Forget(copy.number),
+            );
         }
         self.step(survey, commit, carry).await.map(|_| false)
     }

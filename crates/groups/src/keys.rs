@@ -3,17 +3,21 @@
 //! A stored key is `COPY/` and a *stem*, then the caller's key. The stem is the position in 12 hex
 //! digits, the group, `/0`, the lane and `/`. In names, `Z` and any byte but a letter or a digit become
 //! `Z` and two hex digits. So no stem begins with another, and none has a pattern's `*`.
+//!
+//! A group's *own keys*, such as its rules, have `!` after the group and no further `/`, so no pattern
+//! matches them. Their stem ends with the `!`, and they lie in the copy's first shard.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardroot_types::{Op, Scan, ShardId, limits};
+use shardroot_types::{Group, Op, Scan, ShardId, limits};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Position, Positions};
 
 const ESCAPE: u8 = b'Z';
+const OWN: u8 = b'!';
 const POSITION_DIGITS: usize = 12;
 const LONGEST_PREFIX: usize =
     9 + POSITION_DIGITS + 3 * (limits::GROUP_BYTES + limits::LANE_BYTES) + 3;
@@ -79,6 +83,43 @@ impl Copy {
         (number == self.number && positions.contains(stored.position)).then_some(stored)
     }
 
+    /// Whether an operation on `key` is about every lane of groups in `positions`. Its commit does just
+    /// what it would with that operation in each of this copy's shards.
+    pub fn spans_lanes(&self, key: &[u8], positions: &Positions) -> bool {
+        let mut pieces = key.splitn(4, |&byte| byte == b'/');
+        let [Some(number), Some(group), Some(lane), rest] = [(); 4].map(|()| pieces.next()) else {
+            return false;
+        };
+        let is_inside = |digits| hex(digits).is_some_and(|it| positions.contains(Position(it)));
+        (lane == b"*" || rest.is_none())
+            && hex(number) == Some(self.number.into())
+            && (group == b"*" || group.get(..POSITION_DIGITS).is_some_and(is_inside))
+    }
+
+    /// One of the own keys of the group `name`.
+    pub fn own_key(&self, position: Position, name: &[u8], rest: &[u8]) -> Bytes {
+        assert!(!rest.contains(&b'/'), "a pattern could match it");
+        let mut portable = Vec::new();
+        put_hex(&mut portable, position.0, POSITION_DIGITS);
+        put_name(&mut portable, name);
+        self.key(&[&portable[..], &[OWN], rest].concat())
+    }
+
+    /// The keys of the lanes that `group` lists, or of all.
+    pub fn scans(&self, group: &Group) -> Result<Vec<Scan>, String> {
+        group.check()?;
+        let prefix = self.group_prefix(&group.name);
+        let of_lane = |lane: &Bytes| {
+            let mut prefix = prefix.to_vec();
+            put_lane(&mut prefix, lane);
+            Scan::prefix(self.shard_of(hash(&prefix[self.key(b"").len()..])), prefix)
+        };
+        Ok(match group.lanes.is_empty() {
+            true => self.all_shards().map(|shard| Scan::prefix(shard, prefix.clone())).collect(),
+            false => group.lanes.iter().map(of_lane).collect(),
+        })
+    }
+
     /// What the keys of the group `name` begin with.
     pub fn group_prefix(&self, name: &[u8]) -> Bytes {
         let mut prefix = Vec::new();
@@ -90,7 +131,7 @@ impl Copy {
 
 /// Picks a lane's shard. Stored keys depend on it, so it may never change.
 pub fn hash(stem: &[u8]) -> u64 {
-    xxh3_64(stem)
+    if stem.ends_with(&[OWN]) { 0 } else { xxh3_64(stem) }
 }
 
 /// Appends what the stems of the group `name` begin with.
@@ -110,6 +151,12 @@ pub fn put_lane(out: &mut Vec<u8>, lane: &[u8]) {
 /// How many bytes of a stored key come before the caller's.
 pub fn prefix_len(key: &[u8]) -> usize {
     ends_of_pieces(key).nth(2).unwrap_or(0)
+}
+
+/// How many bytes of a stored key name its copy and its group.
+pub fn group_len(key: &[u8]) -> usize {
+    let mut ends = key.iter().enumerate().filter(|(_, byte)| [b'/', OWN].contains(byte));
+    ends.nth(1).map_or(key.len(), |(at, _)| at)
 }
 
 /// The lane that a stored key is in.
@@ -139,7 +186,8 @@ pub fn name_in(spelled: &Bytes) -> Option<Bytes> {
 /// The copy's number in a stored key, and the rest.
 pub fn split(key: &[u8]) -> Option<(u32, Stored<'_>)> {
     let mut ends = ends_of_pieces(key);
-    let (start, end) = (ends.next()?, ends.nth(1)?);
+    let own = || Some(group_len(key) + 1).filter(|&end| key.get(end - 1) == Some(&OWN));
+    let (start, end) = (ends.next()?, ends.nth(1).or_else(own)?);
     let (portable, stem) = (&key[start..], &key[start..end]);
     let position = Position(hex(stem.get(..POSITION_DIGITS)?)?);
     Some((hex(&key[..start - 1])?.try_into().ok()?, Stored { portable, stem, position }))

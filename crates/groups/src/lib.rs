@@ -15,6 +15,8 @@ mod catalogue;
 #[cfg(feature = "host")]
 pub mod control;
 mod edits;
+#[cfg(feature = "host")]
+mod expiry;
 pub mod feed;
 pub mod fleet;
 #[cfg(feature = "host")]
@@ -22,12 +24,15 @@ mod host;
 mod keeper;
 pub mod keys;
 mod mover;
+#[cfg(feature = "host")]
+mod observed;
 mod opening;
 mod positions;
 mod reconcile;
 pub mod records;
 mod request;
 mod retirement;
+mod rules;
 #[cfg(feature = "host")]
 mod scales;
 mod spread;
@@ -35,10 +40,14 @@ mod weights;
 
 pub use ages::Ages;
 pub use catalogue::{Catalogue, Listing};
+#[cfg(feature = "host")]
+pub use expiry::Expirer;
 pub use fleet::{CATALOGUE, Fault, Fleet, Pool, Result};
 #[cfg(feature = "host")]
 pub use host::Host;
 pub use keeper::Patience;
+#[cfg(feature = "host")]
+pub use observed::{Entry, Observed};
 pub use opening::Order;
 pub use positions::{Position, Positions};
 pub use reconcile::{Ruling, Verdict};

@@ -317,7 +317,7 @@ impl<F: Fleet> Mover<'_, F> {
         self.progress.value.read = self.progress.value.read.max(last);
         loop {
             while let Some(change) = self.backlog.pop_front_if(|change| change.seq <= last) {
-                let ops = change.ops.into_iter().filter_map(|op| self.adopt_op(op)).collect();
+                let ops = self.adopt_all(change.ops);
                 let ops = Commit::new().replay(&Change { ops, ..change }).ops;
                 for op in ops.into_iter().skip(self.progress.value.ops) {
                     if self.draft_bytes as u64 >= PAGE_BYTES[1] {
@@ -351,10 +351,30 @@ impl<F: Fleet> Mover<'_, F> {
         Some((self.to().shard_of(keys::hash(stored.stem)), self.to().key(stored.portable)))
     }
 
-    /// An operation stays in one lane, so a range's end is under the same copy's prefix.
-    fn adopt_op(&self, mut op: Op) -> Option<Op> {
+    /// A commit that [spans lanes](Copy::spans_lanes) has one operation in several shards, and no other.
+    fn adopt_all(&self, ops: Vec<Op>) -> Vec<Op> {
+        let Move { from, positions, .. } = self.booked;
+        match ops.first().and_then(keys::of_op) {
+            Some((_, key)) if from.spans_lanes(key, positions) => {
+                assert!(ops.iter().filter_map(keys::of_op).all(|other| other.1 == key));
+                let key = self.to().key(&key[from.key(b"").len()..]);
+                let adopt = |shard| self.adopt_op(ops[0].clone(), |_| Some((shard, key.clone())));
+                self.to().all_shards().filter_map(adopt).collect()
+            }
+            _ => {
+                ops.into_iter().filter_map(|op| self.adopt_op(op, |key| self.adopt(key))).collect()
+            }
+        }
+    }
+
+    /// An operation stays in one group, so a range's end is under the same copy's prefix.
+    fn adopt_op(
+        &self,
+        mut op: Op,
+        adopt: impl Fn(&[u8]) -> Option<(ShardId, Bytes)>,
+    ) -> Option<Op> {
         let (shard, key) = keys::of_op_mut(&mut op)?;
-        (*shard, *key) = self.adopt(key)?;
+        (*shard, *key) = adopt(key)?;
         if let Op::DeleteRange { end: Some(end), .. } = &mut op {
             *end = self.to().key(&end[self.booked.from.key(b"").len()..]);
         }

@@ -3,14 +3,13 @@
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use shardroot_types::retention::pattern;
 use shardroot_types::{
     Commit, Condition, DEEDS_SHARD, Expect, Group, Op, Read, Scan, Scope, Seq, ShardId, limits,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Position;
 use crate::keys::{self, Copy};
+use crate::{Position, rules};
 
 /// Keys are cut from buffers of this size.
 const ARENA_BYTES: usize = 8 << 10;
@@ -67,7 +66,35 @@ impl Translator {
             digest.add(tag, self.lane(*shard)?, number, key, value);
             self.place(shard, key, 0)?;
         }
-        commit.ops.iter_mut().try_for_each(|op| self.op(op, &mut digest))?;
+        if commit.is_erasure() {
+            digest.add(12, self.lane(0)?, 0, &[], &[]);
+            let Scan { start, end, .. } = Scan::prefix(0, copy.group_prefix(&group.name));
+            let erase = |shard| Op::DeleteRange {
+                shard,
+                start: start.clone(),
+                end: end.clone(),
+                before_seq: None,
+            };
+            commit.ops = copy.all_shards().map(erase).collect();
+        } else {
+            let mut mark = None;
+            for op in &mut commit.ops {
+                let Op::SetRetention { pattern, after } = op else {
+                    self.op(op, &mut digest)?;
+                    continue;
+                };
+                let [rule, marks] = rules::change(copy, (&group.name, position), pattern, *after)?;
+                digest.add(
+                    13,
+                    self.lane(0)?,
+                    shardroot_types::retention::micros(*after),
+                    pattern,
+                    &[],
+                );
+                (*op, mark) = (rule, Some(marks));
+            }
+            commit.ops.extend(mark);
+        }
 
         if let Some(id) = &mut commit.id {
             // `born` speaks of one store's fence, so such an identity means nothing in another.
@@ -135,17 +162,12 @@ impl Translator {
             Op::Add { by, .. } => (9, by.cast_unsigned(), &[][..], 0),
             Op::Append { value, .. } => (10, 0, &value[..], shardroot_types::commit::NUMBER_DIGITS),
             Op::Expire { pattern, before_seq, .. } => {
-                pattern::check(pattern)?;
-                // A stored key's prefix ends in `/`, at which such a star would then stop too.
-                if matches!(pattern[..], [pattern::STAR, next, ..] if next != b'/') {
-                    return Err("in a group, a leading `*` must be followed by `/`".into());
-                }
+                rules::check(pattern)?;
                 (11, *before_seq, &[][..], 0)
             }
             Op::PutAt { .. } => return Err("a group takes no put_at: send a put".into()),
-            Op::SetRetention { .. } | Op::Backdate { .. } => {
-                return Err("a group has no retention rules or backdates yet: use `expire`".into());
-            }
+            Op::Backdate { .. } => return Err("a group takes no backdate: use `expire`".into()),
+            Op::SetRetention { .. } => unreachable!("a rule is no lane's"),
         };
         let (lane, key) = keys::of_op(op).expect("it changes keys");
         digest.add(tag, self.lane(lane)?, number, key, value);
@@ -230,6 +252,7 @@ fn check_total(bytes: usize) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use shardroot_types::Identity;
+    use shardroot_types::retention::pattern;
 
     use super::*;
 

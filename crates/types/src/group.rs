@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Commit, Info, Seq, ShardId, limits};
+use crate::{Commit, Info, Op, Seq, ShardId, limits};
 
 /// What the id of a pooled store begins with. So every replica, backup and observer knows its kind
 /// without a read, and no commit can change it.
@@ -62,7 +62,29 @@ impl Group {
     }
 }
 
+/// Stands for all of a group's lanes, in a commit that only deletes every key of it.
+const EVERY_LANE: ShardId = ShardId::MAX;
+
 impl Commit {
+    /// Deletes every key of `group`. Its retention rules stay. It may have conditions and an identity,
+    /// but no other operation.
+    pub fn erasing(group: Group) -> Self {
+        let (shard, start) = (EVERY_LANE, Bytes::new());
+        Self::new()
+            .op(Op::DeleteRange { shard, start, end: None, before_seq: None })
+            .in_group(group)
+    }
+
+    /// Whether it has the operation of [`erasing`](Self::erasing).
+    pub fn is_erasure(&self) -> bool {
+        let [Op::DeleteRange { shard: EVERY_LANE, start, end: None, before_seq: None }] =
+            &self.ops[..]
+        else {
+            return false;
+        };
+        start.is_empty()
+    }
+
     /// Makes it a commit of `group`, whose shards are the numbers of lanes.
     pub fn in_group(self, group: Group) -> Self {
         Self { group: Some(group.into()), ..self }

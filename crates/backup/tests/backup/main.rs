@@ -3,9 +3,11 @@
 mod clocks;
 mod costs;
 mod damage;
+mod extracts;
 mod faulty;
 mod forks;
 mod interruptions;
+mod keys;
 mod lineage;
 mod lines;
 mod moments;

@@ -1,12 +1,15 @@
 //! `shardroot compact`
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
-use shardroot_client::Client;
 use shardroot_client::pb::CompactResponse;
-use shardroot_groups::Host;
-use shardroot_store::{Commit, Compacted, Seq, ShardId, Store};
+use shardroot_client::{Client, Location};
+use shardroot_groups::{Host, Positions};
+use shardroot_store::{Commit, Compacted, Group, Seq, ShardId, Store};
 
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
@@ -18,6 +21,9 @@ pub struct Args {
     /// Only this shard
     #[arg(long, value_name = "N")]
     shard: Option<ShardId>,
+    /// Only this group's shards. With --purge, all of every pooled partition, since any may once have had it
+    #[arg(long, value_name = "G", conflicts_with_all = ["shard", "dir", "partition"])]
+    group: Option<OsString>,
     /// End all history too, and fail unless every copy is rid of the values. Feeds that are behind
     /// must start again
     // Gains the erasure of deleted values at once, in 0.9 to 6.2 s for the stores of
@@ -44,51 +50,87 @@ struct Line {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let lines: Vec<Line> = args.writer.with(|writer| {
-        let _spinner = progress::spinner("compacting");
-        // Only a commit gives a root to print. Observers then go on to it, and lose nothing that they read.
-        let receipt = runtime::block_on(writer.commit(Commit::new()))?;
-        let (seq, root) = (receipt.root_seq, receipt.root.to_string());
-        Ok(match writer {
-            Writer::Store(store, _) => {
-                let compact = if args.purge { Store::purge } else { Store::compact };
-                let copies = Host::holders(store)?;
-                let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } =
-                    compact(store, args.shard)?;
-                held_by.extend(copies);
-                vec![Line { addr: None, seq, root, shards, bytes_before, bytes_after, held_by }]
-            }
-            Writer::Client { client, .. } => {
-                let line = |(addr, response)| {
-                    let CompactResponse { shards, bytes_before, bytes_after, held_by } = response;
-                    let (addr, root) = (Some(addr), root.clone());
-                    Line { addr, seq, root, shards, bytes_before, bytes_after, held_by }
-                };
-                let reports = runtime::block_on(compact_copies(client, &args));
-                reports?.into_iter().map(line).collect()
-            }
-        })
+    if let Some(name) = args.group {
+        let client = runtime::block_on(args.writer.target.remote.connect())?;
+        return runtime::block_on(group(&client, Group::new(name.into_vec()), args.purge, out));
+    }
+    let lines = args.writer.with(|writer| match writer {
+        Writer::Store(store, _) => Ok(vec![of_store(store, args.shard, args.purge)?]),
+        Writer::Client { client, .. } => {
+            runtime::block_on(of_copies(client, args.shard, args.purge))
+        }
     })?;
-    let out = out.in_partition(args.writer.target.partition());
+    end(args.purge, print(&lines, out.in_partition(args.writer.target.partition()))?)
+}
+
+/// Compacts the shards that serve `group`. A purge takes the whole pool, since nothing records which
+/// partitions once had a copy.
+pub async fn group(client: &Client, group: Group, purges: bool, out: Output) -> Result<()> {
+    let Location { position, partition, .. } = client.group(group).locate().await?;
+    let mut visits = Vec::new();
+    if purges {
+        for partition in client.map().await?.partitions.iter().map(|it| it.id) {
+            let is_pooled = !client.partition(partition).ranges(false).await?.plain;
+            visits.extend(is_pooled.then_some((partition, None)));
+        }
+    } else {
+        for range in client.partition(partition).ranges(false).await?.ranges {
+            if range.positions.parse().is_ok_and(|it: Positions| it.contains(position)) {
+                visits
+                    .extend((0..range.shards).map(|it| (partition, Some(range.first_shard + it))));
+            }
+        }
+    }
+    let mut is_done = true;
+    for (partition, shard) in visits {
+        let lines = of_copies(&client.partition(partition), shard, purges).await?;
+        is_done &= print(&lines, out.in_partition(Some(partition)))?;
+    }
+    end(purges, is_done)
+}
+
+/// It says whether nothing is still held.
+fn print(lines: &[Line], out: Output) -> Result<bool> {
     lines.iter().try_for_each(|line| out.line_as(line, || line.describe()))?;
-    if args.purge {
-        let is_done = lines.iter().all(|line| line.held_by.is_empty());
+    Ok(lines.iter().all(|line| line.held_by.is_empty()))
+}
+
+fn end(purges: bool, is_done: bool) -> Result<()> {
+    if purges {
         ensure!(is_done, "deleted values are still held: end what is named, and purge again");
         tracing::info!("backups keep deleted values: make a new one, and prune those before it");
     }
     Ok(())
 }
 
-async fn compact_copies(client: &Client, args: &Args) -> Result<Vec<(String, CompactResponse)>> {
-    if !args.purge {
-        return Ok(client.compact(args.shard).await?);
+fn of_store(store: &Store, shard: Option<ShardId>, purges: bool) -> Result<Line> {
+    let _spinner = progress::spinner("compacting");
+    // Only a commit gives a root to print. Observers then go on to it, and lose nothing that they read.
+    let receipt = store.commit(Commit::new())?;
+    let (seq, root) = (receipt.root_seq, receipt.root.to_string());
+    let (compact, copies) =
+        (if purges { Store::purge } else { Store::compact }, Host::holders(store)?);
+    let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } = compact(store, shard)?;
+    held_by.extend(copies);
+    Ok(Line { addr: None, seq, root, shards, bytes_before, bytes_after, held_by })
+}
+
+async fn of_copies(client: &Client, shard: Option<ShardId>, purges: bool) -> Result<Vec<Line>> {
+    let _spinner = progress::spinner("compacting");
+    let receipt = client.commit(Commit::new()).await?;
+    let line = |(addr, CompactResponse { shards, bytes_before, bytes_after, held_by })| {
+        let (addr, seq, root) = (Some(addr), receipt.root_seq, receipt.root.to_string());
+        Line { addr, seq, root, shards, bytes_before, bytes_after, held_by }
+    };
+    if !purges {
+        return Ok(client.compact(shard).await?.into_iter().map(line).collect());
     }
     let unpurged = |error| CompactResponse {
         held_by: vec![format!("copy: it was not purged: {error}")],
         ..CompactResponse::default()
     };
-    let reports = client.purge(args.shard).await?.into_iter();
-    Ok(reports.map(|(addr, report)| (addr, report.unwrap_or_else(unpurged))).collect())
+    let reports = client.purge(shard).await?.into_iter();
+    Ok(reports.map(|(addr, report)| line((addr, report.unwrap_or_else(unpurged)))).collect())
 }
 
 impl Line {

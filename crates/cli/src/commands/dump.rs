@@ -3,15 +3,16 @@
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_store::observer::{Cursor, Observer, Selection, give_way};
+use shardroot_store::observer::{Cursor, Observer, Selection, Snapshot, give_way};
 use shardroot_store::{Bytes, Item, Seq, ShardId};
 
-use crate::args::{Place, Remote, Target};
-use crate::groups::{self, GroupArgs};
+use super::restore::{InFlightArg, parse_time};
+use crate::args::{BackupKey, Place, Remote, Target};
+use crate::groups::{self, GroupArgs, Sealed};
 use crate::json::{DumpSource, Field, HeadLine, key_mark};
 use crate::output::{Output, ReaderGone};
 use crate::{progress, runtime};
@@ -38,6 +39,22 @@ pub struct Args {
     /// Give in the first line the `cursor` from which `watch` goes on, and each key's `version`
     #[arg(long, conflicts_with = "group")]
     cursor: bool,
+    /// Give the keys of every group that a pooled directory serves, by group and lane
+    #[arg(long, conflicts_with_all = ["group", "shard", "cursor", "from"])]
+    groups: bool,
+    #[command(flatten)]
+    sealed: Sealed,
+    /// Read --group from the backups that its cluster keeps here. Its shards pass through TMPDIR
+    #[arg(long, value_name = "PLACE", group = "target", requires = "group")]
+    #[arg(conflicts_with_all = ["ages", "shard", "cursor", "partition"])]
+    from: Option<String>,
+    /// As it was at this time, in UTC unless it has an offset [default: in the newest backup]
+    #[arg(long, value_name = "TIME", conflicts_with_all = ["dir", "addr"], value_parser = parse_time)]
+    at: Option<SystemTime>,
+    #[command(flatten)]
+    in_flight: InFlightArg,
+    #[command(flatten)]
+    key: BackupKey,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -119,24 +136,39 @@ impl Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    let mut group = args.tenant.group();
+    group.iter_mut().for_each(|group| group.lanes.extend(args.tenant.lane()));
+    let (has_groups, prefixes) = (group.is_some() || args.groups, args.selection().prefixes);
+    let dump = groups::dump::Dump { group, prefixes, out };
     match args.target.place() {
-        Place::Remote(remote) if let Some(mut group) = args.tenant.group() => {
-            group.lanes.extend(args.tenant.lane());
-            let selection = (&args.selection().prefixes[..], args.ages);
-            end(runtime::block_on(groups::dump::print(remote, group, selection, out)), out)
+        _ if let Some(from) = &args.from => {
+            args.key.apply()?;
+            end(dump.of_backups(from, args.at.map(|time| args.in_flight.at(time))), out)
         }
-        Place::Dir(dir) => dump_dir(dir, &args, out),
+        Place::Remote(_) if args.groups => {
+            bail!("--groups needs --dir: a cluster dumps one --group")
+        }
+        Place::Remote(remote) if has_groups => end(dump.of_cluster(remote, args.ages), out),
+        Place::Dir(_) if has_groups && args.ages => bail!("a group's ages need --addr"),
+        Place::Dir(dir) if has_groups => {
+            end(dump.of_directory(observe(dir, &args)?, args.sealed.sealed), out)
+        }
+        Place::Dir(dir) => dump_dir(&observe(dir, &args)?, &args, out),
         Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),
     }
 }
 
-fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
+fn observe(dir: &Path, args: &Args) -> Result<Snapshot> {
     give_way();
     let snapshot = Observer::open(dir)?.snapshot()?;
     if let Some(stale) = snapshot.status().stale.filter(|_| !args.allow_stale) {
         let seq = snapshot.head().seq;
         bail!("the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale");
     }
+    Ok(snapshot)
+}
+
+fn dump_dir(snapshot: &Snapshot, args: &Args, out: Output) -> Result<()> {
     let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
     let last = match snapshot.last_key(&args.selection()) {

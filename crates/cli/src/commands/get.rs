@@ -5,11 +5,12 @@ use std::os::unix::ffi::OsStringExt;
 
 use anyhow::Result;
 use serde::Serialize;
+use shardroot_groups::Observed;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Answer, Bytes, Group, Read, Scan, ShardId};
 
 use crate::args::{Place, Target};
-use crate::groups::GroupArgs;
+use crate::groups::{GroupArgs, Sealed};
 use crate::json::{AnswerLine, HeadLine};
 use crate::output::Output;
 use crate::runtime;
@@ -21,6 +22,8 @@ pub struct GetArgs {
     shard: Option<ShardId>,
     /// The key
     key: OsString,
+    #[command(flatten)]
+    sealed: Sealed,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -51,6 +54,8 @@ pub struct ScanArgs {
     #[arg(long, value_name = "KEY")]
     cursor: Option<OsString>,
     #[command(flatten)]
+    sealed: Sealed,
+    #[command(flatten)]
     target: Target,
     #[command(flatten)]
     tenant: GroupArgs,
@@ -62,11 +67,13 @@ struct Line<'a> {
     head: HeadLine,
     #[serde(flatten)]
     answer: AnswerLine<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenure: Option<u64>,
 }
 
 pub fn get(args: GetArgs, out: Output) -> Result<()> {
     let (group, shard) = args.tenant.or_shard(args.shard);
-    print(&args.target, group, Read::Get { shard, key: bytes(args.key) }, out)
+    print(&args.target, (group, args.sealed), Read::Get { shard, key: bytes(args.key) }, out)
 }
 
 pub fn scan(args: ScanArgs, out: Output) -> Result<()> {
@@ -80,16 +87,27 @@ pub fn scan(args: ScanArgs, out: Output) -> Result<()> {
     };
     let scan = Scan { reverse: args.reverse, limit: args.limit, ..range };
     let scan = args.cursor.map(bytes).into_iter().fold(scan, Scan::resume);
-    print(&args.target, group, Read::Scan(scan), out)
+    print(&args.target, (group, args.sealed), Read::Scan(scan), out)
 }
 
 fn bytes(argument: OsString) -> Bytes {
     argument.into_vec().into()
 }
 
-fn print(target: &Target, group: Option<Group>, read: Read, out: Output) -> Result<()> {
-    let mut partition = target.partition();
+fn print(
+    target: &Target,
+    (group, Sealed { sealed }): (Option<Group>, Sealed),
+    read: Read,
+    out: Output,
+) -> Result<()> {
+    let (mut partition, mut tenure) = (target.partition(), None);
     let (head, answers): (_, Vec<Answer>) = match target.place() {
+        Place::Dir(dir) if let Some(group) = &group => {
+            let snapshot = Observer::open(dir)?.snapshot()?;
+            let (status, groups) = (snapshot.status(), Observed::new(snapshot, sealed)?);
+            tenure = groups.part(group)?.tenure();
+            (HeadLine::from(status), groups.read(group, vec![read])?)
+        }
         Place::Dir(dir) => {
             let observed = Observer::open(dir)?.read(&[read])?;
             (HeadLine::from(observed.status), observed.value)
@@ -109,5 +127,5 @@ fn print(target: &Target, group: Option<Group>, read: Read, out: Output) -> Resu
             (HeadLine::new(reads.head), reads.answers)
         }
     };
-    out.in_partition(partition).line(&Line { head, answer: AnswerLine(&answers[0]) })
+    out.in_partition(partition).line(&Line { head, answer: AnswerLine(&answers[0]), tenure })
 }

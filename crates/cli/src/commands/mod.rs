@@ -9,6 +9,7 @@ mod compact;
 mod completions;
 mod demo;
 mod dump;
+mod erase;
 mod get;
 mod load;
 mod observe;
@@ -67,6 +68,8 @@ pub enum Command {
     /// Have the store delete keys of a kind once they are old
     #[command(subcommand)]
     Retention(retention::Command),
+    /// Delete all of a group's keys in one commit, and compact its shards
+    Erase(erase::Args),
     /// Remove deleted values from disk now, and name whatever still holds them
     Compact(compact::Args),
 
@@ -115,6 +118,7 @@ impl Command {
             Self::Locate(args) => ranges::locate(args, out),
             Self::Ranges(args) => ranges::ranges(args, out),
             Self::Retention(command) => retention::run(command, out),
+            Self::Erase(args) => erase::run(args, out),
             Self::Compact(args) => compact::run(args, out),
             Self::Status(args) => status::run(args, out),
             Self::Top(args) => top::run(args, out),

@@ -26,6 +26,7 @@ pub struct PutArgs {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("group", |group| group.conflicts_with("dir")))]
 pub struct Change {
     /// The key's shard
     #[arg(long, value_name = "N", required_unless_present = "group", conflicts_with = "group")]

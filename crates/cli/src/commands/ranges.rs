@@ -117,7 +117,7 @@ pub fn ranges(args: RangesArgs, out: Output) -> Result<()> {
 
 fn connect(target: &Target) -> Result<Client> {
     let Place::Remote(remote) = target.place() else {
-        bail!("a directory cannot be asked about groups yet: give --addr");
+        bail!("only a running cluster knows where groups are: give --addr");
     };
     runtime::block_on(remote.connect())
 }

@@ -2,10 +2,11 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use shardroot_store::{Bytes, Commit, Retention};
+use shardroot_store::{Bytes, Commit, Group, Op, Retention};
 
 use crate::args::Span;
 use crate::json::{Failure, Field, ResultLine};
@@ -24,7 +25,7 @@ pub enum Command {
         after: Span,
     },
     /// Print the rules
-    List(WriterArgs),
+    List(Holder),
     /// Remove the rule for a pattern. What has expired stays deleted
     Remove(Rule),
 }
@@ -35,6 +36,19 @@ pub struct Rule {
     #[arg(long, value_name = "PATTERN")]
     keys: OsString,
     #[command(flatten)]
+    holder: Holder,
+}
+
+/// Whose rules are meant.
+#[derive(clap::Args)]
+pub struct Holder {
+    /// This group's own rules, which hold in all of its lanes
+    #[arg(long, value_name = "G", conflicts_with_all = ["dir", "partition"])]
+    group: Option<OsString>,
+    /// The rules that hold for every group
+    #[arg(long, conflicts_with_all = ["dir", "partition", "group"])]
+    groups: bool,
+    #[command(flatten)]
     writer: WriterArgs,
 }
 
@@ -42,38 +56,72 @@ pub struct Rule {
 struct Line<'a> {
     #[serde(flatten)]
     keys: Field<'a>,
-    after: String,
+    after: Option<String>,
 }
 
 pub fn run(command: Command, out: Output) -> Result<()> {
     match command {
-        Command::Set { rule, after } => rule.writer.with(|writer| {
-            rule.save(writer, Commit::new().set_retention(rule.pattern(), after.0), out)
-        }),
-        Command::Remove(rule) => rule.writer.with(|writer| {
+        Command::Set { rule, after } => rule.holder.with(|it| rule.save(it, Some(after.0), out)),
+        Command::Remove(rule) => rule.holder.with(|writer| {
+            let exists = rule.holder.rules(writer)?.iter().any(|it| it.pattern == rule.pattern());
+            // An earlier try may have reached only some of the pool's partitions.
+            if exists || rule.holder.groups {
+                rule.save(writer, None, out)?;
+            }
             // A mistyped pattern must not look as if it had stopped the deleting.
             ensure!(
-                rules(writer)?.iter().any(|it| it.pattern == rule.pattern()),
+                exists,
                 "no rule has the pattern {:?}: `shardroot retention list` prints them",
                 rule.keys
             );
-            rule.save(writer, Commit::new().remove_retention(rule.pattern()), out)
+            Ok(())
         }),
-        Command::List(writer) => {
-            let out = out.in_partition(writer.target.partition());
-            writer.with(rules)?.iter().try_for_each(|Retention { pattern, after }| {
-                let line = Line { keys: Field::Keys(pattern), after: Span(*after).to_string() };
-                out.line_as(&line, || format!("{} after {}", pattern.escape_ascii(), line.after))
-            })
+        Command::List(holder) => {
+            let (rules, out) =
+                (holder.with(|it| holder.rules(it))?, out.in_partition(holder.partition()));
+            rules.iter().try_for_each(|rule| print(&rule.pattern, Some(rule.after), out))
         }
     }
 }
 
-fn rules(writer: &Writer) -> Result<Vec<Retention>> {
-    Ok(match writer {
-        Writer::Store(store, _) => store.retention()?,
-        Writer::Client { client, .. } => runtime::block_on(client.retention())?,
-    })
+fn print(pattern: &Bytes, after: Option<Duration>, out: Output) -> Result<()> {
+    let line = Line { keys: Field::Keys(pattern), after: after.map(|it| Span(it).to_string()) };
+    let fate = line.after.as_ref().map_or("is kept".into(), |after| format!("after {after}"));
+    out.line_as(&line, || format!("{} {fate}", pattern.escape_ascii()))
+}
+
+impl Holder {
+    fn group(&self) -> Option<Group> {
+        self.group.clone().map(|name| Group::new(name.into_vec()))
+    }
+
+    fn is_in_pool(&self) -> bool {
+        self.groups || self.group.is_some()
+    }
+
+    fn partition(&self) -> Option<u32> {
+        self.writer.target.partition().filter(|_| !self.is_in_pool())
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&Writer) -> Result<T>) -> Result<T> {
+        self.writer.with_groups(|_| self.is_in_pool(), work)
+    }
+
+    fn rules(&self, writer: &Writer) -> Result<Vec<Retention>> {
+        Ok(match (writer, self.group()) {
+            (Writer::Store(store, _), _) if store.info().is_pooled() => {
+                anyhow::bail!(crate::writer::POOLED)
+            }
+            (Writer::Store(store, _), _) => store.retention()?,
+            (Writer::Client { client, .. }, Some(group)) => {
+                runtime::block_on(client.group(group).retention())?
+            }
+            (Writer::Client { client, .. }, _) if self.groups => {
+                runtime::block_on(client.pool_retention())?
+            }
+            (Writer::Client { client, .. }, _) => runtime::block_on(client.retention())?,
+        })
+    }
 }
 
 impl Rule {
@@ -81,8 +129,15 @@ impl Rule {
         self.keys.clone().into_vec().into()
     }
 
-    fn save(&self, writer: &Writer, commit: Commit, out: Output) -> Result<()> {
-        let receipt = runtime::block_on(writer.commit(commit)).map_err(Failure::from)?;
-        out.in_partition(self.writer.target.partition()).line(&ResultLine::Saved(receipt))
+    fn save(&self, writer: &Writer, after: Option<Duration>, out: Output) -> Result<()> {
+        let (pattern, group) = (self.pattern(), self.holder.group().map(Box::new));
+        if let (Writer::Client { client, .. }, true) = (writer, self.holder.groups) {
+            runtime::block_on(client.set_pool_retention(pattern.clone(), after))?;
+            return print(&pattern, after, out);
+        }
+        let commit = Commit { group, ..Commit::new().op(Op::SetRetention { pattern, after }) };
+        let (outcome, found) = runtime::block_on(writer.commit_located(commit));
+        let saved = ResultLine::Saved(outcome.map_err(Failure::from)?);
+        out.in_partition(found.or(self.holder.partition())).line(&saved)
     }
 }

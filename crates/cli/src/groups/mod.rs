@@ -2,6 +2,7 @@
 
 pub mod dump;
 pub mod load;
+mod saved;
 pub mod traffic;
 pub mod watch;
 
@@ -14,11 +15,21 @@ use shardroot_store::{Bytes, Group, ShardId};
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct GroupArgs {
     /// Work on this group, wherever the cluster has it
-    #[arg(long, value_name = "G", conflicts_with_all = ["dir", "partition"], help_heading = "Target")]
+    #[arg(long, value_name = "G", conflicts_with = "partition", help_heading = "Target")]
     group: Option<OsString>,
     /// The group's lane [default: the one with no name]
     #[arg(long, value_name = "L", requires = "group", help_heading = "Target")]
     lane: Option<OsString>,
+}
+
+/// `--sealed`
+#[derive(Clone, Copy, clap::Args)]
+pub struct Sealed {
+    /// In a directory, also show complete copies of groups that it does not serve. They may be out of date
+    // It gains no speed. Off, because such a copy would pass for the present one. Turn it on to read
+    // all of a pool's directories with no gap during a move: journal/group-retention.md.
+    #[arg(long, conflicts_with = "addr")]
+    pub sealed: bool,
 }
 
 impl GroupArgs {

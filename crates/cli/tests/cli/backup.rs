@@ -61,6 +61,26 @@ fn use_every_command(temp: &Path, place: &str, run: impl Fn(&[&str]) -> Call) {
 }
 
 #[test]
+fn every_command_takes_a_key_and_the_key_can_change() {
+    let temp = tempfile::tempdir().unwrap();
+    let [place, key] = ["place", "key"].map(|name| temp.path().join(name).display().to_string());
+    let run = |args: &[&str]| shardroot(args).args(["--backup-key", &key]);
+    let [old, new] = ["0a", "B1"].map(|digits| digits.repeat(32));
+    fs::write(&key, format!("\u{feff}# the first\r\n{old} \r\n")).unwrap();
+    use_every_command(temp.path(), &place, run);
+
+    fs::write(&key, format!("{new}\n{old}")).unwrap();
+    run(&["backup", "rekey", "--from", &place]).run().success();
+    let check_with = |text: &str| {
+        fs::write(&key, text).unwrap();
+        run(&["backup", "check", "--from", &place]).run()
+    };
+    check_with(&new).success();
+    check_with(&old).fails_with("no key in --backup-key opens");
+    assert!(!check_with("hunter2").fails_with("64 hex digits").stderr.contains("hunter2"));
+}
+
+#[test]
 fn a_folder_takes_backups_and_names_its_damage() {
     let temp = tempfile::tempdir().unwrap();
     let folder = temp.path().join("new folder/backups");

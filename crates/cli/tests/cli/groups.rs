@@ -1,5 +1,7 @@
 //! A pool of partitions that hold groups.
 
+mod upkeep;
+
 use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -66,7 +68,7 @@ fn groups_and_lanes_have_keys_of_their_own_and_shards_have_no_numbers() {
         json!({"ops": [{"op": "put", "shard": 0, "key": "s/hold", "value": ""}]}),
         json!({"scan": {"shard": 1}}),
         json!({"group": "a", "ops": [{"op": "expire", "keys": "*:m:", "before_seq": 9}]}),
-        json!({"group": "a", "ops": [{"op": "set_retention", "keys": "*", "after": "1s"}]}),
+        json!({"group": "a", "ops": [{"op": "set_retention", "keys": "*:m:", "after": "1s"}]}),
     ]);
     let seq = results[0]["seq"].as_u64().unwrap();
     assert_eq!(results[0]["partition"], pool.home_of("a"));

@@ -4,6 +4,7 @@ mod dump;
 mod feed;
 mod router;
 mod routes;
+mod rules;
 mod seeker;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -58,23 +58,36 @@ impl Who {
         tracing::info!(target: AUDIT, request, subject, serial, %from, "a caller asks");
     }
 
-    /// Logs the rules that `commit` would change, since one can empty a store.
+    /// Logs an erasure, and the rules that `commit` would change, since one can empty a store.
     pub fn commits(&self, commit: &Commit) {
+        let group = || {
+            let name = commit.group.as_ref().map(|it| String::from_utf8_lossy(&it.name));
+            name.map(|name| format!("group {name}")).unwrap_or_default()
+        };
+        if commit.is_erasure() {
+            self.asks(&format!("erase {}", group()));
+        }
         for op in &commit.ops {
             if let Op::SetRetention { pattern, after } = op {
-                let after = after.map_or("never".into(), |after| format!("after {after:?}"));
-                self.asks(&format!(
-                    "retention: expire {} {after}",
-                    String::from_utf8_lossy(pattern)
-                ));
+                self.changes_rule(&group(), pattern, *after);
             }
         }
     }
 
+    /// Logs a change of a rule, which holds `within` some groups unless that is empty.
+    pub fn changes_rule(&self, within: &str, pattern: &[u8], after: Option<std::time::Duration>) {
+        let after = after.map_or("never".into(), |after| format!("after {after:?}"));
+        let (pattern, link) =
+            (String::from_utf8_lossy(pattern), if within.is_empty() { "" } else { " in " });
+        self.asks(&format!("retention: expire {pattern} {after}{link}{within}"));
+    }
+
     /// Logs the call at `path` if only an operator may make it, unless it only looks or logs itself.
     pub(super) fn calls(&self, path: &str) {
-        let is_quiet =
-            matches!(path.rsplit('/').next(), Some("Compact" | "Describe" | "Relay" | "Top"));
+        let is_quiet = matches!(
+            path.rsplit('/').next(),
+            Some("Compact" | "Describe" | "Relay" | "Retain" | "Top")
+        );
         if Access::needed_for(path) == Access::Admin && !is_quiet && self.is_new(path) {
             self.asks(path);
         }

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use super::deeds::View;
+use super::expiry::{expire, inherit};
 use crate::service::Service;
 
 /// How often it looks whether it leads, and has anything to do.
@@ -27,7 +28,14 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
     while service.replica.store().is_none_or(|store| !store.info().is_pooled()) {
         sleep(TICK).await;
     }
-    tokio::join!(vouch(&service), carry_on(&service), thaw(&service), tidy(&service));
+    tokio::join!(
+        vouch(&service),
+        carry_on(&service),
+        thaw(&service),
+        tidy(&service),
+        expire(&service),
+        inherit(&service)
+    );
 }
 
 impl Service {
@@ -128,13 +136,13 @@ async fn incoming(service: &Service) -> Option<(u32, u64)> {
 }
 
 /// Its store's deeds, if this node leads.
-async fn led(service: &Service) -> Option<Arc<View>> {
+pub(super) async fn led(service: &Service) -> Option<Arc<View>> {
     let standing = Some(service.standing()).filter(|it| it.role == pb::Role::Leader)?;
     let store = service.serving(&pb::Header::default()).ok()?;
     service.deeds.refresh(&store, standing.partition).await.ok()
 }
 
-fn note<T>(what: &str, result: Result<T, Fault>) -> Option<T> {
+pub(super) fn note<T>(what: &str, result: Result<T, Fault>) -> Option<T> {
     match &result {
         Err(Fault::Changed(why)) => tracing::debug!("{what}: {why}"),
         Err(fault) => tracing::warn!("{what}: {fault}"),

@@ -7,12 +7,14 @@
 //! | `feed` | Feeds of groups, and their snapshots |
 //! | `links`, `calls` | Carries the rules' calls to other partitions, and answers theirs |
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
+//! | `expiry` | Has a leader carry out retention rules |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
 mod controller;
 mod deeds;
+mod expiry;
 mod feed;
 mod keeper;
 mod links;

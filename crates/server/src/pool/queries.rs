@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use shardroot_groups::keys::{self, Copy};
 use shardroot_groups::records::{Part, State};
-use shardroot_groups::{Ages, Host, Position, Translator};
+use shardroot_groups::{Ages, Host};
 use shardroot_store::observer::Snapshot;
-use shardroot_store::{Bytes, Group, Item, Read, Scan, Seq, Store};
+use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::{Malformed, pb, status_of};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -59,6 +59,7 @@ impl Service {
                 state: state.into(),
                 tenure: part.tenure().unwrap_or(0),
                 shards: copy.shards,
+                first_shard: copy.first_shard,
                 bytes: if request.sizes { store.bytes_in(copy.all_shards()) } else { 0 },
                 peer,
                 revived: *revived,
@@ -96,7 +97,7 @@ impl Service {
         let snapshot = self.snapshot(&header).await?;
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
-        let scans = scans_of(&group, copy).map_err(Status::invalid_argument)?;
+        let scans = copy.scans(&group).map_err(Status::invalid_argument)?;
         Ok(self.spawn_stream(async move |service, sender| {
             let send = async |chunk| {
                 sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))
@@ -119,25 +120,11 @@ impl Service {
     }
 
     /// The copy that serves `group`, and a handle whose reads require that it still does.
-    fn copy_of(&self, store: Store, group: &Group) -> Result<(Copy, Store), Status> {
+    pub(super) fn copy_of(&self, store: Store, group: &Group) -> Result<(Copy, Store), Status> {
         let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
         let (_, (seat, deed)) = view.seat(group).map_err(status_of)?;
         Ok((seat.copy, store.under_deed(deed.clone())))
     }
-}
-
-/// Those of the lanes that `group` lists, or of all.
-fn scans_of(group: &Group, copy: Copy) -> Result<Vec<Scan>, String> {
-    if group.lanes.is_empty() {
-        let prefix = copy.group_prefix(&group.name);
-        return Ok(copy.all_shards().map(|shard| Scan::prefix(shard, prefix.clone())).collect());
-    }
-    let mut reads = Vec::from_iter((1..=group.lanes.len() as u32).map(Scan::all).map(Read::Scan));
-    Translator::default().reads((group, Position::of(&group.name)), copy, &mut reads)?;
-    Ok(reads
-        .into_iter()
-        .filter_map(|it| if let Read::Scan(scan) = it { Some(scan) } else { None })
-        .collect())
 }
 
 /// One page in a chunk for each lane, and what is left of `scan`.

@@ -105,6 +105,23 @@ impl Groups for Rpc {
         Ok(Response::new(state))
     }
 
+    async fn retain(&self, request: Request<pb::SetRetention>) -> Result<Response<pb::Done>> {
+        let pb::SetRetention { pattern, after_micros } = request.get_ref();
+        let after = after_micros.map(Duration::from_micros);
+        let caller = request.extensions().get::<(crate::net::Who, crate::shares::Share)>();
+        caller.expect("the connection has named its caller").0.changes_rule(
+            "every group",
+            pattern,
+            after,
+        );
+        self.0
+            .pool()
+            .retain(pattern, after)
+            .await
+            .map(|()| Response::new(pb::Done {}))
+            .map_err(status)
+    }
+
     async fn reconcile(
         &self,
         request: Request<pb::ReconcileRequest>,

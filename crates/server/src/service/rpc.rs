@@ -115,8 +115,7 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::ListRetentionRequest>,
     ) -> Result<Response<pb::ListRetentionResponse>> {
-        let store = self.0.for_reads(&request.into_inner().header.unwrap_or_default()).await?;
-        let rules = repeated(blocking(move || store.retention()).await?);
+        let rules = repeated(self.0.rules(request.into_inner().header.unwrap_or_default()).await?);
         Ok(Response::new(pb::ListRetentionResponse { rules }))
     }
 

@@ -70,6 +70,18 @@ impl Image {
         Self::new(Catalog::new(overview))
     }
 
+    /// The image of a lone store that has only these `shards` of it, and so another root.
+    pub fn only(&self, shards: std::ops::Range<ShardId>) -> Self {
+        let overview = self.catalog.overview.clone();
+        let mut catalog =
+            Catalog::new(Overview { replicated: false, last_returned: None, ..overview });
+        for (shard, state) in self.catalog.written().filter(|it| shards.contains(&it.0)) {
+            *catalog.shard_mut(shard) = state.clone();
+        }
+        catalog.overview.position.head.root = catalog.hash_tree().root();
+        Self::new(catalog)
+    }
+
     /// Which store it is of.
     pub fn info(&self) -> Info {
         self.catalog.overview.info

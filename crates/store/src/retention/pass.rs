@@ -116,8 +116,8 @@ impl Passes {
 
     /// Whether the pass, at its pace so far, will not have ended when the next is due.
     pub fn is_late(&self, now: Duration) -> bool {
-        let left =
-            gap(&self.rule).mul_f64(f64::from(self.shards.end - self.shard) / self.shards.len() as f64);
+        let left = gap(&self.rule)
+            .mul_f64(f64::from(self.shards.end - self.shard) / self.shards.len() as f64);
         self.is_in_pass() && now + left > self.next_pass + SHORTEST_GAP
     }
 

@@ -24,7 +24,11 @@ pub struct Sweep {
 impl Sweep {
     /// One that has seen nothing yet.
     pub fn new(rule: Retention, shards: Range<ShardId>) -> Self {
-        Self { passes: Passes::new(rule, shards, SLOTS), found: Vec::new(), next_look: Duration::ZERO }
+        Self {
+            passes: Passes::new(rule, shards, SLOTS),
+            found: Vec::new(),
+            next_look: Duration::ZERO,
+        }
     }
 
     /// Its rule.

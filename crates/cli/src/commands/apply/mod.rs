@@ -33,6 +33,7 @@ const PART_BYTES: usize = 128;
 const INTERRUPTED: &str = "interrupted: later lines were not applied";
 
 #[derive(clap::Args)]
+#[command(mut_arg("group", |group| group.conflicts_with("dir")))]
 pub struct Args {
     /// Requests to have under way at once
     #[arg(long, value_name = "N", default_value_t = 4096, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]

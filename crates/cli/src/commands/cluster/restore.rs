@@ -13,7 +13,7 @@ use crate::admin::fleet::{Fleet, Patience};
 use crate::admin::init::with_catalogue;
 use crate::admin::restore::Restore;
 use crate::admin::topology::{Machine, Topology, check_partition};
-use crate::args::{Size, TlsArgs};
+use crate::args::{BackupKey, Size, TlsArgs};
 use crate::commands::restore::{InFlightArg, parse_time};
 use crate::output::Output;
 
@@ -51,12 +51,15 @@ pub struct Args {
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]
+    key: BackupKey,
+    #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
     tls: TlsArgs,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    args.key.apply()?;
     let (fleet, archive) = (Fleet::new(&args.tls)?, Archive::open(&args.from)?);
     let mut topology = match &args.topology {
         Some(file) => Topology::read(file)?,

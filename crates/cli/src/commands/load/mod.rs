@@ -34,6 +34,7 @@ const READ_KEYS: usize = 1024;
 const AGE_BITS: u32 = 6;
 
 #[derive(clap::Args)]
+#[command(mut_arg("group", |group| group.conflicts_with("dir")))]
 pub struct Args {
     /// Replace keys that have another value, where the load would otherwise fail
     // It gains no speed. Off, because nothing saved is replaced unasked. Turn it on to repeat a

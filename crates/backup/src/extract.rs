@@ -1,0 +1,68 @@
+//! Reads a few shards of a backup, without the rest.
+
+use std::ops::Range;
+use std::path::Path;
+
+use shardroot_store::env::Env;
+use shardroot_store::image::Image;
+use shardroot_store::observer::{Snapshot, changes_of};
+use shardroot_store::{Commit, Options, ShardId, Store};
+
+use crate::history::read_run;
+use crate::pack::Stock;
+use crate::record::{Contents, Numbers};
+use crate::restore::{Route, install};
+use crate::{Error, Place, Result, Target, Work};
+
+/// History is applied in commits of about this size, with each operation counted as at least the second.
+const COMMIT_BYTES: usize = 8 << 20;
+const OP_BYTES: usize = 256;
+
+/// Builds a scratch store in the empty `dir`, whose `shards` have the keys, values and versions that they
+/// had at `target`. It has no others, so its root and ages are not the store's.
+///
+/// It reads those shards' files, and all history between the backup before `target` and that.
+pub fn extract(
+    place: &Place,
+    target: Target,
+    shards: Range<ShardId>,
+    dir: &Path,
+    work: &Work,
+) -> Result<Snapshot> {
+    let (numbers, stock) = (Numbers::list(place)?, Stock::list(place)?);
+    let Route { head, covering, base, history } = Route::find(place, &numbers, &stock, target)?;
+    let Contents { image, blobs } = match base {
+        Some(base) => base.contents(place, &stock)?,
+        None => Contents { image: Image::empty(covering.info), blobs: <_>::default() },
+    };
+    let (contents, env) = (Contents { image: image.only(shards.clone()), blobs }, Env::os(dir));
+    work.run(|meter| install(place, &contents, &env, meter))?;
+
+    let options = Options { memory: work.memory, history: Some(0), ..Options::default() };
+    let (store, mut draft, mut bytes) = (Store::open_in(env.clone(), options)?, Vec::new(), 0);
+    let save = |ops| {
+        let saved = store.commit(Commit { ops, ..Commit::new() });
+        saved.map_err(|error| Error::Place(format!("{}: {error}", dir.display())))
+    };
+    for (_, run) in history.iter().flat_map(|history| history.runs_to(head.seq)) {
+        for (batch, _) in read_run(place, run, covering.info.shards)? {
+            let changes = changes_of(&batch);
+            for mut change in
+                changes.ok_or_else(|| Error::damaged(run.pack, "a batch is not whole"))?
+            {
+                change.ops.retain(|op| change.seq <= head.seq && shards.contains(&op.shard()));
+                for op in Commit::new().replay(&change).ops {
+                    bytes += op.bytes().max(OP_BYTES);
+                    draft.push(op);
+                    if bytes >= COMMIT_BYTES {
+                        save(std::mem::take(&mut draft))?;
+                        bytes = 0;
+                    }
+                }
+            }
+        }
+    }
+    save(draft)?;
+    store.close()?;
+    Ok(Snapshot::durable(env, <_>::default())?)
+}

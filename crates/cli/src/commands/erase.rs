@@ -1,0 +1,34 @@
+//! `shardroot erase`
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+
+use anyhow::{Context, Result};
+use shardroot_store::{Commit, Group};
+
+use super::compact;
+use crate::args::Remote;
+use crate::json::{Failure, ResultLine};
+use crate::output::Output;
+use crate::runtime;
+
+#[derive(clap::Args)]
+#[command(mut_arg("addr", |addr| addr.required(true)))]
+pub struct Args {
+    /// The group's name
+    #[arg(long, value_name = "G", conflicts_with = "partition")]
+    group: OsString,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let group = Group::new(args.group.into_vec());
+    runtime::block_on(async {
+        let client = args.remote.connect().await?;
+        let receipt = client.commit(Commit::erasing(group.clone())).await.map_err(Failure::from)?;
+        out.line(&ResultLine::Saved(receipt))?;
+        let compacted = compact::group(&client, group, false, out).await;
+        compacted.context("its keys are deleted, but not yet gone from disk: run `compact --group`")
+    })
+}

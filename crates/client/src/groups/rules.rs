@@ -1,0 +1,52 @@
+//! Retention rules of a group, and of the whole pool.
+
+use std::time::Duration;
+
+use shardroot_types::retention::{check_age, micros};
+use shardroot_wire::{parse_all, pb};
+
+use super::{GroupReader, rpc};
+use crate::route::Node;
+use crate::{Bytes, Client, Error, Group, Result, Retention};
+
+impl GroupReader {
+    /// The group's own rules, by pattern. [`Commit::set_retention`](crate::Commit::set_retention) makes one.
+    pub async fn retention(&self) -> Result<Vec<Retention>> {
+        self.rules(true).await
+    }
+
+    async fn rules(&self, are_own: bool) -> Result<Vec<Retention>> {
+        let call = |node: Node, header: pb::Header, group| async move {
+            let header = Some(pb::Header { group: are_own.then_some(group), ..header });
+            let listed = node.rpc().list_retention(pb::ListRetentionRequest { header }).await?;
+            Ok(parse_all(listed.into_inner().rules)?)
+        };
+        Ok(self.call(false, call).await?.0)
+    }
+}
+
+impl Client {
+    /// The rules that hold for every group, by pattern.
+    pub async fn pool_retention(&self) -> Result<Vec<Retention>> {
+        self.any_group().rules(false).await
+    }
+
+    /// Makes or replaces such a rule, or with no `after` removes it. It needs the admin role, and returns
+    /// once every pooled partition has the change. After an error some may have it, so call it again.
+    pub async fn set_pool_retention(
+        &self,
+        pattern: impl Into<Bytes>,
+        after: Option<Duration>,
+    ) -> Result<()> {
+        after.map_or(Ok(()), check_age).map_err(Error::Invalid)?;
+        let after_micros = after.and(Some(micros(after)));
+        let rule = &pb::SetRetention { pattern: pattern.into(), after_micros };
+        let call = |node, _, _| async move { Ok(rpc(&node).retain(rule.clone()).await?) };
+        self.any_group().call(false, call).await.map(drop)
+    }
+
+    /// A way to some pooled partition.
+    fn any_group(&self) -> GroupReader {
+        self.group(Group::new("any"))
+    }
+}

@@ -1,0 +1,128 @@
+//! Reads groups from a snapshot, as an observer of a pooled directory does.
+
+use bytes::Bytes;
+use shardroot_store::observer::Snapshot;
+use shardroot_store::{Answer, Error, Group, Item, Read, Result, Scan, Seq};
+
+use crate::keys;
+use crate::records::{Part, Saved, Site, Survey};
+use crate::{Position, Translator};
+
+/// The groups of one store at one root.
+pub struct Observed {
+    snapshot: Snapshot,
+    survey: Survey,
+    shows_sealed: bool,
+}
+
+/// A key of a group.
+pub struct Entry {
+    /// The group's name.
+    pub group: Bytes,
+    /// The lane's.
+    pub lane: Bytes,
+    /// With the key as its caller wrote it.
+    pub item: Item,
+    /// That of its copy.
+    pub tenure: Seq,
+}
+
+impl Observed {
+    /// Shows the ranges that are served at the `snapshot`'s root. If it `shows_sealed`, it adds the other
+    /// complete copies, which may be out of date.
+    pub fn new(snapshot: Snapshot, shows_sealed: bool) -> Result<Self> {
+        if !snapshot.info().is_pooled() {
+            return Err(Error::Invalid("this store is plain, and holds no groups".into()));
+        }
+        let site = Site { partition: 0, origin: snapshot.info().into() };
+        let entries = snapshot.items(Survey::scan()).collect::<Result<Vec<_>>>()?;
+        Ok(Self {
+            survey: Survey::new(site, snapshot.head().seq, &entries)?,
+            snapshot,
+            shows_sealed,
+        })
+    }
+
+    /// The part that it shows of `group`. Across stores, the one with the highest tenure counts.
+    pub fn part(&self, group: &Group) -> Result<&Saved<Part>> {
+        group.check().map_err(Error::Invalid)?;
+        self.part_at(Position::of(&group.name)).ok_or_else(|| {
+            let (name, seq) = (group.name.escape_ascii(), self.survey.seq);
+            Error::Moved(format!("this store does not serve group \"{name}\" at seq {seq}"))
+        })
+    }
+
+    /// Makes `reads` of `group`, whose shards are the numbers of its lanes.
+    pub fn read(&self, group: &Group, mut reads: Vec<Read>) -> Result<Vec<Answer>> {
+        let (copy, position) = (self.part(group)?.value.copy, Position::of(&group.name));
+        Translator::default().reads((group, position), copy, &mut reads).map_err(Error::Invalid)?;
+        let mut answers = self.snapshot.read(&reads)?.answers;
+        for answer in &mut answers {
+            let Answer::Page(page) = answer else { continue };
+            for key in page.entries.iter_mut().map(|it| &mut it.key).chain(&mut page.cursor) {
+                *key = key.slice(keys::prefix_len(key)..);
+            }
+        }
+        Ok(answers)
+    }
+
+    /// The keys of the lanes that `group` lists, or of all its lanes. With no group, those of every one.
+    pub fn entries(&self, group: Option<&Group>) -> Result<impl Iterator<Item = Result<Entry>>> {
+        let mut scans = Vec::new();
+        match group.map(|group| Ok::<_, Error>((group, self.part(group)?))).transpose()? {
+            Some((group, part)) => {
+                scans.push((part, part.value.copy.scans(group).map_err(Error::Invalid)?));
+            }
+            None => {
+                for part in self.shown() {
+                    let later = self.shown().filter(|it| it.tenure() > part.tenure());
+                    let own = part
+                        .value
+                        .positions
+                        .without(&later.map(|it| &it.value.positions).collect());
+                    let spans = |at| own.intervals().map(move |it| part.value.copy.span(at, it));
+                    scans.push((part, part.value.copy.all_shards().flat_map(spans).collect()));
+                }
+            }
+        }
+        Ok(scans.into_iter().flat_map(|(part, scans)| entries(&self.snapshot, part, scans)))
+    }
+
+    fn shown(&self) -> impl Iterator<Item = &Saved<Part>> {
+        self.survey.parts.iter().filter(|part| {
+            self.survey.serves(&part.value) || (self.shows_sealed && part.tenure().is_some())
+        })
+    }
+
+    fn part_at(&self, position: Position) -> Option<&Saved<Part>> {
+        let parts = self.shown().filter(|part| part.value.positions.contains(position));
+        parts.max_by_key(|part| part.tenure())
+    }
+}
+
+impl Entry {
+    /// What [`Observed::entries`] gives of `group`, from a `snapshot` that has only the shards of its `part`.
+    pub fn all_of(
+        snapshot: &Snapshot,
+        part: &Saved<Part>,
+        group: &Group,
+    ) -> Result<impl Iterator<Item = Result<Self>>> {
+        Ok(entries(snapshot, part, part.value.copy.scans(group).map_err(Error::Invalid)?))
+    }
+}
+
+/// A group's own keys are in no lane, and are left out.
+fn entries(
+    snapshot: &Snapshot,
+    part: &Saved<Part>,
+    scans: Vec<Scan>,
+) -> impl Iterator<Item = Result<Entry>> {
+    let entry = |item: Item| {
+        let spelled = item.key.slice_ref(item.key.split(|&byte| byte == b'/').nth(1)?);
+        let (group, lane) = (keys::group_in(&spelled)?.1, keys::lane_of(&item.key)?.into());
+        let key = item.key.slice(keys::prefix_len(&item.key)..);
+        Some(Entry { group, lane, item: Item { key, ..item }, tenure: part.tenure()? })
+    };
+    let items = scans.into_iter().flat_map(|scan| snapshot.items(scan));
+    items.filter_map(move |item| item.map(entry).transpose())
+}

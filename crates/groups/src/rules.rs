@@ -1,0 +1,148 @@
+//! Where retention rules are kept.
+//!
+//! A group's are [its own keys](crate::keys), and move with it. Each change of one also writes `r/COPY`
+//! in [`DEEDS_SHARD`], so that one condition can require that none has changed.
+//!
+//! The pool's are in `r/pool` of every partition. The catalogue has none, since its recovery would then
+//! bring back a removed rule in partitions that had no fault.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardroot_types::retention::{check_age, pattern};
+use shardroot_types::{Commit, DEEDS_SHARD, Op, Origin, limits};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::edits::Edits;
+use crate::fleet::Carry;
+use crate::keys::Copy;
+use crate::records::{self, Saved, Site, Survey};
+use crate::{Fault, Fleet, Pool, Position, Result};
+
+/// The key of the [`PoolRules`].
+pub const POOL: &str = "r/pool";
+/// What the keys of a group's rules have after the `!`. A value is a pattern and an age.
+pub const OWN: &str = "r";
+const MOST_OF_THE_POOL: usize = 256;
+
+/// The rules that hold for every group, as one partition has them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolRules {
+    /// Ages, by pattern.
+    pub rules: BTreeMap<Bytes, Duration>,
+    /// Rises with each change.
+    edition: u64,
+    /// The store and epoch that they were written in. In any other they may be out of date.
+    pub(crate) origin: Option<Origin>,
+}
+
+/// Refuses a pattern that would mean something else behind a stored key's prefix.
+pub fn check(pattern: &[u8]) -> Result<(), String> {
+    pattern::check(pattern)?;
+    let (length, most) = (pattern.len(), limits::GROUP_KEY_BYTES);
+    match pattern {
+        // That prefix ends in `/`, at which such a star would then stop too.
+        [pattern::STAR, next, ..] if *next != b'/' => {
+            Err("in a group, a leading `*` must be followed by `/`".into())
+        }
+        _ if length > most => {
+            Err(format!("pattern too large: {length} bytes, and the limit in a group is {most}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The key whose version changes with any rule of a group in `copy`.
+pub fn mark(copy: Copy) -> Bytes {
+    format!("r/{:x}", copy.number).into()
+}
+
+/// What makes, replaces or removes a rule of the group `name`.
+pub(crate) fn change(
+    copy: Copy,
+    (name, position): (&[u8], Position),
+    pattern: &Bytes,
+    after: Option<Duration>,
+) -> Result<[Op; 2], String> {
+    check(pattern).and(after.map_or(Ok(()), check_age))?;
+    let key = copy.own_key(position, name, format!("{OWN}{:032x}", xxh3_128(pattern)).as_bytes());
+    let shard = copy.first_shard;
+    let op = match after {
+        Some(after) => Op::Put { shard, key, value: records::encode(&(pattern, after)) },
+        None => Op::Delete { shard, key },
+    };
+    Ok([op, Op::Put { shard: DEEDS_SHARD, key: mark(copy), value: Bytes::new() }])
+}
+
+impl<F: Fleet> Pool<F> {
+    /// Makes, replaces or removes a rule in every pooled partition. After a failure, call it again.
+    pub async fn retain(&self, pattern: &Bytes, after: Option<Duration>) -> Result<()> {
+        check(pattern).and(after.map_or(Ok(()), check_age)).map_err(Fault::Refused)?;
+        loop {
+            let (all, mut wanted) = self.editions().await?;
+            let before = match after {
+                Some(after) => wanted.rules.insert(pattern.clone(), after),
+                None => wanted.rules.remove(pattern),
+            };
+            wanted.edition += u64::from(before != after);
+            if all.is_empty() {
+                return Err(Fault::Refused("the partitions were made without --groups".into()));
+            }
+            if wanted.rules.len() > MOST_OF_THE_POOL {
+                return Err(Fault::Refused(format!("a pool can have {MOST_OF_THE_POOL} rules")));
+            }
+            let mut has_written = false;
+            // Rivals write in the same order, so the first partition decides between them.
+            for (site, seen) in &all {
+                has_written |= self.give(*site, seen.as_ref(), &wanted).await?;
+            }
+            if !has_written {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gives the pool's rules to a partition that was added or recovered. All must then answer.
+    pub async fn inherit(&self, survey: &Survey) -> Result<()> {
+        let (site, seen) = self.record::<PoolRules>(survey.site.partition, POOL.into()).await?;
+        let is_current = match &seen {
+            Some(seen) => seen.value.origin == Some(site.origin),
+            None => survey.founders.as_ref().is_some_and(|it| it.value.contains(&site)),
+        };
+        if !is_current {
+            self.give(site, seen.as_ref(), &self.editions().await?.1).await?;
+        }
+        Ok(())
+    }
+
+    /// Each pooled partition's rules, and the latest.
+    async fn editions(&self) -> Result<(Vec<(Site, Option<Saved<PoolRules>>)>, PoolRules)> {
+        let mut all = Vec::new();
+        for partition in self.0.partitions() {
+            match self.record::<PoolRules>(partition, POOL.into()).await {
+                Err(Fault::Plain(_)) => {}
+                found => all.push(found?),
+            }
+        }
+        let latest = all.iter().flat_map(|it| &it.1).max_by_key(|it| it.value.edition);
+        let latest = latest.map(|it| it.value.clone()).unwrap_or_default();
+        Ok((all, latest))
+    }
+
+    /// Puts `wanted` in the place of what was `seen`. It says whether they differed.
+    async fn give(
+        &self,
+        site: Site,
+        seen: Option<&Saved<PoolRules>>,
+        wanted: &PoolRules,
+    ) -> Result<bool> {
+        let wanted = PoolRules { origin: Some(site.origin), ..wanted.clone() };
+        if seen.map_or(wanted.edition == 0, |seen| seen.value == wanted) {
+            return Ok(false);
+        }
+        let commit = Commit::new().unchanged(POOL, seen).record(POOL, &wanted);
+        self.commit(site, commit, Carry::Nothing).await.map(|_| true)
+    }
+}
