@@ -60,6 +60,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [format-3](format-3.md) | Frozen shapes, and versions in records |
 | [lines](lines.md) | Proving that a store passed through a root once its history is gone |
 | [restart](restart.md) | Commits that wait for logs to load, and opens that wait for flushes |
+| [group-retention](group-retention.md) | Retention, erasure and observers by group |
 | [moves](moves.md) | Moving keys between stores with their versions and receipts |
 
 ## Observers and backups
@@ -68,6 +69,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 |---|---|
 | [observers](observers.md) | Following a live directory from another process |
 | [images](images.md) | One way to copy a store, for restores and for replicas |
+| [backup-keys](backup-keys.md) | Encrypting backups |
 | [backups](backups.md) | Packs, history, and pruning without locks |
 | [deadlines](deadlines.md) | Backups, rebuilds, the scrub and retention at 2 TB |
 | [beside-the-node](beside-the-node.md) | Backing up without slowing commits |

@@ -39,6 +39,7 @@ fn bugs() -> Result<BTreeMap<String, Bug>> {
         include_str!("../bugs.toml"),
         include_str!("../replication.toml"),
         include_str!("../groups.toml"),
+        include_str!("../group-rules.toml"),
     ];
     Ok(toml::from_str(&lists.join("\n"))?)
 }

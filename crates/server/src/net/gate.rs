@@ -38,9 +38,9 @@ impl Gate {
             Some("Store/Locate" | "Store/Map" | "Groups/Routes" | "Groups/Ranges") => Shape::Open,
             Some("Store/Commit" | "Store/CommitStream") => Shape::Requests(Right::Write),
             Some("Store/ReadStream") => Shape::Requests(Right::Read),
-            Some("Store/Get" | "Store/Scan" | "Store/Read" | "Store/SeqAt") => {
-                Shape::Reads(&[HEADER, GROUP, NAME])
-            }
+            Some(
+                "Store/Get" | "Store/Scan" | "Store/Read" | "Store/SeqAt" | "Store/ListRetention",
+            ) => Shape::Reads(&[HEADER, GROUP, NAME]),
             Some("Store/Watch") => Shape::Reads(&[5, 1, NAME]),
             Some("Groups/Dump" | "Feeds/Look" | "Feeds/Snapshot") => Shape::Reads(&[2, NAME]),
             _ if super::Access::needed_for(path) == super::Access::None => Shape::Open,

@@ -18,7 +18,7 @@ use shardroot_store::observer::{Cursor, Observer, ObserverOptions, Selection};
 use shardroot_store::{Bytes, DEEDS_SHARD, Error, Group, Seq, ShardId};
 
 use crate::partition::Partition;
-use crate::tenant::{Contents, Tenant, apply};
+use crate::tenant::{Contents, Tenant, apply, in_each_lane};
 
 /// `None` ends the stream.
 type Inbox = RefCell<VecDeque<Option<Result<Answer, Error>>>>;
@@ -200,9 +200,11 @@ impl Consumer {
                 let (before, truth) = tenants[index].commits.get(&seq).expect("no caller's commit");
                 mirror.check_follows(*before);
                 for (lane, _) in change.ops.iter_mut().flat_map(shardroot_groups::keys::of_op_mut) {
-                    *lane = number(group.lane_name(*lane).unwrap());
+                    if *lane != shardroot_groups::feed::ALL_LANES {
+                        *lane = number(group.lane_name(*lane).unwrap());
+                    }
                 }
-                apply(&mut mirror.contents, change.ops, seq);
+                apply(&mut mirror.contents, in_each_lane(change.ops), seq);
                 assert!(!self.dumps || mirror.contents == *truth, "a mirror differs at {seq}");
                 let last = mirror.last.replace((seq, partition));
                 self.news.push(match last {
@@ -219,7 +221,12 @@ impl Consumer {
                     }
                 }
             }
-            Event::Expiry { .. } => unreachable!("no tenant has a rule"),
+            Event::Expiry { partition, positions, change } => {
+                for tenant in tenants.iter().filter(|it| positions.contains(it.position)) {
+                    let (group, change) = (tenant.group.clone(), change.clone());
+                    self.take_in(Event::Commit { partition, group, change }, tenants);
+                }
+            }
         }
     }
 }

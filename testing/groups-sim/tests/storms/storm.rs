@@ -1,5 +1,7 @@
 //! One seeded run: who acts, and what goes wrong.
 
+mod rules;
+
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
@@ -44,6 +46,7 @@ pub struct Storm {
     /// How many think that they lead the catalogue.
     pub controllers: usize,
     pub consumers: Vec<Consumer>,
+    rules: Option<rules::Rules>,
     seed: u64,
     weather: Weather,
     rng: Rng,
@@ -83,6 +86,7 @@ impl Storm {
             tally,
             world,
             controllers: 0,
+            rules: None,
             consumers: Vec::new(),
             seed,
             weather,
@@ -131,6 +135,7 @@ impl Storm {
                 self.world.run_for(Duration::from_secs(60));
             }
         }
+        self.end_rules();
         self.check_all();
         for mut consumer in std::mem::take(&mut self.consumers) {
             consumer.finish(&self.partitions, &self.tenants);
@@ -264,7 +269,7 @@ impl Storm {
             170..700 => self.write(tenant),
             700..800 => self.retry(tenant),
             800..850 => self.read(tenant),
-            _ => {}
+            _ => self.act_on_rules(tenant, index),
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use shardroot_groups::feed::ALL_LANES;
 use shardroot_groups::{Position, Seat, Translator};
 use shardroot_store::{
     Answer, Bytes, Commit, Expect, Group, Op, Outcome, Read, Receipt, Scan, Seq, ShardId, Store,
@@ -34,6 +35,18 @@ pub struct Tenant {
     pub commits: BTreeMap<Seq, (Seq, Contents)>,
     pub last_commit: Seq,
     numbers: u64,
+}
+
+/// Replaces each operation on all lanes by one for each.
+pub fn in_each_lane(ops: Vec<Op>) -> Vec<Op> {
+    let spread = |mut op: Op| {
+        let lanes = if op.shard() == ALL_LANES { 0..LANES } else { op.shard()..op.shard() + 1 };
+        lanes.map(move |lane| {
+            *shardroot_groups::keys::of_op_mut(&mut op).unwrap().0 = lane;
+            op.clone()
+        })
+    };
+    ops.into_iter().flat_map(spread).collect()
 }
 
 /// Does to `all` what a commit of `ops` does that is saved as `seq`.
