@@ -36,7 +36,9 @@ impl Error {
 
     /// A partition is retired only once all of its groups have moved.
     pub(crate) fn retired() -> Self {
-        Error::Failed("moved: that partition has been retired".into())
+        Error::Failed(
+            "moved: that partition has been retired: name a group, or another partition".into(),
+        )
     }
 
     /// Says which node an `Unavailable` came from.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_types::{Answer, Commit, DEEDS_SHARD, Origin, Read, Scan, Seq};
 
 use crate::edits::Edits;
-use crate::fleet::{Carry, reply};
+use crate::fleet::{Ask, Call, Carry, Reply, reply};
 use crate::records::{self, CENSUS, Move, Saved, Site, Stage, Survey};
 use crate::{CATALOGUE, Fault, Fleet, Pool, Positions, Result};
 
@@ -45,6 +45,8 @@ pub struct Catalogue {
     /// By partition.
     pub listings: BTreeMap<u32, Listing>,
     pub(crate) site: Site,
+    /// If set, it has only the listings that have any of these.
+    scope: Option<Positions>,
     counted: Option<Saved<Origin>>,
     revived: Option<Saved<Seq>>,
 }
@@ -56,21 +58,62 @@ pub(crate) struct Listed {
     pub catalogue: Site,
 }
 
+/// Remembers the listings that it has decoded, so that the catalogue can pick out a few of hundreds.
+#[cfg(feature = "host")]
+#[derive(Default)]
+pub(crate) struct Sieve(BTreeMap<Bytes, (Vec<u8>, Listing)>);
+
+#[cfg(feature = "host")]
+impl Sieve {
+    /// Takes from what was `found` the listings that have none of `positions`.
+    pub fn sift(
+        &mut self,
+        found: &mut shardroot_types::Reads,
+        positions: &Positions,
+    ) -> Result<()> {
+        let entries = reply!(&mut found.answers[..], [Answer::Page(page)] => &mut page.entries);
+        for item in entries.iter().filter(|item| item.key.starts_with(STORES.as_bytes())) {
+            if self.0.get(&item.key).is_none_or(|(value, _)| *value != item.value) {
+                let known = (item.value.to_vec(), records::decode(&item.value)?);
+                self.0.insert(Bytes::copy_from_slice(&item.key), known);
+            }
+        }
+        entries.retain(|item| self.0.get(&item.key).is_none_or(|it| it.1.may_hold(positions)));
+        Ok(())
+    }
+}
+
+impl Listing {
+    fn may_hold(&self, positions: &Positions) -> bool {
+        positions.overlaps(&self.holds)
+            || self.booked.iter().any(|it| it.positions.overlaps(positions))
+    }
+}
+
 impl Catalogue {
+    pub(crate) fn read() -> Read {
+        Read::Scan(Scan::prefix(DEEDS_SHARD, "pool/"))
+    }
+
     /// The partitions that may have a copy of any of `positions`.
     pub(crate) fn members(&self, positions: &Positions) -> Vec<u32> {
-        let is_member = |Listing { holds, booked, .. }: &Listing| {
-            holds.overlaps(positions) || booked.iter().any(|it| it.positions.overlaps(positions))
-        };
-        self.listings.iter().filter(|it| is_member(it.1)).map(|it| *it.0).collect()
+        assert!(self.scope.as_ref().is_none_or(|it| it.covers(positions)), "they were asked for");
+        self.listings.iter().filter(|it| it.1.may_hold(positions)).map(|it| *it.0).collect()
     }
 }
 
 impl<F: Fleet> Pool<F> {
     /// The catalogue as it is, which may lack stores. That will do for hints.
     pub async fn hints(&self) -> Result<Catalogue> {
-        let all = vec![Read::Scan(Scan::prefix(DEEDS_SHARD, "pool/"))];
-        let (origin, reads) = self.read(CATALOGUE, None, all).await?;
+        self.hints_on(None).await
+    }
+
+    /// The same, with only the stores that may have any of `scope`.
+    pub(crate) async fn hints_on(&self, scope: Option<&Positions>) -> Result<Catalogue> {
+        let scope = scope.cloned();
+        let ask = scope.clone().map_or_else(|| Ask::Read(vec![Catalogue::read()]), Ask::Listings);
+        let (origin, reply) = self.0.call(CATALOGUE, Call { origin: None, ask }).await?;
+        let reads = reply!(reply, Reply::Read(reads) => reads);
         let entries = reply!(&reads.answers[..], [Answer::Page(page)] => &page.entries);
         let mut listings = BTreeMap::new();
         for item in entries {
@@ -81,13 +124,24 @@ impl<F: Fleet> Pool<F> {
         }
         let (counted, revived) =
             (records::find(entries, COUNTED)?, records::find(entries, REVIVED)?);
-        Ok(Catalogue { listings, site: Site { partition: CATALOGUE, origin }, counted, revived })
+        Ok(Catalogue {
+            listings,
+            site: Site { partition: CATALOGUE, origin },
+            scope,
+            counted,
+            revived,
+        })
     }
 
     /// The catalogue, with every store in it. A new or recovered one first needs all to answer.
     pub(crate) async fn catalogue(&self) -> Result<Catalogue> {
+        self.catalogue_on(None).await
+    }
+
+    /// The same, with only the stores that may have any of `scope`.
+    pub(crate) async fn catalogue_on(&self, scope: Option<&Positions>) -> Result<Catalogue> {
         loop {
-            let known = self.hints().await?;
+            let known = self.hints_on(scope).await?;
             if known.counted.as_ref().is_some_and(|it| it.value == known.site.origin) {
                 return Ok(known);
             }

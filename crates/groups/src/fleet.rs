@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardroot_types::{
-    Answer, Change, Commit, Condition, DEEDS_SHARD, Expect, Op, Origin, Page, Read, Reads, Seq,
-    ShardId,
+    Answer, Change, Commit, Condition, DEEDS_SHARD, Expect, Op, Origin, Page, Read, Reads, Scan,
+    Seq, ShardId,
 };
 
 use crate::keys::{self, Copy};
@@ -90,6 +90,12 @@ pub enum Ask {
     Room(Range<ShardId>),
     /// The last commit that is on every replica, in any scheduled backup, and this old.
     Secured(Duration),
+    /// A sum of the keys in `span`, in all shards of `copy`, or of about the first `budget` bytes.
+    Digest { copy: Copy, span: Scan, budget: Option<usize> },
+    /// The catalogue's records, but for the listings of stores with none of these. Its reply is a read's.
+    Listings(Positions),
+    /// Whether commits wait for room there, or a replica lags.
+    Strained,
     /// Where the bytes of a copy lie.
     Spread(Copy),
     /// Its ranges, which `rest` so long after a move. Those over `large` bytes come with their spreads.
@@ -139,8 +145,23 @@ pub enum Reply {
     Ages(Ages),
     Room(Room),
     Secured(Seq),
+    Digest(Digest),
+    Strained(bool),
     Spread(Spread),
     Weigh(Box<Weights>),
+}
+
+/// See [`Ask::Digest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Digest {
+    /// The `seq` that it was read at.
+    pub root: Seq,
+    /// Of the hashes of each key, value and version. It is the same in any copy.
+    pub sum: u128,
+    /// How much that covers.
+    pub bytes: usize,
+    /// Where it ended, if that is before the end of the span.
+    pub cursor: Option<Bytes>,
 }
 
 /// See [`Ask::Room`].

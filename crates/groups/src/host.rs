@@ -6,6 +6,8 @@ use shardroot_store::catalog::Handover;
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
 use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Seq, Store};
 
+use crate::catalogue::{Catalogue, Sieve};
+use crate::digest::digest;
 use crate::fleet::{Ask, Carry, Reply, Room};
 use crate::keys::{self, Copy};
 use crate::records::{Site, Survey};
@@ -24,6 +26,7 @@ pub struct Host {
     /// Each with the store's fence, since its directory may be swapped under another.
     feeds: Mutex<Vec<((u64, Copy), Feed)>>,
     scales: Scales,
+    sieve: Mutex<Sieve>,
 }
 
 impl Host {
@@ -45,6 +48,13 @@ impl Host {
                 shards: store.shards(),
             }),
             Ask::Secured(linger) => Reply::Secured(store.seq_older_than(linger)),
+            Ask::Digest { copy, span, budget } => Reply::Digest(digest(store, copy, span, budget)?),
+            Ask::Strained => Reply::Strained(false),
+            Ask::Listings(positions) => {
+                let mut found = store.read(&[Catalogue::read()])?;
+                self.sieve.lock().sift(&mut found, &positions)?;
+                Reply::Read(found)
+            }
             Ask::Spread(copy) => Reply::Spread(spread_of(store, copy)?),
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
@@ -111,6 +121,7 @@ impl Host {
         copy: Copy,
         positions: &Positions,
     ) -> Result<Reply> {
+        store.keep_for_mover(copy.number, after);
         let (key, cursor) = ((store.fence(), copy), Cursor::at(store.info(), after));
         let kept =
             self.feeds.lock().extract_if(.., |it| it.0 == key && it.1.cursor() == cursor).next();

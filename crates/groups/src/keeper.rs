@@ -113,7 +113,7 @@ impl<F: Fleet> Pool<F> {
     pub(crate) async fn contested(&self, survey: &Survey) -> Result<Positions> {
         let served = |it: &Survey| Positions::from_iter(it.deeds().map(|it| &it.value.positions));
         let (own, mut contested) = (served(survey), Positions::default());
-        for (partition, listing) in self.hints().await?.listings {
+        for (partition, listing) in self.hints_on(Some(&own)).await?.listings {
             if partition != survey.site.partition
                 && listing.serves.overlaps(&own)
                 && let Ok(other) = self.survey(partition).await
@@ -149,7 +149,15 @@ impl<F: Fleet> Pool<F> {
             Some(Fate::Goes(linger)) => linger,
             fate => return Ok(matches!(fate, Some(Fate::Lost))),
         };
-        let (Part { positions, copy, .. }, catalogue) = (&part.value, self.catalogue().await?);
+        let Part { positions, copy, state, .. } = &part.value;
+        // A take is no older than its seal, so until then nobody else need be asked.
+        if matches!(state, State::Sealed(_)) {
+            let ages = reply!(self.ask(survey.site, Ask::Ages).await?, Reply::Ages(ages) => ages);
+            if ages.of(part.version) + Duration::from_secs(2) < linger {
+                return Ok(false);
+            }
+        }
+        let catalogue = self.catalogue_on(Some(positions)).await?;
         let (mut secured, mut alive) = (Positions::default(), Positions::default());
         for partition in catalogue.members(positions) {
             let Some(other) = self.list_if_pooled(partition).await?.map(|it| it.survey) else {

@@ -14,6 +14,8 @@ mod ages;
 mod catalogue;
 #[cfg(feature = "host")]
 pub mod control;
+#[cfg(feature = "host")]
+mod digest;
 mod edits;
 #[cfg(feature = "host")]
 mod expiry;

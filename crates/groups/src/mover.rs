@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{OptionFuture, join};
+use futures_util::future::{OptionFuture, join, join3};
 use shardroot_types::{
-    Answer, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
+    Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Read, Scan, Seq, ShardId,
 };
 
 use crate::edits::Edits;
-use crate::fleet::{Ask, Carry, Reply, reply};
+use crate::fleet::{Ask, Carry, Digest, Reply, reply};
 use crate::keys::{self, Copy};
 use crate::records::{
     self, Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
@@ -31,7 +31,14 @@ const CLOSE: Duration = Duration::from_millis(20);
 /// Or once so many rounds in a row had little to apply, since the way there is then just slow.
 const LIGHT_ROUNDS: u32 = 10;
 /// The second pass only reads, so it may go this much faster.
-const CHECK_SPEED: f64 = 4.0;
+const CHECK_SPEED: usize = 8;
+/// A mover that has been held up makes up for this much at most.
+const CREDIT: Duration = Duration::from_millis(100);
+/// How often it asks whether either end is strained. While one is, it takes only a page in that time,
+/// and so keeps up with the feed.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// About what an operation and a commit add to the log, beyond keys and values.
+const FRAMING: [usize; 2] = [32, 4096];
 
 struct Mover<'a, F> {
     pool: &'a Pool<F>,
@@ -51,31 +58,72 @@ struct Mover<'a, F> {
 /// Some of the source's changes, and the `seq` up to which there are no others.
 type Changes = (Vec<Change>, Seq);
 
-/// What the source gave for `span` at `root`, and the changes that it had next.
+/// What the source gave at `root`, and the changes that it had next.
 struct Sheet {
-    span: Scan,
-    page: Page,
+    found: Found,
     root: Seq,
     changes: Changes,
+    /// The pass after it.
+    next: Pass,
+}
+
+enum Found {
+    Entries(Vec<Item>),
+    /// The sum of a span of so many bytes.
+    Sum(Scan, u128, usize),
 }
 
 impl<F: Fleet> Pool<F> {
-    async fn sheet(&self, booked: &Move, Place { shard, key }: Place, after: Seq) -> Result<Sheet> {
-        let Move { source, from, positions, pace, .. } = booked;
-        let span = from.span(from.first_shard + shard, positions.hull()).resume(key);
-        let reads = vec![Read::Scan(paged(span.clone(), *pace))];
-        let (_, mut reads) = self.read(source.partition, Some(source.origin), reads).await?;
-        let (page, root) =
-            (reply!(reads.answers.pop(), Some(Answer::Page(page)) => page), reads.head.seq);
+    /// Reads what `pass` needs next. Keys are copied shard by shard, and compared across all shards.
+    async fn sheet(&self, booked: &Move, pass: Pass, after: Seq) -> Result<Option<Sheet>> {
+        let (Move { source, from, positions, pace, .. }, is_copying) =
+            (booked, matches!(pass, Pass::Copy(_)));
+        let (Pass::Copy(Place { shard, key }) | Pass::Check(Place { shard, key })) = pass else {
+            return Ok(None);
+        };
+        let spans = positions.intervals().map(|it| from.span(from.first_shard + shard, it));
+        let mut spans = Vec::from_iter(spans.filter(|it| it.end.as_ref() > Some(&key))).into_iter();
+        let span = spans.next().expect("a cursor lies before the end of its span");
+        let span = Scan { start: span.start.clone().max(key), ..span };
+        let (found, root, cursor) = if is_copying {
+            let reads = vec![Read::Scan(paged(span, *pace))];
+            let (_, mut reads) = self.read(source.partition, Some(source.origin), reads).await?;
+            let page = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
+            (Found::Entries(page.entries), reads.head.seq, page.cursor)
+        } else {
+            let budget = Some(page_bytes(*pace) * CHECK_SPEED / 2);
+            let ask = Ask::Digest { copy: *from, span: span.clone(), budget };
+            let Digest { root, sum, bytes, cursor } =
+                reply!(self.ask(*source, ask).await?, Reply::Digest(it) => it);
+            (
+                Found::Sum(Scan { end: cursor.clone().or(span.end), ..span }, sum, bytes),
+                root,
+                cursor,
+            )
+        };
+        let next = match cursor.or(spans.next().map(|span| span.start)) {
+            Some(key) if is_copying => Pass::Copy(Place { shard, key }),
+            Some(key) => Pass::Check(Place { shard, key }),
+            None if !is_copying => Pass::Follow,
+            None if shard + 1 == from.shards => Pass::Check(Place::default()),
+            None => Pass::Copy(Place { shard: shard + 1, key: Bytes::new() }),
+        };
         let changes =
             if root > after { self.changes(booked, after).await? } else { (Vec::new(), after) };
-        Ok(Sheet { span, page, root, changes })
+        Ok(Some(Sheet { found, root, changes, next }))
     }
 
     async fn changes(&self, booked: &Move, after: Seq) -> Result<Changes> {
         let ask = Ask::Changes { after, copy: booked.from, positions: booked.positions.clone() };
         let reply = self.ask(booked.source, ask).await?;
         Ok(reply!(reply, Reply::Changes { changes, reached } => (changes, reached)))
+    }
+
+    /// Whether either end of a move says so.
+    async fn is_strained(&self, booked: &Move) -> bool {
+        let [source, target] = [booked.source, booked.target].map(|it| self.ask(it, Ask::Strained));
+        let replies: [_; 2] = join(source, target).await.into();
+        replies.iter().any(|reply| matches!(reply, Ok(Reply::Strained(true))))
     }
 
     /// Carries on any move to `partition`, to its end. One that cannot succeed is cancelled. After a
@@ -151,90 +199,67 @@ impl<F: Fleet> Mover<'_, F> {
     /// Copies all pages and then compares them, each once the feed is applied up to exactly its root.
     /// The source reads the next while the target works on the last.
     async fn pages(&mut self) -> Result<()> {
-        let (pool, booked, mut ahead) = (self.pool, self.booked, None);
-        while let Pass::Copy(place) | Pass::Check(place) = self.progress.value.pass.clone() {
-            let (began, index) = (pool.0.now(), place.shard);
-            let Sheet { span, page, root, changes } = match ahead {
-                Some(sheet) => sheet,
-                None => pool.sheet(booked, place, self.fetched).await?,
-            };
+        let (pool, booked) = (self.pool, self.booked);
+        let (mut due, mut next_look) = (pool.0.now(), pool.0.now() + LOOK_EVERY);
+        let mut ahead = pool.sheet(booked, self.progress.value.pass.clone(), self.fetched).await?;
+        while let Some(Sheet { found, root, changes, next }) = ahead {
             self.queue(changes);
             self.follow_to(root).await?;
-
-            let next = match page.cursor.clone() {
-                Some(key) => Some(Place { shard: index, key }),
-                None => (index + 1 < booked.from.shards)
-                    .then(|| Place { shard: index + 1, key: Bytes::new() }),
-            };
-            let bytes: usize = page.entries.iter().map(|it| it.key.len() + it.value.len()).sum();
-            let speed =
-                if let Pass::Copy(_) = self.progress.value.pass { 1.0 } else { CHECK_SPEED };
-            let due = began
-                + Duration::from_secs_f64(bytes as f64 / booked.pace.rate.get() as f64 / speed);
-            let reading =
-                OptionFuture::from(next.clone().map(|it| pool.sheet(booked, it, self.fetched)));
-            let (done, read) = join(self.page(span, page, next), reading).await;
-            ahead = done.and(read.transpose())?;
+            let reading = pool.sheet(booked, next.clone(), self.fetched);
+            let looking =
+                OptionFuture::from((pool.0.now() >= next_look).then(|| pool.is_strained(booked)));
+            let (done, read, is_strained) = join3(self.page(found, next), reading, looking).await;
+            let cost = Duration::from_secs_f64(done? as f64 / booked.pace.rate.get() as f64);
+            (ahead, due) = (read?, due.max(pool.0.now().saturating_sub(CREDIT)) + cost);
+            match is_strained {
+                Some(true) => due = due.max(pool.0.now() + LOOK_EVERY),
+                Some(false) => next_look = pool.0.now() + LOOK_EVERY,
+                None => {}
+            }
             pool.0.sleep(due.saturating_sub(pool.0.now())).await;
         }
         Ok(())
     }
 
-    async fn page(&mut self, span: Scan, page: Page, next: Option<Place>) -> Result<()> {
-        if let Pass::Check(_) = self.progress.value.pass {
-            self.flush().await?;
-            self.compare(span, page).await?;
-            self.progress.value.pass = next.map_or(Pass::Follow, Pass::Check);
-            return Ok(());
-        }
-        for Item { key, value, version } in page.entries {
+    /// Gives the bytes that count toward the rate.
+    async fn page(&mut self, found: Found, next: Pass) -> Result<usize> {
+        let entries = match found {
+            Found::Entries(entries) => entries,
+            Found::Sum(span, sum, bytes) => {
+                self.flush().await?;
+                self.compare(span, sum).await?;
+                self.progress.value.pass = next;
+                return Ok(bytes / CHECK_SPEED);
+            }
+        };
+        let bytes: usize = entries.iter().map(|it| it.key.len() + it.value.len()).sum();
+        for Item { key, value, version } in entries {
             if let Some((shard, key)) = self.adopt(&key) {
-                self.progress.value.bytes += (key.len() + value.len()) as u64;
                 self.push(Op::PutAt { shard, key, value, version });
             }
         }
-        self.progress.value.pass = next.map_or(Pass::Check(Place::default()), Pass::Copy);
-        self.flush().await
+        self.progress.value.bytes += bytes as u64;
+        self.progress.value.pass = next;
+        self.flush().await.map(|()| bytes)
     }
 
-    /// Fails unless the target has just what `page` has, which the source gave for `span`.
-    async fn compare(&self, span: Scan, page: Page) -> Result<()> {
-        let (Move { from, positions, target, id, .. }, to) = (self.booked, self.to());
-        let own = |key: &[u8]| to.key(&key[from.key(b"").len()..]);
-        let end = page.cursor.or(span.end).expect("a span has an end");
-        let (start, end) = (own(&span.start), own(&end));
-        let mut found = Vec::new();
-        let index = span.shard - from.first_shard;
-        let shards = to
-            .all_shards()
-            .filter(|it| (it - to.first_shard).abs_diff(index) % gcd(to.shards, from.shards) == 0);
-        for shard in Vec::from_iter(shards) {
-            let mut rest =
-                Some(paged(Scan::range(shard, start.clone(), end.clone()), Pace::default()));
-            while let Some(scan) = rest.take() {
-                let stage = Read::Get { shard: DEEDS_SHARD, key: Stage::key(*id) };
-                let reads = vec![stage, Read::Scan(scan.clone())];
-                let (_, reads) =
-                    self.pool.read(target.partition, Some(target.origin), reads).await?;
-                let (stage, page) = reply!(&reads.answers[..], [Answer::Value(Some(stage)), Answer::Page(page)] => (stage, page));
-                if stage.version != self.progress.version {
-                    return Err(Fault::Changed("another mover has gone on".into()));
-                }
-                let is_of_span = |item: &&Item| {
-                    let stored = keys::split(&item.key);
-                    stored.is_none_or(|(_, it)| from.shard_of(keys::hash(it.stem)) == span.shard)
-                };
-                found.extend(page.entries.iter().filter(is_of_span).cloned());
-                rest = page.cursor.clone().map(|cursor| scan.resume(cursor));
-            }
-        }
-        found.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        let expected =
-            page.entries.into_iter().filter(|it| from.holds(&it.key, positions).is_some());
-        if expected.map(|item| Item { key: own(&item.key), ..item }).eq(found) {
+    /// Fails unless the target has just what the source had in `span`, which came to `sum`.
+    async fn compare(&self, span: Scan, sum: u128) -> Result<()> {
+        let (Move { from, target, id, .. }, to) = (self.booked, self.to());
+        let own = |key: Bytes| to.key(&key[from.key(b"").len()..]);
+        let span = Scan { start: own(span.start), end: span.end.map(own), ..span };
+        let found = self.pool.ask(*target, Ask::Digest { copy: to, span, budget: None }).await?;
+        // If another mover has gone on, this one's next commit fails, so the match is never saved.
+        if reply!(found, Reply::Digest(it) => it.sum) == sum {
             return Ok(());
         }
-        Err(Fault::Refused(format!("the copy differs from shard {} of its source", span.shard)))
+        let stage = self.pool.stage(target.partition, *id).await?;
+        if stage.is_none_or(|stage| stage.version != self.progress.version) {
+            return Err(Fault::Changed("another mover has gone on".into()));
+        }
+        // A rival move may have taken the range, and the source dropped it.
+        self.source().await?;
+        Err(Fault::Refused("the copy differs from its source".into()))
     }
 
     /// Follows the source until little is left, and then has it stop serving. It also gives the time
@@ -399,7 +424,12 @@ impl<F: Fleet> Mover<'_, F> {
 
     /// The draft, in a commit whose `seq` passes all that was read at the source.
     fn commit(&mut self, stage: &Stage) -> Commit {
-        self.draft_bytes = 0;
+        if std::mem::take(&mut self.draft_bytes) > 0 {
+            let logged =
+                self.draft.iter().map(|op| op.bytes() + FRAMING[0]).sum::<usize>() + FRAMING[1];
+            let key = format!("{COPIED}{:016x}", self.booked.id);
+            self.draft.extend(Commit::new().add(DEEDS_SHARD, key, logged as i64).ops);
+        }
         let (commit, id) =
             (Commit { ops: std::mem::take(&mut self.draft), ..Commit::new() }, self.booked.id);
         let commit = commit.unchanged(Stage::key(id), Some(&self.progress));
@@ -413,8 +443,4 @@ fn page_bytes(pace: Pace) -> usize {
 
 pub(crate) fn paged(scan: Scan, pace: Pace) -> Scan {
     Scan { limit: page_bytes(pace) / KEY_BYTES, max_bytes: page_bytes(pace), ..scan }
-}
-
-fn gcd(left: u32, right: u32) -> u32 {
-    if right == 0 { left } else { gcd(right, left % right) }
 }

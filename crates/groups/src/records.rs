@@ -9,6 +9,7 @@
 //! | `s/founders` | The stores among which the pool's positions were first shared |
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `m/ID` | How a move to it stands. It is never removed |
+//! | `h/ID` | How many bytes that move has logged, as a counter |
 //! | `a/COPY` | The ages that came with a copy. The version is the `seq` of its take |
 
 use std::num::NonZeroU64;

@@ -27,6 +27,11 @@ pub trait Replica: Send + Sync + 'static {
         false
     }
 
+    /// Whether it leads, and a voter does not keep up.
+    async fn has_laggard(&self) -> bool {
+        false
+    }
+
     /// Where each partition lives. A lone node has an empty map.
     fn map(&self) -> pb::PartitionMap {
         pb::PartitionMap::default()

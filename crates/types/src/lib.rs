@@ -18,7 +18,7 @@ pub use cursor::{Cursor, Origin};
 pub use error::{Cause, CommitError, Error, Flaw, Result};
 pub use group::Group;
 pub use history::{Change, Info, Selection};
-pub use moves::{DEEDS_SHARD, Scope};
+pub use moves::{COPIED, DEEDS_SHARD, Scope};
 pub use proof::Proof;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned, prefix_end};
 pub use retention::Retention;

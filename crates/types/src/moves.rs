@@ -8,6 +8,9 @@ use crate::{Change, Commit, Expect, Op, Seq, ShardId};
 /// version is the *tenure*.
 pub const DEEDS_SHARD: ShardId = 0;
 
+/// The prefix of the counters in that shard of what each move has logged. History does not count that.
+pub const COPIED: &str = "h/";
+
 /// What the names of scoped clients begin with in a store's table, and no other name may.
 pub(crate) const SCOPED: &[u8] = b"\0copy ";
 

@@ -114,6 +114,14 @@ impl Archive {
         };
         let Some(place) = Place::of_partition(&self.from, number)? else { return empty() };
         let Some(last) = Target::last_left(&place)? else { return empty() };
+        let placement = map::placement(&self.map, number);
+        // A retired partition has made its last backup.
+        if placement.is_some_and(|it| it.retired.is_some())
+            && let Some(found) =
+                last.find(&place)?.filter(|it| at.is_none_or(|at| at.time >= it.made))
+        {
+            return Ok((Some(found), None));
+        }
         let target =
             at.map_or(Ok(Some(Target::default())), |it| Target::at_if_begun(&place, it))?;
         let Some(target) = target else { return empty() };
@@ -125,7 +133,7 @@ impl Archive {
             found => (found?, None),
         };
         let Some(found) = found else { return empty() };
-        let served = map::placement(&self.map, number).filter(|it| it.version > 0);
+        let served = placement.filter(|it| it.version > 0);
         // The later generation may be an earlier run's, with nothing but this root.
         let is_restored = |placement: &Placement| {
             let is_member = |seat: &Seat| placement.hosts.iter().any(|host| host.id == seat.id);

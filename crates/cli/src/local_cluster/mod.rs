@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow};
 use futures_util::future::{join_all, try_join_all};
-use shardroot_server::cluster::map::CATALOGUE;
+use shardroot_server::cluster::map::{self, CATALOGUE};
 use shardroot_store::disk::{Disk, OsDisk};
 
 pub use self::cores::Cores;
@@ -48,8 +48,14 @@ impl LocalCluster {
 
     /// Starts every node, and waits until all can serve.
     pub async fn start(&mut self) -> Result<()> {
+        let maps = [0, 1, 2].map(|it| map::saved_in(&self.dir.join(format!("catalogue-r{it}"))));
+        let is_retired = |partition| {
+            maps.iter()
+                .any(|map| map::placement(map, partition).is_some_and(|it| it.retired.is_some()))
+        };
         let groups =
             (0..).zip(&self.layout.partitions).chain([(CATALOGUE, &self.layout.catalogue)]);
+        let groups = groups.filter(|(partition, _)| !is_retired(*partition));
         let count: usize = groups.clone().map(|(_, addrs)| addrs.len()).sum();
         let cores = Cores::share_among(count)?;
         for (partition, addrs) in groups.clone() {

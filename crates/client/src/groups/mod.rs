@@ -91,12 +91,14 @@ impl Client {
         self.retry(route.reader(0), call).await
     }
 
-    /// Whether the first of the given addresses that answers is a node of a pooled partition.
+    /// Whether the first of the given addresses that answers is a node of a pooled partition, or of a
+    /// catalogue, which is of use only to find groups.
     pub async fn is_given_a_pool(&self) -> Result<bool> {
         let fleet = &self.route().fleet;
         let info = fleet.locate(&fleet.any_seed().await?).await?;
         let id = u128::from_str_radix(&info.store_id, 16).unwrap_or(0);
-        Ok(shardroot_types::Info { id, ..<_>::default() }.is_pooled())
+        Ok(shardroot_types::Info { id, ..<_>::default() }.is_pooled()
+            || info.partition == shardroot_groups::CATALOGUE)
     }
 
     /// Queues `commit` for its group's partition, or with none for this client's.

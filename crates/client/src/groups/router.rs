@@ -207,6 +207,13 @@ impl Router {
         outcome: Result<Receipt, Unsaved>,
     ) {
         use CommitError::{Refused, Unknown};
+        // A caller's own receipts left a retired partition with its groups.
+        if let Err(Unsaved { error, stopped_by, .. }) = &outcome
+            && *stopped_by == Some(Error::retired())
+            && (matches!(error, Refused(..)) || ticket.name.is_some())
+        {
+            return self.settle(way, true, Fate::Moved(ticket));
+        }
         let fate = match outcome.as_ref().map_err(|unsaved| &unsaved.error) {
             Ok(_) => Fate::Saved(ticket.order),
             Err(Refused(Cause::Moved, _)) => return self.settle(way, true, Fate::Moved(ticket)),

@@ -169,6 +169,9 @@ impl Seeker {
             Heard::Hints(list) => {
                 known.has_asked = true;
                 for (partition, positions) in list.into_iter().flat_map(|it| it.positions) {
+                    if known.plain.contains(&partition) {
+                        continue;
+                    }
                     let unknown = positions
                         .parse::<Positions>()
                         .unwrap_or_default()
@@ -183,6 +186,11 @@ impl Seeker {
                 known.trouble.clear();
                 let ways = known.learn(partition, list);
                 state.routes.learn(ways);
+            }
+            // Like a plain one, it will never hold a group.
+            Heard::Ranges(partition, Err(error)) if error == Error::retired() => {
+                known.learn(partition, pb::RangeList { plain: true, ..<_>::default() });
+                known.partitions = None;
             }
             Heard::Map(Err(Error::Unavailable(why)))
             | Heard::Ranges(_, Err(Error::Unavailable(why))) => {

@@ -18,7 +18,7 @@ const CUT_ABOVE: f64 = 0.125;
 /// So many of the emptiest partitions are tried as targets.
 const TARGETS: usize = 8;
 /// For so many windows, nothing returns to a partition that it has left.
-const NO_RETURN: u32 = 7;
+const NO_RETURN: u32 = 30;
 /// So many positions are kept for each partition's load.
 const SAMPLES: usize = 2048;
 /// At so many commits a second for each partition, load counts half, and size stands in for the rest.
@@ -63,6 +63,7 @@ struct Plan<'a> {
     trust: f64,
     /// What each partition will have once all moves have ended.
     totals: BTreeMap<u32, Shares>,
+    lumps: BTreeMap<u32, Vec<Shares>>,
 }
 
 /// Some or all of a range.
@@ -123,6 +124,7 @@ impl Balancer {
                 targets.remove(partition);
             }
         }
+        stores.keys().for_each(|&partition| plan.make_room(partition));
         let leaves = |partition: &u32| stores[partition].retirement.is_some();
         let mut sources =
             Vec::from_iter(sources.into_iter().filter(|it| settings.balances || leaves(it)));
@@ -161,11 +163,13 @@ impl<'a> Plan<'a> {
         let (means, memory) = ([load, sizes.sum::<f64>() / count], window.as_secs_f64() / 2.0);
         let trust = (balancer.watched.as_secs_f64() / memory).min(1.0)
             * ratio(load, load + LIGHT_LOAD * memory);
-        let totals = stores.keys().map(|&partition| (partition, [0.0; 2])).collect();
-        let mut plan = Self { balancer, stores, unit, now, window, expected, means, trust, totals };
+        let (totals, lumps) = Default::default();
+        let mut plan =
+            Self { balancer, stores, unit, now, window, expected, means, trust, totals, lumps };
         for (partition, store) in stores {
             let shares = store.ranges.iter().map(|it| plan.piece(it, it.positions.clone()).shares);
-            plan.totals.insert(*partition, shares.fold([0.0; 2], |sum, it| plus(sum, 1.0, it)));
+            plan.totals.insert(*partition, sum(shares));
+            plan.lumps.insert(*partition, plan.lumps(*partition));
         }
         for (&to, booked) in stores.iter().filter_map(|it| Some((it.0, it.1.incoming.as_ref()?))) {
             let from = booked.source.partition;
@@ -212,6 +216,35 @@ impl<'a> Plan<'a> {
         for (partition, sign) in [(from, -1.0), (to, 1.0)] {
             self.totals.entry(partition).and_modify(|total| *total = plus(*total, sign, shares));
         }
+    }
+
+    /// The shares of a partition's large groups, which no cut makes smaller.
+    fn lumps(&self, partition: u32) -> Vec<Shares> {
+        let mut pieces = Vec::new();
+        for range in &self.stores[&partition].ranges {
+            self.cut_up(range, range.positions.clone(), &mut pieces);
+        }
+        let whole = pieces.iter().filter(|piece| !piece.has_parts).map(|piece| piece.shares);
+        whole.filter(|shares| pressure(*shares) > CUT_ABOVE).collect()
+    }
+
+    /// If `from` has too many large groups, and the smallest would overfill any other partition, one
+    /// is treated as if it had that already. It then gives up small ranges until the move is a gain.
+    fn make_room(&mut self, from: u32) {
+        let (here, is_over) = (self.totals[&from], |shares| pressure(shares) > 1.0 + TOLERANCE);
+        let lumps = Some(from).filter(|_| is_over(here)).map(|it| &self.lumps[&it]);
+        let crowded = lumps.filter(|lumps| lumps.len() > 1 && is_over(sum(lumps.iter().copied())));
+        let smallest =
+            crowded.into_iter().flatten().min_by(|a, b| pressure(**a).total_cmp(&pressure(**b)));
+        let Some(&lump) = smallest else { return };
+        let others = self.stores.iter().filter(|it| *it.0 != from && it.1.retirement.is_none());
+        let able =
+            others.filter(|it| !is_over(sum(self.lumps[it.0].iter().copied().chain([lump]))));
+        let filled = able.map(|(&to, _)| (to, plus(self.totals[&to], 1.0, lump)));
+        let best = filled.min_by(|left, right| score(left.1).total_cmp(&score(right.1)));
+        let is_early =
+            |filled: Shares| is_over(filled) && pressure(filled) > pressure(here) - TOLERANCE;
+        self.totals.extend(best.filter(|(_, filled)| is_early(*filled)));
     }
 
     fn best_move(&self, from: u32, targets: &BTreeSet<u32>) -> Option<(Piece<'a>, u32)> {
@@ -314,6 +347,10 @@ fn ratio(part: f64, whole: f64) -> f64 {
 
 fn plus(shares: Shares, sign: f64, other: Shares) -> Shares {
     [shares[0] + sign * other[0], shares[1] + sign * other[1]]
+}
+
+fn sum(all: impl Iterator<Item = Shares>) -> Shares {
+    all.fold([0.0; 2], |sum, shares| plus(sum, 1.0, shares))
 }
 
 fn pressure([load, size]: Shares) -> f64 {

@@ -56,6 +56,8 @@ pub struct Probed {
     pub seat: Option<(u32, u64)>,
     /// The size of its disk.
     pub disk_bytes: u64,
+    /// The length of its log, and the bytes in use on its disk. One of them rises while it gets a copy.
+    pub progress: [u64; 2],
     /// If it leads, its term and its members. A lone node has none.
     pub leads: Option<(u64, Vec<Member>)>,
 }
@@ -118,7 +120,7 @@ impl Crew {
 
     fn led_by(partition: u32, answers: &BTreeMap<String, Option<Probed>>) -> Self {
         let leaders = answers.iter().filter_map(|(addr, answer)| {
-            let Probed { seat, disk_bytes, leads } = answer.clone()?;
+            let Probed { seat, disk_bytes, leads, .. } = answer.clone()?;
             // A machine that has left may lead another partition by now.
             seat.filter(|seat| seat.0 == partition)?;
             let ((term, members), leader) = (leads?, Some((addr.clone(), disk_bytes)));

@@ -98,7 +98,10 @@ impl Controller {
         let stores = self.weigh(pool, &settings).await;
         self.balancer.note(&stores, passed, settings.window, pool.0.random());
         self.describe(pool, &stores, &mut view).await?;
-        if !view.is_braked {
+        // Otherwise the pool is still being founded, or some of it is lost.
+        let is_whole =
+            Positions::from_iter(stores.values().map(|it| &it.idle)).covers(&self.unserved);
+        if !view.is_braked && is_whole {
             self.balance(pool, &stores, &mut view).await;
             self.retire(pool, &stores, &mut view).await;
         }
@@ -123,14 +126,12 @@ impl Controller {
         self.crews = numbers.into_iter().zip(crews).collect();
 
         view.is_braked = Look { crews: &self.crews, spares: &self.spares }.calls_for_brakes(nodes);
-        let found = |(addr, answer): (&String, Option<Probed>)| {
-            let time = match self.spares.get(addr) {
-                Some(Found::Missing(time)) if !view.is_braked => *time + passed,
-                _ => Duration::ZERO,
-            };
-            (addr.clone(), answer.map_or(Found::Missing(time), Found::Answers))
+        let found = |((addr, spare), answer): ((&String, &Spare), Option<Probed>)| {
+            let counts = spare.duty.is_some() && view.roster.settings.replaces && !view.is_braked;
+            let before = self.spares.remove(addr).unwrap_or_default();
+            (addr.clone(), before.next(answer, counts.then_some(passed)))
         };
-        self.spares = view.roster.spares.keys().zip(answers).map(found).collect();
+        self.spares = view.roster.spares.iter().zip(answers).map(found).collect();
         for (&partition, crew) in &mut self.crews {
             for (node, time) in &mut crew.missing {
                 // Or the last nodes of a zone that returns would be replaced at once.
@@ -219,6 +220,12 @@ impl Controller {
                     ("closing", pool.end_retirement(partition).await)
                 }
                 Some((Retirement::Ended, last)) if last <= store.expired => {
+                    // A restore to an earlier time needs its backups to reach this far.
+                    let call = Call { origin: None, ask: Ask::Secured(Duration::ZERO) };
+                    let secured = pool.0.call(partition, call).await;
+                    if !matches!(secured, Ok((_, Reply::Secured(seq))) if seq >= last) {
+                        continue;
+                    }
                     ("removing", pool.0.remove(partition, last).await)
                 }
                 _ => continue,

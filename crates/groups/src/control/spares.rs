@@ -11,10 +11,23 @@ use super::{Duty, Node, Probed, Roster, Spare};
 const REBUILT_PERCENT: usize = 2;
 
 /// A spare's machine at one look.
-pub(super) enum Found {
-    Answers(Probed),
-    /// For so long.
-    Missing(Duration),
+#[derive(Default)]
+pub(super) struct Found {
+    answer: Option<Probed>,
+    /// The most progress that it has shown on its duty.
+    best: [u64; 2],
+    /// For how long it has shown no more. One that is dead, or whose disk is too small, never does.
+    stalled: Duration,
+}
+
+impl Found {
+    /// The next look. The time since this one has `passed` only if it counts against a duty.
+    pub fn next(&self, answer: Option<Probed>, passed: Option<Duration>) -> Self {
+        let now = answer.as_ref().map_or([0; 2], |probed| probed.progress);
+        let best = passed.map_or(now, |_| [0, 1].map(|at| now[at].max(self.best[at])));
+        let stalled = passed.filter(|_| best == self.best).map(|passed| self.stalled + passed);
+        Self { answer, best, stalled: stalled.unwrap_or_default() }
+    }
 }
 
 /// What one look at the cluster showed.
@@ -33,25 +46,26 @@ impl Look<'_> {
 
     /// The size of a spare's disk, if it is blank and no partition has its address.
     pub fn ready(&self, addr: &str) -> Option<u64> {
-        let Found::Answers(Probed { seat: None, disk_bytes, .. }) = self.spares[addr] else {
+        let Some(Probed { seat: None, disk_bytes, .. }) = self.spares[addr].answer else {
             return None;
         };
         let mut members = self.crews.values().flat_map(|crew| &crew.members);
         members.all(|member| member.node.addr != addr).then_some(disk_bytes)
     }
 
-    /// Strikes the spares that have been used up or have died on duty, and frees those not needed.
+    /// Strikes the spares that have been used up or have stalled on duty, and frees those not needed.
     pub fn review(&self, roster: &mut Roster) {
         let patience = roster.settings.replace_after;
         roster.spares.retain(|addr, Spare { duty, .. }| {
-            let (seat, is_dead) = match self.spares[addr] {
-                Found::Answers(Probed { seat, .. }) => (seat, false),
-                Found::Missing(time) => (None, time >= patience),
-            };
+            let Found { answer, stalled, .. } = &self.spares[addr];
+            let seat = answer.as_ref().and_then(|probed| probed.seat);
             let Some(Duty { partition, old, id }) = &*duty else { return seat.is_none() };
             let crew = self.crews.get(partition);
             let new = crew.and_then(|crew| crew.member(*id));
-            if is_dead || seat.is_some_and(|it| it.1 != *id) || new.is_some_and(|it| it.votes) {
+            let is_unasked =
+                answer.is_some() && new.is_none() && crew.is_some_and(|it| it.leader.is_some());
+            let is_stuck = *stalled >= patience && !is_unasked;
+            if is_stuck || seat.is_some_and(|it| it.1 != *id) || new.is_some_and(|it| it.votes) {
                 return false;
             }
             let is_wanted = |crew: &Crew| {
@@ -100,7 +114,7 @@ impl Look<'_> {
             let crew = self.crews.get(partition).filter(|crew| crew.member(*id).is_none())?;
             let new = Node { id: *id, addr: addr.clone(), zone: zone.clone() };
             let leader = crew.leader.as_ref()?.0.as_str();
-            matches!(self.spares[addr], Found::Answers(_)).then_some((leader, old, new))
+            self.spares[addr].answer.is_some().then_some((leader, old, new))
         };
         roster.spares.iter().filter_map(request).collect()
     }

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shardroot_store::disk::Disk;
+use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 use tokio::sync::watch;
 
@@ -61,6 +61,11 @@ pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) 
 /// Finds a partition's placement.
 pub fn placement(map: &ClusterMap, partition: u32) -> Option<&Placement> {
     map.placements.iter().find(|placement| placement.partition == partition)
+}
+
+/// The copy in a node's directory, or an empty map if that has none that can be read.
+pub fn saved_in(dir: &Path) -> ClusterMap {
+    MapFile::open(Arc::new(OsDisk::new(dir))).map(|file| file.load()).unwrap_or_default()
 }
 
 /// Finds the node in `seat`.
@@ -220,8 +225,6 @@ fn without_runaways(mut map: ClusterMap) -> ClusterMap {
 #[cfg(test)]
 mod tests {
     use std::fs;
-
-    use shardroot_store::disk::OsDisk;
 
     use super::*;
 

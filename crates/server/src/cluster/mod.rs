@@ -245,6 +245,12 @@ impl Replica for Member {
         self.0.pins.is_held()
     }
 
+    async fn has_laggard(&self) -> bool {
+        let Ok(inbox) = self.0.inbox() else { return false };
+        let mut members = inbox.status().await.into_iter().flat_map(|status| status.members);
+        members.any(|member| member.voter && member.healthy == Some(false))
+    }
+
     fn map(&self) -> pb::PartitionMap {
         map::for_clients(self.cluster_map())
     }

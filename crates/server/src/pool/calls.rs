@@ -58,6 +58,9 @@ impl Service {
                 self.pooling.news.send_if_modified(|()| is_news);
                 reply
             }
+            Ask::Strained => {
+                Ok(Reply::Strained(self.queue_ratio() > 0.5 || self.replica.has_laggard().await))
+            }
             ask => {
                 let (service, own) = (self.clone(), store.clone());
                 let answer = blocking(move || Ok(service.pooling.host.answer(&own, ask)));

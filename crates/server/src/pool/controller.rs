@@ -34,7 +34,7 @@ pub(super) struct Desk {
 
 /// Runs for as long as the node does, if it is one of the catalogue's.
 pub(crate) async fn control(service: Arc<Service>) {
-    while service.standing().is_blank {
+    while service.replica.cluster_map().placements.is_empty() || service.standing().is_blank {
         sleep(5 * TICK).await;
     }
     let desk = &service.pooling.desk;
@@ -161,6 +161,7 @@ impl Machines for Links {
         is_ours.then(|| Probed {
             seat: found.seat.as_ref().map(|seat| (seat.partition, seat.id)),
             disk_bytes: found.disk_bytes,
+            progress: [found.last_index, found.disk_bytes.saturating_sub(found.disk_free_bytes)],
             leads: (found.role() == pb::Role::Leader).then_some((found.term, members)),
         })
     }

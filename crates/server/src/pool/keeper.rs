@@ -19,7 +19,7 @@ use crate::service::Service;
 const TICK: Duration = Duration::from_millis(200);
 /// Requests wait for a sealed range, so its target is asked this often.
 const SEALED_POLL: Duration = Duration::from_millis(25);
-/// How often it lists its store, and how often while any copy there is not serving.
+/// How often it lists its store, and how often at first while any copy there is not serving.
 const LIST_EVERY: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
 
 /// Runs for as long as the node does.
@@ -107,13 +107,21 @@ async fn thaw(service: &Arc<Service>) {
 async fn tidy(service: &Arc<Service>) {
     let (pool, mut news) = (service.pool(), service.pooling.news.subscribe());
     let (mut patience, mut due, mut rested) = (Patience::default(), Instant::now(), Instant::now());
+    let mut stirred = due;
     loop {
         match led(service).await.as_deref() {
             Some(View { survey, .. }) if Instant::now() >= due => {
                 let tidied = pool.tidy(survey.site.partition, &mut patience).await;
                 let is_calm = survey.deeds().count() == survey.parts.len() && survey.hold.is_none();
                 let has_failed = note("the pool cannot be tidied yet", tidied).is_none();
-                due = Instant::now() + LIST_EVERY[usize::from(has_failed || !is_calm)];
+                // A drop may wait for a backup, and every store asks the one catalogue.
+                let waiting = (stirred.elapsed() / 8).clamp(LIST_EVERY[1], LIST_EVERY[0]);
+                let pause = if has_failed || is_calm {
+                    LIST_EVERY[usize::from(has_failed)]
+                } else {
+                    waiting
+                };
+                due = Instant::now() + pause;
             }
             Some(_) => {}
             None => due = Instant::now(),
@@ -123,6 +131,7 @@ async fn tidy(service: &Arc<Service>) {
             rested = Instant::now();
         }
         if timeout(TICK, news.changed()).await.is_ok() {
+            stirred = Instant::now();
             // A seal's take comes first.
             due = due.min(Instant::now() + TICK / 2);
         }

@@ -68,7 +68,11 @@ async fn every_metric_in_the_alert_rules_exists() {
     let node = listener.serve(Arc::new(Lone::new(open_store(&store))));
     let has_begun = async || fetch(&node, "/metrics").await.contains("shardroot_backup_lease");
     eventually("the schedule has begun", has_begun).await;
-    let metrics = fetch(&node, "/metrics").await;
+    let other = tempfile::tempdir().unwrap();
+    let catalogue = serve(monitored(), Catalogue(open_store(&other))).await;
+    let has_looked = async || fetch(&catalogue, "/metrics").await.contains("shardroot_moves");
+    eventually("the controller has looked", has_looked).await;
+    let metrics = fetch(&node, "/metrics").await + &fetch(&catalogue, "/metrics").await;
 
     let rules = include_str!("../../../../deploy/alerts.yml");
     let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
@@ -76,6 +80,29 @@ async fn every_metric_in_the_alert_rules_exists() {
     assert!(names.len() > 10);
     for name in names {
         assert_says(&metrics, &format!("{name}{{"));
+    }
+}
+
+/// The leader of a catalogue.
+struct Catalogue(Store);
+
+#[tonic::async_trait]
+impl Replica for Catalogue {
+    fn store(&self) -> Option<Store> {
+        Some(self.0.clone())
+    }
+
+    fn standing(&self) -> Standing {
+        let (partition, role) = (shardroot_groups::CATALOGUE, shardroot_wire::pb::Role::Leader);
+        Standing { partition, role, ..Standing::default() }
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn cluster_map(&self) -> shardroot_wire::pb::ClusterMap {
+        shardroot_wire::pb::ClusterMap { cluster: None, placements: vec![Default::default()] }
     }
 }
 

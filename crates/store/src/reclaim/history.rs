@@ -3,6 +3,7 @@
 //! It expires a segment at a time. A record's uncarried parts lie only in shard logs, so those
 //! parts count toward history, and stay after their flush for as long as the record does.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -44,11 +45,13 @@ impl Allowance {
 }
 
 impl Reclaimer {
-    /// Drops the oldest segments while history is over `cap` bytes or too old.
+    /// Drops the oldest segments while history is over `cap` bytes or too old. What moves have
+    /// logged does not count, up to `for_moves`.
     pub(super) fn expire_history(
         self: &Arc<Self>,
         retained: &mut Retained,
         cap: u64,
+        for_moves: u64,
     ) -> Result<Held> {
         let manifest = &self.shared.published().manifest;
         let current = manifest.synced();
@@ -65,14 +68,22 @@ impl Reclaimer {
         // Segments that are due to expire, but that a reader pins. They remain readable as history
         // until a later segment is removed. After that gap they are kept only for their readers.
         let mut overdue = VecDeque::new();
+        let (copied, read_by_movers) = (LazyCell::new(|| self.copied()), self.read_by_movers());
         while let Some(&name) = kept.front() {
             let next = self.start_of(retained, manifest, name.segment_number() + 1)?;
-            let fits = kept_bytes + self.history_logs(retained) <= allowed.bytes;
+            let excess = (kept_bytes + self.history_logs(retained)).saturating_sub(allowed.bytes);
+            let is_excused = |next: Start| {
+                let later = copied.iter().filter(|(last, _)| *last > next.base_seq);
+                excess <= later.map(|(_, bytes)| bytes).sum::<u64>().min(for_moves)
+            };
+            let fits = excess == 0 || next.is_some_and(is_excused);
             // An expiry that failed half way is finished, since its shard logs are about to go.
             let is_wanted =
                 |next: Start| !allowed.is_past(next.base_seq) && next.index > first_index();
             let is_purged = name.segment_number() < retained.purged_below;
-            if fits && !is_purged && next.is_none_or(is_wanted) {
+            let is_unread =
+                |next: Start| next.base_seq > read_by_movers && next.index > first_index();
+            if (fits && !is_purged && next.is_none_or(is_wanted)) || next.is_some_and(is_unread) {
                 break;
             }
             if let Some(age) = deadline.filter(|_| !is_purged && next.is_some_and(is_wanted)) {

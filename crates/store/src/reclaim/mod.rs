@@ -2,6 +2,7 @@
 
 mod history;
 mod last_returned;
+mod moves;
 mod purge;
 mod relocation;
 mod removals;
@@ -41,6 +42,7 @@ pub(crate) struct Reclaimer {
     relocations: Mutex<Relocations>,
     stretches: Mutex<Stretches>,
     schedule: Mutex<Schedule>,
+    movers: Mutex<moves::Movers>,
     /// For the warning that history is shorter than its stated age.
     cut_short: Once,
 }
@@ -63,7 +65,7 @@ impl Reclaimer {
     pub fn new(shared: Arc<Shared>, retained: Retained, relocations: Relocations) -> Arc<Self> {
         let (retained, relocations) = (Mutex::new(retained), Mutex::new(relocations));
         let schedule = Mutex::new(Schedule { last_roll: shared.now(), ..Schedule::default() });
-        let (removals, stretches) = Default::default();
+        let (removals, stretches, movers) = Default::default();
         Arc::new(Self {
             shared,
             retained,
@@ -71,6 +73,7 @@ impl Reclaimer {
             relocations,
             stretches,
             schedule,
+            movers,
             cut_short: Once::new(),
         })
     }
@@ -177,10 +180,15 @@ impl Reclaimer {
         if let Some(age) = self.shared.options.history_age() {
             retained.own_pin.end_below(self.shared.seq_older_than(age));
         }
+        let for_moves = if history_cap > 0 {
+            self.shared.space.level().affordable_history(total / 10)
+        } else {
+            0
+        };
         let mut force = false;
         loop {
             let manifest_bytes = retained.remove_manifests(&self.shared.files, force)?;
-            let mut held = self.expire_history(&mut retained, history_cap)?;
+            let mut held = self.expire_history(&mut retained, history_cap, for_moves)?;
             let first_index = self.shared.first_index.load(Ordering::SeqCst);
             let mut dead = retained.take_dead(&self.shared.files, first_index)?;
             let strays = self.shared.forest.take_strays();

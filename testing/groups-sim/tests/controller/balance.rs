@@ -89,7 +89,7 @@ impl Fleet {
         {
             if order.from != order.to && self.stores[&order.from].retirement.is_none() {
                 assert!(self.now >= *at + DAY, "a range moved twice in a day");
-                assert!(earlier.from != order.to || self.now >= *at + 7 * DAY, "a range went back");
+                assert!(earlier.from != order.to, "a range went back");
             }
         }
         let ranges = &mut self.stores.get_mut(&order.from).unwrap().ranges;
@@ -126,6 +126,15 @@ fn uneven_groups_are_evened_out_and_large_ranges_split() {
         assert!(peaks.iter().all(|peak| *peak < 1.25), "{peaks:?}");
     }
     assert!(worst > 1.3);
+}
+
+#[test]
+fn two_large_groups_part_though_neither_fits_anywhere_at_first() {
+    let mut fleet = Fleet::new(8, 64, 0);
+    let small = (0..1700).map(|_| (Position(fleet.rng.u64(1 << 45..1 << 48)), 39.0, 0.0));
+    fleet.groups = small.chain([1, 2].map(|it| (Position(it), 7000.0, 0.0))).collect();
+    let [before, after] = [Duration::ZERO, 4 * DAY].map(|span| fleet.run(span)[0]);
+    assert!(before > 1.35 && after < 1.15, "{before} and {after}");
 }
 
 #[test]

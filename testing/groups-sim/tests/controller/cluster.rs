@@ -178,7 +178,13 @@ impl Machines for Cluster {
         };
         let led = seat.filter(|seat| truth.leader(seat.0).is_some_and(|it| it.id == seat.1));
         let leads = led.map(|it| (1, truth.partitions[it.0 as usize].iter().map(member).collect()));
-        (self.blind_to.as_deref() != Some(addr)).then_some(Probed { seat, disk_bytes: 1, leads })
+        let progress = [seat.map_or(0, |_| truth.now.as_secs()), 0];
+        (self.blind_to.as_deref() != Some(addr)).then_some(Probed {
+            seat,
+            disk_bytes: 1,
+            progress,
+            leads,
+        })
     }
 
     async fn replace(&self, leader: &str, old: u64, new: Node) -> Result<()> {

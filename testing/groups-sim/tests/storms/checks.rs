@@ -15,6 +15,8 @@ use crate::storm::Storm;
 #[derive(Default)]
 pub struct Seen {
     pub is_founded: bool,
+    /// A test has spoiled one.
+    pub expects_a_wrong_copy: bool,
     /// Whether each move was taken, by its target's partition and epoch.
     outcomes: HashMap<(u32, u64, Bytes), bool>,
     /// Each part's last state, by its partition and key.
@@ -203,7 +205,8 @@ impl Storm {
                     Stage::Copying(_) => None,
                     Stage::Taken(_) => Some(true),
                     Stage::Cancelled(why) => {
-                        assert!(!why.contains("differs"), "a mover made a wrong copy: {why}");
+                        let is_wrong = why.contains("differs") && !self.seen.expects_a_wrong_copy;
+                        assert!(!is_wrong, "a mover made a wrong copy: {why}");
                         Some(false)
                     }
                 };

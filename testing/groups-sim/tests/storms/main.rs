@@ -5,6 +5,7 @@
 
 mod checks;
 mod consumer;
+mod history;
 mod network;
 mod partition;
 mod races;

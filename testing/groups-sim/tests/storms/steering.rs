@@ -91,6 +91,7 @@ impl Machines for Small {
         Some(Probed {
             seat: Some((addr.parse().ok()?, 1)),
             disk_bytes: 0,
+            progress: [0; 2],
             leads: Some((1, vec![])),
         })
     }

@@ -60,6 +60,7 @@ fn a_new_partition_fills_and_a_retired_one_leaves_the_cluster_and_its_restores()
         (0..40).map(named).collect()
     };
     let put = json!({"ops": [{"op": "put", "key": "k", "value": "v"}]});
+    // This client is idle for the whole of the retirement.
     let mut idler = rig.call(&["apply"]).spawn();
     let mut input = idler.stdin();
     let mut put_all = || {
@@ -91,6 +92,8 @@ fn a_new_partition_fills_and_a_retired_one_leaves_the_cluster_and_its_restores()
     drop(rig.take(0));
     assert_eq!(retire(&rig, "--partition=0").success().last()["state"], "removed");
     check(&rig, &saved);
+    let saved = put_all();
+    assert!(saved.iter().all(|it| it["partition"] == 1 && it["seq"].is_u64()), "{saved:?}");
 
     let restore =
         || crate::support::shardroot(["cluster", "restore", "--take-over", "--from", place]);

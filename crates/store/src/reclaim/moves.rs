@@ -1,0 +1,54 @@
+//! What moves between pooled stores ask of history.
+//!
+//! At its target, a move must not push other groups' commits out. At its source, the mover must be able
+//! to read each commit, even if the disk is full or a purge is running.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shardroot_types::COPIED;
+
+use super::Reclaimer;
+use crate::tree::{Lookup, Reach};
+use crate::{DEEDS_SHARD, Item, Scan, Seq, Store};
+
+/// A mover that has not read for so long has no more kept for it.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// By the number of a copy: the last commit that its mover needs no more, and when it said so.
+pub(super) type Movers = BTreeMap<u32, (Seq, Duration)>;
+
+impl Store {
+    /// Keeps the history `after` a commit for ten seconds, or until the next call for that `copy`.
+    pub fn keep_for_mover(&self, copy: u32, after: Seq) {
+        self.core.reclaimer.movers.lock().insert(copy, (after, self.core.shared.now()));
+    }
+}
+
+impl Reclaimer {
+    /// The last commit that no mover needs.
+    pub(super) fn read_by_movers(&self) -> Seq {
+        let (now, mut movers) = (self.shared.now(), self.movers.lock());
+        movers.retain(|_, (_, at)| now < *at + PATIENCE);
+        movers.values().map(|(after, _)| *after).min().unwrap_or(Seq::MAX)
+    }
+
+    /// For each move to this store, its last commit and the bytes that it has logged. They are keys, so
+    /// every replica knows them, after a restart too. One that cannot be read counts for nothing.
+    pub(super) fn copied(&self) -> Vec<(Seq, u64)> {
+        let (shared, scan) = (&self.shared, Scan::prefix(DEEDS_SHARD, COPIED));
+        let count =
+            |item: &Item| Some((item.version, str::from_utf8(&item.value).ok()?.parse().ok()?));
+        if !shared.info.is_pooled() {
+            return Vec::new();
+        }
+        loop {
+            let at = shared.visible.load().seq;
+            match shared.tree(DEEDS_SHARD).scan(&shared.forest, &scan, at, Reach::Disk) {
+                Ok(Lookup::Found(page)) => return page.entries.iter().filter_map(count).collect(),
+                Ok(Lookup::Gone) if shared.visible.load().seq > at => {}
+                _ => return Vec::new(),
+            }
+        }
+    }
+}
