@@ -79,3 +79,29 @@ fn the_indexes_list_every_page_and_journal_entry() {
         }
     }
 }
+
+#[test]
+fn the_readmes_example_and_an_import_run_as_they_are_written() {
+    let block = |page: &str, words: &str| {
+        let text = fs::read_to_string(in_repository(page)).unwrap();
+        let mut blocks = text.split("```").filter_map(|it| it.strip_prefix("sh\n"));
+        blocks.find(|it| it.contains(words)).unwrap().to_owned()
+    };
+    let example = block("README.md", "cargo install");
+    let import = block("docs/guides.md", "shardroot load").replace("ANY", "$addr");
+    let steps = example
+        .split_once('\n')
+        .unwrap()
+        .1
+        .replace("shardroot apply", &(import + "shardroot apply"));
+    let (temp, bin) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_BIN_EXE_shardroot")));
+    let script = format!(
+        "PATH={}:$PATH\ntrap 'kill $! || true; wait' EXIT\n{steps}",
+        bin.parent().unwrap().display()
+    );
+    let ran = program("bash").args(["-ec", &script]).env("TMPDIR", temp.path()).run().success();
+    let [.., moved, page] = &ran.lines()[..] else { panic!("{ran:?}") };
+    assert_eq!([&moved["from"], &moved["to"]], [1, 0]);
+    let values = page["entries"].as_array().unwrap().iter().map(|entry| &entry["value"]);
+    assert_eq!(Vec::from_iter(values), ["hi", "hello", "hi"]);
+}
