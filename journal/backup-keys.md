@@ -11,3 +11,6 @@ A bucket's reader could read every message. Backups had to stay incremental, and
 | A plain record in an encrypted place | Damage | Reading it: whoever can write the bucket could then forge a backup |
 
 Leases stay plain. They have no keys or values, and `cluster status` needs none of the secret.
+
+On four pinned cores and a memory file system, with a million values of 240 bytes and their history, in three alternating runs: a backup took 0.82 to 0.96 s without a key, and
+0.94 to 1.03 with one, for 14% more CPU. A restore took 0.44 to 0.56 s either way.

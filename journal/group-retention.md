@@ -21,3 +21,18 @@ An observer shows only deeds, since a sealed copy stays for minutes and looks cu
 the range between its seal and its take, so `--sealed` adds those copies, with their tenures.
 
 A group takes no `backdate`, so loaded keys count as new. They expire late, and never early.
+
+## Figures
+
+A lone node and the command share four pinned cores and a memory file system. One run each, in seconds.
+
+| | A group of one key | Of a million values of 240 bytes |
+|---|---|---|
+| `dump --addr` | | 1.7 |
+| `dump --dir`; for one key, `get --dir` | 0.01 | 2.2 |
+| `dump --from`, encrypted | 0.07 | 2.5 |
+| `erase` | 0.13 | 1.0 |
+| `load` | | 9.5 |
+
+`load` is the worst: it reads and then commits 1,024 keys at a time, with nothing else in flight. The rules of 10,000 idle groups take 1% of a core.
+The storms catch the three bugs of `testing/planted/group-rules.toml` in 5, 9 and 10 of 16 seeds.
