@@ -1,7 +1,7 @@
 """The asyncio client."""
 
 import time as clock
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Sequence
 from typing import ParamSpec, Self, TypeVar
 
 from shardroot import _feed
@@ -91,7 +91,7 @@ class AsyncClient(Handle):
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    async def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
+    def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> Awaitable[T]:
         link = self._links.current()
         core = link.core(self._partition, self._group)
-        return await link.wait_for(lambda pending: request(core, pending, *args, **kwargs))
+        return link.wait_for(lambda pending: request(core, pending, *args, **kwargs))

@@ -19,9 +19,11 @@ LATEST_TIME = 1e11
 
 
 def encode(data: Data) -> bytes:
-    if not isinstance(data, Data):
-        raise TypeError(f"keys and values are bytes or text, not {type(data).__name__}")
-    return data.encode() if isinstance(data, str) else data
+    if isinstance(data, str):
+        return data.encode()
+    if isinstance(data, bytes):
+        return data
+    raise TypeError(f"keys and values are bytes or text, not {type(data).__name__}")
 
 
 def unsigned(number: int, what: str, bits: int = 32) -> int:
@@ -31,6 +33,9 @@ def unsigned(number: int, what: str, bits: int = 32) -> int:
 
 
 def place(shard: Place) -> int | bytes:
+    # The usual case, at a quarter of the cost.
+    if type(shard) is int and 0 <= shard < 65_536:
+        return shard
     return encode(shard) if isinstance(shard, Data) else unsigned(shard, "shard")
 
 

@@ -52,6 +52,12 @@ pub struct Shape {
     groups: bool,
 }
 
+impl Shape {
+    /// Two pooled lone nodes.
+    pub const SMALL_POOL: Self =
+        Self { partitions: Some(2), replicas: Some(1), catalogue: true, groups: true };
+}
+
 fn replicas(text: &str) -> Result<usize, &'static str> {
     text.parse().ok().filter(|count| matches!(count, 1 | 3)).ok_or("a partition has 1 or 3 copies")
 }

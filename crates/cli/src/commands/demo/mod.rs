@@ -1,6 +1,7 @@
 //! `shardroot demo`
 
 mod chat;
+mod pool;
 mod witness;
 
 use std::path::PathBuf;
@@ -12,6 +13,7 @@ use shardroot_client::{Client, Config, pb};
 use shardroot_store::Commit;
 use tokio::time::sleep;
 
+use self::pool::Moved;
 use self::witness::Witness;
 use crate::args::StoreArgs;
 use crate::json::HeadLine;
@@ -34,6 +36,14 @@ pub struct Args {
 /// Printed only when every check has passed.
 #[derive(Serialize)]
 struct Report {
+    #[serde(flatten)]
+    crash: Crash,
+    #[serde(flatten)]
+    moved: Moved,
+}
+
+#[derive(Serialize)]
+struct Crash {
     nodes: usize,
     messages: u32,
     p50_ms: u128,
@@ -44,36 +54,54 @@ struct Report {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let stop = runtime::stop_signal()?;
+    let mut stop = std::pin::pin!(runtime::stop_signal()?);
     let parent = args.dir.unwrap_or_else(std::env::temp_dir);
     let dir = tempfile::Builder::new().prefix("shardroot-demo-").tempdir_in(&parent);
     let dir = dir.context("cannot make a temporary directory; choose a place with --dir")?;
-    let mut cluster = LocalCluster::open(dir.path(), Shape::default(), &args.store)?;
-    let report = runtime::block_on(async {
-        let report = tokio::select! {
-            () = stop => Err(anyhow!("interrupted")),
-            report = perform(&mut cluster, args.messages) => report,
-        };
-        cluster.stop().await;
-        report
+    let started = Instant::now();
+    let say = |step: String| eprintln!("{:>5.1} s  {step}", started.elapsed().as_secs_f64());
+    let open = |name, shape| LocalCluster::open(&dir.path().join(name), shape, &args.store);
+    let crash = stage(open("plain", Shape::default())?, &mut stop, async |it| {
+        perform(it, args.messages, say).await
     })?;
+    let moved = stage(open("pool", Shape::SMALL_POOL)?, &mut stop, async |it| {
+        pool::perform(it, say).await
+    })?;
+    let report = Report { crash, moved };
     dir.close().context("cannot remove the demo's directory")?;
     out.line_as(&report, || {
-        let Report { messages, p50_ms, longest_wait_ms, roots_observed, .. } = report;
+        let Crash { messages, p50_ms, longest_wait_ms, roots_observed, .. } = report.crash;
+        let Moved { moved_messages, longest_wait_in_move_ms } = moved;
         format!(
             "\nAll {messages} messages were saved exactly once, each with its unread counters.\n\
              Half waited at most {p50_ms} ms. The longest wait, across the crash, was \
              {longest_wait_ms} ms.\n\
              The observer saw {roots_observed} roots, in order, each one returned by a commit.\n\
-             Every node ended at the same root. The cluster is stopped and its files are gone."
+             Every node ended at the same root.\n\
+             The group kept its {moved_messages} messages, and the feed gave each once. The longest \
+             wait, across the move, was {longest_wait_in_move_ms} ms.\n\
+             The clusters are stopped and their files are gone."
         )
     })
 }
 
-async fn perform(cluster: &mut LocalCluster, messages: u32) -> Result<Report> {
-    let started = Instant::now();
-    let say = |step: String| eprintln!("{:>5.1} s  {step}", started.elapsed().as_secs_f64());
+/// Runs `part` unless it is stopped, and then stops `cluster`.
+fn stage<T>(
+    mut cluster: LocalCluster,
+    stop: impl Future<Output = ()>,
+    part: impl AsyncFnOnce(&mut LocalCluster) -> Result<T>,
+) -> Result<T> {
+    runtime::block_on(async {
+        let report = tokio::select! {
+            () = stop => Err(anyhow!("interrupted")),
+            report = part(&mut cluster) => report,
+        };
+        cluster.stop().await;
+        report
+    })
+}
 
+async fn perform(cluster: &mut LocalCluster, messages: u32, say: impl Fn(String)) -> Result<Crash> {
     cluster.start().await?;
     let client = Client::connect(cluster.addrs(), Config::default()).await?;
     let empty = client.commit(Commit::new()).await?;
@@ -108,7 +136,7 @@ async fn perform(cluster: &mut LocalCluster, messages: u32) -> Result<Report> {
 
     let mut waits: Vec<_> = sent.iter().map(|sent| sent.wait.as_micros().div_ceil(1000)).collect();
     waits.sort_unstable();
-    Ok(Report {
+    Ok(Crash {
         nodes: cluster.nodes.len(),
         messages,
         p50_ms: waits[waits.len() / 2],
