@@ -28,6 +28,7 @@ def pool(tmp_path_factory):
     dir, addrs = tmp_path_factory.mktemp("pool"), [free_addr() for _ in range(4)]
     run(SHARDROOT, "certs", "--dir", dir)
     run(SHARDROOT, "certs", "--dir", dir, "--name=tenant", "--write=acme", "--read=news")
+    run(SHARDROOT, "certs", "--dir", dir, "--name=reader", "--read=news")
 
     def files(name):
         return [dir / it for it in ["ca.pem", f"{name}.pem", f"{name}.key"]]
@@ -44,7 +45,7 @@ def pool(tmp_path_factory):
             serve = [SHARDROOT, "serve", "--cluster=c", "--dir", dir / addr, "--listen", addr]
             processes.start([*serve, *flags("peer")])
         run(SHARDROOT, "cluster", "init", "--groups", dir / "topology", *flags("admin"))
-        yield SimpleNamespace(addr=addrs[0], files=files)
+        yield SimpleNamespace(addr=addrs[0], plain=addrs[1], files=files)
 
 
 def requests_of(name):
@@ -69,11 +70,11 @@ def requests_of(name):
     return {call: CALLS[call](**it).SerializeToString() for call, it in fields.items()}
 
 
-def allowed(pool, messages):
+def allowed(pool, messages, who="tenant", addr=None):
     """The calls that the tenant is not denied. Each of those must succeed."""
-    ca, cert, key = (it.read_bytes() for it in pool.files("tenant"))
+    ca, cert, key = (it.read_bytes() for it in pool.files(who))
     credentials, passed = grpc.ssl_channel_credentials(ca, key, cert), set()
-    with grpc.secure_channel(pool.addr, credentials, DIRECT) as channel:
+    with grpc.secure_channel(addr or pool.addr, credentials, DIRECT) as channel:
         for call, message in messages.items():
             try:
                 next(channel.unary_stream(f"/shardroot.v1.{call}")(message, timeout=60))
@@ -92,6 +93,13 @@ def test_a_node_denies_every_call_that_does_not_stay_in_the_granted_groups(pool)
     # Messages that are joined merge their fields.
     for first, second in (own, other), (other, own):
         assert allowed(pool, {call: first[call] + second[call] for call in own}) == set()
+
+
+def test_only_a_writer_may_spend_a_number_and_only_in_the_pool(pool):
+    hollow = CALLS["Store/Commit"](commit={"id": {"client": b"api", "number": 9}})
+    messages = dict.fromkeys(["Store/Commit", "Store/CommitStream"], hollow.SerializeToString())
+    assert allowed(pool, messages) == messages.keys()
+    assert allowed(pool, messages, "reader") == allowed(pool, messages, addr=pool.plain) == set()
 
 
 def test_a_client_uses_its_own_groups_and_no_other(pool):

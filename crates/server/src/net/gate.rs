@@ -25,6 +25,8 @@ pub(super) struct Gate(Arc<Grants>, Shape);
 enum Shape {
     /// It tells only of nodes and routes.
     Open,
+    /// It asks any partition for a group.
+    Looks,
     /// It has commits or queries, each with its own group.
     Requests(Right),
     /// It reads the group at these fields.
@@ -36,25 +38,39 @@ impl Gate {
     pub fn new(grants: &Arc<Grants>, path: &str) -> Result<Self, String> {
         let shape = match path.strip_prefix("/shardroot.v1.") {
             Some("Store/Locate" | "Store/Map" | "Groups/Routes" | "Groups/Ranges") => Shape::Open,
+            Some("Store/Commit" | "Store/CommitStream") if !grants.writes() => {
+                return Err("this certificate may write no group".into());
+            }
             Some("Store/Commit" | "Store/CommitStream") => Shape::Requests(Right::Write),
             Some("Store/ReadStream") => Shape::Requests(Right::Read),
             Some(
                 "Store/Get" | "Store/Scan" | "Store/Read" | "Store/SeqAt" | "Store/ListRetention",
             ) => Shape::Reads(&[HEADER, GROUP, NAME]),
             Some("Store/Watch") => Shape::Reads(&[5, 1, NAME]),
-            Some("Groups/Dump" | "Feeds/Look" | "Feeds/Snapshot") => Shape::Reads(&[2, NAME]),
+            Some("Feeds/Look") => Shape::Looks,
+            Some("Groups/Dump" | "Feeds/Snapshot") => Shape::Reads(&[2, NAME]),
             _ if super::Access::needed_for(path) == super::Access::None => Shape::Open,
             _ => return Err(format!("{path} needs a certificate that is not limited to groups")),
         };
         Ok(Self(grants.clone(), shape))
     }
 
-    pub fn check(&self, message: &[u8]) -> Result<(), String> {
+    /// Whether its calls need a store.
+    pub fn needs_store(&self) -> bool {
+        !matches!(self.1, Shape::Open)
+    }
+
+    pub fn check(&self, message: &[u8], is_pooled: bool) -> Result<(), String> {
         match self.1 {
             Shape::Open => Ok(()),
+            Shape::Looks => self.require(Right::Read, message, &[2, NAME]),
+            _ if !is_pooled => {
+                Err("this certificate is limited to groups, and this partition is plain".into())
+            }
             Shape::Reads(path) => self.require(Right::Read, message, path),
             Shape::Requests(right) => visit(message, &[REQUESTS], &mut |request| {
-                // One with no more than an identity or a tag touches no key.
+                // One with no more than an identity or a tag touches no key. A client spends the
+                // number of a commit that it has given up with such a one.
                 let mut is_empty = true;
                 fields(request, |field, _| {
                     is_empty &= field == 1;

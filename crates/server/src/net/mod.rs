@@ -223,7 +223,11 @@ impl Front {
         let Some(gate) = gate else { return messages };
         let (service, who) = (self.service.clone(), caller.who.clone());
         Box::pin(messages.and_then(move |message| {
-            ready(gate.check(&message).map(|()| message).map_err(|why| {
+            let is_pooled = service.replica.store().map(|store| store.info().is_pooled());
+            if is_pooled.is_none() && gate.needs_store() {
+                return ready(Err(Status::unavailable("this node has no store open")));
+            }
+            ready(gate.check(&message, is_pooled == Some(true)).map(|()| message).map_err(|why| {
                 caller::deny(&who, &service.metrics, &format!("{}: {why}", head.uri.path()), why)
             }))
         }))

@@ -61,6 +61,11 @@ impl Grants {
         grants
     }
 
+    /// Whether it may write any group.
+    pub fn writes(&self) -> bool {
+        self.0.values().any(|right| *right == Right::Write)
+    }
+
     /// Fails, with the reason, unless it has `right` for `group`.
     pub fn check(&self, right: Right, group: &[u8]) -> Result<(), String> {
         if self.0.get(group) >= Some(&right) {
