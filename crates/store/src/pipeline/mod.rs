@@ -3,7 +3,7 @@
 //! | Stage | Work |
 //! |---|---|
 //! | order | Judges commits, gives each its `seq`, and cuts them into per-shard parts |
-//! | write | Computes the roots and appends the parts to the shard logs, on several cores. A leader sends the batch as soon as it has the root |
+//! | write | Computes the roots and appends the parts to the shard logs, on several cores. A leader sends the batch as soon as it has the root. A follower that is behind joins several |
 //! | settle | Writes the parts that are too large to carry, of every batch that is waiting, and syncs each log once |
 //! | record | Appends the commit record |
 //! | sync | Syncs every record that is waiting, without waiting for the sync before |
@@ -25,6 +25,7 @@ mod directory;
 mod draft;
 mod encoded;
 mod finish;
+mod joined;
 mod order;
 mod own_writes;
 mod parking;
@@ -181,6 +182,7 @@ impl Pipeline {
             next = match task {
                 Task::Order => self.order(),
                 Task::Write(flight) => self.write(flight),
+                Task::WriteJoined(flights) => self.write_joined(flights),
                 Task::Settle(flights) => self.settle(flights),
                 Task::Record(flight) => self.record(flight),
                 Task::Sync(turn) => self.sync(turn),

@@ -9,7 +9,7 @@ use super::admit::{Load, Pending, Queue};
 use super::batching::{self, Batching, UnderWay};
 use super::finish::Replies;
 use super::syncs::{Syncs, Turn};
-use super::{Flight, Peers};
+use super::{Flight, Peers, joined};
 use crate::env::Pool;
 use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
@@ -32,6 +32,7 @@ pub(super) enum Stage {
 pub(super) enum Task {
     Order,
     Write(Flight),
+    WriteJoined(Vec<Flight>),
     Settle(Vec<Flight>),
     Record(Flight),
     Sync(Turn),
@@ -186,11 +187,15 @@ impl State {
         }
         if self.failure.is_none() {
             for stage in [Stage::Record, Stage::Settle, Stage::Write] {
-                if !self.waiting(stage).is_empty() && self.claim(stage) {
+                let is_gathering = stage == Stage::Write && self.is_gathering(now);
+                if !self.waiting(stage).is_empty() && !is_gathering && self.claim(stage) {
                     let waiting = self.waiting(stage);
                     return match stage {
                         Stage::Record => waiting.pop_front().map(Task::Record),
                         Stage::Settle => Some(Task::Settle(waiting.drain(..).collect())),
+                        _ if joined::is_backlog(waiting.len()) => {
+                            Some(Task::WriteJoined(waiting.drain(..).collect()))
+                        }
                         _ => waiting.pop_front().map(Task::Write),
                     };
                 }
@@ -348,12 +353,26 @@ impl State {
         self.tickets
     }
 
+    /// Whether a follower is so far behind that its next entry is to join those that wait to be written.
+    fn may_join(&self) -> bool {
+        let waiting = &self.waiting[Stage::Write as usize];
+        !self.appends.is_empty()
+            && joined::is_backlog(waiting.len() + self.appends.len())
+            && joined::has_room(waiting)
+    }
+
+    /// Whether the write stage should wait for an entry that is about to join.
+    fn is_gathering(&self, now: Duration) -> bool {
+        self.may_join() && self.truncate_to.is_none() && self.can_order(now)
+    }
+
     fn can_order(&self, now: Duration) -> bool {
         let has_commits = !self.queue.is_empty() || self.warmed;
         if has_commits && self.turns_away().is_some() {
             return true;
         }
-        if self.failure.is_some() || !self.waiting[Stage::Write as usize].is_empty() {
+        let is_next = self.waiting[Stage::Write as usize].is_empty();
+        if self.failure.is_some() || !(is_next || self.may_join()) {
             return false;
         }
         // Nothing is read until a new leader's first entry is saved, so that waits for no background

@@ -57,6 +57,29 @@ fn batches_that_wait_together_share_the_syncs_of_their_logs() {
 }
 
 #[test]
+fn a_follower_that_is_behind_writes_each_log_once_for_many_batches() {
+    let commit =
+        |at: u32| Commit::new().put(1, format!("{at}"), "a").put(2 + at / 50, "k", format!("{at}"));
+    let (entries, _) = lead((0..100).map(commit), Duration::ZERO);
+    let (store, log, _, rig) = replica(roomy_options(4, 1 << 20));
+    log.append(entries.clone());
+    let is_durable = || log.bounds().durable_index == 100;
+    let (was_durable, calls) = rig.process.trace(|| rig.world.run_until(MINUTE, is_durable));
+    let writes = calls.iter().filter(|call| on_log(call, CallKind::Write)).count();
+    assert!(was_durable && (1..20).contains(&writes), "{writes} writes");
+
+    // A new leader can still take back some of the batches that were written together.
+    log.truncate(40);
+    rig.world.run_for(SECOND);
+    log.append(entries[40..70].to_vec());
+    log.commit(70);
+    rig.world.run_for(SECOND);
+    let value = |shard, key: &str| store.get(shard, key).unwrap().map(|it| it.value);
+    assert_eq!([value(1, "69"), value(1, "70")], [Some("a".into()), None]);
+    assert_eq!([value(2, "k"), value(3, "k")], [Some("49".into()), Some("69".into())]);
+}
+
+#[test]
 fn a_new_leaders_first_entry_does_not_wait_for_background_work() {
     let large = |at| Commit::new().put(1, format!("{at}"), vec![7; 1 << 20]);
     let (entries, _) = lead((0..30).map(large), Duration::ZERO);
