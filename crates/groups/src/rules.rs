@@ -73,7 +73,8 @@ pub(crate) fn change(
         Some(after) => Op::Put { shard, key, value: records::encode(&(pattern, after)) },
         None => Op::Delete { shard, key },
     };
-    Ok([op, Op::Put { shard: DEEDS_SHARD, key: mark(copy), value: Bytes::new() }])
+    // `skip_unchanged` would leave out a put of the same value.
+    Ok([op, Op::Add { shard: DEEDS_SHARD, key: mark(copy), by: 1 }])
 }
 
 impl<F: Fleet> Pool<F> {
@@ -119,11 +120,19 @@ impl<F: Fleet> Pool<F> {
 
     /// Each pooled partition's rules, and the latest.
     async fn editions(&self) -> Result<(Vec<(Site, Option<Saved<PoolRules>>)>, PoolRules)> {
-        let mut all = Vec::new();
-        for partition in self.0.partitions() {
+        let (asked, mut all) = (self.0.partitions(), Vec::new());
+        for &partition in &asked {
             match self.record::<PoolRules>(partition, POOL.into()).await {
                 Err(Fault::Plain(_)) => {}
                 found => all.push(found?),
+            }
+        }
+        // This node's map may lack a partition. The catalogue lists each that has groups or rules.
+        for (partition, it) in self.catalogue().await?.listings {
+            let counts = it.origin.is_some() && !(it.is_retiring && it.holds.is_empty());
+            if counts && !asked.contains(&partition) {
+                let why = format!("this node has yet to hear of partition {partition}");
+                return Err(Fault::Unavailable(why));
             }
         }
         let latest = all.iter().flat_map(|it| &it.1).max_by_key(|it| it.value.edition);
@@ -142,6 +151,7 @@ impl<F: Fleet> Pool<F> {
         if seen.map_or(wanted.edition == 0, |seen| seen.value == wanted) {
             return Ok(false);
         }
+        self.list(site.partition).await?;
         let commit = Commit::new().unchanged(POOL, seen).record(POOL, &wanted);
         self.commit(site, commit, Carry::Nothing).await.map(|_| true)
     }
