@@ -84,7 +84,8 @@ fn an_erasure_takes_one_group_and_a_purge_reaches_where_it_was() {
     assert_eq!((pool.keys("a").len(), pool.keys("a0").len()), (0, 4));
     assert_ne!(files_with("q7Xw2Kp9Zr4"), "");
     eventually("the old copy is dropped", || pool.states().is_empty().then_some(()));
-    pool.last("compact --group=a --purge");
+    let purges = || pool.call("compact --group=a --purge").run().status.success();
+    eventually("the source lets go of its mover's history", || purges().then_some(()));
     assert_eq!(files_with("q7Xw2Kp9Zr4"), "");
 }
 
