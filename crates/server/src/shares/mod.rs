@@ -154,8 +154,10 @@ impl Share {
     /// The same for groups' work, which may be a `hog`'s.
     fn join_for(&self, hog: Option<GroupId>, cost: u64, room: u64) -> Turn {
         let turn = self.join_as(self.id_for(hog), cost, room);
-        if turn.call.is_some() {
-            self.0.shares.gate.lock().hold_back(cost, turn.began);
+        let mut gate = self.0.shares.gate.lock();
+        // A node that cannot read its streams fast enough never fills a long window.
+        if turn.call.is_some() || gate.window.has_queue() {
+            gate.hold_back(cost, turn.began);
         }
         turn
     }

@@ -26,6 +26,8 @@ pub(super) struct Window {
     size: u64,
     /// What a commit takes with no queue.
     bare: Duration,
+    /// Whether the last spell's work met more than a short queue.
+    has_queue: bool,
     spell: Spell,
     spells: u32,
 }
@@ -47,11 +49,21 @@ impl Spell {
 
 impl Window {
     pub fn new(now: Instant) -> Self {
-        Self { size: RESTING, bare: Duration::MAX, spell: Spell::new(now), spells: 0 }
+        Self {
+            size: RESTING,
+            bare: Duration::MAX,
+            has_queue: false,
+            spell: Spell::new(now),
+            spells: 0,
+        }
     }
 
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    pub fn has_queue(&self) -> bool {
+        self.has_queue
     }
 
     /// Notes the answer to work of `cost` that was `taken` then. With it the store has `held` so much.
@@ -75,6 +87,7 @@ impl Window {
         if wait < self.bare || most.min(self.size) <= SMALLEST {
             self.bare = wait;
         }
+        self.has_queue = wait > self.bare * 3 / 2 + SHORT_QUEUE;
         let target = self.bare * 3 / 2 + if is_short { SHORT_QUEUE } else { LONG_QUEUE };
         self.spells = (self.spells + 1) % PROBE_EVERY;
         let is_probe = is_short && self.spells == 0 && self.bare > SHORT_QUEUE;
