@@ -188,7 +188,7 @@ impl Service {
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken });
-            let who = who.clone();
+            let (who, pause) = (who.clone(), share.pause_after(cost));
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
                 let taken = taken.inspect(|()| who.commits(commit));
@@ -199,6 +199,9 @@ impl Service {
                 };
                 taken.map_err(answer).is_ok()
             });
+            if let Some(pause) = pause {
+                pause.await;
+            }
             outbox.wait_for_reader().await;
             turn += bytes;
             if turn >= TURN_BYTES {

@@ -11,6 +11,7 @@ mod line;
 mod usher;
 mod window;
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,7 +19,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
 use census::{Census, GroupId};
@@ -32,7 +34,7 @@ const LARGE: u64 = 2 << 20;
 /// How much of them the store may hold otherwise, as a part of its room for commits.
 const LARGE_PART: u64 = 2;
 
-/// A caller is light if another has lately asked for this many times as much.
+/// A connection or a process is light if another has lately asked for this many times as much.
 const LIGHTER: f64 = 3.0;
 const HALF_LIFE: Duration = Duration::from_millis(250);
 /// How long after its last commit a light caller is still made way for.
@@ -46,6 +48,7 @@ pub(crate) struct Shares {
     gate: Mutex<Gate>,
     opened: AtomicU64,
     origins: RandomState,
+    large_answered: Notify,
     runtime: Handle,
 }
 
@@ -55,10 +58,13 @@ struct Gate {
     large: Line,
     /// The store's room for commits.
     room: u64,
+    /// What each origin has asked for, and how many shares it has.
+    origins: HashMap<u64, (Usage, usize)>,
     heaviest: Usage,
+    heaviest_origin: Usage,
     light_until: Instant,
     /// The connection that last set that, if one did.
-    light: Option<u64>,
+    light: Option<Id>,
     /// Only while groups crowd the node.
     census: Option<Census>,
 }
@@ -89,14 +95,16 @@ pub(crate) struct Turn {
 impl Shares {
     pub fn new() -> Arc<Self> {
         let now = Instant::now();
-        let (small, large, room, light, census) = Default::default();
+        let (small, large, room, origins, light, census) = Default::default();
         let (window, heaviest) = (Window::new(now), Usage(0.0, now));
         let gate = Mutex::new(Gate {
             window,
             small,
             large,
             room,
+            origins,
             heaviest,
+            heaviest_origin: heaviest,
             light_until: now,
             light,
             census,
@@ -105,6 +113,7 @@ impl Shares {
             gate,
             opened: 0.into(),
             origins: RandomState::new(),
+            large_answered: Notify::new(),
             runtime: Handle::current(),
         })
     }
@@ -140,8 +149,20 @@ impl Shares {
     /// The shares of one `origin` together get as much as those of any other.
     pub fn open(self: &Arc<Self>, origin: impl Hash) -> Share {
         let (origin, number) = (self.origins.hash_one(origin), self.opened.fetch_add(1, Relaxed));
-        let (id, usage) = (Id { origin, number }, Usage(0.0, Instant::now()).into());
-        Share(Arc::new(Holder { shares: self.clone(), id, usage }))
+        let (id, usage) = (Id { origin, number }, Usage(0.0, Instant::now()));
+        self.gate.lock().origins.entry(origin).or_insert((usage, 0)).1 += 1;
+        Share(Arc::new(Holder { shares: self.clone(), id, usage: usage.into() }))
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        let mut gate = self.shares.gate.lock();
+        let (_, shares) = gate.origin_of(self.id);
+        *shares -= 1;
+        if *shares == 0 {
+            gate.origins.remove(&self.id.origin);
+        }
     }
 }
 
@@ -151,7 +172,15 @@ impl Share {
         self.join_as(self.0.id, cost, room)
     }
 
-    /// The same for groups' work, which may be a `hog`'s.
+    /// What a stream waits for after a message of `cost` whose turn has come. Reading its next large
+    /// one meanwhile would keep this one in a light caller's way for longer.
+    pub fn pause_after(&self, cost: u64) -> Option<Notified<'_>> {
+        let shares = &self.0.shares;
+        let pauses = cost >= LARGE && Instant::now() < shares.gate.lock().light_until;
+        pauses.then(|| shares.large_answered.notified())
+    }
+
+    /// As [`join`](Self::join), for groups' work, which may be a `hog`'s.
     fn join_for(&self, hog: Option<GroupId>, cost: u64, room: u64) -> Turn {
         let turn = self.join_as(self.id_for(hog), cost, room);
         let mut gate = self.0.shares.gate.lock();
@@ -171,7 +200,7 @@ impl Share {
         let used = usage.lock().add(cost, now);
         let mut gate = shares.gate.lock();
         gate.room = room;
-        gate.weigh(id.number, used, now);
+        gate.weigh(self.0.id, cost, used, now);
         let (line, size) = gate.line(cost, now);
         let (ticket, call) = line.join(id, cost.max(1), size, now);
         Turn { shares: shares.clone(), ticket, call, began: now }
@@ -206,14 +235,21 @@ impl Gate {
         used * LIGHTER <= self.heaviest.add(0, now)
     }
 
-    fn weigh(&mut self, caller: u64, used: f64, now: Instant) {
-        if self.is_light(used, now) {
+    fn origin_of(&mut self, caller: Id) -> &mut (Usage, usize) {
+        self.origins.get_mut(&caller.origin).expect("it stays while it has a share")
+    }
+
+    /// Notes that `caller` asks for `cost`, and with that has `used` so much.
+    fn weigh(&mut self, caller: Id, cost: u64, used: f64, now: Instant) {
+        let with_kin = self.origin_of(caller).0.add(cost, now);
+        if with_kin * LIGHTER <= self.heaviest_origin.add(0, now) || self.is_light(used, now) {
             (self.light, self.light_until) = (Some(caller), now + LINGER);
         } else if self.light == Some(caller) {
             // Every caller is light at its start.
             (self.light, self.light_until) = (None, now);
         }
-        self.heaviest.0 = self.heaviest.0.max(used);
+        self.heaviest.0 = self.heaviest.add(0, now).max(used);
+        self.heaviest_origin.0 = self.heaviest_origin.0.max(with_kin);
     }
 
     /// The line for a message of `cost`, and how much of that line's work the store may hold.
@@ -254,6 +290,9 @@ impl Drop for Turn {
     fn drop(&mut self) {
         let (mut gate, now, ticket) = (self.shares.gate.lock(), Instant::now(), self.ticket);
         let (has_run, spares_the_light) = (self.call.is_none(), now < gate.light_until);
+        if ticket.cost >= LARGE {
+            self.shares.large_answered.notify_waiters();
+        }
         if has_run && ticket.cost < LARGE {
             let held = gate.small.in_store();
             gate.window.answered(ticket.cost, self.began, now, held, spares_the_light);

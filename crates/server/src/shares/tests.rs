@@ -209,6 +209,18 @@ async fn a_caller_is_not_light_just_because_it_has_started_a_moment_later() {
     assert!(!is_spared());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_process_is_light_beside_one_that_floods_over_many_connections() {
+    let shares = Shares::new();
+    let flood = [(); 8].map(|()| shares.open(0_u8));
+    flood.iter().for_each(|share| drop(share.join(COMMIT, ROOM)));
+    assert_eq!(shares.gate.lock().light_until, Instant::now());
+    drop(shares.open(1_u8).join(COMMIT, ROOM));
+    assert!(shares.gate.lock().light_until > Instant::now());
+    drop(flood);
+    assert!(shares.gate.lock().origins.is_empty());
+}
+
 /// What became of one stream's commits, after its first two seconds.
 #[derive(Debug, Default)]
 struct Fared {
