@@ -1,4 +1,4 @@
-//! A merge holds an entry of each run, so those of large values must take turns. This is a program of
+//! A merge holds a few copies of its largest entry, so those of large values take turns. This is a program of
 //! its own, since it counts all of the process's allocations.
 
 use std::time::Duration;
@@ -32,5 +32,5 @@ fn merges_of_large_values_take_turns() {
     let before = HEAP.current_usage();
     store.compact(None).unwrap();
     let peak = HEAP.peak_usage() - before;
-    assert!(peak < 2 * (RUNS + 3) * VALUE, "{} MiB is what two merges take", peak >> 20);
+    assert!(peak < 8 * VALUE, "{} MiB is a value of each run, or two merges", peak >> 20);
 }

@@ -21,7 +21,7 @@ type Locked<'a> = MutexGuard<'a, Planner>;
 impl Maintenance {
     pub(super) fn run_job(self: &Arc<Self>, mut job: Job) {
         let mut planner = match &mut job {
-            Job::Flush(shard, seq, booking) => self.flush(*shard, *seq, booking),
+            Job::Flush(shard, seq, booking, _) => self.flush(*shard, *seq, booking),
             Job::Merge(shard, merge, _) => self.merge(*shard, merge.clone()),
             Job::Review(shard, flushed) => self.review(*shard, *flushed),
         };

@@ -198,7 +198,7 @@ impl Maintenance {
         let limit = planner.flushes.limit(range, self.shared.forest.log_growth());
         planner.choose_logs(limit, now);
         self.close_logs(&mut planner, now);
-        let next_job = || planner.next_job(&self.shared.space, limit..push_back, now, is_idle);
+        let next_job = || planner.next_job(&self.shared, limit..push_back, now, is_idle);
         let jobs: Vec<_> = std::iter::from_fn(next_job).collect();
         let needs_checkpoint = self.shared.needs_checkpoint_for_room();
         let space_pressure = self.judge_space(&planner, needs_checkpoint, now);

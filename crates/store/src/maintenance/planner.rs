@@ -11,6 +11,7 @@ use super::policy::Budget;
 use super::reviews::{self, Findings, Reviews, Tolerance, Verdict};
 use super::stats::Tally;
 use crate::governor::{Behind, ramp};
+use crate::shared::Shared;
 use crate::space::{Booking, Level, NoRoom, Room, SpaceGuard};
 use crate::tree::{Merge, Status, TableSet, Unreviewed};
 use crate::{Error, Seq, ShardId};
@@ -60,8 +61,9 @@ pub(super) struct Planner {
     next_review: Duration,
     next_retry_for_room: Duration,
     running: Workers,
-    /// What the running merge steps hold for their largest entries.
+    /// What the running merge steps hold for their largest entries, and the flushes for theirs.
     entry_memory: u64,
+    flush_memory: u64,
     most: Workers,
 }
 
@@ -79,9 +81,9 @@ pub(super) struct Closing {
     since: Duration,
 }
 
+/// A flush or a merge comes with the memory that its largest entries take.
 pub(super) enum Job {
-    Flush(ShardId, Seq, Booking),
-    /// With the memory that its largest entries take.
+    Flush(ShardId, Seq, Booking, u64),
     Merge(ShardId, Merge, u64),
     Review(ShardId, Unreviewed),
 }
@@ -119,6 +121,7 @@ impl Planner {
             next_retry_for_room: now,
             running: Workers::default(),
             entry_memory: 0,
+            flush_memory: 0,
             most,
         }
     }
@@ -251,24 +254,24 @@ impl Planner {
     /// logs grow through the range `late`.
     pub fn next_job(
         &mut self,
-        space: &SpaceGuard,
+        shared: &Shared,
         late: Range<u64>,
         now: Duration,
         is_idle: bool,
     ) -> Option<Job> {
         let is_urgent = is_idle || self.level.is_low();
         let hurry = is_urgent || !self.compactions.is_empty();
-        let flush = self.next_flush(space, late, hurry, now);
+        let flush = self.next_flush(shared, late, hurry, now);
         let flush_waits = flush.is_err();
         (flush.unwrap_or(None))
-            .or_else(|| self.next_merge(space, flush_waits, hurry, now))
+            .or_else(|| self.next_merge(&shared.space, flush_waits, hurry, now))
             .or_else(|| self.next_review(is_urgent, now))
     }
 
     /// An error says that the next flush waits for room.
     fn next_flush(
         &mut self,
-        space: &SpaceGuard,
+        shared: &Shared,
         late: Range<u64>,
         hurry: bool,
         now: Duration,
@@ -277,10 +280,11 @@ impl Planner {
         let flushers =
             if hurry { usize::MAX } else { 4 + (behind * self.most.flushes as f64) as usize };
         while self.running.flushes < flushers.min(self.most.flushes)
+            && self.flush_memory < self.budget.largest_entries()
             && let Some(&(shard, seq)) = self.closed.front()
         {
             let need = room_for(self.flushes.weight(shard), self.budget.table(0, self.level));
-            let booked = space.book_up_to(need);
+            let booked = shared.space.book_up_to(need);
             if matches!(booked, Err(NoRoom::Yet)) {
                 return Err(NoRoom::Yet);
             }
@@ -288,7 +292,9 @@ impl Planner {
             match booked {
                 Ok(booking) => {
                     self.running.flushes += 1;
-                    return Ok(Some(Job::Flush(shard, seq, booking)));
+                    let memory = shared.tree(shard).flush_memory();
+                    self.flush_memory += memory;
+                    return Ok(Some(Job::Flush(shard, seq, booking, memory)));
                 }
                 Err(why) => self.flush_failed(shard, why.into(), now),
             }
@@ -320,7 +326,7 @@ impl Planner {
         let is_deep = self.merges.deepest() as u64 >= TOO_DEEP.start;
         let mergers = if hurry || is_deep { usize::MAX } else { 1 + late as usize };
         while self.running.merges < mergers.min(self.most.merges)
-            && self.entry_memory < budget.merge_entries()
+            && self.entry_memory < budget.largest_entries()
             && !level.awaits_removals()
         {
             let (shard, merge) = self.merges.next(&book, now)?;
@@ -359,7 +365,10 @@ impl Planner {
     /// It takes the job, so that a flush's booking ends here.
     pub fn job_ended(&mut self, job: Job) {
         match job {
-            Job::Flush(..) => self.running.flushes -= 1,
+            Job::Flush(.., memory) => {
+                self.running.flushes -= 1;
+                self.flush_memory -= memory;
+            }
             Job::Merge(.., memory) => {
                 self.running.merges -= 1;
                 self.entry_memory -= memory;

@@ -75,7 +75,8 @@ impl Budget {
     }
 
     /// No further merge step starts while the running ones hold this much for their largest entries.
-    pub fn merge_entries(self) -> u64 {
+    /// The same goes for flushes.
+    pub fn largest_entries(self) -> u64 {
         (self.0 / 16).max(16 << 20)
     }
 

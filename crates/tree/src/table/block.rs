@@ -71,6 +71,18 @@ impl Block {
         (body, &starts.as_chunks().0[..self.count])
     }
 
+    /// A copy in which payloads that are too large to share a block are empty, unless it is malformed.
+    pub fn without_large(&self) -> Option<Self> {
+        let (mut builder, mut bytes) = (Builder::default(), Vec::new());
+        for at in 0..self.len() {
+            let payload = Some(self.entry(at).1).filter(|it| it.len() <= LIMIT).unwrap_or_default();
+            (builder.size() <= LIMIT)
+                .then(|| builder.add(&self.key(at), |out| out.extend(payload)))?;
+        }
+        builder.finish(&mut bytes);
+        Self::parse(bytes.into())
+    }
+
     /// What every key starts with.
     pub fn prefix(&self) -> &[u8] {
         let (body, starts) = self.split();
@@ -180,6 +192,8 @@ impl Builder {
     /// Appends the block to `out`, and starts a new one.
     pub fn finish(&mut self, out: &mut Vec<u8>) {
         let base = out.len();
+        // With room for what follows, which would otherwise double the buffer of a large value.
+        out.reserve(self.size() + 64);
         let key =
             |range: Option<&Range<usize>>| range.map_or(&[][..], |at| &self.bytes[at.clone()]);
         let shared = shared_prefix(key(self.keys.first()), key(self.keys.last()));

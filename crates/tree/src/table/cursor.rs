@@ -1,6 +1,7 @@
 //! Walks a run of tables in either direction.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ const SCAN_AHEAD: u64 = 256 << 10;
 const TOUCH_AHEAD: u64 = 48;
 
 /// A walk holds a block of each run, outside the budget. Reads that hold larger ones take turns.
+/// A merge drops such a block's large value, and reads it again when its key is next.
 const LARGE_BLOCK: usize = 2 << 20;
 
 /// A position in tables that are sorted and disjoint.
@@ -49,6 +51,8 @@ pub struct Cursor<'a> {
     partition: usize,
     index: Level<Index>,
     data: Level<Block>,
+    /// If `data` lacks a large value: where the whole block is, and that once it has been needed.
+    whole: Option<(Location, OnceCell<Block>)>,
     key: Vec<u8>,
     has_key: bool,
     is_at_ceiling: bool,
@@ -93,6 +97,7 @@ impl<'a> Cursor<'a> {
             partition: 0,
             index: Level::default(),
             data: Level::default(),
+            whole: None,
             key: Vec::with_capacity(64),
             has_key: false,
             is_at_ceiling: false,
@@ -147,13 +152,26 @@ impl<'a> Cursor<'a> {
 
     /// The current key's version.
     pub fn record(&self) -> Step<Record<'_>> {
-        let record = Record::decode(self.data.block.entry(self.data.at).1);
-        record.ok_or_else(|| self.reader.malformed(self.table().expect("it has not ended")))
+        let table = || self.table().expect("it has not ended");
+        if let Some((location, whole)) = self.whole.as_ref().filter(|it| it.1.get().is_none())
+            && self.data.block.entry(self.data.at).1.is_empty()
+        {
+            let bytes =
+                self.reader.fetch_among(table(), *location, location.offset..location.end())?;
+            let block = self.reader.parse(table(), *location, bytes)?;
+            whole.get_or_init(|| block);
+        }
+        let record = Record::decode(self.block().entry(self.data.at).1);
+        record.ok_or_else(|| self.reader.malformed(table()))
+    }
+
+    fn block(&self) -> &Block {
+        self.whole.as_ref().and_then(|(_, whole)| whole.get()).unwrap_or(&self.data.block)
     }
 
     /// The bytes that the current value lies in.
     pub fn owner(&self) -> &Bytes {
-        self.data.block.bytes()
+        self.block().bytes()
     }
 
     /// Moves to the next key in the cursor's direction.
@@ -205,7 +223,7 @@ impl<'a> Cursor<'a> {
     }
 
     fn enter_span(&mut self) -> Step<()> {
-        self.is_at_ceiling = false;
+        (self.is_at_ceiling, self.whole) = (false, None);
         loop {
             self.tables = overlapping(self.tables, &self.span);
             match self.table() {
@@ -301,6 +319,7 @@ impl<'a> Cursor<'a> {
         else {
             return Ok(false);
         };
+        self.whole = None;
         let block = match self.reader.access {
             Access::Once => self.read_ahead(table, location)?,
             _ => self
@@ -346,6 +365,12 @@ impl<'a> Cursor<'a> {
                 (offset, self.reader.fetch_among(table, Location { offset, len }, coming)?);
         }
         let start = (offset - self.ahead.0) as usize;
-        self.reader.parse(table, location, self.ahead.1.slice(start..start + len as usize))
+        let block: Block =
+            self.reader.parse(table, location, self.ahead.1.slice(start..start + len as usize))?;
+        if block.bytes().len() <= LARGE_BLOCK {
+            return Ok(block);
+        }
+        (self.ahead, self.whole) = (Default::default(), Some((location, OnceCell::new())));
+        block.without_large().ok_or_else(|| self.reader.malformed(table))
     }
 }

@@ -36,6 +36,11 @@ impl Flushed {
 }
 
 impl Tree {
+    /// The memory that a flush takes for copies of its largest entry, as far as the log is loaded.
+    pub fn flush_memory(&self) -> u64 {
+        3 * self.state.read().memtable.read().log.largest_chunk() as u64
+    }
+
     /// Writes the log up to `seq` as tables. The tree is unchanged, and appends go on meanwhile.
     pub fn flush(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
         let view = self.bulk_view(forest)?;

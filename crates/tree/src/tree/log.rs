@@ -129,6 +129,11 @@ impl Log {
         self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
     }
 
+    /// No entry is larger.
+    pub fn largest_chunk(&self) -> usize {
+        self.sealed.iter().map(Bytes::len).fold(self.open.len(), usize::max)
+    }
+
     pub fn range_deletes(&self) -> usize {
         self.range_deletes.len()
     }

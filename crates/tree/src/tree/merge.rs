@@ -93,7 +93,7 @@ impl Merge {
         self.bytes_left(tables).min(partly_passed + table_bytes)
     }
 
-    /// The memory that its largest entries take in a step: a block of each run, and a few copies
+    /// The most memory that its largest entries take in a step: a block of each run, and a few copies
     /// on the way out. A block holds at least one entry, however large.
     pub fn entry_memory(&self, tables: &TableSet) -> u64 {
         let largest = |run: &Run| run.tables.iter().map(|table| u64::from(table.largest)).max();
