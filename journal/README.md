@@ -81,7 +81,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 |---|---|
 | [raft-library](raft-library.md) | How much of the `raft` crate to use |
 | [untrusted-start](untrusted-start.md) | Surviving a disk that was emptied or rolled back |
-| [failover](failover.md) | Closed connections as evidence, and patience that follows the link. It waits in [failover.patch](failover.patch) |
+| [failover](failover.md) | Closed connections as evidence, patience that follows the link, and warm heirs |
 | [catalogue](catalogue.md) | Elections that an old disk could win, and whom they ask |
 | [replication-speed](replication-speed.md) | Making three copies fast |
 | [catching-up](catching-up.md) | The pace of a replay or a fetch, and what it costs commits and reads |

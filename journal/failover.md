@@ -1,7 +1,5 @@
 # Replacing a lost leader sooner
 
-**This change has not landed.** It is [failover.patch](failover.patch), with its tests and its lines of the manual, and it waits for 100,000 storms.
-
 ## The problem
 
 Every loss of a leader cost an election timeout of 500 ms, and up to 75 ms more for a follower's turn. That held even when the leader's process had died,
@@ -25,7 +23,7 @@ same lossy network, and a power loss does not. After one blow in four, a live le
 
 Three copies with two pinned cores each, on a memory file system, with 1 ms syncs, under the customer load at 25,000 commits/s. Each run's longest wait for a commit, in ms, on a busy machine.
 
-| Fault | Before | With the patch |
+| Fault | Before | After |
 |---|---|---|
 | The leader is killed | 782, 762, 918, 918, 987 | 123, 264, 182, 202, 217; on an earlier base, 38, 88, 116 |
 | It is paused | 799, 791, 1,036 | 362, 418, 412, 432, 356 |
@@ -34,7 +32,7 @@ Three copies with two pinned cores each, on a memory file system, with 1 ms sync
 
 The election takes 5 ms. A killed process took 30 to 70 ms to be gone, since the kernel frees its memory before it closes its sockets. Most of the rest is a cold
 heir: each run's leader had restarted seconds before, and first had to load and index its shards' logs. Before logs were [warmed](restart.md), the last row was 410 and 975.
-Warming the short logs too gave 144, 344 and 565, so it was left. Next, `drain` should prefer the heir that has run longest, and wait until it is warm.
+Warming the short logs too gave 144, 344 and 565, so it was left.
 
 Ten minutes of each of these brought no election and no handover:
 
@@ -42,10 +40,26 @@ Ten minutes of each of these brought no election and no handover:
 - A quota, made with signals: each node runs for 20 ms in 100, and one time in 50 in 200.
 - Links of 15 to 35 ms each way that lose 3% of their packets, through TUN devices, half of the time nearly idle.
 
+## A warm heir
+
+A follower that nobody reads neither loads its short logs nor indexes any. So even one that has run for days is cold, and preferring the oldest would not do. Keeping
+every follower warm would cost each commit. Instead a drain has the followers that stay load and index all their logs, and waits for that, for up to 20 s. It is a request of its own, before the handover, so no rule of elections changed.
+
+In the same step, a held `Locate` stopped reporting an election's first 100 ms. Each such answer had sent its caller into a pause of up to 16 ms. The two were not timed apart.
+
+The longest waits through a `drain` and a restart of all three, 3 s apart, in the setting above. Each pair is two runs on one store, and the second has twice the data.
+
+| Reads go to | Commits before | After | Reads before | After |
+|---|---|---|---|---|
+| The followers | 89, 61; 50, 108 | 26, 41 | 257, 295; 151, 864 | 32, 37 |
+| The leader | 110, 161 | 28, 40 | 627, 1,036 | 27, 26 |
+
+The three drains took 2 to 7 s longer in all.
+
 ## A crowd of clients
 
-This part has landed. 10,000 clients each asked the leader for the members once a second, which took 40% of a core. A node now tells them to wait a millisecond for each of its
-connections. And a search that a member is holding asks a dead address at doubling gaps, not every 16 ms. With 5,000 commits/s among them, and the patch, one run each:
+10,000 clients each asked the leader for the members once a second, which took 40% of a core. A node now tells them to wait a millisecond for each of its
+connections. And a search that a member is holding asks a dead address at doubling gaps, not every 16 ms. With 5,000 commits/s among them, and faster elections, one run each:
 
 | Fault | The crowd's median wait, second by second, in ms | Longest |
 |---|---|---|
@@ -54,7 +68,7 @@ connections. And a search that a member is holding asks a dead address at doubli
 | `drain` and restart | 3, 13, 4, 3 | 171 |
 | A pause, without them | 3, 124, 108, 3 | 377 |
 
-With the two changes and no patch, more clients are waiting when the leader comes. After a kill, a polite client's median was back to 3 ms in the fourth second. After a pause, the crowd's was
+With the two changes and the old elections, more clients are waiting when the leader comes. After a kill, a polite client's median was back to 3 ms in the fourth second. After a pause, the crowd's was
 back in the third, and rose to 578 ms once more in the fifth, when the pings to the paused node ran out. The clients' five cores were full in both.
 
 ## The storms
@@ -67,6 +81,13 @@ A seed runs six storms. The profile is flat, with no function above 6%, so only 
 | Without them, with mimalloc and `-Ctarget-cpu=native` | 1.08 |
 | With overflow checks, `panic=unwind`, fat LTO, and a profile of 24 seeds (`-Cprofile-use`) | 0.73 |
 
-That is still 20 core-hours for 100,000. They run from seed 3,000,000, on b93dcec1 with the patch. The first 25,000 had two failures.
-Seed 3006725 found [bug 655](bugs/655-the-only-node-that-can-win-does-not-ask-to-be-confirmed.md), which is older than the patch. In seed 3014054 the storm itself tried to damage a twin that a failed checkpoint had never written.
-Both pass with their fixes, which have landed.
+That is still 20 core-hours for 100,000, so they ran in two parts, each with this change.
+
+| Seeds | Base | Failed |
+|---|---|---|
+| 3,000,000 to 3,027,699, and 3,028,100 to 3,076,399: 76,000 | b93dcec1 | 5 |
+| 3,027,700 to 3,028,099, and 3,076,400 to 3,099,999: 24,000 | a93f1730 | 0 |
+
+Seed 3006725 found [bug 655](bugs/655-the-only-node-that-can-win-does-not-ask-to-be-confirmed.md), which is older than this change. In seed 3014054 the storm itself tried to damage a twin that a failed checkpoint had never written.
+Seeds 3029144 and 3068555 failed with the first one's message and 3029364 with the second's, and were not traced. All five pass on the second base, which has both fixes.
+About 2,400 seeds of the second part had also run on the first base, where 3076465 failed with the second message. The warm-up came after both parts, and no storm asks for one.

@@ -33,7 +33,8 @@ pub struct Config {
 pub struct Timing {
     /// How often a leader calls its followers.
     pub heartbeat: Duration,
-    /// How long a leader must be silent before a follower may replace it.
+    /// The longest that a follower waits for a silent leader. It waits half of that for one whose
+    /// messages have been coming on time.
     pub election: Duration,
     /// How long a voter must be away before it becomes a learner.
     pub demotion: Duration,
@@ -56,6 +57,9 @@ pub type Reply<T> = Box<dyn FnOnce(Result<T, Refusal>) + Send>;
 pub enum Input {
     /// A message from any peer.
     Message(Message),
+    /// The peer at this address has closed the last of its connections to this node, as a process
+    /// does that dies. It may be wrong, late or missing, at a cost in time only.
+    HungUp(String),
     /// Asks for the moment from which a read of this replica's store is linearizable.
     Read(Reply<()>),
     /// An operator's request.

@@ -103,6 +103,20 @@ impl Network {
         (0..copies).map(delay).collect()
     }
 
+    /// The same for the news that the last connection has closed, which comes after what they carry.
+    pub(crate) fn route_close(&mut self, from: usize, to: usize, now: Duration) -> Vec<Duration> {
+        let entries = self.arrivals.get(&(from, to, Traffic::Entries));
+        let last = entries.map_or(Duration::ZERO, |arrival| arrival.saturating_sub(now));
+        let delays = self.route(from, to, Traffic::Calls, 0, now);
+        delays.into_iter().map(|delay| delay.max(last)).collect()
+    }
+
+    /// After how long a node's connections are reset though it runs, if they are.
+    pub(crate) fn draw_reset(&mut self) -> Option<Duration> {
+        let delay = Duration::from_micros(self.rng.u64(..1_000_000) >> self.rng.u8(..10));
+        (self.rng.u8(..4) == 0).then_some(delay)
+    }
+
     /// As [`delays`](Self::delays), on a connection that keeps the order of all that are not held.
     pub(crate) fn route(
         &mut self,

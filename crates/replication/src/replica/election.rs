@@ -60,16 +60,25 @@ impl Replica {
     /// Bids after `delay` and a little more. Voters take turns by their ids, so that they rarely
     /// split the vote.
     pub(super) fn campaign_after(&mut self, delay: Duration) {
+        self.campaign_in_turn(delay, self.heartbeat() / 2);
+    }
+
+    /// The same for a follower whose leader may be lost. Commits are waiting, so turns are short,
+    /// and [polls that cross](Self::weigh_rival_poll) settle who goes first.
+    pub(super) fn replace_leader_after(&mut self, delay: Duration) {
+        self.campaign_in_turn(delay, self.heartbeat() / 50);
+    }
+
+    fn campaign_in_turn(&mut self, delay: Duration, slot: Duration) {
         let before_me = |&id: &NodeId| id < self.me() && id != self.raft.leader_id;
         let turn = self.electorate().voters().filter(before_me).count() as u32;
-        let slot = self.heartbeat() / 2;
         let jitter = slot * ((self.env.random)() % 512) as u32 / 1024;
         self.election.due = self.now + delay + slot * turn + jitter;
     }
 
     pub(super) fn leader_heard(&mut self) {
         self.election.failed_rounds = 0;
-        self.campaign_after(self.config.timing.election);
+        self.replace_leader_after(self.patience());
     }
 
     pub(super) fn campaign_if_due(&mut self) {
@@ -135,11 +144,7 @@ impl Replica {
     }
 
     pub(super) fn receive_vote(&mut self, envelope: &Envelope, round: Round, last: Position) {
-        // A node that still hears its leader does not help to depose it.
-        let lease = self.config.timing.election - self.heartbeat();
-        let loyal = self.leader.is_some()
-            || (self.known_leader().is_some() && self.now < self.follower.heard + lease);
-        if loyal && round != Round::TakeOver {
+        if self.is_loyal() && round != Round::TakeOver {
             return;
         }
         let (from, term) = (envelope.from, envelope.term);
@@ -176,6 +181,17 @@ impl Replica {
             // Both are polling, and the other has the better claim.
             self.stand_down(self.raft.term);
         }
+        if round == Round::Poll && term > self.raft.term && self.is_bereft() {
+            self.weigh_rival_poll(last);
+        }
+    }
+
+    /// Another follower has given their leader up, and its log ends at `last`. If it cannot win, this
+    /// one polls now: its earlier poll may have come while the other was loyal. If it can, a second
+    /// bid would only split the vote.
+    fn weigh_rival_poll(&mut self, last: Position) {
+        let turn = self.now + self.heartbeat() / 2;
+        self.election.due = if last < self.last() { self.now } else { self.election.due.max(turn) };
     }
 
     /// How far a candidate's log must reach, to match this one. A learner is asked only by those that

@@ -65,6 +65,9 @@ impl Replica {
             self.raft.become_follower(self.raft.term, from);
             self.drop_charter();
         }
+        if self.follower.beat.is_some() {
+            self.silence.note_gap(self.follower.heard, self.now);
+        }
         self.follower.heard = self.now;
         self.leader_heard();
     }

@@ -29,6 +29,7 @@ mod requests;
 mod reservation;
 mod room;
 mod rounds;
+mod silence;
 mod stand_in;
 mod steps;
 mod turn;
@@ -56,6 +57,7 @@ use self::outbox::Outbox;
 use self::progress::Vitals;
 use self::reads::Reads;
 use self::requests::Pending;
+use self::silence::Silence;
 use self::stand_in::{Opened, open_store};
 use self::steps::{new_raft, read_membership};
 use self::warmth::Warmth;
@@ -104,6 +106,7 @@ pub struct Replica {
     leader: Option<Leader>,
     follower: Follower,
     warmth: Warmth,
+    silence: Silence,
     election: Election,
     inquiry: Inquiry,
     reads: Reads,
@@ -181,6 +184,7 @@ impl Replica {
             leader: None,
             follower: Follower::default(),
             warmth: Warmth::default(),
+            silence: Silence::default(),
             election: Election::default(),
             inquiry: Inquiry::default(),
             reads: Reads::default(),
@@ -216,6 +220,7 @@ impl Replica {
             Input::Message(message) if self.only_votes() => self.receive(message),
             _ if self.failure.is_some() => {}
             Input::Message(message) => self.receive(message),
+            Input::HungUp(address) => self.peer_hung_up(&address),
             Input::Unseated(id) => self.peers.note_unseated(id, self.now),
             Input::Internal(internal) if internal.incarnation != self.incarnation => {}
             Input::Internal(Internal { news, .. }) => match news {
@@ -265,10 +270,10 @@ impl Replica {
 
     fn next_wake(&self) -> Duration {
         let due = self.leader.as_ref().map_or(self.election.due, |it| it.rounds.next_beat);
-        // A follower is woken by heartbeats. It looks up once before its leader is overdue, so
-        // that it can tell its own stall from the leader's silence.
-        let beats = if self.known_leader().is_some() { 3 } else { 1 };
-        let latest = self.next_feed().unwrap_or(self.now + beats * self.heartbeat());
+        // A follower is woken by heartbeats. It looks up as soon as one is late, so that it can
+        // tell its own stall from the leader's silence.
+        let quarters = if self.known_leader().is_some() { 5 } else { 4 };
+        let latest = self.next_feed().unwrap_or(self.now + self.heartbeat() * quarters / 4);
         // A timer that is due but cannot fire is waiting for an input.
         if due <= self.now { latest } else { latest.min(due) }
     }
@@ -319,6 +324,7 @@ impl Replica {
             if let Some(leader) = &mut self.leader {
                 leader.rounds.wait_until(grace);
             }
+            self.silence.note_stall(self.now);
             self.disk_watch.reset();
             self.forgive_stall();
         }

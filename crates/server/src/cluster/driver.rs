@@ -42,6 +42,8 @@ enum Event {
     Input(Input),
     /// With the link that brought it, if the peer opened that.
     Message(Message, Option<Arc<Accepted>>),
+    /// A link that a peer opened has ended.
+    Closed(Arc<Accepted>),
     Status(oneshot::Sender<Status>),
     Stop,
 }
@@ -65,6 +67,10 @@ impl Inbox {
 
     pub fn deliver(&self, message: Message, link: Option<Arc<Accepted>>) {
         let _ = self.0.send(Event::Message(message, link));
+    }
+
+    pub fn note_closed(&self, link: Arc<Accepted>) {
+        let _ = self.0.send(Event::Closed(link));
     }
 
     pub async fn read_barrier(&self) -> Result<(), Refusal> {
@@ -159,6 +165,11 @@ impl Driver {
                     Event::Message(message, link) => {
                         link.into_iter().for_each(|link| self.links.heard(link, &message));
                         self.replica.handle(Input::Message(message));
+                    }
+                    Event::Closed(link) => {
+                        if let Some(address) = self.links.forget(&link) {
+                            self.replica.handle(Input::HungUp(address));
+                        }
                     }
                     Event::Status(reply) => drop(reply.send(self.replica.status())),
                     Event::Stop => return Exit::Stopped,

@@ -72,6 +72,14 @@ impl Links {
         self.accepted.insert((link.from.clone(), message.traffic()), link);
     }
 
+    /// Notes that `link` has ended. Gives its peer's address, if that has no other. A live leader
+    /// drops one link at a time, so only the last says anything of its process.
+    pub fn forget(&mut self, link: &Arc<Accepted>) -> Option<String> {
+        let was_used = self.accepted.extract_if(|_, it| Arc::ptr_eq(it, link)).count() > 0;
+        let is_last = was_used && self.accepted.keys().all(|(from, _)| *from != link.from);
+        is_last.then(|| link.from.to_string())
+    }
+
     /// `vouches` is asked only for a new link: see [`Hello::vouches`].
     pub fn send(&mut self, to: NodeId, addr: String, message: Message, vouches: impl Fn() -> bool) {
         let traffic = message.traffic();
@@ -99,7 +107,6 @@ impl Links {
     /// Hangs up on every node but those that `keep` names.
     pub fn retain(&mut self, keep: impl Fn(NodeId) -> bool) {
         self.dialled.retain(|&(id, _), _| keep(id));
-        self.accepted.retain(|_, link| !link.answers.sender.is_closed());
     }
 }
 
@@ -151,7 +158,26 @@ pub fn accept(
 ) -> impl Stream<Item = Envelope> {
     let (answers, queued) = Queue::new(CONTROL_BYTES);
     let link = Arc::new(Accepted { from: from.into(), answers });
-    queued.take_until(async move { deliver(&shared, envelopes, Some(link)).await })
+    let served = Served { shared, link };
+    queued.take_until(async move { served.deliver(envelopes).await })
+}
+
+/// Reports the end of a link, also if its connection drops the call.
+struct Served {
+    shared: Arc<Shared>,
+    link: Arc<Accepted>,
+}
+
+impl Served {
+    async fn deliver(self, envelopes: Streaming<Envelope>) -> Result<(), Status> {
+        deliver(&self.shared, envelopes, Some(self.link.clone())).await
+    }
+}
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        self.shared.inbox().into_iter().for_each(|inbox| inbox.note_closed(self.link.clone()));
+    }
 }
 
 async fn deliver(
