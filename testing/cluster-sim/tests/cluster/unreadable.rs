@@ -196,7 +196,11 @@ fn with_bad_inode(is_compacted: bool, is_hit: fn(&Name) -> bool) -> (Cluster, us
         cluster.nodes[node].store().unwrap().compact(None).unwrap();
     }
     cluster.stop(node);
-    let bad = cluster.nodes[node].machine.disk().names().into_iter().find(is_hit).unwrap();
+    let names = |node: usize| cluster.nodes[node].machine.disk().names();
+    // Copies end their logs at their own times, and a repair needs only the names of its source's.
+    let is_needed =
+        |it: &Name| it.dir() != Dir::Logs || (0..3).all(|peer| names(peer).contains(it));
+    let bad = names(node).into_iter().filter(is_needed).find(is_hit).unwrap();
     cluster.start_with_hook(node, move |call| match call.name() == Some(bad) {
         true => Fault::Fail,
         false => Fault::None,
