@@ -1,6 +1,6 @@
 # 712. A lone node on an old disk takes a group a second time
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of 709 and 710
 
 **How it shows.** A group moves from A to B to C, which are lone nodes, and is written at C. While C is paused, B starts on a copy of its disk from during the first

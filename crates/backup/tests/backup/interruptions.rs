@@ -90,7 +90,7 @@ fn a_backup_and_a_restore_resume_without_copying_again() {
         Scope { skip_history: true, full: false, take_over: false },
         Work { jobs: 1, ..Work::default() },
     );
-    backup(subject.snapshot(), &hooked(&objects, |it| it < 6), scope, &one_job).unwrap_err();
+    backup(subject.snapshot(), &hooked(&objects, |it| it < 7), scope, &one_job).unwrap_err();
     let copied = subject.try_backup(&plain(&objects), scope).unwrap().bytes_copied;
     assert!((6 << 20..7 << 20).contains(&copied), "two of six tables, not {copied} bytes");
 

@@ -109,8 +109,8 @@ fn a_backup_that_is_run_again_does_not_read_a_table_of_several_chunks_again() {
     let snapshot = subject.snapshot();
     assert!(snapshot.catalog().shard(0).tables.tables().any(|table| table.size > 16 << 20));
     let scope = Scope { skip_history: true, ..Scope::default() };
-    // Two listings and the table's two chunks get through.
-    backup(snapshot.clone(), &hooked(&objects, |it| it < 4), scope, &watched(drop)).unwrap_err();
+    // Three listings and the table's two chunks get through.
+    backup(snapshot.clone(), &hooked(&objects, |it| it < 5), scope, &watched(drop)).unwrap_err();
     let work = watched(|bytes| panic!("{bytes} bytes were read again"));
     backup(snapshot, &plain(&objects), scope, &work).unwrap();
     subject.try_restore(&plain(&objects), None).unwrap();
