@@ -1,6 +1,6 @@
 //! The async runtime, which starts only for commands that use it, and the signals that end them.
 
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
@@ -10,11 +10,19 @@ use tokio::signal::unix::{SignalKind, signal};
 /// The command has asked for its signals, and ends in its own way.
 static IS_CATCHING: AtomicBool = AtomicBool::new(false);
 
+static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+
 /// The process's one runtime.
 pub fn get() -> &'static Runtime {
-    static RUNTIME: LazyLock<Runtime> =
-        LazyLock::new(|| shardroot_server::runtime().expect("the system refuses to start threads"));
-    &RUNTIME
+    RUNTIME.get_or_init(|| {
+        shardroot_server::callers_runtime().expect("the system refuses to start threads")
+    })
+}
+
+/// Makes it a node's. Call this before anything else here.
+pub fn start_for_node() -> Result<()> {
+    RUNTIME.set(shardroot_server::runtime()?).expect("nothing has used the runtime");
+    Ok(())
 }
 
 /// Runs `future` to its end on the calling thread.

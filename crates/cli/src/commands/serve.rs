@@ -59,6 +59,7 @@ struct Ready {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let dir = args.dir.context("no directory to serve: give --dir, or `dir` in a --config file")?;
     local_cluster::end_with_parent()?;
+    runtime::start_for_node()?;
     let stop = runtime::stop_signal()?;
     let tls = args.tls.load()?;
     let settings = args.member.settings(&args.listen, tls.clone())?;

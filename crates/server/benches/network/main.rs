@@ -30,7 +30,7 @@ fn main() {
         return rig::serve();
     }
     shardroot_store::env::raise_descriptor_limit();
-    let runtime = shardroot_server::runtime().unwrap();
+    let runtime = shardroot_server::callers_runtime().unwrap();
     for case in
         CASES.into_iter().filter(|&case| args.is_empty() || args.iter().any(|arg| arg == case))
     {

@@ -21,6 +21,7 @@ use super::greeting::Greeting;
 use super::room::Holders;
 use super::{Access, Who};
 use crate::monitor::Metrics;
+use crate::runtimes::Roaming;
 use crate::shares::{Share, Shares};
 
 /// The most calls that one connection may have open.
@@ -53,6 +54,7 @@ pub(super) struct Caller {
     /// keep a partition's nodes from each other.
     pub spare: Option<Arc<AtomicBool>>,
     pub holders: Holders,
+    pub roaming: Arc<Roaming>,
 }
 
 /// Counts and logs that `request` is denied, and gives its status.

@@ -26,6 +26,7 @@ use hyper_util::rt::TokioIo;
 use shardroot_wire::Grants;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -37,6 +38,7 @@ pub(crate) use outgoing::{Carried, Label};
 pub(crate) use streams::{Framed, Requests, frame};
 pub(crate) use who::Who;
 
+use crate::runtimes::{self, Roaming};
 use crate::service::Service;
 use crate::top::Asked;
 use caller::Caller;
@@ -59,6 +61,7 @@ pub(crate) struct Front {
     routes: Routes,
     rooms: Arc<Rooms>,
     single_calls: Arc<Semaphore>,
+    relief: Option<Handle>,
     cut: CancellationToken,
 }
 
@@ -70,6 +73,7 @@ impl Front {
             routes,
             rooms: Rooms::new(),
             single_calls: Arc::new(Semaphore::new(MAX_SINGLE_CALLS)),
+            relief: runtimes::relief(),
             cut,
         })
     }
@@ -94,9 +98,11 @@ impl Front {
                     open,
                     spare: (open >= limit).then(Arc::default),
                     holders: Default::default(),
+                    roaming: Arc::new(Roaming::new(open)),
                 };
+                let connection = Box::pin(front.clone().greet(socket, from, caller.clone()));
                 let end = tokio::select! {
-                    end = front.greet(socket, from, caller.clone()) => end,
+                    end = caller.roaming.run(front.relief.as_ref(), connection) => end,
                     () = caller.outstays() => Err("too many connections".into()),
                     () = front.cut.cancelled() => Ok(()),
                 };
@@ -109,7 +115,7 @@ impl Front {
     }
 
     async fn greet(
-        self: &Arc<Self>,
+        self: Arc<Self>,
         socket: TcpStream,
         from: SocketAddr,
         caller: Caller,
@@ -251,6 +257,9 @@ impl Front {
         let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
         let turn =
             turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
+        if is_single {
+            caller.roaming.note_single_call();
+        }
         let mut request = match Access::needed_for(path) {
             _ if gate.is_some() => {
                 let (head, body) = request.into_parts();
