@@ -43,6 +43,11 @@ impl Observed {
         })
     }
 
+    /// Whether the store is being retired, and has no copy left.
+    pub fn is_retired(&self) -> bool {
+        self.survey.retirement.is_some() && self.survey.parts.is_empty()
+    }
+
     /// The part that it shows of `group`. Across stores, the one with the highest tenure counts.
     pub fn part(&self, group: &Group) -> Result<&Saved<Part>> {
         group.check().map_err(Error::Invalid)?;

@@ -48,15 +48,22 @@ fn look(
     at: Option<Moment>,
     group: &Group,
 ) -> Result<Option<(Saved<Part>, Target, Head)>> {
-    if Target::default().find(place)?.is_none_or(|newest| !newest.info.is_pooled()) {
+    let observe = |target| {
+        let (deeds, dir) = read(place, target, DEEDS_SHARD..DEEDS_SHARD + 1)?;
+        anyhow::Ok((Observed::new(deeds, true)?, dir))
+    };
+    let Some(newest) = Target::default().find(place)?.filter(|it| it.info.is_pooled()) else {
+        return Ok(None);
+    };
+    // A retired partition has made its last backup, and no later time needs one.
+    if at.is_some_and(|at| at.time >= newest.made) && observe(Target::default())?.0.is_retired() {
         return Ok(None);
     }
     let wanted = at.map_or(Ok(Some(Target::default())), |at| Target::at_if_begun(place, at))?;
     let Some(found) = wanted.map_or(Ok(None), |it| it.find(place))? else { return Ok(None) };
     // A backup that ends meanwhile must not change the root.
     let target = Target { backup: Some(found.backup), seq: Some(found.head.seq) };
-    let (deeds, _dir) = read(place, target, DEEDS_SHARD..DEEDS_SHARD + 1)?;
-    Ok(Observed::new(deeds, true)?.part(group).ok().map(|it| (it.clone(), target, found.head)))
+    Ok(observe(target)?.0.part(group).ok().map(|it| (it.clone(), target, found.head)))
 }
 
 fn read(place: &Place, target: Target, shards: Range<ShardId>) -> Result<(Snapshot, TempDir)> {
