@@ -37,6 +37,8 @@ pub(crate) struct Segments {
     live: Mutex<VecDeque<Name>>,
     /// Held while a segment is made. It holds an expired one that is waiting to be reused.
     making: Mutex<Option<Name>>,
+    /// Held while one expires or is removed. That can be slow, so no record waits for it.
+    expiring: Mutex<()>,
     /// The names found at open are durable. A writer that died may have left one only in the cache.
     named: AtomicBool,
     /// A record waits for the segment that is being made.
@@ -94,9 +96,17 @@ impl Segments {
         if !listed.is_empty() {
             log_gap(&files);
         }
-        let (making, named, is_awaited) = Default::default();
+        let (making, expiring, named, is_awaited) = Default::default();
         Ok((
-            Self { files, largest, live: Mutex::new(live.into()), making, named, is_awaited },
+            Self {
+                files,
+                largest,
+                live: Mutex::new(live.into()),
+                making,
+                expiring,
+                named,
+                is_awaited,
+            },
             listed,
         ))
     }
@@ -194,8 +204,8 @@ impl Segments {
     /// Makes history start after `segment`. With `reuse`, that one may become the next spare. The
     /// files of any before it stay, behind the gap, and are the caller's to remove.
     pub fn expire(&self, segment: Name, reuse: bool) -> Result<()> {
-        let mut reusable = self.making.lock();
-        reusable.take().map_or(Ok(()), |old| self.files.remove(old))?;
+        let _turn = self.expiring.lock();
+        self.remove_reusable()?;
         if self.live.lock().front().is_some_and(|&oldest| oldest < segment) {
             mark_gap(&self.files, segment.segment_number())?;
         } else {
@@ -206,7 +216,7 @@ impl Segments {
         if reuse && is_stamped(&self.files, segment) {
             let unnumbered = Name::Segment { number: 0, size: segment.segment_size() };
             self.files.rename(segment, unnumbered)?;
-            *reusable = Some(unnumbered);
+            *self.making.lock() = Some(unnumbered);
         } else {
             self.files.remove(segment)?;
         }
@@ -216,6 +226,12 @@ impl Segments {
 
     /// Removes the expired segment that was waiting to be reused.
     pub fn drop_reusable(&self) -> Result<()> {
-        self.making.lock().take().map_or(Ok(()), |old| self.files.remove(old))
+        let _turn = self.expiring.lock();
+        self.remove_reusable()
+    }
+
+    fn remove_reusable(&self) -> Result<()> {
+        let reusable = self.making.lock().take();
+        reusable.map_or(Ok(()), |old| self.files.remove(old))
     }
 }
