@@ -12,8 +12,9 @@ use super::policy::Budget;
 use crate::governor::Backoff;
 use crate::{Error, Map, ShardId};
 
-/// A byte that a commit adds lowers the limit of all logs by up to this many.
-const TIGHTENING: u64 = 4;
+/// A byte that a commit adds lowers the limit of all logs by up to this many. So while the cache
+/// takes memory back, flushes cost up to this many times what they usually do.
+const TIGHTENING: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Flushes {
