@@ -253,7 +253,7 @@ impl Checkpointer {
             self.schedule.lock().has_none_aside = matches!(are_left, Ok(false));
         }
         self.reclaimer.publish(published, retired);
-        self.shared.space.mend_reserve();
+        self.shared.space.grow_reserve();
         self.report_backlog();
         let pacer = self.shared.pacer(Backlog::Replay);
         pacer.lag.set(if hurry { 1.0 } else { 0.0 });

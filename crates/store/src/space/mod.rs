@@ -312,9 +312,20 @@ impl SpaceGuard {
         is_due && self.is_capped.load(Ordering::Relaxed)
     }
 
+    /// As [`grow_reserve`](Self::grow_reserve), but commits wait for this. So while the disk has
+    /// plenty of room, one that is only too small is left to a checkpoint.
+    pub fn mend_reserve(&self) {
+        if self.reserve.size() == 0
+            || self.is_capped.load(Ordering::Relaxed)
+            || self.level().is_low()
+        {
+            self.grow_reserve();
+        }
+    }
+
     /// Makes the reserve, if it is missing or too small and the disk shows room for puts. The disk
     /// must also give a margin, or it counts as full from now on.
-    pub fn mend_reserve(&self) {
+    pub fn grow_reserve(&self) {
         let is_due = match self.is_capped.load(Ordering::Relaxed) {
             true => std::mem::take(&mut self.next_try.lock().1),
             false => self.reserve.size() < self.level().reserve().bytes,
