@@ -84,6 +84,8 @@ pub trait Scheduler: Send + Sync {
     }
     /// Lets a long job leave the machine to others for a while. Where jobs take no time, it need not.
     fn rest(&self, _length: Duration) {}
+    /// Lets a thread that the caller has just woken run first, if that has no other core to go to.
+    fn give_way(&self) {}
     /// A scheduler with no threads of its own runs one job here, letting time pass if it must, and
     /// says true. That is how blocking calls make progress in a simulation.
     fn run_one(&self) -> bool {

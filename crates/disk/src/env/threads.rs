@@ -104,6 +104,12 @@ impl Scheduler for Threads {
     fn rest(&self, length: Duration) {
         thread::sleep(length);
     }
+
+    fn give_way(&self) {
+        if self.cores == 1 {
+            thread::yield_now();
+        }
+    }
 }
 
 fn start(name: &str, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {

@@ -88,10 +88,6 @@ impl Pipeline {
             }));
         }
         shares.sort_unstable_by_key(|share| (share.shard, share.member));
-        for shares in shares.chunks(super::show::PREFETCHED) {
-            self.prefetch_shards(shares.iter().map(|share| (share.shard, share.entries.len())));
-            shares.iter().for_each(|share| self.show(share.shard, share.entries));
-        }
 
         // A run is one append. Its log must know the first and the last batch that have a part in it.
         let span = |run: &[Share]| (run[0].member, run[run.len() - 1].member);

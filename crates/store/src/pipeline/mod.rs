@@ -7,6 +7,7 @@
 //! | settle | Writes the parts that are too large to carry, of every batch that is waiting, and syncs each log once |
 //! | record | Appends the commit record |
 //! | sync | Syncs every record that is waiting, without waiting for the sync before |
+//! | show | Meanwhile, puts the parts into their shards' trees, on several cores |
 //! | finish | Makes saved batches readable, answers, and then releases them to observers |
 //!
 //! Each other stage takes one batch at a time, in order, and the stages run side by side. A job goes on
@@ -94,6 +95,8 @@ pub(crate) struct Flight {
     batch: Arc<Batch>,
     /// It was ordered here. Otherwise it came from a leader, with a root to check.
     own: bool,
+    /// From `write` until `record`: the batch without its root, by which the order stage knows it.
+    unsealed: Option<Arc<Batch>>,
     /// From `write` on: where its parts are.
     placed: Vec<Placed>,
     /// An uncarried part lies in a file whose name is not yet durable.
@@ -185,6 +188,7 @@ impl Pipeline {
                 Task::WriteJoined(flights) => self.write_joined(flights),
                 Task::Settle(flights) => self.settle(flights),
                 Task::Record(flight) => self.record(flight),
+                Task::Show(batch) => self.show_batch(batch),
                 Task::Sync(turn) => self.sync(turn),
                 Task::Finish => self.finish(),
                 Task::Rollback => self.rollback(),

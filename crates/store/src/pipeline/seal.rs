@@ -46,21 +46,22 @@ impl Sealing {
         let roots = vec![Root::default(); batch.parts.len()];
         Self { entry, own, pieces, advanced: Mutex::new(Advanced { pieces: 0, roots }) }
     }
+}
 
-    fn parts_of(&self, batch: &Batch, piece: usize) -> Range<usize> {
-        let start = |piece| {
-            let byte = batch.data.len() * piece / self.pieces;
-            batch.parts.partition_point(|part| part.range.start < byte)
-        };
-        start(piece)..start(piece + 1)
-    }
+/// The parts in one of so many `pieces` of about the same bytes.
+pub(super) fn parts_of(batch: &Batch, piece: usize, pieces: usize) -> Range<usize> {
+    let start = |piece| {
+        let byte = batch.data.len() * piece / pieces;
+        batch.parts.partition_point(|part| part.range.start < byte)
+    };
+    start(piece)..start(piece + 1)
 }
 
 impl Pipeline {
     /// Advances the roots of one piece's shards. The call that ends last also advances the global
     /// root above them all, and gives the result.
     pub(super) fn seal(&self, sealing: &Sealing, batch: &Batch, piece: usize) -> Option<Sealed> {
-        let range = sealing.parts_of(batch, piece);
+        let range = parts_of(batch, piece, sealing.pieces);
         let parts = &batch.parts[range.clone()];
         let mut roots = self.hash_tree.read().shard_roots(parts.iter().map(|part| part.shard));
         entry::advance_all(&mut roots, parts.iter().map(|part| batch.entries(part)));
@@ -106,6 +107,8 @@ impl Pipeline {
         {
             state.recent.push(entry.clone());
             self.shared.emit(Event::Proposed(entry));
+            drop(state);
+            self.shared.env.scheduler.give_way();
         }
     }
 }

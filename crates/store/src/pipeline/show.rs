@@ -1,14 +1,18 @@
 //! Puts ordered entries into their shards' trees, each exactly once.
 //!
-//! That costs a few cache misses for each shard, so it is left to the write stage, which has many
-//! cores. But a commit that reads a shard must see all that was ordered before it, so the order
+//! That costs a few cache misses for each shard, so it is done while a batch's record is being
+//! synced. But a commit that reads a shard must see all that was ordered before it, so the order
 //! stage shows that one shard's entries itself. Whichever comes second skips them.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
 use super::Pipeline;
+use super::seal::parts_of;
+use super::state::{Stage, Task};
+use crate::env::Pool;
 use crate::format::batch::{Batch, Part};
 use crate::format::entry;
 use crate::prefetch::prefetch;
@@ -37,8 +41,32 @@ impl Pipeline {
         self.shown.deeds.load(Ordering::Acquire)
     }
 
-    /// Shows some of a batch's parts.
-    pub(super) fn show_parts(&self, batch: &Batch, parts: &[Part]) {
+    /// The show stage.
+    pub(super) fn show_batch(self: &Arc<Self>, batch: Arc<Batch>) -> Option<Task> {
+        // To the sync, which is what commits wait for.
+        self.shared.env.scheduler.give_way();
+        let width = self.width_for([&*batch].into_iter());
+        if width <= 1 {
+            self.show_parts(&batch, &batch.parts);
+            return self.end_show();
+        }
+        let (worker, pipeline) = (self.clone(), self.clone());
+        let pieces = batch.parts.len().div_ceil(PREFETCHED).max(width);
+        let work = move |at| worker.show_parts(&batch, &batch.parts[parts_of(&batch, at, pieces)]);
+        self.shared.env.fan_out(Pool::Commit, width, pieces, work, move |_| {
+            pipeline.spawn_task(pipeline.end_show());
+        });
+        None
+    }
+
+    fn end_show(self: &Arc<Self>) -> Option<Task> {
+        let mut state = self.state.lock();
+        let _freed_unlocked = state.unshown.pop_front();
+        state.free(Stage::Show);
+        self.proceed(state)
+    }
+
+    fn show_parts(&self, batch: &Batch, parts: &[Part]) {
         for parts in parts.chunks(PREFETCHED) {
             self.prefetch_shards(parts.iter().map(|part| (part.shard, part.range.len())));
             parts.iter().for_each(|part| self.show(part.shard, batch.entries(part)));

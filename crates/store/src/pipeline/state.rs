@@ -1,6 +1,7 @@
 //! Where each batch is, and which stage runs next. It does no I/O.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use super::finish::Replies;
 use super::syncs::{Syncs, Turn};
 use super::{Flight, Peers, joined};
 use crate::env::Pool;
+use crate::format::batch::Batch;
 use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
 
@@ -27,6 +29,7 @@ pub(super) enum Stage {
     Sync,
     Finish,
     Rollback,
+    Show,
 }
 
 pub(super) enum Task {
@@ -35,6 +38,7 @@ pub(super) enum Task {
     WriteJoined(Vec<Flight>),
     Settle(Vec<Flight>),
     Record(Flight),
+    Show(Arc<Batch>),
     Sync(Turn),
     Finish,
     Rollback,
@@ -97,7 +101,7 @@ pub(crate) struct State {
     pub has_no_peers: bool,
     pub(super) abandoned: bool,
 
-    busy: [bool; 7],
+    busy: [bool; 8],
     pub(super) syncs: Syncs,
     /// The batches in front of each stage.
     waiting: [VecDeque<Flight>; 6],
@@ -112,6 +116,8 @@ pub(crate) struct State {
     /// What the partition has committed. A lone store needs nobody's word.
     pub commit_index: u64,
     pub saved_index: u64,
+    /// The recorded batches that the trees may lack, each with its index. None of them is saved.
+    pub(super) unshown: VecDeque<(u64, Arc<Batch>)>,
     tickets: u64,
     pub confirmed: u64,
     /// A leader has said that more was returned.
@@ -150,7 +156,7 @@ impl State {
             is_winding_down: false,
             has_no_peers: false,
             abandoned: false,
-            busy: [false; 7],
+            busy: [false; 8],
             syncs: Syncs::default(),
             waiting,
             replies: VecDeque::new(),
@@ -160,6 +166,7 @@ impl State {
             durable_index,
             commit_index: if role == Role::Alone { u64::MAX } else { saved_index },
             saved_index,
+            unshown: VecDeque::new(),
             tickets: 0,
             confirmed: 0,
             released: None,
@@ -179,6 +186,10 @@ impl State {
         assert!(durable_index <= ordered_index, "only what was ordered is durable");
         if self.can_finish() && self.claim(Stage::Finish) {
             return Some(Task::Finish);
+        }
+        // Also after a failure, since a rollback expects the trees to have all that it keeps.
+        if !self.unshown.is_empty() && self.claim(Stage::Show) {
+            return Some(Task::Show(self.unshown[0].1.clone()));
         }
         if !self.has_log_failed()
             && let Some(turn) = self.syncs.begin(&mut self.waiting[Stage::Sync as usize])
@@ -278,7 +289,8 @@ impl State {
 
     /// The last index that may be saved now.
     pub(super) fn savable(&self) -> u64 {
-        self.durable_index.min(self.commit_index).min(self.truncate_to.unwrap_or(u64::MAX))
+        let bounds = [self.truncate_to, self.unshown.front().map(|(index, _)| index - 1)];
+        bounds.into_iter().flatten().fold(self.durable_index.min(self.commit_index), u64::min)
     }
 
     /// Whether nothing runs, and nothing will unless it is asked to.
