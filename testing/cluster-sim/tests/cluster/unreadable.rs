@@ -219,7 +219,9 @@ fn a_table_with_a_bad_inode_is_repaired() {
 
 #[test]
 fn a_log_with_a_bad_inode_is_repaired_once_the_peers_have_flushed_theirs() {
-    let (mut cluster, node) = with_bad_inode(false, |it| it.dir() == Dir::Logs);
+    // Copies flush at different moments, so only a shard's first log has the same name on all.
+    let (mut cluster, node) =
+        with_bad_inode(false, |it| matches!(it, Name::Log { first_seq: ..10, .. }));
     cluster.wait_for("advice", |it| it.nodes[node].why_closed.contains("`compact`"));
     for peer in [(node + 1) % 3, (node + 2) % 3] {
         cluster.nodes[peer].store().unwrap().compact(None).unwrap();
