@@ -17,8 +17,10 @@ use super::read_threads::Inbox;
 use super::reads::{Found, PATIENCE, Reply, disk_is_behind, found};
 use super::replies::Outgoing;
 
-/// Requests to the disk and replies gather for this long, since each batch of either has a price.
+/// Requests to the disk gather for this long, since each batch has a price.
 const TURN: Duration = Duration::from_micros(300);
+/// A busy thread's replies gather for this long. Their price is paid on the threads that commits need.
+const GATHER: Duration = Duration::from_micros(800);
 /// While the disk gives nothing, a thread looks for new jobs this often.
 const SLOW_TURN: Duration = Duration::from_millis(1);
 
@@ -92,7 +94,7 @@ impl Answerer {
 
     pub fn run(mut self) {
         let mut now = Instant::now();
-        let (mut turned, mut slow_from) = (now, now);
+        let (mut turned, mut sent, mut slow_from) = (now, now, now);
         loop {
             if let Some(job) = self.inbox.take(now >= slow_from) {
                 let (is_slow, began) = (job.quick_queries() == 0, now);
@@ -115,10 +117,14 @@ impl Answerer {
                 if !self.inbox.sleep() {
                     return;
                 }
+                sent = Instant::now();
             }
-            self.outgoing.send_all();
             now = Instant::now();
             turned = now;
+            if now - sent >= GATHER {
+                self.outgoing.send_all();
+                sent = now;
+            }
         }
     }
 

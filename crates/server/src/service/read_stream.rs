@@ -32,6 +32,9 @@ const COLD_OVERHEAD: usize = 2 << 10;
 const QUICK_BYTES: usize = 256;
 /// After one that was not at hand, so many go straight to the read threads: a miss is work lost.
 const SHUNNED: u32 = 32;
+/// The shares of a stream that may be with the read threads. With only one for each, a stream could
+/// go no faster than this task gets a core to hand over the next.
+const SHARES: usize = 24;
 /// The messages that may wait for the connection. The stream's allowance limits their bytes.
 const UNSENT_MESSAGES: usize = 64;
 
@@ -67,8 +70,7 @@ impl Service {
         messages: Requests<Bytes>,
         outlet: &Arc<Outlet>,
     ) -> Result<(), Status> {
-        // One for each thread to work on, and one to come next.
-        let turns = Arc::new(Semaphore::new(self.read_threads.count() + 1));
+        let turns = Arc::new(Semaphore::new(SHARES));
         let mut cleared = self.cleared_batches(messages).try_ready_chunks(BARRIERS);
         let (mut next, mut shunned) = (cleared.next().await, 0);
         while let Some(batches) = next {

@@ -29,7 +29,6 @@ const MOST_SUSPENDED: usize = 128;
 
 pub(super) struct ReadThreads {
     inbox: Arc<Inbox>,
-    count: usize,
     pub origins: RandomState,
 }
 
@@ -65,11 +64,7 @@ impl ReadThreads {
             let thread = thread::Builder::new().name("read".into());
             thread.spawn(answer).expect("the system refuses to start threads");
         }
-        Self { inbox, count, origins: RandomState::new() }
-    }
-
-    pub fn count(&self) -> usize {
-        self.count
+        Self { inbox, origins: RandomState::new() }
     }
 
     pub fn submit(&self, job: Job) {

@@ -14,6 +14,10 @@ use super::pins::Allowance;
 use super::sieve::Sieves;
 use super::{Excerpt, TableMeta};
 
+/// The share of the cache for what has been used twice. A new block or excerpt must last in the rest
+/// until its conversation is read again, which takes seconds.
+const PROVEN_SHARE: f64 = 0.7;
+
 /// A table's identity and a block's offset, or the tag of an excerpt's scan.
 type Key = (u64, u64);
 
@@ -62,6 +66,7 @@ impl Cache {
         let options = OptionsBuilder::new()
             .shards((capacity >> 19).clamp(1, 256) as usize)
             .estimated_items_capacity((capacity >> 12).clamp(16, 1 << 24) as usize)
+            .hot_allocation(PROVEN_SHARE)
             .weight_capacity(capacity)
             .build()
             .expect("both capacities are set");
