@@ -186,6 +186,7 @@ impl Index {
         self.newest.iter().for_each(|&(_, place)| log.prefetch_key(place));
         let mut keys = Vec::with_capacity(count + 1);
         keys.extend(self.order.within(log, span, direction).take(count).map(|it| (&[][..], it)));
+        keys.iter().for_each(|&(_, place)| log.prefetch_chunk(place));
         keys.iter().for_each(|&(_, place)| log.prefetch(place));
         keys.iter_mut().for_each(|(key, place)| *key = log.key(*place));
         keys.truncate(keys.partition_point(|it| direction.is_short_of(it.0, direction.exit(span))));

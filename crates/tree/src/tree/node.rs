@@ -83,13 +83,16 @@ impl Node {
 
     /// A slot whose key shares at least as long a start with `key` as any other's does.
     pub fn nearest(&self, key: &[u8]) -> usize {
-        // Once a branch of the trie is turned down, so is all that parts `deeper` within it.
-        let (mut nearest, mut deeper) = (0, usize::MAX);
-        for (at, slot) in self.slots.iter().enumerate().skip(1) {
-            let (shared, byte) = (slot.shared(), slot.parting.byte());
-            let is_taken = key.get(shared).is_some_and(|&own| own >= byte) & (shared < deeper);
-            nearest = select_unpredictable(is_taken, at, nearest);
-            deeper = select_unpredictable(is_taken, usize::MAX, deeper.min(shared));
+        // Once a branch of the trie is turned down, so is every higher parting until a lower one
+        // comes: those lie within it, or are its later siblings.
+        const NONE: u32 = u32::MAX;
+        let (mut nearest, mut turned_down) = (0, NONE);
+        for at in 1..self.slots.len() {
+            let (shared, parting) = (self.slots[at].shared(), self.slots[at].parting);
+            let fits = key.get(shared).is_some_and(|&own| own >= parting.byte());
+            let verdict = select_unpredictable(fits, NONE, parting.0);
+            turned_down = select_unpredictable(parting.0 < turned_down, verdict, turned_down);
+            nearest = select_unpredictable(turned_down == NONE, at, nearest);
         }
         nearest
     }

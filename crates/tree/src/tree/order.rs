@@ -150,9 +150,11 @@ impl Order {
             let node = &self.leaves[at].node;
             *guess = (node.nearest(key), node.slots.len());
         }
-        for (&at, (nearest, _)) in found.iter().zip(guesses) {
-            self.leaves[at].node.slots.get(nearest).inspect(|it| log.prefetch_key(it.id.into()));
-        }
+        let neighbours = found.iter().zip(guesses).filter_map(|(&at, (nearest, _))| {
+            Some(Place::from(self.leaves[at].node.slots.get(nearest)?.id))
+        });
+        neighbours.clone().for_each(|place| log.prefetch_chunk(place));
+        neighbours.for_each(|place| log.prefetch_key(place));
         for (((key, &at), &place), (nearest, len)) in
             keys.iter().zip(&*found).zip(places).zip(guesses)
         {
