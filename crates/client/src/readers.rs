@@ -47,7 +47,7 @@ impl Readers {
 
     /// See [`Spread::stand_in`].
     pub fn stand_in(&self, replica: usize, now: Instant) -> Option<(usize, Instant)> {
-        self.spread.stand_in(replica, self.backlogs(), now)
+        self.spread.stand_in(replica, self.route.leaders_turn(), self.backlogs(), now)
     }
 
     /// Asks `replica` as well, unless its lane is full.

@@ -214,7 +214,7 @@ impl Traffic for Queries {
             }
         }
         if let Some((readers, queued)) = readers.zip(reached) {
-            readers.spread.reach(self.replica, queued);
+            readers.spread.reach(self.replica, queued, Instant::now());
         }
         result
     }

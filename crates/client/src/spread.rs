@@ -2,8 +2,11 @@
 //!
 //! Each shard has its usual follower, so that two caches hold different halves of the data, and the
 //! leader is left to commit. One that is slow or absent, or has a backlog, loses its shards to the
-//! other for as long as that lasts. The leader helps only while neither is quick. A shard so hot
+//! other for as long as that lasts. The leader helps only while both are far slower. A shard so hot
 //! that it unbalances the two is read from both.
+//!
+//! A read costs several times as much where it is not cached. So replicas that are all a little slow
+//! must keep their shards, or they make each other slower.
 
 use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,7 +20,9 @@ use crate::ShardId;
 pub(crate) const REPLICAS: usize = 3;
 /// A replica is slow if it takes twice as long as the quickest, and this much more.
 const WAIT_SLACK: Duration = Duration::from_millis(10);
-/// The same for the cost of its unanswered reads: about 150 gets.
+/// It takes this much more again to bring the leader in, or to hedge against one that still answers.
+const PATIENCE: Duration = Duration::from_millis(40);
+/// As [`WAIT_SLACK`], for the cost of its unanswered reads: about 150 gets.
 const BACKLOG_SLACK: usize = 32 << 10;
 /// One read in this many is timed. It is a prime, so that reads of shards in turn time each replica.
 const TIME_EVERY: usize = 17;
@@ -38,8 +43,8 @@ pub(crate) struct Spread {
     lean: AtomicI32,
     /// How long each replica has lately taken, in microseconds.
     waits: [AtomicU64; REPLICAS],
-    /// When the read that each answered last was queued.
-    reached: Mutex<[Option<Instant>; REPLICAS]>,
+    /// When the read that each answered last was queued, and when it was answered.
+    reached: Mutex<[Option<(Instant, Instant)>; REPLICAS]>,
 }
 
 impl Spread {
@@ -55,8 +60,7 @@ impl Spread {
     ) -> (usize, bool) {
         let count = self.reads.fetch_add(1, Relaxed);
         let waits = self.waits.each_ref().map(|wait| wait.load(Relaxed));
-        let quickest = waits.into_iter().min().unwrap_or(0);
-        let is_quick = |at: usize| Duration::from_micros(waits[at]) <= slow_beside(quickest);
+        let wait = |at: usize| Duration::from_micros(waits[at]);
         let is_probe = count.is_multiple_of(PROBE_EVERY);
         let choices = match leader {
             0..REPLICAS => {
@@ -69,13 +73,14 @@ impl Spread {
         let followers = choices.into_iter().filter(|&at| at != leader && !absent[at]);
         let best = followers.min_by_key(|&at| waits[at]);
         // What the leader once took would otherwise keep it out for good.
-        let may_need_leader = best.is_some_and(|at| waits[at] > WAIT_SLACK.as_micros() as u64);
+        let may_need_leader = best.is_some_and(|at| wait(at) > PATIENCE);
         if may_need_leader && leader < REPLICAS && count.is_multiple_of(2 * PROBE_EVERY) {
             return (leader, true);
         }
+        let is_quick = |at: usize| best.is_some_and(|best| wait(at) <= slow_beside(waits[best]));
         let is_open = |&at: &usize| match at == leader {
-            true => !best.is_some_and(is_quick),
-            false => Some(at) == best || (is_quick(at) && !absent[at]) || is_probe,
+            true => best.is_none_or(|best| wait(best) > slow_beside(waits[at]) + PATIENCE),
+            false => (is_quick(at) && !absent[at]) || is_probe,
         };
         let open = choices.into_iter().filter(is_open);
         let least = open.clone().map(|at| backlogs[at]).min().unwrap_or(0);
@@ -98,22 +103,25 @@ impl Spread {
     pub fn stand_in(
         &self,
         replica: usize,
+        leader: usize,
         backlogs: [usize; REPLICAS],
         now: Instant,
     ) -> Option<(usize, Instant)> {
         let reached = *self.reached.lock();
+        let answers = reached[replica].is_some_and(|(_, answered)| now < answered + WAIT_SLACK);
         let others = (1..REPLICAS).map(|step| (replica + step) % REPLICAS);
         let offers = others.filter_map(|at| {
-            let reached = if backlogs[at] == 0 { now } else { reached[at]? };
-            let slow = now.checked_sub(slow_beside(self.waits[at].load(Relaxed)))?;
+            let reached = if backlogs[at] == 0 { now } else { reached[at]?.0 };
+            let patience = if answers || at == leader { PATIENCE } else { Duration::ZERO };
+            let slow = now.checked_sub(slow_beside(self.waits[at].load(Relaxed)) + patience)?;
             Some((at, reached.min(slow)))
         });
         offers.max_by_key(|&(_, before)| before)
     }
 
     /// Notes that `replica` has answered a read that was `queued` then.
-    pub fn reach(&self, replica: usize, queued: Instant) {
-        self.reached.lock()[replica] = Some(queued);
+    pub fn reach(&self, replica: usize, queued: Instant, now: Instant) {
+        self.reached.lock()[replica] = Some((queued, now));
     }
 
     pub fn note(&self, replica: usize, wait: Duration) {
@@ -175,8 +183,8 @@ mod tests {
         let choose = |backlogs| spread.choose(0, 1, [false; REPLICAS], backlogs).0;
         let backlogs = [[0; 3], [0, 0, full], [full, 0, full]];
         assert_eq!(backlogs.map(choose), [2, 0, 2]);
-        spread.note(0, Duration::from_millis(200));
-        spread.note(2, Duration::from_millis(100));
+        spread.note(0, Duration::from_millis(1000));
+        spread.note(2, Duration::from_millis(400));
         assert_eq!(backlogs.map(choose), [2, 1, 1]);
     }
 
@@ -209,10 +217,19 @@ mod tests {
     fn a_read_is_late_only_beside_a_replica_that_has_got_further() {
         let (spread, stalled) = (Spread::default(), Instant::now());
         let now = stalled + Duration::from_secs(1);
-        (0..REPLICAS).for_each(|replica| spread.reach(replica, stalled));
-        assert_eq!(spread.stand_in(0, [1; 3], now).unwrap().1, stalled);
-        assert_eq!(spread.stand_in(0, [1, 0, 1], now), Some((1, now - WAIT_SLACK)));
-        spread.reach(2, now);
-        assert_eq!(spread.stand_in(0, [1; 3], now), Some((2, now - WAIT_SLACK)));
+        (0..REPLICAS).for_each(|replica| spread.reach(replica, stalled, stalled));
+        assert_eq!(spread.stand_in(0, 0, [1; 3], now).unwrap().1, stalled);
+        assert_eq!(spread.stand_in(0, 0, [1, 0, 1], now), Some((1, now - WAIT_SLACK)));
+        spread.reach(2, now, now);
+        assert_eq!(spread.stand_in(0, 0, [1; 3], now), Some((2, now - WAIT_SLACK)));
+    }
+
+    #[test]
+    fn followers_that_are_both_a_little_slow_keep_their_shards_and_are_not_hedged() {
+        let (spread, now) = (Spread::default(), Instant::now() + Duration::from_secs(1));
+        assert_eq!(shares(&spread, [1, 20, 25]), [0, 3000, 3000]);
+        spread.reach(1, now - Duration::from_millis(20), now);
+        let late = |now| now - spread.stand_in(1, 0, [0, 1, 1], now).unwrap().1;
+        assert_eq!(late(now), WAIT_SLACK + PATIENCE);
     }
 }
