@@ -11,7 +11,7 @@ use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use serde_json::{Value, json};
 
 use crate::rig::Rig;
-use crate::support::{Signal, program};
+use crate::support::{Running, Signal, program};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Nodes")]
@@ -26,6 +26,9 @@ pub struct NodeArgs {
     /// Each node's --memory
     #[arg(long, default_value = "8GiB")]
     memory: String,
+    /// Have an observer follow each node's directory, on that node's cores
+    #[arg(long)]
+    observers: bool,
     /// Each node's other flags
     #[arg(long, allow_hyphen_values = true, value_name = "FLAGS")]
     #[arg(default_value = "--fsync-delay=1ms --history=1GiB --scrub-rate=0")]
@@ -41,6 +44,8 @@ pub struct Nodes {
     copies: usize,
     load_cores: CpuSet,
     destroyed: Option<usize>,
+    /// `None` if none is wanted.
+    observers: Option<Vec<Running>>,
 }
 
 fn list(cores: &[usize]) -> String {
@@ -62,7 +67,8 @@ impl Nodes {
             let own = if cores == 0 { &all } else { &all[node * cores..][..cores] };
             program("taskset").args(["--cpu-list", &list(own)]).args(server.split_whitespace())
         });
-        let mut nodes = Self { rig, copies, load_cores, destroyed: None };
+        let observers = args.observers.then(Vec::new);
+        let mut nodes = Self { rig, copies, load_cores, destroyed: None, observers };
         (0..copies).for_each(|node| nodes.launch(node));
         if copies > 1 {
             nodes.rig.init(1, copies).run().success();
@@ -93,7 +99,12 @@ impl Nodes {
         let started = Instant::now();
         (0..self.copies).for_each(|node| self.launch(node));
         self.leader_first();
-        started.elapsed()
+        let took = started.elapsed();
+        let observe = |node| {
+            (self.rig.binary)(node).args(["observe", "--follow"]).dir(self.rig.path(node)).spawn()
+        };
+        self.observers.iter_mut().for_each(|all| all.extend((0..self.copies).map(observe)));
+        took
     }
 
     /// Stops the leader, starts it again, and says how long each took.
@@ -141,6 +152,7 @@ impl Nodes {
     }
 
     pub fn kill(&mut self) {
+        self.observers = None;
         let running = (0..self.copies).filter(|&it| Some(it) != self.destroyed);
         running.for_each(|node| self.rig.kill(node));
     }

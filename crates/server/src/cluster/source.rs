@@ -33,14 +33,34 @@ impl Pins {
     /// Runs `work` at a low priority. On a node with no core to spare, the fetch slows down, and the
     /// commits do not.
     async fn read<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let readers = self.readers.get_or_init(|| {
+        let (answer, answered) = oneshot::channel();
+        self.readers().spawn_fifo(move || drop(answer.send(work())));
+        answered.await.expect("a reader's panic ends the process")
+    }
+
+    fn readers(&self) -> &ThreadPool {
+        self.readers.get_or_init(|| {
             let threads = ThreadPoolBuilder::new().num_threads(READERS);
             let threads = threads.thread_name(|_| "source".into()).start_handler(|_| give_way());
             threads.build().expect("the system refuses to start threads")
-        });
-        let (answer, answered) = oneshot::channel();
-        readers.spawn_fifo(move || drop(answer.send(work())));
-        answered.await.expect("a reader's panic ends the process")
+        })
+    }
+}
+
+/// A connection's reader. The last one of a pin frees the list of all the store's tables, which must
+/// not hold up a network thread.
+struct Reading(Option<life::Reader>, Arc<Shared>);
+
+impl Reading {
+    fn read(&self, request: &[u8]) -> Result<Vec<u8>, Error> {
+        self.0.as_ref().expect("it is taken only to be dropped").read(request)
+    }
+}
+
+impl Drop for Reading {
+    fn drop(&mut self) {
+        let reader = self.0.take();
+        self.1.pins.readers().spawn_fifo(move || drop(reader));
     }
 }
 
@@ -60,7 +80,7 @@ pub async fn serve(
         shared.pins.read(move || opener.pins.pins.open(&opener.env, &status, &name, opening));
     let (reader, offer) = opened.await.map_err(|error| report(shared, error))?;
 
-    let start = (reader, requests, inbox, shared.clone(), caller);
+    let start = (Reading(Some(reader), shared.clone()), requests, inbox, shared.clone(), caller);
     let answers =
         stream::try_unfold(start, |(reader, mut requests, inbox, shared, caller)| async {
             let Some(FetchRequest { parts, .. }) = requests.message().await? else {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::aside::set_aside;
 use crate::catalog::{Catalog, LogFile};
-use crate::disk::STEP_BYTES;
+use crate::disk::{Handle, STEP_BYTES};
 use crate::format::manifest::LogId;
 use crate::format::record::Position;
 use crate::format::{entry, sectors};
@@ -37,6 +37,19 @@ pub(super) struct Progress {
     sent: u64,
     /// All that it had has been sent, and its next step syncs it.
     pub is_ready: bool,
+}
+
+/// Bytes of a log file that are known to be right, though perhaps only in the kernel's cache.
+#[derive(Default)]
+struct Intact {
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+impl Intact {
+    fn get(&self, offset: u64, len: u64) -> Option<&[u8]> {
+        self.bytes.get(offset.checked_sub(self.offset)? as usize..)?.get(..len as usize)
+    }
 }
 
 impl Mender {
@@ -80,7 +93,9 @@ impl Mender {
             let size = file.size()?;
             // Up to the present end, since the sync will also write what was appended since.
             if range.start < trusted_from {
-                self.rewrite(shard, log, trusted_from, |run, offset| file.write(&run, offset))?;
+                let (intact, write) =
+                    (self.intact(shard, saved, file), |run: Vec<u8>, at| file.write(&run, at));
+                self.rewrite(shard, log, trusted_from, intact.unwrap_or_default(), write)?;
                 let steps = range.start / STEP_BYTES..size / STEP_BYTES;
                 steps
                     .map(|at| at * STEP_BYTES)
@@ -109,7 +124,7 @@ impl Mender {
                 return Err(error);
             }
             let mut runs = Vec::new();
-            self.rewrite(shard, log, saved.len, |run, offset| {
+            self.rewrite(shard, log, saved.len, Intact::default(), |run, offset| {
                 runs.push((offset, run));
                 Ok(())
             })?;
@@ -118,12 +133,25 @@ impl Mender {
         })
     }
 
-    /// Gives `write` the carried parts below `end` from their copies, in runs with their offsets.
+    /// What `file` has gained since the manifest in force, if that leads to the `saved` root. It does
+    /// unless power or a sync has failed, and one read then spares one for each copy.
+    fn intact(&self, shard: ShardId, saved: &LogFile, file: &Handle) -> Option<Intact> {
+        let known = *self.shared.published().catalog.shard(shard).log(saved.first_seq)?;
+        let len = saved.len.checked_sub(known.len).filter(|&len| len <= WRITE_BYTES as u64)?;
+        let bytes = file.read_resident(known.len, len as usize)?;
+        entry::check(&bytes, shard, 0).ok()?;
+        let is_right = entry::advance(known.root, &bytes) == saved.root;
+        is_right.then_some(Intact { offset: known.len, bytes })
+    }
+
+    /// Gives `write` the carried parts below `end`, in runs with their offsets. Those that are not
+    /// `intact` come from their copies.
     fn rewrite(
         &self,
         shard: ShardId,
         log: Seq,
         end: u64,
+        intact: Intact,
         mut write: impl FnMut(Vec<u8>, u64) -> Result<()>,
     ) -> Result<()> {
         let copies =
@@ -133,6 +161,10 @@ impl Mender {
             if copy.offset != start + run.len() as u64 || run.len() > WRITE_BYTES {
                 write(run, start)?;
                 (start, run) = (copy.offset, Vec::new());
+            }
+            if let Some(bytes) = intact.get(copy.offset, copy.source.len) {
+                run.extend_from_slice(bytes);
+                continue;
             }
             let bytes = sectors::read(&self.shared.files, copy.source)?;
             entry::check(&bytes, shard, 0)

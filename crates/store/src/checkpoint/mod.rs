@@ -239,10 +239,12 @@ impl Checkpointer {
         let mut schedule = self.schedule.lock();
         let requests = std::mem::take(&mut schedule.requests);
         let gap = now.saturating_sub(std::mem::replace(&mut schedule.last_start, now));
-        schedule.has_replayed = false;
+        let follows_crash = std::mem::take(&mut schedule.has_replayed);
         schedule.was_busy = requests.is_empty() && !self.shared.is_idle();
-        // It should end well before the next one is due.
-        let time = gap.mul_f64(0.7).min(LONGEST_RUN).min(self.part_of_age());
+        // It should end well before the next one is due. The first after a crash comes early, which
+        // says nothing of that, and must leave the cores to the commits that have queued up.
+        let time = if follows_crash { LONGEST_RUN } else { gap.mul_f64(0.7).min(LONGEST_RUN) };
+        let time = time.min(self.part_of_age());
         let deadline = schedule.was_busy.then(|| now + time);
         let turns = if schedule.was_busy { self.turns(gap, now) } else { 1 };
         schedule.defers = turns > 1;

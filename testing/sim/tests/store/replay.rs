@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_sim::{CallKind, Fault, Rig};
+use shardroot_sim::{CallKind, Fault, Rig, Survival};
 use shardroot_store::{Commit, Event, LogEntry, Options, ReplicaLog, Store};
 
 use crate::node::{MINUTE, Node};
-use crate::{on_log, put_in, roomy_options};
+use crate::{on_commit_log, on_log, put_in, roomy_options};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -110,6 +110,25 @@ fn replayed_commits_take_their_leaders_ages_and_later_ones_are_new() {
     save(&entries[8..]);
     let older_than = |minutes: u32| store.seq_older_than(minutes * MINUTE - 10 * SECOND);
     assert_eq!([11, 10, 5, 3, 1].map(older_than), [0, 1, 6, 8, 8]);
+}
+
+#[test]
+fn the_checkpoint_after_a_kill_reads_few_copies_and_yet_makes_their_parts_durable() {
+    let mut node = Node::new(roomy_options(32, 1 << 20));
+    node.store.commit(put_in(0..32)).unwrap();
+    node.store.checkpoint().unwrap();
+    let last = (0..20).map(|_| node.store.commit(put_in(0..32)).unwrap().seq).max();
+    node.process.kill();
+    node.reopen();
+    let ((), calls) = node.process.trace(|| node.store.checkpoint().unwrap());
+    let reads = calls.iter().filter(|call| on_commit_log(call, CallKind::Read)).count();
+    assert!((1..20 * 32 / 3 * 2).contains(&reads), "{reads} reads");
+
+    node.machine.power_loss(Survival::Nothing);
+    node.reopen();
+    for shard in 0..32 {
+        assert_eq!(node.store.get(shard, "key").unwrap().map(|it| it.version), last);
+    }
 }
 
 #[test]
