@@ -1,7 +1,10 @@
 //! Fills empty stores with copies of a template's tables, which share its blocks on the disk.
 //!
-//! Shard 0 has a tenth of all bytes. No template that large fits on the disk, so its tables are small
-//! ones that are padded with holes. The other shards are whole, and differ tenfold in size.
+//! The last shard has a tenth of all bytes. No template that large fits on the disk, so its tables are
+//! small ones that are padded with holes. The other shards are whole, and differ tenfold in size.
+//!
+//! Holes cost no disk read, so a copy that is timed must not begin with them. A rebuild begins with
+//! the first shards, and a backup with the largest tables.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -48,7 +51,7 @@ struct Forge {
     model: Model,
     /// By shard.
     moments: Vec<Moment>,
-    /// Shard 0's tables are padded to this many times their size.
+    /// The last shard's tables are padded to this many times their size.
     padding: u64,
 }
 
@@ -115,19 +118,19 @@ impl Forge {
         let largest = Growth {
             sizes: vec![size(count - 1)],
             log_bytes,
-            largest_table: largest_table / padding,
+            largest_table: largest_table / 2 / padding,
         };
-        let (first, others) = rayon::join(
+        let (last, others) = rayon::join(
             || largest.run(model, &dir.join("largest")),
             || usual.run(model, &dir.join("usual")),
         );
-        let moments = first?.into_iter().chain(others?.into_iter().cycle());
-        Ok(Self { model, moments: moments.take(shards as usize).collect(), padding })
+        let moments = others?.into_iter().cycle().take(shards as usize - 1).chain(last?);
+        Ok(Self { model, moments: moments.collect(), padding })
     }
 
     /// Makes each shard's tables in `dir`. Gives them, and the first number that none has.
     fn fill(&self, dir: &Path) -> Result<(Vec<TableSet>, u64)> {
-        let paddings = [self.padding].into_iter().chain(std::iter::repeat(1));
+        let paddings = std::iter::repeat_n(1, self.moments.len() - 1).chain([self.padding]);
         let needed: BTreeMap<_, _> = (self.moments.iter().zip(paddings))
             .flat_map(|(it, padding)| {
                 it.tables.tables().map(move |table| (it.file(table), padding))

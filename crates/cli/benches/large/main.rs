@@ -48,7 +48,7 @@ struct Args {
     /// How messages are numbered
     #[arg(long, default_value = "rising")]
     ids: Ids,
-    /// The bytes of each copy's tables. Shard 0 has a tenth
+    /// The bytes of each copy's tables. The last shard has a tenth
     #[arg(long, default_value = "2TB")]
     size: Size,
     /// The store's shards
@@ -113,6 +113,7 @@ fn run(args: &Args, volume: Option<Volume>) -> Result<()> {
         forged: Instant::now(),
     };
     let sizes = Vec::from_iter(shards.iter().map(TableSet::bytes));
+    let largest = sizes[sizes.len() - 1];
     let sum = |of: fn(&TableSet) -> u64| shards.iter().map(of).sum::<u64>();
     let line = json!({
         "forged_store": FORGED,
@@ -123,8 +124,8 @@ fn run(args: &Args, volume: Option<Volume>) -> Result<()> {
         "tables": sum(TableSet::count),
         "runs": sum(|it| it.depth() as u64),
         "smallest_shard_bytes": sizes.iter().min(),
-        "largest_shard_bytes": sizes[0],
-        "padding_bytes": sizes[0] - sizes[0] / forge.padding,
+        "largest_shard_bytes": largest,
+        "padding_bytes": largest - largest / forge.padding,
         "real_bytes": volume.as_ref().map(Volume::real_bytes),
         "forging_s": started.elapsed().as_secs(),
         "start_s": nodes.start().as_secs_f64(),
