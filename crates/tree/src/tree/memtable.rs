@@ -200,11 +200,16 @@ pub(super) fn ready<'a>(
         forest.note_read();
     }
     let mut guard = memtable.write();
-    for _ in 0..if access.is_quick() { QUICK_SLICES } else { usize::MAX } {
+    for slice in 0..if access.is_quick() { QUICK_SLICES } else { usize::MAX } {
         if guard.catch_up(forest, shard, (at, need), 1) {
             return Ok(RwLockWriteGuard::downgrade(guard));
         }
-        RwLockWriteGuard::bump(&mut guard);
+        if slice < QUICK_SLICES {
+            RwLockWriteGuard::bump(&mut guard);
+        } else {
+            // A fair half of a small node's core, for as long as this takes, would stall its commits.
+            RwLockWriteGuard::unlocked_fair(&mut guard, std::thread::yield_now);
+        }
     }
     Err(Stop::NeedsDisk)
 }
