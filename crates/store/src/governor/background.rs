@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// The share of each core.
 const CPU_SHARE: f64 = 0.2;
+/// With so few cores it is half that, since commits alone take two thirds of them at a usual load.
+const FEW_CORES: usize = 2;
 
 /// The share of the disk: bytes a second for each core up to four, or one request in this time.
 const BYTES_PER_CORE: f64 = 64e6;
@@ -56,7 +58,8 @@ impl Background {
 
     /// Pays for `slice`, and gives how long its job must rest.
     pub fn spend(&mut self, slice: Slice, lag: f64, now: Duration) -> Duration {
-        let cpu = slice.cpu.as_secs_f64() / (CPU_SHARE * self.cores as f64);
+        let share = if self.cores <= FEW_CORES { CPU_SHARE / 2.0 } else { CPU_SHARE };
+        let cpu = slice.cpu.as_secs_f64() / (share * self.cores as f64);
         let disk = slice.bytes as f64 / (BYTES_PER_CORE * self.cores.min(DISK_CORES) as f64)
             + slice.requests as f64 * REQUEST.as_secs_f64();
         let price = Duration::from_secs_f64(cpu.max(disk) * (1.0 - lag));
@@ -85,11 +88,11 @@ mod tests {
 
     #[test]
     fn any_number_of_jobs_keep_to_one_share_which_lag_widens() {
-        let slice = Slice { cpu: Duration::from_millis(1), ..Slice::default() };
-        let percent = |done: &[u64]| (done.iter().sum::<u64>() + 50) / 100;
-        assert_eq!(percent(&slices_done(slice, [0.0])), 20);
-        assert_eq!(percent(&slices_done(slice, [0.0; 8])), 20);
-        assert_eq!(percent(&slices_done(slice, [0.5; 8])), 40);
+        let slice = Slice { cpu: Duration::from_micros(500), ..Slice::default() };
+        let percent = |done: &[u64]| (done.iter().sum::<u64>() + 100) / 200;
+        assert_eq!(percent(&slices_done(slice, [0.0])), 10);
+        assert_eq!(percent(&slices_done(slice, [0.0; 8])), 10);
+        assert_eq!(percent(&slices_done(slice, [0.5; 8])), 20);
         assert_eq!(percent(&slices_done(slice, [1.0])), 100);
         let [calm, late] = slices_done(slice, [0.0, 0.5]);
         assert!(late > calm && calm > 500, "{calm} and {late}");
