@@ -62,6 +62,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [restart](restart.md) | Commits that wait for logs to load, and opens that wait for flushes |
 | [group-retention](group-retention.md) | Retention, erasure and observers by group |
 | [moves](moves.md) | Moving keys between stores with their versions and receipts |
+| [balancing](balancing.md) | Which ranges move or split |
+| [controller](controller.md) | Spares, brakes and retirement, on up to 900 nodes |
 
 ## Observers and backups
 

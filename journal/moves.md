@@ -74,11 +74,33 @@ the first run had a p99 of 72 ms against a usual 10, so other groups' tails do n
 
 On nine processes, 76 moves under 14 kills and pauses gave no error or wrong answer. A restore of that whole cluster reconciled itself, and dumped the same.
 
+## Faster moves
+
+`python3 testing/pool move`: one group of 340-byte keys that takes 1,000 commits/s, between two partitions with 50,000 commits/s of other groups. Nodes were pinned,
+on tmpfs with a 1 ms sync, and the machine was busy with builds. Each row is one run. The rate is over the whole command, with its check, so 28 MB/s is the most that a limit of 32 allows.
+
+| Copies, cores each | GB | MB/s | Pause, ms | Others' p99 before and during, ms: the median second | The worst |
+|---|---|---|---|---|---|
+| 3, 2, before | 0.5 | 6.1 | 12 | 7.3, 9.5 | 28, 24 |
+| 3, 2 | 0.5 | 25.5 | 7 | 8.5, 8.3 | 73, 10 |
+| 3, 2, with a load average over 100 | 1.0 | 22.3 | 6 | 7.1, 12.7 | 41, 36 |
+| The same | 1.8 | 21.9 | 8 | 7.6, 12.7 | 10, 549 |
+| 1, 4 | 6.0 | 26.3 | 5 | 7.2, 7.5 | 11, 42 |
+
+Two changes lie between the first two rows, and were not timed apart. The check used to fetch each page again and scan the target for it, which read 16 times
+too much once a copy had fewer shards than its source. Now each end sums a stretch of keys over all of its shards. And the pace makes up for 100 ms of delay, where each page's rounding was lost.
+
+On two cores the tail does not reliably hold. A move of such keys is 94,000 puts a second, as many as the load itself, and the target's profile is flat. Smaller pages with several commits in flight are untried.
+
+With 256 MiB of history, all 35 feeds that resumed ten seconds late in the last three runs went on. The target's allowance is a counter in shard 0, since a number that
+the node set would be missing just after a restart. No backup ran. A drop needs no compaction of its own, but is paced: 15 s after the move of 6 GB the source still had 3.2.
+
 ## What the storms and the tester found
 
 `testing/groups-sim` has the model and the storms, and `testing/planted/groups.toml` 17 bugs that they catch.
 
 - Two of those needed a scripted order: a take between two verdicts, and a verdict after a rival's hold.
+- A third, a catalogue that takes no census, needed one once moves made other calls, since the seeds then no longer reached it.
 - If the catalogue is recovered between two revivals, both leapt to the same `seq`. Nothing that is left knows of the first, so they cannot be made to rise. Leaps
   are now drawn, and there the storms require only that no `seq` is used twice.
 - A disk with nothing free still took puts, in files that were made ahead. The storms now write until it refuses.
@@ -96,17 +118,12 @@ goes through `Fleet`, and so runs in the storms as it is.
 | Piece | What it needs | Files |
 |---|---|---|
 | A cheaper client | Encode a request once | `client/router.rs`, `wire/src/commit_stream.rs`, `client/src/reads.rs` |
-| Faster moves | Pages of several shards at once; a pause while commits wait or a replica lags; one shard for each GB, where a copy now gets its source's count | `groups/{mover,edits}.rs` |
-| History for movers | The source keeps what is unread for 10 s, even when full or purging. The target does not count a mover's bytes. A drop compacts | `store/src/reclaim`, `groups/{host,keeper}.rs` |
 | One feed | The model's `Feed`. A mover's commit writes `m/ID`, a seal a `Sealed` part and a take `a/COPY`; the take must also name its seal's `seq`. Nodes refuse a pool's feed in `service/history/feeds.rs` | new `groups/feed.rs`, `pool/feed.rs`, `client/feed.rs`; `cli/src/commands/watch.rs` |
 | Retention by group | Rules and backdates as keys with `!` after the group, which `keys::split` and `Mover::adopt` must then place in the first shard. A pass on the leader, by `Host::ages`. Then `load --group` can keep ages | `groups/{keys,request}.rs`, new `groups/expiry.rs`, `pool/keeper.rs`, `cli/src/groups/load.rs` |
 | `erase`, `compact --group` | One commit over all of a copy's shards, and a purge of each partition that has held the group | `groups/request.rs`, `pool/rpc.rs`, `cli/src/commands/compact.rs` |
 | Observers by group, `dump --from` | `Survey` of a snapshot, then `Translator::reads`. `--sealed`, and `ranges --dir` | `store/src/observer`, `cli/src/groups`, `cli/src/commands/{get,ranges}.rs` |
 | Damage | A group's read is not passed to another copy | `server/src/service/{reads,relay}.rs` |
-| Recovery's rest | `cluster status`, metrics and the dashboard show moves, stale ranges and positions with no owner. Forced recoveries of a pool on real processes. A drop should go by the backup's `seq`, not by its time | `cli/src/admin/health.rs`, `server/src/monitor`, `pool/calls.rs`, `deploy` |
-| Balancing and splitting | Sizes and loads in `Listing`, settings in the catalogue, and a controller on its leader that calls `Pool::start`. That refuses a move in place, which a change of shard count needs | new `groups/balance.rs`, `pool/controller.rs`; `groups/{catalogue,opening}.rs` |
-| Spares | Needs no groups: a list in the catalogue, and the brakes | new `server/src/cluster/spares.rs`, `cli/src/commands/cluster/spare.rs` |
-| `cluster retire` | Move each range off, keep the last seal's `seq`, and take the partition out of the map | `groups/catalogue.rs`, `server/src/cluster/map.rs` |
+| Recovery's rest | Forced recoveries of a pool on real processes. A drop should go by the backup's `seq`, not by its time | `cli/src/admin/health.rs`, `server/src/monitor`, `pool/calls.rs`, `deploy` |
 | `send` | The model's `Send`. It shares the `!` keys with retention | new `groups/post.rs`, `pool/keeper.rs`, `commit.proto` |
-| Scale | 900 nodes were not tried. A census asks one partition at a time. A client with no hint asks all, and then polls each one's members | `groups/catalogue.rs`, `client/seeker.rs` |
+| Scale | A census asks one partition at a time. A client with no hint asks all, and then polls each one's members | `groups/catalogue.rs`, `client/seeker.rs` |
 | Examples | Lanternpost and the demo on groups | `examples`, `cli/src/commands/demo` |

@@ -1,4 +1,4 @@
-"""The dashboard's queries, put to a real Prometheus that scrapes a real node."""
+"""The dashboard's queries, put to a real Prometheus that scrapes real nodes."""
 
 import json
 import math
@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 from urllib.request import urlopen
 
 import shardroot
-from conftest import Node, eventually, free_addr
+from conftest import SHARDROOT, Node, eventually, free_addr, run
 
 DASHBOARD = Path(__file__).parents[2] / "deploy/dashboard.json"
 
@@ -26,11 +26,25 @@ def values(prometheus, query):
         return []
 
 
+def start_pool(processes, home):
+    """Gives the addresses of its nodes' metrics. Only a catalogue's leader has the controller's."""
+    nodes = {free_addr(): free_addr() for _ in range(4)}
+    for addr, metrics in nodes.items():
+        flags = ["--cluster=pool", "--listen", addr, "--metrics", metrics]
+        processes.start([SHARDROOT, "serve", "--dir", home / addr, *flags])
+    lone, *catalogue = nodes
+    topology = f"cluster = 'pool'\nreplicas = 1\nshards = 8\n{catalogue = }\nzones.a = {[lone]}"
+    (home / "topology.toml").write_text(topology)
+    run(SHARDROOT, "cluster", "init", "--groups", home / "topology.toml")
+    return nodes.values()
+
+
 def test_every_panel_has_data(processes, tmp_path):
     metrics, prometheus = free_addr(), free_addr()
     settings = ["--shards", "4", "--metrics", metrics, "--backup-to", tmp_path]
     node = Node(processes, tmp_path / "store", *settings)
-    job = {"job_name": "shardroot", "static_configs": [{"targets": [metrics]}]}
+    targets = [metrics, *start_pool(processes, tmp_path)]
+    job = {"job_name": "shardroot", "static_configs": [{"targets": targets}]}
     config = tmp_path / "prometheus.yml"
     config.write_text(json.dumps({"global": {"scrape_interval": "1s"}, "scrape_configs": [job]}))
     flags = [f"--config.file={config}", f"--storage.tsdb.path={tmp_path / 'series'}"]

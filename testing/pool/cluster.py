@@ -94,6 +94,9 @@ class Cluster:
         stats = (Path(f"/proc/{self.nodes[addr].pid}/stat").read_text().split() for addr in addrs)
         return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
+    def threads(self):
+        return sum(len([*Path(f"/proc/{it.pid}/task").iterdir()]) for it in self.nodes.values())
+
     def files(self):
         """Each file of a node, with its size and time."""
         found = ["find", *(self.home / addr for addr in self.nodes), "-printf", "%p %s %T@\n"]

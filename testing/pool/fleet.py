@@ -42,7 +42,10 @@ def metered(cluster, phase):
     yield
     cores = (cluster.cpu_seconds(cluster.catalogue) - before) / (time.monotonic() - began)
     cluster.report(
-        f"the catalogue needs under a core while {phase}", cores < 1, cores=round(cores, 3)
+        f"the catalogue needs under a core while {phase}",
+        cores < 1,
+        cores=round(cores, 3),
+        threads=cluster.threads(),
     )
 
 

@@ -1,6 +1,7 @@
 """One large group moves between two partitions, beside other groups' commits and its own."""
 
 import base64
+import itertools
 import json
 import os
 import random
@@ -59,6 +60,8 @@ def run(cluster, args):
     time.sleep(10)
     _, usual = during(lambda: time.sleep(15))
     cluster.report("before the move", **usual)
+    lags = []
+    threading.Thread(target=lag, args=[cluster, lags], daemon=True).start()
     [moved], beside = during(
         lambda: cluster.call("cluster", "move", "--group=g0", "--to", 1 - source)
     )
@@ -69,14 +72,37 @@ def run(cluster, args):
     holds = beside["median_p99_ms"] <= max(10, 1.05 * usual["median_p99_ms"])
     cluster.report("other groups' p99 holds", holds, **beside)
     _, after = during(lambda: time.sleep(15))
-    ranges = cluster.call("ranges", "--partition", source)
-    [rest] = [it["bytes"] for it in ranges if "," in it["positions"]]
-    cluster.report("the source gets its space back", rest < moved["bytes"] / 2, **after, bytes=rest)
+    cluster.report("after the move", **after)
+
+    def is_freed(_):
+        ranges = cluster.call("ranges", "--partition", source)
+        return sum(it["bytes"] for it in ranges if "," in it["positions"]) < moved["bytes"] / 10
+
+    waited = cluster.wait("the source gets its space back", is_freed, limit=180)
+    cluster.report("the source has nine tenths of that space back", within_seconds=16 + waited)
     cluster.report(
         "other groups have no errors",
         bench.poll() is None and not any(it["errors"] for it in seconds),
     )
+    cluster.report(
+        "a feed may be ten seconds behind",
+        bool(lags) and not any(lags),
+        resumed=len(lags),
+        errors=[*filter(None, lags)][:2],
+    )
     traffic.check()
+
+
+def lag(cluster, errors):
+    """Resumes a feed of a quiet group in each partition, ten seconds after its cursor."""
+    names = (f"--group=quiet{it}" for it in range(16))
+    groups = {cluster.call("locate", it)[0]["partition"]: it for it in names}
+    for group in itertools.cycle(groups.values()):
+        cursor = cluster.call("watch", group, "--no-follow")[-1]["cursor"]
+        time.sleep(10)
+        resume = cluster.command("watch", group, "--no-follow", f"--from={cursor}")
+        ran = subprocess.run(resume, capture_output=True, text=True)
+        errors.append(ran.returncode and ran.stderr + ran.stdout)
 
 
 def fill(cluster, gigabytes):

@@ -45,7 +45,9 @@ class Traffic:
         self.rest()
         gets = "".join(f'{{"group":"g{group}","get":{{"key":"n"}}}}\n' for group in self.saved)
         command = self.cluster.command("apply", "--group=g0")
-        lines = subprocess.run(command, input=gets, text=True, stdout=subprocess.PIPE).stdout
+        lines = subprocess.run(
+            command, input=gets, text=True, stdout=subprocess.PIPE, check=True
+        ).stdout
         found = [(it.get("value"), it.get("version")) for it in map(json.loads, lines.splitlines())]
         due = [(str(count), self.last_seq[group]) for group, count in self.saved.items()]
         wrong = sum(left != right for left, right in zip(found, due, strict=True))

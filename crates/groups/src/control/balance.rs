@@ -228,12 +228,14 @@ impl<'a> Plan<'a> {
         whole.filter(|shares| pressure(*shares) > CUT_ABOVE).collect()
     }
 
-    /// If `from` has too many large groups, and the smallest would overfill any other partition, one
+    /// If `from` is nearly filled by its large groups alone, and the smallest would overfill any other partition, one
     /// is treated as if it had that already. It then gives up small ranges until the move is a gain.
     fn make_room(&mut self, from: u32) {
         let (here, is_over) = (self.totals[&from], |shares| pressure(shares) > 1.0 + TOLERANCE);
         let lumps = Some(from).filter(|_| is_over(here)).map(|it| &self.lumps[&it]);
-        let crowded = lumps.filter(|lumps| lumps.len() > 1 && is_over(sum(lumps.iter().copied())));
+        let crowded = lumps.filter(|lumps| {
+            lumps.len() > 1 && pressure(sum(lumps.iter().copied())) > 1.0 - TOLERANCE
+        });
         let smallest =
             crowded.into_iter().flatten().min_by(|a, b| pressure(**a).total_cmp(&pressure(**b)));
         let Some(&lump) = smallest else { return };

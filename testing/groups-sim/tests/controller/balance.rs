@@ -138,6 +138,17 @@ fn two_large_groups_part_though_neither_fits_anywhere_at_first() {
 }
 
 #[test]
+fn what_has_just_come_stays_for_a_day() {
+    let mut fleet = Fleet::new(1, 32, 0);
+    let counts = [DAY / 2, DAY / 4, DAY].map(|span| {
+        fleet.add(Vec::new());
+        fleet.run(span);
+        fleet.stores[&1].ranges.len()
+    });
+    assert!(counts[0] == counts[1] && counts[1] > counts[2], "{counts:?}");
+}
+
+#[test]
 fn new_partitions_fill_even_in_an_empty_pool_and_a_retired_one_empties() {
     let mut fleet = Fleet::new(1, 4, 0);
     (0..9).for_each(|_| fleet.add(Vec::new()));

@@ -28,6 +28,22 @@ fn is_verdict(call: &Call) -> bool {
 }
 
 #[test]
+fn a_recovered_catalogue_revives_no_copy_beside_an_owner_that_it_forgot() {
+    let mut storm = founded();
+    storm.catalogue.back_up();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    storm.finish(async move |pool| {
+        pool.start(&positions, 1, Default::default()).await.unwrap();
+        pool.carry_on(1).await.unwrap();
+    });
+    storm.catalogue.restore();
+    storm.partitions[0].restore();
+    storm.finish(async |pool| pool.tidy(0, &mut Default::default()).await.unwrap());
+    let survey = &storm.surveys()[0];
+    assert_eq!(survey.deeds().count() + 1, survey.parts.len());
+}
+
+#[test]
 fn a_take_that_arrives_between_two_verdicts_does_not_apply() {
     let mut storm = founded();
     let positions = storm.surveys()[0].parts[0].value.positions.clone();
