@@ -17,7 +17,6 @@ A row is repaired only where it says so.
 | `differential/trial.rs` | Plain `read` has 3 of 12 reads, from 7. `peek` and rings have the rest, and may decline every one unnoticed | Count the answers of each way, and require some |
 | `load.rs`, `a_stalled_store_pushes_back_and_then_catches_up` | A stream had to get 64 to 80 MiB in, and now 3 to 20. The upper limit is stricter. A node's 64 MiB is left to `shares/tests.rs` | Stall a real node under many callers |
 | `flushes.rs`, `once_it_has_lost_its_vote…` | Its workload changed: the follower is cut off, since failed flushes no longer demote it. Its assertions stand. The new story beside it checks neither reads nor memory once the leader is lost | Assert both when 493 is fixed |
-| `stuck/no-reads-beside-a-follower-with-failing-flushes` | It now kills the leader, so CI no longer runs the case that was fixed. The simulator has that | Run it with `follower` too |
 | `store/tests/helper.rs`, `a_cut_that_takes_only_padding_loses_nothing` | It is newer than `fced6d4f`. It no longer asserts that the checkpoint fails, only that the commit outlives it. If the log is flushed first, the cut is not tried | Done: it asserts the failure, in the first try that had no flush and did put a part past the end |
 | The storms and sweeps | They are unchanged, but a simulated disk has no helper process, so they no longer write logs as a busy node does | Simulate the helper's copy. Until then the two `helper.rs` test it, on real file systems |
 | Limits on memory in `testing/promises` and the scripts | They read the node's process alone, and not its helper | Done: they add its anonymous memory and page tables |

@@ -45,6 +45,46 @@ sending it to the followers before it is ordered would get it out of the way.
   not help on one machine. So the clients name their process in `user-agent`.
 - **Serving only by the clock.** A stream has one message in line, so one with small messages got one in each round of 64. A caller's own answers now refill its part.
 
+## Three later changes
+
+Single runs of the same floods, in ms.
+
+| Change | Before | After |
+|---|---|---|
+| A caller that was the last to be light, and no longer is, ends the short queue. Equal callers had paid for 2 s of it at their start | Not timed here | Beside 64 connections, polite p50 81 and p99 233. Only the flood's own connections had ever counted as light |
+| A process is light beside another process, too | 81, 233 | 11, 21 |
+| A stream's next large message is not read while its last is in the store | p99 52 | 44 and 51, so it may be noise |
+| The C library keeps 256 MiB of freed blocks, to spare large values their page faults. Not taken: the memory bound has no room for it | p99 52 | 41 |
+
+A large value is copied, hashed or checksummed about ten times between its caller and a follower's disk, and no function has over 6% of the profile.
+
+## Groups
+
+A *hog* is a group that asks for a quarter of a crowded node for a second, beside far lighter ones. Groups are counted only while work waits, so an uncrowded node decodes nothing twice.
+
+| Option | Result |
+|---|---|
+| A line for each group | Not built. A stream's identities rise across its groups, so its commits cannot pass one another |
+| A stream for each heavy group | Not built. Only our own clients would do it, and a group must first drain to change streams |
+| A message that is mostly a hog's waits as one process, whoever sent it | Chosen. It does nothing for light groups on the same stream |
+| Refusing the hog's commits on such a stream | Chosen, with the next. The store gives the refusal, so a saved commit's retry still gets its receipt |
+| The client then refuses that group itself, for 5 ms | Chosen. A refusal costs the node's network thread as much as a commit, so alone it only wasted the node |
+
+A pool of one partition, as above, for 10 s. One run each. The light groups number 500.
+
+| Flood | Build | The light groups' p99 from the third second on, ms | Their commits refused | The hog's commits/s |
+|---|---|---|---|---|
+| 230,000/s from 16 processes, beside one with 8,000/s of light groups | Before | 115 to 157 | None | 230,000 |
+| | After | 21 to 39, and once 131 | None | 120,000 |
+| 252,000/s from 4 processes, which also send 2,000/s of light groups | Before | 266 to 1,455 | 17% | 200,000 |
+| | The node refuses | 281 to 1,464 | 17% | 68,000 |
+| | The client too | 29 to 64 | None | 86,000 |
+
+The hog's rates are scaled from one or two of its processes. It pays dearly, for the short queue and for its refusals. In a flood's first two seconds the light groups still wait up to 390 ms.
+
+The first try saw a crowd only in the line, and so saw none: the network thread was full before the long window was. A queue in the store now counts too.
+The second left hogs half of the window, and in the simulation a stream then never caught up.
+
 ## Telling a busy leader from a slow disk
 
 Floods made sound leaders hand over, since their syncs ended 10 ms after their followers'. A leader simply has more to do. It now gives way for that only if the syncs
@@ -53,10 +93,11 @@ themselves are slow. The server measures them, since the simulation's slow disk 
 ## `top`
 
 Counters that always run would sit in the commit path, and need a table of callers. A node counts only while it is asked to, and otherwise pays one load of a flag for
-each message. It then decodes one message in 16 a second time. Under the customer load at 25,000 commits/s, over 40 seconds in random order, counting cost the
+each message. It then decodes one message in 16 a second time. Under the customer load at 25,000 commits/s, 75 pairs of half seconds ran with and without counting, in random order.
+The median pair cost the leader 0.7% more CPU, and the followers −0.2% and 0.8%. The 95% intervals of those medians end at 1.5, 1.6 and 1.9%. Two earlier runs had compared the means of fewer, longer spells, and gave 0.3 to 7%.
 leader 0.3% more CPU, and the followers 0.9% and 5%. An earlier run of fewer, longer spells showed 7% on all three. The machine was busy, and a profile puts its own functions under 1%.
 
 ## Left as it is
 
-Groups have no shares yet. Reads are not shared by cost. A message is never split, so one of 100,000 small commits holds others up as a large value does.
-A caller that commits less often than every 2 s can meet a queue of 100 ms. Bug 198 is unchanged, since streams are still pushed back. Bug 77 is too: its script still peaked at 257 and 298 MiB.
+A stream with its caller's own identities is never refused, since the store ends a stream at the first other name behind a refusal. Reads are not shared by cost. A message is never split, so one of 100,000 small commits holds others up as a large value does.
+A caller that commits less often than every 2 s can meet a queue of 100 ms. Bug 198 is unchanged, since streams are still pushed back.

@@ -1,6 +1,6 @@
 # 77. Memory passed `--memory` plus 128 MiB
 
-Status: partly fixed
+Status: fixed
 Found by: the review of 5e87bd0
 
 **How it showed.** In three ways: 1,705 MiB against 384 with values of 8 MiB that compress, 558 against 192 after 35,000 conflicts on long keys,
@@ -29,13 +29,12 @@ about 160 without the limit. 150 dumps that nobody read took a node with a budge
 reached 371, but a lone node under 25,000 commits a second, power losses and full disks still took 288 to 296. With the allocator's change and a lower limit for small budgets that run took 231, against 256,
 three copies under the same faults 212, and three under repairs 135 against 160. `promise/memory-after-crashes` now holds, at 222. Each of those ran once.
 
-What is left needs no crash: four writers of 8 MiB values took a node to between 259 and 295 MiB, in three runs that stopped at the first excess. That is not traced.
+**Second fix.** Four writers of 8 MiB values still took a node to between 259 and 296 MiB. Its large allocations at the peak were 123 MiB for the copies that three flushes and a merge made of one value each,
+56 for that merge's input blocks, 80 of logs and 32 of requests. Flushes now take turns as merges do. A merge drops a block's large value, and reads it again when its key is next.
+`promise/memory-with-many-large-values` then peaked at 219, 218, 213 and 220 MiB, against 256. Three copies on that budget, under two writers of random values, took 193, 134 and 135 in one run. The two changes were not tried apart.
 
 **What failed.** Turns inside the merges gave 402 MiB, and a merge rests while it would hold the turn. They were taken out. The threads' stacks were suspected, and take 7 MiB at most.
 
 **Cost.** Scans over values of more than 2 MiB run one at a time, and so do merges of such values. Speed was not measured. An open after a crash takes as long as those flushes: a tester saw 1.2 to 2.7 s against 0.3 to 0.5, with 4,096 shards on 32 MiB. Their tables take room until the next checkpoint.
 A node with 128 MiB took 49 and 51 µs of processor time a commit without mimalloc, and 54 and 56 with it, on a busy machine; its highest rate was not measured.
-
-Known issue: on a small budget, a node that is written many values of megabytes can pass `--memory` plus 128 MiB. With values of 8 MiB, 295 MiB was seen on a budget of 128, and that may not be the most. Give such a node 256 MiB more.
-
-Expected to fail: promise/memory-with-many-large-values (race)
+Merges and dumps decode a value of more than 2 MiB twice, and on a budget of up to 384 MiB, logs with values of 8 MiB are flushed one at a time. Neither was timed.
