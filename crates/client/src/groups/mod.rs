@@ -2,6 +2,7 @@
 
 mod dump;
 mod feed;
+mod restraint;
 mod router;
 mod routes;
 mod rules;

@@ -9,6 +9,7 @@ use shardroot_groups::Position;
 use shardroot_wire::Right;
 use tokio::time::Instant;
 
+use super::restraint::{OVER_SHARE, Restraint};
 use super::routes::{Fate, Out, Routes, Ticket, WayId};
 use super::seeker::{self, Knowledge};
 use super::{Location, is_moved};
@@ -49,15 +50,17 @@ pub(super) struct State {
     pub is_seeking: bool,
     /// What has been added to the waiting requests since there were none.
     held_bytes: usize,
+    restraint: Restraint,
     /// By partition. Whoever has taken them is sending, and the others leave that to it.
     clients: Option<HashMap<u32, Client>>,
 }
 
 impl Router {
     pub fn new(client: Client, is_loader: Arc<AtomicBool>) -> Arc<Self> {
-        let (knowledge, is_seeking, held_bytes) = Default::default();
+        let (knowledge, is_seeking, held_bytes, restraint) = Default::default();
         let (routes, clients) = (Routes::new(), Some(HashMap::new()));
-        let state = Mutex::new(State { routes, knowledge, is_seeking, held_bytes, clients });
+        let state =
+            Mutex::new(State { routes, knowledge, is_seeking, held_bytes, restraint, clients });
         Arc::new(Self { client, is_loader, state })
     }
 
@@ -118,6 +121,11 @@ impl Router {
             drop(state);
             return job
                 .fail(Cause::Overloaded, Error::Unavailable(format!("overloaded: {TOO_FAST}")));
+        }
+        // A caller's own identity may be a retry, which only a node can answer.
+        if is_commit && name.is_none() && state.restraint.holds(position, submitted) {
+            drop(state);
+            return job.fail(Cause::Overloaded, Error::Unavailable(OVER_SHARE.into()));
         }
         let request = Request { job, submitted };
         state.routes.submit(Ticket { request, position, name, is_commit, order: 0 });
@@ -223,6 +231,12 @@ impl Router {
             }
             Err(Refused(Cause::Unreachable, _) | Unknown(Cause::Unreachable, _)) => {
                 Fate::Unanswered
+            }
+            Err(Refused(Cause::Overloaded, why))
+                if why != TOO_FAST && !self.is_loader.load(Relaxed) =>
+            {
+                self.state.lock().restraint.note_refusal(ticket.position, Instant::now());
+                Fate::Failed
             }
             Err(_) => Fate::Failed,
         };
