@@ -66,7 +66,7 @@ directory that held its whole history, which is more than it allows for an old d
 - A source that has just lost power is slow. In the first run it had not served 1.3 GB after 29 s, when its pin ran out of
   room and the other peer took over. Its logs must then be gathered from a cold commit log, which we take to be the cause.
 - A follower replays only three to five times as fast as the load, whatever the pace. It writes each small batch as
-  the leader did. Joining the appends of several batches should help, and was not built.
+  the leader did. Joining the appends of several batches should help, and was [built later](bugs/780-a-follower-never-gains-where-appends-are-slow.md).
 - On a disk of 8 GiB, history lasts about 10 s. A longer fetch is followed by a second, of what has changed, which takes
   about as long as the replay would.
 - A log that has grown has a new name, so an interrupted fetch keeps only its tables. In a young store that is little.

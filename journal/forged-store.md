@@ -50,3 +50,35 @@ A key may be absent only once it is due. The run also fails if nothing has expir
 Retention fell far behind. With rising ids, after 80 s the oldest message had gone from only 247 and 191 of the 4,096 shards. That was not traced.
 
 No run at 2 TB was long enough to flush a log. A forged store of 30 GB on 128 MiB flushed 154 MB and merged 144 in 50 s, with no wrong answer.
+
+## Three copies under the whole load
+
+`--copies 3 --observers --lanes 4`, with expiry, on 16 pinned cores of a machine whose load average was about 100. All three share one loop device over tmpfs. Each phase lasts 20 s, and each cell has two runs of one binary.
+
+| Phase, at five reads a commit | Commit p99, ms | Longest | Read p99 | MB/s copied |
+|---|---|---|---|---|
+| The first reads | 20, 22 | 45, 45 | 3% and 5% refused, all in the first 7 s | |
+| Steady | 18, 14 | 51, 47 | 41, 10 | |
+| A first backup | 16, 15 | 60, 29 | 12, 10 | 175, 172 |
+| A rebuild | 15, 19 | 28, 70 | 25, 17 | 442, 313 |
+
+**Nothing held 10 ms.** Commits alone had 13 in the first run, and no copy used over half of its cores once warm. How much of that is the machine's is not known. The generator was up to 2.6 ms late in the first run, and 1.1 in the second.
+
+**The 442 is false.** A rebuild begins with shard 0, which was then the padded one, so it read holes. In the second run that shard is the last, and its tables are half as large, since a backup begins with the largest.
+
+Reading the code also showed that a source freed its pin's catalog, of 200,000 tables, on a network thread. Its readers now do. That was not timed, since no run reaches a rebuild's end.
+
+## Twenty-two minutes
+
+One node with 62,500 reads/s and expiry. It was meant to last 30 minutes, and was stopped when its volume, of 40 GB by then, left the machine short of memory.
+
+| Minutes | The median second's p99, ms: commits | Reads | Refused |
+|---|---|---|---|
+| 1 to 5 | 11 to 13 | 9 to 14 | None |
+| 6 to 10 | 13 to 15 | 11 to 15 | None |
+| 11 to 15 | 19 to 28 | 52 to refused | 1.7 million |
+| 16 to 22 | 10 to 13 | 8 to 11 | None |
+
+The node used 2.7 cores in the fifth minute and 2.6 in the last, in 8.1 GiB at most. So the last is as good as the fifth, and neither holds. Most minutes had a second with a p99 over 40 ms, and the eleventh one of 1,057.
+
+The bad minutes began while a second store was being forged on all cores, which was my mistake, and the machine had no free memory. The node got no more than 2.6 cores in them. That is the likely cause, and a wave of merges is not ruled out.

@@ -50,8 +50,20 @@ The earlier 11 to 12 s was the longest wait, on another machine. A node with no 
 | A filter of each log's keys in every checkpoint | The counters of the active conversations are in every shard's log, so all would be loaded anyway |
 | Hashing 16 logs' chains in the lanes of a vector | An estimated 13% of the loading threads' time |
 
-Left to try: a checksum of each log in the manifest, which would replace the chain at a load; loading while the manifest's 50 MB are decoded; and holding back the first checkpoint after a crash, which
-took about 4 s of CPU while the queue drained.
+Left to try: a checksum of each log in the manifest, which would replace the chain at a load; loading on the three cores that the open leaves idle; and keeping a log's bytes where they were read.
+
+## The first checkpoint after a crash
+
+It starts half a second after the open, and took that gap for the time that it had. It also read each carried part from the commit log by itself, to write it again. Now it has the usual ten seconds, and takes
+a log's tail from the file, in one read, if that leads to the shard's root. The two were timed only together, with other changes between the builds, at load averages of about 140 and 110.
+
+| Three kills each | Longest wait, s | Until the queue had drained, s |
+|---|---|---|
+| Before | 4.3, 4.6, 4.9 | 8, 9, 9 |
+| After | 4.3, 3.7, 3.8 | 8, 7, 7 |
+
+Most later seconds still missed 10 ms, in both. In the six seconds around a kill of the first row, loads and cold reads took 7.2 s of CPU, of which about 2.0 were hashing and 1.4 checking, copying and listing. The checkpoint took 1.2, and the open 0.7.
+After the exit and the open, a limit of 4 s leaves 10 s of CPU, and the commits that are due need 4.5 of them. So it takes all three of the ideas above, or shorter logs.
 
 ## An open that waits for no flush
 

@@ -13,7 +13,7 @@ cost about as much whatever it held. The leader's batches grew until it just kep
 **Test.** `replay::a_follower_that_is_behind_writes_each_log_once_for_many_batches`.
 
 **What is left.** That storm still fails its last check, that no request fails two seconds after all nodes are healthy. The partition saved about 2,400 commits a second, at medians of 140 to 370 ms,
-and the client shed the rest. The machine was overloaded too. With no helper process, on a still busier one, it failed that check by timeouts. Bug 361 is of another kind: its voter is a whole sync behind however it writes.
+and the client shed the rest. The machine was overloaded too. With no helper process, on a still busier one, it failed that check by timeouts, and so did a later build, by two of 350 ms on its lone node. Bug 361 is of another kind: its voter is a whole sync behind however it writes.
 
 **A false alarm.** One earlier run was also judged to have answers from the future, and a late `SeqAt`. Its record is gone. The judge gives a `seq` with no marker to any equal commit whose outcome is unknown,
 even one that was sent later. With 82 receipts withheld from a sound record, it made just those two complaints. That is the likely cause, and no proof.
