@@ -16,6 +16,7 @@ from shardroot import (
     Invalid,
     Reset,
     Scan,
+    appended_key,
 )
 
 
@@ -41,6 +42,20 @@ def test_a_group_keeps_its_keys_versions_and_receipts_through_moves(pool, connec
     found = acme.read([Get("c/9", entry.key), Get("bob", "unread")]).results
     assert [it.value for it in found] == [b"hello", b"1"]
     assert acme.seq_older_than(3600) < first.seq
+
+
+def test_a_receipt_has_the_appended_keys_also_on_a_retry_after_a_move(pool, connect):
+    acme = connect(pool).group("acme")
+    acme.commit(Commit().put("c", appended_key("m/", 10**15), ""))
+    message = Commit().append("c", "l/", "").add("a", "n", 1).append("c", "m/", "hi")
+    first = acme.commit(message, Identity("api", 1))
+    assert first.appended == [appended_key("l/", first.seq), appended_key("m/", 10**15 + 1)]
+    assert acme.get("c", first.appended[1]).value == b"hi"
+    assert acme.commit(Commit().put("c", appended_key("l/", 10**15), "")).appended == []
+    assert acme.commit(message).appended is None
+    for to in "01":
+        run(SHARDROOT, "cluster", "move", "--addr", pool, "--group", "acme", "--to", to)
+        assert acme.commit(message, Identity("api", 1)).appended == first.appended
 
 
 def until_caught_up(feed):

@@ -22,6 +22,8 @@ export interface Receipt {
   seq: bigint;
   root: string;
   rootSeq: bigint;
+  /** The keys that its appends wrote, in order. Not set if several were numbered above `seq`. */
+  appended?: Buffer[];
 }
 
 /** A value, and the `seq` that wrote it. */

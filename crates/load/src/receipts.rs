@@ -34,7 +34,7 @@ impl Receipts {
 
     /// Says what is wrong with a receipt, if anything is.
     pub fn judge(&mut self, sent: Sent, receipt: &Receipt) -> Option<String> {
-        let Receipt { seq, root, root_seq } = *receipt;
+        let Receipt { seq, root, root_seq, .. } = *receipt;
         self.highest = self.highest.max(root_seq);
         let previous = self.previous[sent.session].replace((sent.place, seq));
         let known = std::mem::replace(&mut self.roots[root_seq as usize % ROOTS], (root_seq, root));

@@ -357,7 +357,7 @@ impl Ledger {
         let in_record = |record: &Record| {
             let saved = record.summary.clients.iter().find(|saved| saved.name == id.client)?;
             let at = saved.commits.binary_search_by_key(&id.number, |it| it.number).ok()?;
-            Some((record.summary.receipt(saved.commits[at].place), saved.commits[at].digest))
+            Some((record.summary.receipt(&saved.commits[at]), saved.commits[at].digest))
         };
         self.table_of(&id.client).receipt(id).or_else(|| self.unreturned.iter().find_map(in_record))
     }
@@ -400,7 +400,12 @@ mod tests {
 
     /// The answer to a commit under number 1 of `client`, which format 1 saved as `seq` 9.
     fn answer(client: &'static str, since: Option<Seq>) -> Option<Seq> {
-        let commits = vec![Identified { number: 1, place: 0, digest: Digest::UNKNOWN }];
+        let commits = vec![Identified {
+            number: 1,
+            place: 0,
+            digest: Digest::UNKNOWN,
+            ahead: <_>::default(),
+        }];
         let saved = ClientCommits { commits, ..ClientCommits::used(client.into(), 0, true) };
         let head = Head { seq: 9, ..Head::default() };
         let summary = Summary { head, commits: 1, clients: vec![saved], ..Summary::default() };

@@ -174,6 +174,8 @@ pub struct Receipt {
     pub root: Root,
     /// The last `seq` in that batch.
     pub root_seq: Seq,
+    /// See [`Commit::appends`].
+    pub ahead: crate::Ahead,
 }
 
 /// How a commit ended.

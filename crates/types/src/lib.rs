@@ -1,5 +1,6 @@
 //! What callers and a store say to each other. It does no I/O.
 
+mod appended;
 pub mod commit;
 mod cursor;
 pub mod error;
@@ -12,6 +13,7 @@ mod read;
 pub mod retention;
 pub mod roots;
 
+pub use appended::{Ahead, Appends};
 pub use bytes::Bytes;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
 pub use cursor::{Cursor, Origin};

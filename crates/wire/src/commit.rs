@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardroot_types::{
-    Cause, Commit, CommitError, Condition, Expect, Group, Identity, Op, Receipt, Retention,
+    Ahead, Cause, Commit, CommitError, Condition, Expect, Group, Identity, Op, Receipt, Retention,
 };
 
 use crate::pb::{self, condition, op::Kind};
@@ -181,7 +181,25 @@ impl TryFrom<pb::Condition> for Condition {
 
 impl From<Receipt> for pb::Receipt {
     fn from(receipt: Receipt) -> Self {
-        Self { seq: receipt.seq, root: root_bytes(receipt.root), root_seq: receipt.root_seq }
+        let Receipt { seq, root, root_seq, ahead } = receipt;
+        Self { seq, root: root_bytes(root), root_seq, ahead: pb::Ahead::of(ahead) }
+    }
+}
+
+impl pb::Ahead {
+    /// The field for `ahead`.
+    pub fn of(ahead: Ahead) -> Option<Self> {
+        match ahead {
+            Ahead::None => Some(Self::default()),
+            Ahead::One { op, number } => Some(Self { op: Some(op), number }),
+            Ahead::Unknown => None,
+        }
+    }
+
+    /// The other way.
+    pub fn parse(field: Option<Self>) -> Ahead {
+        let known = |Self { op, number }| op.map_or(Ahead::None, |op| Ahead::One { op, number });
+        field.map_or(Ahead::Unknown, known)
     }
 }
 

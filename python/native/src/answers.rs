@@ -1,6 +1,6 @@
 //! Answers, as the classes of `_results.py` and `_errors.py`.
 
-use pyo3::IntoPyObjectExt;
+use pyo3::{IntoPyObjectExt, intern};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -27,8 +27,15 @@ pub fn classes(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
 
 pub fn build(py: Python, reply: Reply) -> Built {
     match reply {
-        Reply::Receipt(Receipt { seq, root, root_seq }) => {
-            new!(py, Receipt(seq, &root.0[..], root_seq))
+        Reply::Receipt(Receipt { seq, root, root_seq, .. }, appended) => {
+            // A frozen dataclass's `__init__` is slow, and every commit would pay for it.
+            let class = classes(py)?.get_item(intern!(py, "Receipt"))?;
+            let receipt = class.call_method1(intern!(py, "__new__"), (&class,))?;
+            let fields = receipt.getattr(intern!(py, "__dict__"))?;
+            fields.set_item(intern!(py, "seq"), seq)?;
+            fields.set_item(intern!(py, "root"), &root.0[..])?;
+            fields.set_item(intern!(py, "root_seq"), root_seq)?;
+            fields.set_item(intern!(py, "appended"), appended).map(|()| receipt)
         }
         Reply::Value(found) => answer(py, &Answer::Value(found)),
         Reply::Page(page) => answer(py, &Answer::Page(page)),

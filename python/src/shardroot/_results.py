@@ -1,6 +1,6 @@
 """What a caller gets back."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from hashlib import sha256
 
 
@@ -37,6 +37,8 @@ class Receipt:
     seq: int
     root: bytes
     root_seq: int
+    #: The keys that its appends wrote, in order. None if several were numbered above `seq`.
+    appended: list[bytes] | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)

@@ -27,7 +27,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     runtime::block_on(async {
         let client = args.remote.connect().await?;
         let receipt = client.commit(Commit::erasing(group.clone())).await.map_err(Failure::from)?;
-        out.line(&ResultLine::Saved(receipt))?;
+        out.line(&ResultLine::Saved(receipt, <_>::default()))?;
         let compacted = compact::group(&client, group, false, out).await;
         compacted.context("its keys are deleted, but not yet gone from disk: run `compact --group`")
     })

@@ -82,7 +82,7 @@ impl Change {
                 let (outcome, found) = runtime::block_on(writer.commit_located(commit));
                 let out = out.in_partition(found.or(named));
                 match outcome.map_err(Failure::from) {
-                    Ok(receipt) => out.line(&ResultLine::Saved(receipt)),
+                    Ok(receipt) => out.line(&ResultLine::Saved(receipt, <_>::default())),
                     Err(failure) if out.is_json() => out.line(&failure).and(Err(failure.into())),
                     Err(failure) => Err(failure.into()),
                 }

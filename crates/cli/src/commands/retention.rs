@@ -137,7 +137,7 @@ impl Rule {
         }
         let commit = Commit { group, ..Commit::new().op(Op::SetRetention { pattern, after }) };
         let (outcome, found) = runtime::block_on(writer.commit_located(commit));
-        let saved = ResultLine::Saved(outcome.map_err(Failure::from)?);
+        let saved = ResultLine::Saved(outcome.map_err(Failure::from)?, <_>::default());
         out.in_partition(found.or(self.holder.partition())).line(&saved)
     }
 }

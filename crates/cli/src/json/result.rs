@@ -5,7 +5,7 @@ use base64::prelude::BASE64_STANDARD;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 use shardroot_store::observer::Status;
-use shardroot_store::{Answer, CommitError, Head, Item, Reads, Receipt, Seq};
+use shardroot_store::{Answer, Appends, CommitError, Head, Item, Reads, Receipt, Seq};
 
 /// Bytes under a name: `"key":"text"` when they are UTF-8, and otherwise `"key_base64":"…"`. Put it
 /// in a struct with `#[serde(flatten)]`.
@@ -46,8 +46,8 @@ pub struct HeadLine {
 /// The result of one request.
 #[derive(Debug)]
 pub enum ResultLine {
-    /// A saved commit.
-    Saved(Receipt),
+    /// A saved commit, and its appends.
+    Saved(Receipt, Appends),
     /// A get or a scan.
     Answer(Answer),
     /// Several reads at one root.
@@ -142,9 +142,20 @@ impl Serialize for ResultLine {
         match self {
             Self::Answer(answer) => AnswerLine(answer).serialize(serializer),
             Self::Failed(failure) => failure.serialize(serializer),
-            Self::Saved(receipt) => {
+            Self::Saved(receipt, appends) => {
                 let mut map = start(serializer, receipt.seq, receipt.root.to_string())?;
                 map.serialize_entry("root_seq", &receipt.root_seq)?;
+                match appends.keys(receipt) {
+                    None => map.serialize_entry("appended", &())?,
+                    Some(keys) if keys.is_empty() => {}
+                    Some(keys) => match keys.iter().map(|key| str::from_utf8(key)).collect() {
+                        Ok::<Vec<_>, _>(texts) => map.serialize_entry("appended", &texts)?,
+                        Err(_) => {
+                            let spelled = keys.iter().map(|key| BASE64_STANDARD.encode(key));
+                            map.serialize_entry("appended_base64", &Vec::from_iter(spelled))?
+                        }
+                    },
+                }
                 map.end()
             }
             Self::Reads(Reads { head, answers }) => {

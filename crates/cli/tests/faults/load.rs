@@ -26,6 +26,7 @@ fn outcome(line: &Value) -> Outcome {
     let message = line["message"].to_string();
     match line["error"].as_str() {
         None => Ok(Receipt {
+            ahead: <_>::default(),
             seq: line["seq"].as_u64().unwrap(),
             root: line["root"].as_str().unwrap().parse().unwrap(),
             root_seq: line["root_seq"].as_u64().unwrap(),

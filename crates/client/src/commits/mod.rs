@@ -223,12 +223,12 @@ impl Traffic for Commits {
         window: &mut Window<Request>,
         route: &Route,
     ) -> Result<()> {
-        for pb::Saved { root, root_seq, positions, seqs } in answers.saved {
-            let root = parse_root(&root)?;
+        for pb::Saved { root, root_seq, positions, seqs, ahead } in answers.saved {
+            let (root, ahead) = (parse_root(&root)?, pb::Ahead::parse(ahead));
             route.seen.saw(root_seq);
             for (position, seq) in positions.into_iter().zip(seqs) {
                 if let Some(slot) = window.take(position) {
-                    answer_with_retries(slot, Receipt { seq, root, root_seq }, window);
+                    answer_with_retries(slot, Receipt { seq, root, root_seq, ahead }, window);
                 }
             }
         }

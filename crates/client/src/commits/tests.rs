@@ -60,8 +60,13 @@ async fn a_retry_that_has_waited_gets_the_receipt_of_its_attempt() {
         window.push(slot);
     }
     window.advance();
-    let saved =
-        pb::Saved { root: vec![0; 32].into(), root_seq: 7, positions: vec![0], seqs: vec![7] };
+    let saved = pb::Saved {
+        root: vec![0; 32].into(),
+        root_seq: 7,
+        positions: vec![0],
+        seqs: vec![7],
+        ahead: None,
+    };
     let answers = pb::OutcomeBatch { saved: vec![saved], ..Default::default() };
     Commits::new().settle(answers, &mut window, &route).unwrap();
     assert_eq!(Vec::from_iter(outcomes.try_iter()), [("v", 7), ("v", 7)]);

@@ -44,7 +44,8 @@ pub enum Query {
 /// The reply to each [`Request`].
 #[expect(missing_docs, reason = "their types have them")]
 pub enum Reply {
-    Receipt(Receipt),
+    /// With the keys that were appended.
+    Receipt(Receipt, Option<Vec<Vec<u8>>>),
     Value(Option<Versioned>),
     Page(Page),
     Reads(Reads),
@@ -52,7 +53,11 @@ pub enum Reply {
     Leader(Leader),
     Partitions(Vec<u32>),
     Changes((Vec<Change>, Cursor)),
-    Events { events: Vec<Event>, cursor: String, has_caught_up: bool },
+    Events {
+        events: Vec<Event>,
+        cursor: String,
+        has_caught_up: bool,
+    },
 }
 
 /// A change feed. Its stream ends when its last clone is dropped.
@@ -79,7 +84,10 @@ impl Hosted {
         match (request, group) {
             (Request::Commit(commit), group) => {
                 let commit = group.into_iter().fold(commit, Commit::in_group);
-                self.commit(commit, |it| done(it.map(Reply::Receipt)))
+                let appends = commit.appends();
+                self.commit(commit, move |it| {
+                    done(it.map(|it| Reply::Receipt(it, appends.keys(&it))))
+                })
             }
             (Request::Query(query), group) => {
                 self.read(move |client| ask(client, group.clone(), query.clone()), done)

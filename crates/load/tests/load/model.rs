@@ -92,7 +92,12 @@ impl State {
                 Err(CommitError::Refused(Cause::Overloaded, String::new()))
             }
             Some(Fault::LosesAReply) => Err(CommitError::Unknown(Cause::Closed, String::new())),
-            _ => Ok(Receipt { seq: self.seq, root: Root::default(), root_seq: self.seq }),
+            _ => Ok(Receipt {
+                seq: self.seq,
+                root: Root::default(),
+                root_seq: self.seq,
+                ahead: <_>::default(),
+            }),
         }
     }
 

@@ -139,10 +139,16 @@ impl Drop for Replies {
 }
 
 fn add_receipt(groups: &mut Vec<pb::Saved>, position: u64, receipt: Receipt) {
-    let Receipt { seq, root, root_seq } = receipt;
+    let Receipt { seq, root, root_seq, ahead } = receipt;
+    let ahead = pb::Ahead::of(ahead);
     let group = match groups.last_mut() {
-        Some(group) if group.root_seq == root_seq => group,
-        _ => groups.push_mut(pb::Saved { root: root_bytes(root), root_seq, ..Default::default() }),
+        Some(group) if (group.root_seq, group.ahead) == (root_seq, ahead) => group,
+        _ => groups.push_mut(pb::Saved {
+            root: root_bytes(root),
+            root_seq,
+            ahead,
+            ..Default::default()
+        }),
     };
     group.positions.push(position);
     group.seqs.push(seq);

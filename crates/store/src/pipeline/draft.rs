@@ -110,7 +110,8 @@ impl Draft {
         client.transient &= is_dated;
         client.settled_below = client.settled_below.max(id.settled_below.min(id.number));
         let place = self.commits.len() as u32 - 1;
-        client.commits.push(Identified { number: id.number, place, digest });
+        let ahead = self.commits[place as usize].ahead;
+        client.commits.push(Identified { number: id.number, place, digest, ahead });
         slot
     }
 

@@ -6,7 +6,9 @@
 
 use std::ops::Range;
 
-use crate::commit::number_ahead;
+use shardroot_types::Ahead;
+
+use crate::commit::{Number, number_ahead};
 use crate::format::batch::{put_op_order, take_op_order};
 use crate::format::entry::{self, LoggedOp};
 use crate::prefetch::prefetch;
@@ -42,6 +44,7 @@ pub(super) struct Encoded {
     pub highest_number: Seq,
     /// The highest version that it puts a key at, or 0. Its `seq` must be above this.
     pub highest_version: Seq,
+    pub ahead: Ahead,
 }
 
 /// A commit's operations on one shard.
@@ -145,6 +148,18 @@ impl Encoded {
         put_op_order(&mut order, shards.into_iter());
         let before = std::mem::replace(&mut self.entries_at, order.len() as u32);
         self.bytes.splice(..before as usize, order);
+    }
+
+    /// Notes that the `nth` operation on `shard` is an append whose `number` is above the `seq`.
+    pub fn note_ahead(&mut self, shard: ShardId, nth: usize, number: Number) {
+        self.ahead = match (self.ahead, number.try_into()) {
+            (Ahead::None, Ok(number)) => {
+                let shards = take_op_order(&mut self.op_order()).expect("it was encoded here");
+                let found = (0..).zip(shards).filter(|it| it.1 == shard).nth(nth);
+                Ahead::One { op: found.expect("each operation has its place").0, number }
+            }
+            _ => Ahead::Unknown,
+        };
     }
 
     pub fn size(&self) -> u64 {

@@ -5,6 +5,8 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardroot_types::Ahead;
+
 use super::Pipeline;
 use super::admit::{Reply, Unflushed};
 use super::state::{Stage, State, Task};
@@ -16,7 +18,7 @@ use crate::{Cause, CommitError, Head, Outcome, Receipt, Seq};
 
 /// What the order stage made of a commit. It holds only if all ordered before it is saved.
 pub(super) enum Verdict {
-    Applied(Seq),
+    Applied(Seq, Ahead),
     /// It changes no shard.
     Unchanged,
     /// Its identity was decided before.
@@ -63,7 +65,7 @@ pub(super) fn leave_unknown(
 ) {
     for (reply, verdict) in verdicts {
         match verdict {
-            Verdict::Applied(_) => reply.send(Err(CommitError::Unknown(cause, message.into()))),
+            Verdict::Applied(..) => reply.send(Err(CommitError::Unknown(cause, message.into()))),
             _ => reply.turn_away(cause, message),
         }
     }
@@ -164,15 +166,15 @@ impl Pipeline {
 }
 
 fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> Outcome {
-    let receipt = |seq| Receipt { seq, root: head.root, root_seq: head.seq };
+    let receipt = |seq, ahead| Receipt { seq, root: head.root, root_seq: head.seq, ahead };
     let unsaved = match verdict {
-        Verdict::Applied(seq) => return Ok(receipt(seq)),
+        Verdict::Applied(seq, ahead) => return Ok(receipt(seq, ahead)),
         Verdict::Retry => {
             let id = reply.id.as_ref().expect("only an identity is retried");
             return ledger.outcome_of(id, reply.digest);
         }
         Verdict::Failed(error @ CommitError::Unknown(..)) => return Err(error),
-        Verdict::Unchanged => Ok(receipt(head.seq)),
+        Verdict::Unchanged => Ok(receipt(head.seq, Ahead::None)),
         Verdict::Failed(error) => Err(error),
     };
     if let Some(id) = &reply.id {

@@ -133,8 +133,8 @@ impl Request {
             }
             let shard = asked.shard;
             let mut entry = Resolving::begin(&mut out, shard, seq, self.skip_unchanged);
-            for op in asked.ops() {
-                let is_kept = entry.take(op, earlier)?;
+            for (nth, op) in asked.ops().enumerate() {
+                let is_kept = entry.take(nth, op, earlier)?;
                 if self.skip_unchanged {
                     stays.entry(shard).or_default().push_back(is_kept);
                 }
@@ -196,7 +196,12 @@ impl<'a> Resolving<'a> {
     }
 
     /// Logs what `asked` comes to, and says whether that is anything.
-    fn take(&mut self, asked: Asked<'a>, earlier: &mut impl Earlier) -> Result<bool, Stop> {
+    fn take(
+        &mut self,
+        nth: usize,
+        asked: Asked<'a>,
+        earlier: &mut impl Earlier,
+    ) -> Result<bool, Stop> {
         let Self { shard, seq, skip_unchanged, .. } = *self;
         if let Asked::Logged(LoggedOp::Put { key, .. }) | Asked::Add { key, .. } = asked
             && let Some((prefix, number)) = split_number(key).filter(|it| it.1 >= seq.into())
@@ -214,7 +219,11 @@ impl<'a> Resolving<'a> {
             Asked::Append { prefix, value } => {
                 let own_last = self.numbers.get(prefix).copied();
                 let last = earlier.last_number(shard, prefix, seq)?.max(own_last);
-                *numbered = numbered_key(prefix, next_number(shard, prefix, seq, last)?);
+                let number = next_number(shard, prefix, seq, last)?;
+                if number != seq.into() {
+                    self.out.note_ahead(shard, nth, number);
+                }
+                *numbered = numbered_key(prefix, number);
                 LoggedOp::put(numbered, value)
             }
         };

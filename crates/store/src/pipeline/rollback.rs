@@ -128,7 +128,7 @@ fn refuse_at_once(state: &mut State, keep: u64, failure: &Failure) -> impl FnOnc
     move || {
         for (reply, verdict) in voided.into_iter().flat_map(|replies| replies.verdicts) {
             match verdict {
-                Verdict::Applied(_) => {
+                Verdict::Applied(..) => {
                     reply.send(Err(CommitError::Refused(cause, message.clone())))
                 }
                 _ => reply.turn_away(cause, &message),

@@ -136,7 +136,7 @@ impl Clients {
             }
             (client.highest, client.last_seq) = (highest, summary.head.seq);
             for it in &saved.commits {
-                client.receipts.push((it.number, summary.receipt(it.place), it.digest));
+                client.receipts.push((it.number, summary.receipt(it), it.digest));
             }
             let settled = client.receipts.partition_point(|&(number, ..)| number < settled_below);
             let dropped = settled.max(client.receipts.len().saturating_sub(CLIENT_RECEIPTS));
@@ -254,7 +254,12 @@ mod tests {
             name: id.client.clone(),
             transient: id.since.is_some(),
             settled_below: id.settled_below,
-            commits: vec![Identified { number: id.number, place: 0, digest: Digest::UNKNOWN }],
+            commits: vec![Identified {
+                number: id.number,
+                place: 0,
+                digest: Digest::UNKNOWN,
+                ahead: <_>::default(),
+            }],
         };
         let head = Head { seq, ..Head::default() };
         clients.apply(

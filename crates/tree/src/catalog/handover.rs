@@ -180,7 +180,12 @@ mod tests {
         }
 
         fn save(&mut self, name: Bytes, number: u64) -> Seq {
-            let commits = vec![Identified { number, place: 0, digest: Digest::UNKNOWN }];
+            let commits = vec![Identified {
+                number,
+                place: 0,
+                digest: Digest::UNKNOWN,
+                ahead: <_>::default(),
+            }];
             self.apply(
                 vec![ClientCommits { commits, ..ClientCommits::used(name, 0, false) }],
                 vec![],

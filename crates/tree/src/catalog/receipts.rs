@@ -94,7 +94,11 @@ mod tests {
     use crate::Root;
 
     fn entry(number: u64) -> Entry {
-        (number, Receipt { seq: number, root: Root::default(), root_seq: number }, Digest::UNKNOWN)
+        (
+            number,
+            Receipt { seq: number, root: Root::default(), root_seq: number, ahead: <_>::default() },
+            Digest::UNKNOWN,
+        )
     }
 
     #[test]

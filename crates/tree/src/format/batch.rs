@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardroot_types::Ahead;
 
 use super::entry::{self, put_varint, take_varint};
 use super::{Digest, UNNAMED, VERSION, Versioned};
@@ -75,6 +76,8 @@ pub struct Identified {
     pub place: u32,
     /// What it asked for.
     pub digest: Digest,
+    /// See [`Receipt::ahead`].
+    pub ahead: Ahead,
 }
 
 impl ClientCommits {
@@ -121,10 +124,10 @@ impl Summary {
         self.head.seq.saturating_sub(self.commits.into()).saturating_add(1)
     }
 
-    /// The receipt of the commit at `place` in the batch.
-    pub fn receipt(&self, place: u32) -> Receipt {
+    /// The receipt of one of its commits.
+    pub fn receipt(&self, &Identified { place, ahead, .. }: &Identified) -> Receipt {
         let seq = self.first_seq().saturating_add(place.into());
-        Receipt { seq, root: self.head.root, root_seq: self.head.seq }
+        Receipt { seq, root: self.head.root, root_seq: self.head.seq, ahead }
     }
 
     /// The date of its commits in the feed: its `time`, unless it keeps an earlier

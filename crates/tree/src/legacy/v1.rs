@@ -8,7 +8,7 @@ use super::v2::{self, LogFile, PageRef, Position};
 use crate::catalog::Points;
 use crate::format::Digest;
 use crate::table::{Location, Span};
-use crate::{Info, Receipt, Root, Seq};
+use crate::{Info, Root, Seq};
 
 /// A manifest.
 #[derive(Deserialize)]
@@ -74,7 +74,7 @@ pub struct Client {
     highest: u64,
     last_seq: Seq,
     floor: u64,
-    receipts: Vec<(u64, Receipt)>,
+    receipts: Vec<(u64, v2::Receipt)>,
 }
 
 impl Upgrade<v2::Client> for Client {

@@ -206,8 +206,11 @@ impl Starter {
 
     fn start_in(&self, group: Group, asked: Asked) -> Located {
         if let Asked::Commit(commit) = asked {
-            let result =
-                |it: Outcome| it.map_or_else(|it| ResultLine::Failed(it.into()), ResultLine::Saved);
+            let appends = commit.appends();
+            let result = |outcome: Outcome| match outcome {
+                Ok(receipt) => ResultLine::Saved(receipt, appends),
+                Err(error) => ResultLine::Failed(error.into()),
+            };
             let outcome = self.writer.commit_located(commit.in_group(group));
             return outcome.map(move |(outcome, partition)| (result(outcome), partition)).boxed();
         }
@@ -222,8 +225,10 @@ impl Starter {
     fn start(&self, writer: &Writer, asked: Asked) -> Pending {
         match asked {
             Asked::Commit(commit) => {
-                let outcome = writer.commit(commit);
-                line(async { outcome.await.map(ResultLine::Saved).map_err(Into::into) })
+                let (appends, outcome) = (commit.appends(), writer.commit(commit));
+                line(async {
+                    outcome.await.map(|it| ResultLine::Saved(it, appends)).map_err(Into::into)
+                })
             }
             Asked::Read(read) => self.unprinted.answer(writer, read),
             Asked::Reads(reads) => self.unprinted.read(writer, reads),

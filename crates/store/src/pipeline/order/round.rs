@@ -229,7 +229,7 @@ impl<'a> Round<'a> {
             Verdict::Retry => {
                 self.sequencer.clients.get(&id.client).is_some_and(|last| last.saved_by.is_none())
             }
-            Verdict::Applied(_) | Verdict::Unchanged => false,
+            Verdict::Applied(..) | Verdict::Unchanged => false,
         }
     }
 
@@ -256,7 +256,7 @@ impl<'a> Round<'a> {
             }
         };
         (client.number, client.saved_by) = (id.number, None);
-        if let Verdict::Applied(_) = verdict {
+        if let Verdict::Applied(..) = verdict {
             let slot = client.slot.filter(|(listed, _)| listed == round).map(|(_, slot)| slot);
             client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
@@ -368,7 +368,8 @@ impl<'a> Round<'a> {
         if let Some(handover) = request.handover.take() {
             sequencer.take_over(handover.0);
         }
-        Ok(Verdict::Applied(sequencer.draft.add(encoded)))
+        let ahead = encoded.ahead;
+        Ok(Verdict::Applied(sequencer.draft.add(encoded), ahead))
     }
 }
 

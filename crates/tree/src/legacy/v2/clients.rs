@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Deserialize;
+use shardroot_types::Ahead;
 
 use crate::format::Digest;
 use crate::legacy::{Absent, Upgrade, Versioned, v1};
-use crate::{Receipt, Seq, catalog};
+use crate::{Root, Seq, catalog};
+
+/// A commit's `seq`, its batch's root, and that batch's last `seq`.
+pub type Receipt = (Seq, Root, Seq);
 
 /// One client's saved commits.
 #[derive(Deserialize)]
@@ -30,7 +34,10 @@ impl Versioned for BTreeMap<Bytes, Arc<catalog::Client>> {
 impl Upgrade<Arc<catalog::Client>> for Client {
     fn upgrade(self) -> Arc<catalog::Client> {
         let Self { transient, first, highest, last_seq, floor, receipts } = self;
-        let receipts = receipts.into();
+        let entry = |(number, (seq, root, root_seq), digest)| {
+            (number, crate::Receipt { seq, root, root_seq, ahead: Ahead::Unknown }, digest)
+        };
+        let receipts = Vec::from_iter(receipts.into_iter().map(entry)).into();
         Arc::new(catalog::Client {
             transient,
             first,

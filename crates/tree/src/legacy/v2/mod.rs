@@ -6,7 +6,7 @@ mod manifest;
 mod record;
 mod shards;
 
-pub use clients::{Client, Forgotten, Trace};
+pub use clients::{Client, Forgotten, Receipt, Trace};
 pub use manifest::{Ages, Directory, Label, Manifest, Overview, PageRef, Timeline};
 pub use record::{Placed, Position, Summary};
 pub use shards::{Expiry, LogFile, ShardState, TableMeta, TableSet};

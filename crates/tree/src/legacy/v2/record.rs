@@ -95,7 +95,12 @@ impl Upgrade<ClientCommits> for Listed {
     fn upgrade(self) -> ClientCommits {
         let Self(name, listing) = self;
         let transient = matches!(listing, Listing::TransientV1(..) | Listing::Transient(..));
-        let identified = |(number, place, digest)| Identified { number, place, digest };
+        let identified = |(number, place, digest)| Identified {
+            number,
+            place,
+            digest,
+            ahead: shardroot_types::Ahead::Unknown,
+        };
         let undigested = |(number, place)| identified((number, place, Digest::UNKNOWN));
         let (settled_below, commits) = match listing {
             Listing::NamedV1(below, all) | Listing::TransientV1(below, all) => {
