@@ -92,9 +92,9 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, processes, dir, partitions):
+    def __init__(self, processes, dir, partitions, *flags):
         size = ["--partitions", str(partitions), "--replicas", "3", "--shards", "64"]
-        up = processes.start([SHARDROOT, "cluster", "up", "--dir", dir, *size])
+        up = processes.start([SHARDROOT, "cluster", "up", "--dir", dir, *size, *flags])
         self.processes = processes
         self.nodes = {node["addr"]: node for node in json.loads(up.stdout.readline())["nodes"]}
         self.addrs = ",".join(self.nodes)

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from conftest import SHARDROOT, Node, example, run
-from shardroot import Client, Commit
+from shardroot import Client, Commit, Tls
 
 
 def random_commit(rng, shards):
@@ -73,7 +73,7 @@ def test_it_names_a_state_file_that_is_not_one(node, tmp_path):
     assert ran.returncode == 1 and ran.stderr.startswith(f"error: {state} is not")
 
 
-def test_it_audits_the_tour_over_tls(processes, tmp_path):
+def test_it_audits_over_tls(processes, tmp_path):
     run(SHARDROOT, "certs", "--dir", tmp_path)
 
     def files(role):
@@ -81,6 +81,8 @@ def test_it_audits_the_tour_over_tls(processes, tmp_path):
 
     ca, cert, key = files("peer")
     node = Node(processes, tmp_path / "store", "--tls-ca", ca, "--tls-cert", cert, "--tls-key", key)
-    run(*example("lanternpost.py", "tour", "--addr", node.addr, "--tls", *files("write")))
+    with Client(node.addr, tls=Tls(*files("write"))) as client:
+        client.commit(Commit().append(1, "m/", "hi").add(2, "unread", 1))
+        client.commit(Commit().delete(2, "unread").delete_range(1, "", None, before_seq=2))
     audited = run(*example("auditor.py", "--addr", node.addr, "--tls", *files("read")))
     assert json.loads(audited)["seq"] > 0

@@ -9,7 +9,7 @@ import grpc
 import pytest
 from google.protobuf.message_factory import GetMessageClass
 
-from conftest import DIRECT, SHARDROOT, Processes, free_addr, run
+from conftest import DIRECT, SHARDROOT, Processes, example, free_addr, run
 from shardroot import Client, Commit, Denied, Tls, v1
 
 FILES = [import_module(f"shardroot.v1.{it.name}").DESCRIPTOR for it in iter_modules(v1.__path__)]
@@ -90,6 +90,10 @@ def test_a_node_denies_every_call_that_does_not_stay_in_the_granted_groups(pool)
     assert allowed(pool, requests_of(b"news")) == {it for it in own if "Commit" not in it}
     assert allowed(pool, dict.fromkeys(CALLS, b"") | requests_of(None)) == ABOUT_ROUTES
     assert allowed(pool, other) == allowed(pool, requests_of(b"")) == set()
+    for to, passes in (b"acme", True), (b"news", False):
+        commit = {"group": {"name": b"acme"}, "send": [{"group": {"name": to}}]}
+        sending = {"Store/Commit": CALLS["Store/Commit"](commit=commit).SerializeToString()}
+        assert bool(allowed(pool, sending)) == passes
     # Messages that are joined merge their fields.
     for first, second in (own, other), (other, own):
         assert allowed(pool, {call: first[call] + second[call] for call in own}) == set()
@@ -102,15 +106,21 @@ def test_only_a_writer_may_spend_a_number_and_only_in_the_pool(pool):
     assert allowed(pool, messages, "reader") == allowed(pool, messages, addr=pool.plain) == set()
 
 
+def test_the_example_runs_over_tls(pool):
+    tour = run(*example("lanternpost.py", "--addr", pool.addr, "--tls", *pool.files("write")))
+    assert "max has 3 unread" in tour
+
+
 def test_a_client_uses_its_own_groups_and_no_other(pool):
     with Client(pool.addr, tls=Tls(*pool.files("tenant"))) as client:
         acme, news, zeta = map(client.group, ["acme", "news", "zeta"])
         acme.commit(put := Commit().put("", "k", "v"))
         assert (acme.get("", "k").value, news.get("", "k")) == (b"v", None)
-        first = next(it.events[0] for it in acme.follow(snapshot=True) if it.events)
+        first = next(it.events[0] for it in acme.follow(lanes=[""], snapshot=True) if it.events)
         assert first.entries[0].value == b"v"
         for denied in [
             lambda: news.commit(put),
+            lambda: acme.commit(Commit().send("news", put)),
             lambda: zeta.get("", "k"),
             lambda: [it for it in zeta.follow() if it.caught_up and pytest.fail()],
             lambda: [it for it in client.follow(snapshot=True) if it.caught_up and pytest.fail()],

@@ -124,6 +124,7 @@ export function scanFields(scan: Scan): object {
 export class Commit {
   readonly #ops: object[] = [];
   readonly #conditions: object[] = [];
+  #letters: object[] | undefined;
   readonly #skipUnchanged: boolean;
 
   /** With `skipUnchanged`, puts of the same value and deletes of absent keys are dropped. */
@@ -179,6 +180,16 @@ export class Commit {
     return this.#op({ kind: "setRetention", pattern: data(pattern), micros: after });
   }
 
+  /** Has the operations of `letter` apply in another group, once, soon after this is saved. */
+  send(group: Data, letter: Commit): this {
+    if (letter.#conditions.length > 0 || letter.#letters || letter.#skipUnchanged) {
+      throw new TypeError("a letter has only operations");
+    }
+    this.#letters ??= [];
+    this.#letters.push({ group: data(group), ops: [...letter.#ops] });
+    return this;
+  }
+
   /** Requires that `key` has no value. */
   ifAbsent(shard: Place, key: Data): this {
     return this.#if({ kind: "absent", shard: place(shard), key: data(key) });
@@ -204,7 +215,7 @@ export class Commit {
   /** For `Client`. */
   static fields(it: Commit, id: object | undefined): object {
     const [ops, conditions, skipUnchanged] = [it.#ops, it.#conditions, it.#skipUnchanged];
-    return { kind: "commit", ops, conditions, skipUnchanged, id };
+    return { kind: "commit", ops, conditions, skipUnchanged, id, letters: it.#letters };
   }
 
   #op(op: object): this {

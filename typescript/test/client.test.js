@@ -183,6 +183,11 @@ test("groups are apart, and keep their keys through a move", async (t) => {
   }
   assert.ok(covers({ positions: [[0xba7816bf8f01, 0xba7816bf8f01]] }, "abc"));
   assert.equal(await zeta.get("bob", "unread"), null);
+  const mail = zeta.follow();
+  await mail.next();
+  await acme.commit(new Commit().send("zeta", new Commit().add("bob", "unread", 5)));
+  for await (const { events } of mail) if (events.length > 0) break;
+  assert.equal(`${(await zeta.get("bob", "unread")).value}`, "5");
   await assert.rejects(acme.commit(count()), Invalid);
   await assert.rejects(client.get("bob", "unread"), Invalid);
 });

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 pub use shardroot_groups::feed::{ALL_LANES, Entries, Event, PoolCursor};
 pub use shardroot_groups::{Position, Positions};
-pub use shardroot_types::{Ahead, Appends, Change, Cursor, Group, Proof, Selection};
+pub use shardroot_types::{Ahead, Appends, Change, Cursor, Group, Letter, Proof, Selection};
 pub use shardroot_types::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
     Outcome, Page, Read, Reads, Receipt, Retention, Root, Scan, Seq, ShardId, Versioned,

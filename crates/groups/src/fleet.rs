@@ -103,9 +103,14 @@ pub enum Ask {
 }
 
 impl Ask {
-    /// Whether it sizes up a move's source, or changes a part and is no reconcile's verdict.
+    /// Whether it rests on a deed, sizes up a move's source, or changes a part and is no reconcile's verdict.
     pub fn is_step(&self) -> bool {
         let ops = match self {
+            Self::Commit { conditions, .. }
+                if conditions.iter().any(|it| matches!(it.expect, Expect::Tenure(_))) =>
+            {
+                return true;
+            }
             Self::Commit { ops, .. } => ops,
             other => return matches!(other, Self::Room(shards) if !shards.is_empty()),
         };

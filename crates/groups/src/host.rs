@@ -1,10 +1,13 @@
 //! Answers [`Ask`]s from a store.
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use shardroot_store::catalog::Handover;
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
-use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Seq, Store};
+use shardroot_store::{
+    Cause, Commit, CommitError, Condition, DEEDS_SHARD, Item, Op, Scan, Seq, Store,
+};
 
 use crate::catalogue::{Catalogue, Sieve};
 use crate::digest::digest;
@@ -12,7 +15,7 @@ use crate::fleet::{Ask, Carry, Reply, Room};
 use crate::keys::{self, Copy};
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
-use crate::{Ages, Fault, Positions, Result, records};
+use crate::{Ages, Fault, Outbox, Positions, Result, records};
 
 /// About the most that one reply has of a feed.
 const CHANGES_BYTES: usize = 512 << 10;
@@ -94,6 +97,29 @@ impl Host {
         let came = store.get(DEEDS_SHARD, records::ages_key(copy))?;
         let came = came.map(|it| records::saved(&it.value, it.version)).transpose()?;
         Ok(Ages::sample(|age| store.seq_older_than(age)).of_copy(came.as_ref()))
+    }
+
+    /// The outboxes in `part` that have letters. It seeks twice for each group in the copy's first shard.
+    pub fn outboxes(store: &Store, part: &records::Part) -> shardroot_store::Result<Vec<Outbox>> {
+        let (all, mut found) =
+            (Scan::prefix(part.copy.first_shard, part.copy.key(b"")), Vec::new());
+        let mut start = all.start.clone();
+        while let Some(Item { key, .. }) =
+            store.scan(Scan { start, limit: 1, ..all.clone() })?.entries.pop()
+        {
+            let (group, outbox) = (&key[..keys::group_len(&key)], Outbox::of(&key));
+            let first = [group, &[b'!', crate::post::OUTBOX]].concat();
+            start = Bytes::from(match outbox {
+                Some(_) => {
+                    [&key[..key.len() - shardroot_types::commit::NUMBER_DIGITS], b"~"].concat()
+                }
+                None if key < first => first,
+                // Both `!` and `/` lie below this, and no byte of a name does.
+                None => [group, b"0"].concat(),
+            });
+            found.extend(outbox.filter(|_| part.copy.holds(&key, &part.positions).is_some()));
+        }
+        Ok(found)
     }
 
     /// What keeps values in `store` that their groups may have deleted elsewhere. Ask before a purge.

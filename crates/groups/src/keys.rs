@@ -197,7 +197,7 @@ fn ends_of_pieces(key: &[u8]) -> impl Iterator<Item = usize> {
     key.iter().enumerate().filter(|(_, byte)| **byte == b'/').map(|(at, _)| at + 1)
 }
 
-fn put_name(out: &mut Vec<u8>, name: &[u8]) {
+pub(crate) fn put_name(out: &mut Vec<u8>, name: &[u8]) {
     for &byte in name {
         if byte.is_ascii_alphanumeric() && byte != ESCAPE {
             out.push(byte);

@@ -245,7 +245,12 @@ impl Saved<Part> {
 
     /// What requests for it need, if it is a deed.
     pub fn seat(&self) -> Seat {
-        Seat { deed: self.value.key(), tenure: self.version, copy: self.value.copy }
+        Seat {
+            deed: self.value.key(),
+            tenure: self.version,
+            copy: self.value.copy,
+            revived: self.value.revived,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Turns a group's request into one that a store can run.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
@@ -9,7 +10,7 @@ use shardroot_types::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::keys::{self, Copy};
-use crate::{Position, rules};
+use crate::{Position, post, rules};
 
 /// Keys are cut from buffers of this size.
 const ARENA_BYTES: usize = 8 << 10;
@@ -23,6 +24,8 @@ pub struct Seat {
     pub tenure: Seq,
     /// Where its keys lie.
     pub copy: Copy,
+    /// See [`Part::revived`](crate::records::Part::revived).
+    pub revived: Seq,
 }
 
 /// Keeps its buffers from one request to the next.
@@ -94,6 +97,18 @@ impl Translator {
                 (*op, mark) = (rule, Some(marks));
             }
             commit.ops.extend(mark);
+        }
+        let mut receivers = BTreeSet::new();
+        for letter in std::mem::take(&mut commit.letters) {
+            let name = letter.to.name.clone();
+            let blame = |why| format!("the letter to \"{}\": {why}", name.escape_ascii());
+            if !receivers.insert(name.clone()) {
+                return Err(blame("a commit may have one for each group; join them".into()));
+            }
+            let revived = seat.map_or(0, |seat| seat.revived);
+            let (op, own) = post::post(&group.name, copy, revived, letter).map_err(blame)?;
+            digest.add(14, self.lane(0)?, 0, &name, &own);
+            commit.ops.push(op);
         }
 
         if let Some(id) = &mut commit.id {
@@ -257,7 +272,12 @@ mod tests {
     use super::*;
 
     fn seat(number: u32, shards: u32) -> Seat {
-        Seat { deed: "d".into(), tenure: 7, copy: Copy { number, first_shard: 1, shards } }
+        Seat {
+            deed: "d".into(),
+            tenure: 7,
+            revived: 0,
+            copy: Copy { number, first_shard: 1, shards },
+        }
     }
 
     /// All groups get one position, as if their names collided.

@@ -73,6 +73,8 @@ pub struct Commit {
     pub skip_unchanged: bool,
     /// With one, a client finds its partition, and its shards are the numbers of that group's lanes.
     pub group: Option<Box<Group>>,
+    /// What it sends to other groups.
+    pub letters: Vec<crate::Letter>,
 }
 
 /// Names a commit across retries. An identity is decided once: after a conflict or a refusal, the
@@ -342,12 +344,16 @@ impl Commit {
     fn items(&self) -> impl Iterator<Item = (ShardId, [usize; 3])> {
         let conditions =
             self.conditions.iter().map(|condition| (condition.shard, condition.lengths()));
-        conditions.chain(self.ops.iter().map(|op| (op.shard(), op.lengths())))
+        let ops = self.ops.iter().chain(self.letters.iter().flat_map(|letter| &letter.ops));
+        conditions.chain(ops.map(|op| (op.shard(), op.lengths())))
     }
 
     fn check(&self, shards: u32) -> Result<(), String> {
         within("commit", self.ops.len(), limits::COMMIT_OPS, "operations")?;
         within("commit", self.conditions.len(), limits::COMMIT_OPS, "conditions")?;
+        if self.group.is_none() && !self.letters.is_empty() {
+            return Err("only a group's commit can send to another group".into());
+        }
         if let Some(id) = &self.id {
             within("client name", id.client.len(), limits::CLIENT_BYTES, "bytes")?;
             if id.client.starts_with(SCOPED) {

@@ -21,6 +21,15 @@ pub struct Group {
     pub tenure: Seq,
 }
 
+/// Operations for another group, which apply there once, soon after the commit that sends them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Letter {
+    /// The receiver.
+    pub to: Group,
+    /// They apply all or not at all. Their shards are the numbers of the receiver's lanes.
+    pub ops: Vec<Op>,
+}
+
 impl Group {
     /// The group called `name`.
     pub fn new(name: impl Into<Bytes>) -> Self {
@@ -82,7 +91,19 @@ impl Commit {
         else {
             return false;
         };
-        start.is_empty()
+        start.is_empty() && self.letters.is_empty()
+    }
+
+    /// Adds a [`Letter`]. Only a group's commit may have any, and only one for each receiver.
+    pub fn send(mut self, to: Group, ops: Vec<Op>) -> Self {
+        self.letters.push(Letter { to, ops });
+        self
+    }
+
+    /// How many conditions, operations and letters it has, with those letters' operations.
+    pub fn parts(&self) -> usize {
+        let letters = self.letters.iter().map(|letter| 1 + letter.ops.len());
+        self.conditions.len() + self.ops.len() + letters.sum::<usize>()
     }
 
     /// Makes it a commit of `group`, whose shards are the numbers of lanes.

@@ -20,6 +20,7 @@ const MAX_PARTS: usize = 2 * COMMIT_OPS + 1000;
 const PARTS_FIELD: u32 = 2;
 /// Or they are the lanes of a group, which has this field in a header, a commit and a query.
 const GROUP_FIELD: u32 = 15;
+const SEND_FIELD: u32 = 14;
 
 /// Encodes `T` and decodes `U`.
 pub(crate) struct Codec<T, U>(PhantomData<(T, U)>);
@@ -119,7 +120,9 @@ fn count_parts(mut message: &[u8], depth: u8) -> Result<usize, prost::DecodeErro
         skip_field(kind, field, &mut message, DecodeContext::default())?;
         if kind == WireType::LengthDelimited {
             parts += usize::from(field >= PARTS_FIELD);
-            if depth == 0 && field <= PARTS_FIELD || depth == 1 && field == GROUP_FIELD {
+            if depth == 0 && field <= PARTS_FIELD
+                || matches!((depth, field), (1 | 2, GROUP_FIELD) | (1, SEND_FIELD))
+            {
                 let mut inner = &before[..before.len() - message.len()];
                 decode_varint(&mut inner)?;
                 parts += count_parts(inner, depth + 1)?;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use shardroot_types::{
-    Ahead, Cause, Commit, CommitError, Condition, Expect, Group, Identity, Op, Receipt, Retention,
+    Ahead, Cause, Commit, CommitError, Condition, Expect, Group, Identity, Letter, Op, Receipt,
+    Retention,
 };
 
 use crate::pb::{self, condition, op::Kind};
@@ -22,6 +23,7 @@ impl From<Commit> for pb::Commit {
             ops: repeated(commit.ops),
             skip_unchanged: commit.skip_unchanged,
             group: commit.group.map(|group| (*group).into()),
+            send: repeated(commit.letters),
         }
     }
 }
@@ -39,13 +41,14 @@ impl pb::Commit {
         commit: &mut Commit,
         fence: Option<u64>,
     ) -> Result<(), Malformed> {
-        let Commit { id, conditions, ops, skip_unchanged, group } = commit;
+        let Commit { id, conditions, ops, skip_unchanged, group, letters } = commit;
         *id = self.id.take().map(|pb::Identity { client, number, settled_below, since, born }| {
             Identity { client, number, settled_below, since, fence, born, scope: None }
         });
         *conditions = parse_all(std::mem::take(&mut self.conditions))?;
         *skip_unchanged = self.skip_unchanged;
         *group = self.group.take().map(|group| Box::new(group.into()));
+        *letters = parse_all(std::mem::take(&mut self.send))?;
         ops.clear();
         self.ops.drain(..).try_for_each(|op| match op.kind {
             // The store cannot check its rules.
@@ -54,6 +57,20 @@ impl pb::Commit {
             }
             _ => op.try_into().map(|op| ops.push(op)),
         })
+    }
+}
+
+impl From<Letter> for pb::Letter {
+    fn from(Letter { to, ops }: Letter) -> Self {
+        Self { ops: repeated(ops), group: Some(to.into()) }
+    }
+}
+
+impl TryFrom<pb::Letter> for Letter {
+    type Error = Malformed;
+
+    fn try_from(pb::Letter { ops, group }: pb::Letter) -> Result<Self, Malformed> {
+        Ok(Self { to: group.unwrap_or_default().into(), ops: parse_all(ops)? })
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyTuple};
 use shardroot_client::hosted::{Place, Places};
 use shardroot_client::{Bytes, Commit, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId};
 
@@ -63,7 +63,13 @@ pub fn commit(
     places: &mut Places,
 ) -> PyResult<Commit> {
     let py = commit.py();
+    let mut letters = Vec::new();
+    for letter in commit.getattr(intern!(py, "_letters"))?.cast_into::<PyTuple>()? {
+        let (Data(name), ops) = letter.extract()?;
+        letters.push(places.letter(name, |theirs| parts(&ops, theirs, op))?);
+    }
     Ok(Commit {
+        letters,
         id: id.map(identity).transpose()?,
         conditions: parts(&commit.getattr(intern!(py, "_conditions"))?, places, condition)?,
         ops: parts(&commit.getattr(intern!(py, "_ops"))?, places, op)?,

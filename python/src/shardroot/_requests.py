@@ -86,6 +86,9 @@ class Commit:
     With `skip_unchanged`, puts of the same value and deletes of absent keys are dropped.
     """
 
+    # Each is a receiver and its operations. Most commits have none, and so pay for no list.
+    _letters: tuple[tuple[bytes, list[Part]], ...] = ()
+
     def __init__(self, *, skip_unchanged: bool = False) -> None:
         self._ops: list[Part] = []
         self._conditions: list[Part] = []
@@ -123,6 +126,13 @@ class Commit:
         """Has the store expire keys that begin with `pattern` at that age. `None` stops that."""
         after = None if seconds is None else age_micros(seconds)
         self._ops.append(("set_retention", None, encode(pattern), after))
+        return self
+
+    def send(self, group: Data, letter: "Commit") -> Self:
+        """Has the operations of `letter` apply in another group, once, soon after this is saved."""
+        if letter._conditions or letter._letters or letter._skip_unchanged:
+            raise ValueError("a letter has only operations")
+        self._letters += ((encode(group), letter._ops.copy()),)
         return self
 
     def if_absent(self, shard: Place, key: Data) -> Self:

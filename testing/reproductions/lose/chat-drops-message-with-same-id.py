@@ -1,42 +1,26 @@
-"""A message for which the example's `post` returned True should reach the chat's other members.
+"""A message for which the example's `send` returned True should reach the chat's other members.
 
-Ada and Max live in different partitions. Each sends the chat's next message before the relay has
-run, and numbers it as the tour does. Run it in the checkout, with the Python client. With `control`
-their ids differ.
+Two users of different partitions number their messages alike. With `control` their ids differ.
 """
 
-import os
 import sys
 
-from rig import Cluster, cleanup, need, verdict
+from pools import Pool
 
-sys.path.insert(0, os.path.abspath("examples"))
-from lanternpost import Event, Lanternpost
-from shardroot import Client, Scan
+from rig import verdict, within
 
-cluster = Cluster(partitions=2).form()
-service = Lanternpost(cleanup.enter_context(Client(cluster.addr)))
-need(service.home("ada") != service.home("max"), "they live in one partition")
-ids = {"ada": "0", "max": "1" if sys.argv[1:] == ["control"] else "0"}
-posted = [
-    user
-    for user, number in ids.items()
-    if service.post(Event("send", "ada+max", number, user, f"from {user}"))
-]
-service.relay(0, 1)
-service.relay(1, 0)
-waiting = sum(
-    len(
-        service.partitions[1 - to]
-        .scan(Scan.prefix(service.shard(f"outbox/{to}/"), "outbox/"))
-        .entries
-    )
-    for to in (0, 1)
-)
-shown = {
-    user: sorted(event.author for event in service.history(user, "ada+max")[0]) for user in ids
-}
-verdict(
-    all(authors == posted for authors in shown.values()),
-    f"`post` returned True for {posted}; with {waiting} events left in the outboxes, each sees messages by {shown}",
-)
+sys.path.insert(0, "examples")
+from lanternpost import Lanternpost, Message
+from shardroot import Client
+
+pool = Pool().form()
+service, users = Lanternpost(Client(pool.at[1])), [pool.group_in(0), pool.group_in(1)]
+chat, ids = "+".join(users), zip(users, "01" if "control" in sys.argv else "00", strict=True)
+posted = sorted(user for user, id in ids if service.send(Message(chat, user, id, "hi")))
+
+
+def shown():
+    return [sorted(it.author for it in service.history(user, chat)[0]) for user in users]
+
+
+verdict(within(15, lambda: shown() == [posted] * 2), f"{posted} sent, and they see {shown()}")

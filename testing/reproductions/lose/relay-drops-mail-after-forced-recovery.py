@@ -1,57 +1,35 @@
-"""A message that is saved after a forced recovery should reach the other partition, if the operator
-did all that docs/operations.md lists.
-
-The recovery gives old `seq`s to new commits, so Lanternpost's inbox mark hides the new outbox
-entries, and the relay deletes them. A relay that fails and keeps them counts as a fix. It needs the
-Python client, and takes the example from $LANTERNPOST or examples/lanternpost.py.
+"""A message that is saved after a forced recovery should reach the other partition, whose mark is
+above the `seq` that the sender went back to.
 """
 
-import os
 import sys
-from pathlib import Path
 
-from rig import Cluster, call, cleanup, need, run, verdict, within
+from pools import Pool
 
-example = Path(os.environ.get("LANTERNPOST", "examples/lanternpost.py")).resolve()
-need(example.exists(), f"no {example}")
-sys.path.insert(0, str(example.parent))
-import shardroot
-from lanternpost import Event, Lanternpost
+from rig import call, need, verdict, within
 
-cluster = Cluster(partitions=2).form()
-survivor = (cluster.leader() + 1) % 3
-with shardroot.Client(cluster.addr) as client:
+sys.path.insert(0, "examples")
+from lanternpost import Lanternpost, Message
+from shardroot import Client
+
+pool = Pool(replicas=3).form()
+sender, receiver = pool.group_in(0), pool.group_in(1)
+chat = f"{sender}+{receiver}"
+with Client(pool.at[1]) as client:
+    survivor = (pool.addrs.index(client.info().leader) + 1) % 3
+    need(within(30, lambda: call("cluster", "status", "--check", *pool.at).returncode == 0), "ill")
+    pool.kill(survivor)
     service = Lanternpost(client)
-    sender, receiver = sorted(("ada", "max"), key=service.home)
-    need((service.home(sender), service.home(receiver)) == (0, 1), "ada and max share a partition")
-    cluster.kill(survivor)
     for n in range(20):
-        service.post(Event("send", "ada+max", str(n), sender, "before"))
-    service.relay(0, 1)
+        service.send(Message(chat, sender, str(n), "before"))
+    need(within(15, lambda: service.unread(receiver, chat) == 20), "they did not arrive")
 
-for n in {0, 1, 2} - {survivor}:
-    cluster.kill(n)
-cluster.start(survivor)
-force = (
-    "cluster",
-    "force-recover",
-    "--partition",
-    0,
-    "--addr",
-    cluster.addrs[survivor],
-    "--accept-data-loss",
-)
-need(within(40, lambda: call(*force).returncode == 0, 1), "no recovery")
+pool.kill(*{0, 1, 2} - {survivor})
+pool.start(survivor)
+force = ("force-recover", "--partition", 0, "--addr", pool.addrs[survivor], "--accept-data-loss")
+need(within(40, lambda: call("cluster", *force).returncode == 0, 1), "no recovery")
 
-service = Lanternpost(cleanup.enter_context(shardroot.Client(cluster.addrs[survivor])))
-need(service.post(Event("send", "ada+max", "new", sender, "after")), "not saved")
-try:
-    service.relay(0, 1)
-except (shardroot.Error, ValueError, RuntimeError) as error:
-    verdict(True, f"the relay refuses: {error}")
-arrived = "after" in [event.text for event in service.history(receiver, "ada+max", limit=100)[0]]
-waiting = len(run("dump", "--addr", cluster.addrs[survivor], "--prefix", "outbox/")) - 1
-verdict(
-    arrived,
-    f"the new message {'arrived' if arrived else 'never arrived'}, and the outbox has {waiting} entries",
-)
+service = Lanternpost(Client(pool.addrs[survivor]))
+need(service.send(Message(chat, sender, "new", "after")), "not saved")
+arrived = within(15, lambda: service.history(receiver, chat)[0][0].text == "after")
+verdict(arrived, f"the new message {'arrived' if arrived else 'never arrived'}")

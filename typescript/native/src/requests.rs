@@ -1,5 +1,6 @@
 //! Requests, from the checked objects of `src/requests.ts`.
 
+use std::convert::Infallible;
 use std::time::{Duration, UNIX_EPOCH};
 
 use napi::bindgen_prelude::*;
@@ -11,7 +12,7 @@ use crate::data::{Data, Exact, Where};
 
 #[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum Asked {
-    Commit { ops: Vec<Write>, conditions: Vec<Test>, skip_unchanged: bool, id: Option<Identity> },
+    Commit { ops: Vec<Write>, conditions: Vec<Test>, skip_unchanged: bool, id: Option<Identity>, letters: Option<Vec<Letter>> },
     Get { shard: Where, key: Data },
     Scan { range: Range },
     Read { reads: Vec<OneRead> },
@@ -56,6 +57,12 @@ pub struct Range {
     pub cursor: Option<Data>,
 }
 
+#[napi(object, object_to_js = false)]
+pub struct Letter {
+    pub group: Data,
+    pub ops: Vec<Write>,
+}
+
 #[napi(object)]
 pub struct Identity {
     pub client: Data,
@@ -67,12 +74,13 @@ pub struct Identity {
 pub fn request(asked: Asked, places: &mut Places) -> Request {
     let span = |Exact(micros)| Duration::from_micros(micros);
     match asked {
-        Asked::Commit { ops, conditions, skip_unchanged, id } => Request::Commit(Commit {
+        Asked::Commit { ops, conditions, skip_unchanged, id, letters } => Request::Commit(Commit {
             id: id.map(Into::into),
             conditions: conditions.into_iter().map(|it| condition(it, places)).collect(),
             ops: ops.into_iter().map(|it| op(it, places)).collect(),
             skip_unchanged,
-            ..Commit::default()
+            letters: letters.into_iter().flatten().map(|it| letter(it, places)).collect(),
+            group: None,
         }),
         Asked::Get { shard, key } => Request::Query(Query::Get(places.number(shard.0), key.0)),
         Asked::Scan { range } => Request::Query(Query::Scan(scan(range, places))),
@@ -86,6 +94,11 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
         Asked::Info => Request::Leader,
         Asked::Partitions => Request::Partitions,
     }
+}
+
+fn letter(Letter { group, ops }: Letter, places: &mut Places) -> shardroot_client::Letter {
+    let Ok(letter) = places.letter::<Infallible>(group.0, |theirs| Ok(ops.into_iter().map(|it| op(it, theirs)).collect()));
+    letter
 }
 
 fn op(write: Write, places: &mut Places) -> Op {

@@ -5,6 +5,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Deserializer};
 use serde_path_to_error::Segment;
+use shardroot_client::Letter;
 use shardroot_store::{
     Bytes, Commit, CommitError, Condition, Expect, Group, Identity, Op, Read, Scan, Seq, ShardId,
 };
@@ -46,10 +47,20 @@ struct RawLine {
     #[serde(default, deserialize_with = "not_null")]
     id: Option<RawId>,
     skip_unchanged: Option<bool>,
+    #[serde(default, deserialize_with = "not_null")]
+    send: Option<Vec<RawLetter>>,
     get: Option<RawGet>,
     scan: Option<RawScan>,
     reads: Option<Vec<RawRead>>,
     at_us: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a letter: `group` and `ops`")]
+struct RawLetter {
+    group: Option<String>,
+    group_base64: Option<String>,
+    ops: Vec<RawOp>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -250,6 +261,7 @@ impl RawLine {
     fn asked(self, places: &mut Places) -> Result<Asked> {
         let is_commit = self.ops.is_some()
             || self.conditions.is_some()
+            || self.send.is_some()
             || self.id.is_some()
             || self.skip_unchanged.is_some();
         match (is_commit, self.get, self.scan, self.reads) {
@@ -261,6 +273,7 @@ impl RawLine {
                 })?,
                 skip_unchanged: self.skip_unchanged.unwrap_or(false),
                 group: None,
+                letters: each("send", self.send.unwrap_or_default(), RawLetter::build)?,
             })),
             (false, Some(get), None, None) => RawRead::Get(get).build(places).map(Asked::Read),
             (false, None, Some(scan), None) => RawRead::Scan(scan).build(places).map(Asked::Read),
@@ -386,6 +399,15 @@ impl RawOp {
             Some(unused) => Err(format!("this operation takes no `{unused}`")),
             None => Ok(op),
         }
+    }
+}
+
+impl RawLetter {
+    fn build(self) -> Result<Letter> {
+        let name = Spelled::new("group", self.group, self.group_base64)?.take()?;
+        let mut places = Places { group: Some(Group::new(name)), lane: None };
+        let ops = each("ops", self.ops, |it| it.build(&mut places))?;
+        Ok(Letter { to: places.group.expect("it was given one"), ops })
     }
 }
 

@@ -19,7 +19,7 @@ pub(crate) struct Prepared {
 impl Prepared {
     pub fn new(commit: Commit) -> Result<Self, CommitError> {
         let name = commit.id.as_ref().map_or(0, |id| id.client.len());
-        let parts = 1 + commit.ops.len() + commit.conditions.len();
+        let parts = 1 + commit.parts();
         let cost = commit.bytes() + name + OVERHEAD * parts;
         // The node checks every commit, but one that breaks the limits may not fit in a message.
         if cost > limits::VALUE_BYTES {

@@ -71,7 +71,9 @@ impl Router {
         done: Committed,
     ) {
         let group = commit.group.as_deref().expect("it has a group");
-        let position = match self.admit(Right::Write, group) {
+        let receivers =
+            commit.letters.iter().try_for_each(|it| self.admit(Right::Write, &it.to).map(drop));
+        let position = match receivers.and_then(|()| self.admit(Right::Write, group)) {
             Ok(position) => position,
             Err(why) => return done(Err(unsent(commit.id, Cause::Closed, why)), None),
         };

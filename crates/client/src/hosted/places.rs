@@ -1,7 +1,7 @@
 //! Where a binding's caller says that a key is: in a shard by number, or in a group's lane by name.
 
 use super::Fault;
-use crate::{Bytes, Group, ShardId};
+use crate::{Bytes, Group, Letter, Op, ShardId};
 
 /// A shard, or a lane.
 #[expect(missing_docs, reason = "the names say it")]
@@ -32,6 +32,18 @@ impl Places {
                 0
             }
         }
+    }
+
+    /// A letter of this request to the group `name`, whose operations `ops` numbers.
+    pub fn letter<E>(
+        &mut self,
+        name: Bytes,
+        ops: impl FnOnce(&mut Self) -> Result<Vec<Op>, E>,
+    ) -> Result<Letter, E> {
+        let mut theirs = Self::new(Some(name));
+        let ops = ops(&mut theirs)?;
+        self.is_mixed |= theirs.is_mixed;
+        Ok(Letter { to: theirs.group.expect("it was given one"), ops })
     }
 
     pub(super) fn finish(self) -> Result<Option<Group>, Fault> {

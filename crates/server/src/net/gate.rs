@@ -13,6 +13,7 @@ use shardroot_wire::{Grants, Right};
 const HEADER: u32 = 1;
 const REQUESTS: u32 = 2;
 const GROUP: u32 = 15;
+const SEND: u32 = 14;
 const NAME: u32 = 1;
 
 const UNNAMED: &str = "this certificate is limited to some groups: name one of them";
@@ -76,6 +77,7 @@ impl Gate {
                     is_empty &= field == 1;
                     Ok(())
                 })?;
+                visit(request, &[SEND], &mut |letter| self.require(right, letter, &[GROUP, NAME]))?;
                 if is_empty { Ok(()) } else { self.require(right, request, &[GROUP, NAME]) }
             }),
         }

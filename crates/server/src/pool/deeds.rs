@@ -128,7 +128,7 @@ impl Placer {
     pub fn place(&self, commit: &mut Commit) -> Result<(), CommitError> {
         let placed = match (&self.0, commit.group.take()) {
             (None, None) => Ok(()),
-            (Some(_), None) if commit.ops.is_empty() && commit.conditions.is_empty() => Ok(()),
+            (Some(_), None) if commit.parts() == 0 => Ok(()),
             (Some(_), None) => Err(POOLED.into()),
             (None, Some(_)) => Err(PLAIN.into()),
             (Some(view), Some(group)) => {

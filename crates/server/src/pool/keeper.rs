@@ -33,6 +33,7 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
         carry_on(&service),
         thaw(&service),
         tidy(&service),
+        super::post::post(&service),
         expire(&service),
         inherit(&service)
     );

@@ -9,6 +9,7 @@
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
 //! | `expiry` | Has a leader carry out retention rules |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
+//! | `post` | Has a leader deliver its groups' letters |
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
@@ -19,6 +20,7 @@ mod feed;
 mod keeper;
 mod links;
 mod meter;
+mod post;
 mod queries;
 mod rpc;
 mod steering;
@@ -33,6 +35,7 @@ pub(crate) use controller::control;
 pub(crate) use deeds::{Deeds, check_plain};
 pub(crate) use feed::Form;
 pub(crate) use keeper::keep;
+pub(crate) use post::Posted;
 pub(crate) use rpc::add_services;
 
 /// What a node's calls and tasks share.
@@ -40,6 +43,7 @@ pub(crate) use rpc::add_services;
 pub(crate) struct Pooling {
     host: Host,
     desk: controller::Desk,
+    due: std::sync::Arc<post::Due>,
     lines: links::Lines,
     hints: queries::Hints,
     /// When its schedule of backups had begun, or `None` if it has none.

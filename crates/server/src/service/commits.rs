@@ -21,6 +21,7 @@ use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
 use crate::net::{Carried, Label, Requests, Who};
+use crate::pool::Posted;
 use crate::shares::{Pass, Share, Usher};
 
 /// How long a lone commit waits for its turn. A short stall of the store must refuse nothing.
@@ -37,6 +38,7 @@ struct Taken {
     service: Arc<Service>,
     at: Instant,
     _room: Charge,
+    posted: Posted,
     pass: Pass,
 }
 
@@ -125,6 +127,7 @@ impl Service {
         let Ok(taken) = taking.await else {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
+        taken.posted.note(&commit);
         self.deeds.placer(store).place(&mut commit)?;
         let (reply, outcome) = oneshot::channel();
         store.forward(commit, move |outcome| {
@@ -188,10 +191,11 @@ impl Service {
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken });
-            let (who, pause) = (who.clone(), share.pause_after(cost));
+            let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
                 let taken = taken.inspect(|()| who.commits(commit));
+                own.taken.posted.note(commit);
                 let taken = taken.map_err(invalid).and_then(|()| placer.place(commit));
                 let answer = |error| {
                     outbox.push(position, Err(error));
@@ -214,7 +218,7 @@ impl Service {
 
     async fn take(self: &Arc<Self>, store: &Store, pass: Pass, at: Instant) -> Taken {
         let room = store.memory().charge(Use::Commits, pass.cost()).await;
-        Taken { _room: room, pass, service: self.clone(), at }
+        Taken { _room: room, posted: Posted::new(self), pass, service: self.clone(), at }
     }
 }
 

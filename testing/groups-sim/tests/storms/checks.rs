@@ -94,7 +94,7 @@ impl Storm {
     /// At the end, every group is served with all its keys, and no store has any other.
     pub fn check_all(&mut self) {
         self.check();
-        let mut keys = 0;
+        let mut keys = if self.mail.is_some() { self.finish_mail() } else { 0 };
         for (tenant, routes) in self.tenants.iter().zip(&self.routes) {
             let (site, seat) = routes.last().unwrap();
             let found = tenant.read(&self.partitions[site.partition as usize].store, seat).unwrap();

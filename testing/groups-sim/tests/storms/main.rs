@@ -6,6 +6,7 @@
 mod checks;
 mod consumer;
 mod history;
+mod mail;
 mod network;
 mod partition;
 mod races;
@@ -57,6 +58,17 @@ fn controllers_split_balance_and_retire_with_no_loss() {
         storm
     };
     blow_on(storm, 24, &["taken", "split", "grew", "retired", "revived"]);
+}
+
+#[test]
+fn each_letter_applies_once_through_moves_and_restores() {
+    let storm = |seed| {
+        let mut storm =
+            Storm::new(seed, Weather { restores: seed % 2 == 1, loses_catalogue: seed % 2 == 1 });
+        storm.mail = Some(mail::Mail::new(&storm.network, seed));
+        storm
+    };
+    blow_on(storm, 12, &["delivered", "set aside", "taken", "revived"]);
 }
 
 fn with_feeds(seed: u64, restores: bool) -> Storm {

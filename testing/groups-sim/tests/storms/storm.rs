@@ -16,6 +16,7 @@ use shardroot_store::{Cause, CommitError, Error};
 
 use crate::checks::Seen;
 use crate::consumer::Consumer;
+use crate::mail::Mail;
 use crate::network::Network;
 use crate::partition::Partition;
 use crate::tenant::Tenant;
@@ -45,12 +46,13 @@ pub struct Storm {
     pub world: World,
     /// How many think that they lead the catalogue.
     pub controllers: usize,
+    pub mail: Option<Mail>,
     pub consumers: Vec<Consumer>,
     rules: Option<rules::Rules>,
     seed: u64,
     weather: Weather,
     rng: Rng,
-    network: Network,
+    pub network: Network,
     keepers: Vec<LocalBoxFuture<'static, ()>>,
     commands: Vec<LocalBoxFuture<'static, ()>>,
 }
@@ -88,6 +90,7 @@ impl Storm {
             controllers: 0,
             rules: None,
             consumers: Vec::new(),
+            mail: None,
             seed,
             weather,
             rng,
@@ -120,6 +123,7 @@ impl Storm {
         self.commands.extend(controllers);
         while self.world.now() < end {
             self.act();
+            self.stir_mail();
             self.consumers.iter_mut().for_each(|it| it.step(&self.partitions, &self.tenants));
             let pause = Duration::from_millis(self.rng.u64(..40));
             self.pass(pause);
@@ -253,6 +257,7 @@ impl Storm {
             }
             150..155 if restores => {
                 self.partitions[index].restore();
+                self.mail.iter_mut().for_each(Mail::note_restore);
                 self.tenants
                     .iter_mut()
                     .for_each(|it| _ = it.holder.take_if(|holder| *holder == to));

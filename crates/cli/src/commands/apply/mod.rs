@@ -178,8 +178,11 @@ impl Starter {
     fn admit(&mut self, asked: Option<&Asked>) -> Result<u32> {
         let (reading, bytes) = match asked {
             Some(Asked::Commit(commit)) => {
-                let parts = 1 + commit.ops.len() + commit.conditions.len();
-                (commit.ops.is_empty(), commit.bytes() + PART_BYTES * parts)
+                let parts = 1 + commit.parts();
+                (
+                    commit.ops.is_empty() && commit.letters.is_empty(),
+                    commit.bytes() + PART_BYTES * parts,
+                )
             }
             Some(Asked::Read(read)) => (true, self.size_of(std::slice::from_ref(read))),
             Some(Asked::Reads(reads)) => (true, self.size_of(reads)),

@@ -1,0 +1,159 @@
+//! Letters between the tenants. They arrive in a lane that nothing else uses.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shardroot_groups::{Courier, Host, Outbox, Pool, Translator};
+use shardroot_store::{Answer, Commit, CommitError, Group, Read, Scan};
+
+use crate::network::Network;
+use crate::storm::Storm;
+
+pub struct Mail {
+    /// Rivals, each with its own knowledge of routes.
+    couriers: [Rc<Courier<Network>>; 2],
+    /// By sender and receiver: each letter's number, and whether it must arrive.
+    sent: BTreeMap<(usize, usize), BTreeMap<u64, bool>>,
+    count: u64,
+    has_restores: bool,
+    rng: Rng,
+}
+
+/// One in so many letters cannot apply.
+const UNFIT: u64 = 7;
+
+impl Mail {
+    pub fn new(network: &Network, seed: u64) -> Self {
+        let couriers = [(); 2].map(|()| Rc::new(Courier::new(Pool(network.clone()))));
+        Self {
+            couriers,
+            sent: BTreeMap::new(),
+            count: 0,
+            has_restores: false,
+            rng: Rng::with_seed(!seed),
+        }
+    }
+
+    /// Any letter so far may be undone, at its sender or at its receiver.
+    pub fn note_restore(&mut self) {
+        self.has_restores = true;
+        self.sent.values_mut().flat_map(BTreeMap::values_mut).for_each(|must| *must = false);
+    }
+}
+
+impl Storm {
+    pub fn stir_mail(&mut self) {
+        let Some(mail) = &mut self.mail else { return };
+        let [from, to] = [(); 2].map(|()| mail.rng.usize(..self.tenants.len()));
+        match mail.rng.u8(..8) {
+            0 => self.post(from, to),
+            1..4 => self.start_courier(&Outbox::new(
+                &self.tenants[from].group.name,
+                &self.tenants[to].group.name,
+            )),
+            _ => {}
+        }
+    }
+
+    fn post(&mut self, from: usize, to: usize) {
+        let (mail, (site, seat)) = (self.mail.as_mut().unwrap(), self.routes[from].last().unwrap());
+        let partition = &mut self.partitions[site.partition as usize];
+        if partition.site() != *site {
+            return;
+        }
+        mail.count += 1;
+        let mut receiver = Group::new(self.tenants[to].group.name.clone());
+        let lane = receiver.lane("mail");
+        let mut letter = Commit::new().append(lane, "", format!("<{from} {}>", mail.count));
+        if mail.count.is_multiple_of(UNFIT) {
+            letter = letter.put(lane, "text", "x").add(lane, "text", 1);
+        }
+        let must_arrive = match self.tenants[from].send(
+            &partition.store,
+            seat,
+            Commit::new().send(receiver, letter.ops),
+        ) {
+            Ok(_) => true,
+            Err(CommitError::Unknown(..)) => {
+                partition.crash();
+                false
+            }
+            Err(CommitError::Refused(..)) => return,
+            Err(error) => panic!("{error}"),
+        };
+        mail.sent.entry((from, to)).or_default().insert(mail.count, must_arrive);
+    }
+
+    fn start_courier(&mut self, outbox: &Outbox) {
+        let (mail, outbox) = (self.mail.as_mut().unwrap(), outbox.clone());
+        let from = self.tenants.iter().position(|it| it.group.name == outbox.from).unwrap();
+        let (site, seat) = self.routes[from].last().unwrap().clone();
+        let courier = mail.rng.choice(&mail.couriers).unwrap().clone();
+        self.command(async move |_| drop(courier.deliver(site, &seat, &outbox).await));
+    }
+
+    /// Delivers what is left and checks what came. It gives how many keys that has made.
+    pub fn finish_mail(&mut self) -> usize {
+        let deadline = self.world.now() + Duration::from_secs(60);
+        while let outboxes @ [_, ..] = &self.outboxes()[..] {
+            assert!(self.world.now() < deadline, "letters are stuck: {outboxes:?}");
+            outboxes.iter().for_each(|outbox| self.start_courier(outbox));
+            self.finish(async |_| {});
+        }
+        let (mail, mut keys) = (self.mail.take().unwrap(), 0);
+        for (&(from, to), sent) in &mail.sent {
+            let [came, set_aside] =
+                [("mail", ""), ("", "undelivered/")].map(|it| self.numbers(from, to, it));
+            assert!(
+                came.iter().all(|it| it % UNFIT != 0) && set_aside.iter().all(|it| it % UNFIT == 0)
+            );
+            // A courier may still have a letter that its sender's restore has undone.
+            assert!(mail.has_restores || came.is_sorted(), "letters came out of order");
+            let mut all = [&came[..], &set_aside].concat();
+            all.sort_unstable();
+            assert!(all.is_sorted_by(|left, right| left < right), "a letter came twice");
+            assert!(all.iter().all(|it| sent.contains_key(it)), "a refused letter came");
+            assert!(sent.iter().all(|(it, must)| !must || all.contains(it)), "a letter was lost");
+            came.iter().for_each(|_| self.count("delivered"));
+            set_aside.iter().for_each(|_| self.count("set aside"));
+            keys += all.len();
+        }
+        let marks = self.tenants.iter().zip(&self.routes).map(|(tenant, routes)| {
+            let (site, seat) = routes.last().unwrap();
+            let prefix = seat.copy.own_key(tenant.position, &tenant.group.name, b"m");
+            let store = &self.partitions[site.partition as usize].store;
+            store.scan(Scan::prefix(seat.copy.first_shard, prefix)).unwrap().entries.len()
+        });
+        keys + marks.sum::<usize>()
+    }
+
+    fn outboxes(&self) -> Vec<Outbox> {
+        let mut all = Vec::new();
+        for partition in &self.partitions {
+            let of_deed = |part| Host::outboxes(&partition.store, part).unwrap();
+            let survey = partition.survey();
+            all.extend(survey.deeds().map(|it| &it.value).flat_map(of_deed));
+        }
+        all
+    }
+
+    /// Those of the letters from one tenant that another has in this lane, under this prefix.
+    fn numbers(
+        &self,
+        from: usize,
+        to: usize,
+        (lane, prefix): (&'static str, &'static str),
+    ) -> Vec<u64> {
+        let (tenant, (site, seat)) = (&self.tenants[to], self.routes[to].last().unwrap());
+        let mut group = tenant.group.clone();
+        let mut reads = [Read::Scan(Scan::prefix(group.lane(lane), prefix))];
+        Translator::default().reads((&group, tenant.position), seat.copy, &mut reads).unwrap();
+        let answers = self.partitions[site.partition as usize].store.read(&reads).unwrap().answers;
+        let [Answer::Page(page)] = &answers[..] else { panic!("a scan gave no page") };
+        let number =
+            |text: &str| text.split_once(&format!("<{from} "))?.1.split_once('>')?.0.parse().ok();
+        page.entries.iter().filter_map(|it| number(str::from_utf8(&it.value).unwrap())).collect()
+    }
+}
