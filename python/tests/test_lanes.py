@@ -4,8 +4,9 @@ import json
 
 import pytest
 
-from conftest import SHARDROOT, run
+from conftest import SHARDROOT, eventually, run
 from shardroot import (
+    Client,
     Commit,
     Conflict,
     DeleteRange,
@@ -22,7 +23,7 @@ from shardroot import (
 
 @pytest.fixture
 def pool(processes, tmp_path):
-    size = ["--partitions", "2", "--replicas", "1", "--shards", "256", "--groups"]
+    size = ["--partitions", "2", "--replicas", "1", "--shards", "512", "--groups"]
     up = processes.start([SHARDROOT, "cluster", "up", "--dir", tmp_path / "pool", *size])
     return json.loads(up.stdout.readline())["nodes"][0]["addr"]
 
@@ -94,6 +95,27 @@ def test_feeds_of_the_pool_and_of_a_lane_give_a_snapshot_and_resume_across_moves
             next(acme.follow(wrong))
     abc = Reset([(0xBA7816BF8F01, 0xBA7816BF8F01)])
     assert abc.covers(b"abc") and not abc.covers(b"acme")
+
+
+def test_feeds_show_an_erasure_and_each_kind_of_expiry_as_one_operation(pool):
+    with Client(pool) as client:
+        acme = client.group("acme")
+        feeds = [(client, {}), (acme, {"lanes": ["c"]})]
+        cursors = [next(it.follow(**lanes)).cursor for it, lanes in feeds]
+        run(SHARDROOT, "erase", "--addr", pool, "--group", "acme")
+        for keys, whose in ("own/", "--group=acme"), ("all/", "--groups"):
+            acme.commit(Commit().put("c", keys, ""))
+            run(SHARDROOT, "retention", "set", "--addr", pool, whose, "--keys", keys, "--after=1s")
+            eventually(lambda keys=keys: acme.get("c", keys) is None)
+        of_pool, of_lane = (
+            until_caught_up(it.follow(cursor, **lanes))[0]
+            for (it, lanes), cursor in zip(feeds, cursors, strict=True)
+        )
+    [[erasure], _, [own], _, [shared]] = (it.ops for it in of_lane)
+    assert erasure == (None, DeleteRange(2**32 - 1, b"", None, None))
+    assert [(lane, op.pattern) for lane, op in (own, shared)] == [(None, b"own/"), (None, b"all/")]
+    assert of_pool[:-1] == of_lane[:-1]
+    assert of_pool[-1].covers(b"acme") and of_pool[-1].ops == [shared[1]]
 
 
 def test_groups_and_lanes_are_apart_and_never_taken_for_shards(pool, connect):

@@ -1,9 +1,9 @@
 //! Answers, as the classes of `_results.py` and `_errors.py`.
 
-use pyo3::{IntoPyObjectExt, intern};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use pyo3::{IntoPyObjectExt, intern};
 use shardroot_client::hosted::{Fault, Reply};
 use shardroot_client::{Answer, Change, Event, Head, Identity, Item, Op, Positions, Receipt};
 
