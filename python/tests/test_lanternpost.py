@@ -97,11 +97,12 @@ def test_a_moved_chat_is_edited_and_does_not_expire_early(cluster, service):
 
 def test_a_letter_that_its_receiver_cannot_take_is_set_aside(service):
     service.home(MAX).commit(Commit().put(f"u/{MAX}", f"{MAX}+{ADA}", "no number"))
-    service.send(Message(f"{MAX}+{ADA}", ADA, "0", "unfit"))
+    service.send(Message(f"{MAX}+{ADA}", ADA, "0", "unfit" + "é" * 520_000))
     service.send(Message(CHAT, ADA, "1", "Lunch?"))
     eventually(lambda: texts(service, MAX) == ["Lunch?"])
     [kept] = service.home(MAX).scan(Scan.prefix("", "undelivered/")).entries
-    assert b'"t/ada@acme/0" "unfit"' in kept.value
+    assert b'"t/ada@acme/0" "unfit' in kept.value
 
-    with pytest.raises(Invalid, match="too large"):
-        service.home(ADA).commit(Commit().send("zeta", Commit().put("", "x" * 4000, "")))
+    for key, value in ("x" * 4000, ""), ("", "x" * 2**20):
+        with pytest.raises(Invalid, match="too large"):
+            service.home(ADA).commit(Commit().send("zeta", Commit().put("", key, value)))

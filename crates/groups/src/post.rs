@@ -19,7 +19,7 @@ use bytes::Bytes;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 use shardroot_types::{
-    Answer, Commit, Expect, Group, Item, Letter, Op, Read, Scan, Seq, Versioned,
+    Answer, Commit, Expect, Group, Item, Letter, Op, Read, Scan, Seq, Versioned, limits,
 };
 
 use crate::fleet::{Carry, reply};
@@ -33,6 +33,8 @@ const MARK: u8 = b'm';
 /// In the receiver's lane with no name, the letters that could not apply.
 const UNDELIVERED: &str = "undelivered/";
 
+/// Of stored keys and values in a letter. Its [text](describe) is under five times that, and must fit a value.
+const LETTER_BYTES: usize = limits::VALUE_BYTES / 8;
 /// The most letters, and about the most bytes, that one round delivers.
 const ROUND: (usize, usize) = (64, 256 << 10);
 /// A partition that has failed is asked only this often, and so is every partition for a lost receiver.
@@ -111,8 +113,11 @@ pub(crate) fn post(
     let seat = Seat { deed: Bytes::new(), tenure: 1, copy: longest, revived };
     Translator::default().commit((&to, Position(0)), Some(&seat), &mut trial)?;
     let scope = trial.id.take().and_then(|id| id.scope).expect("it was just given one");
-    // This leaves room for the mark and the deed.
-    trial.put(0, "", &[0; 2048][..]).validate(1).map_err(|error| error.to_string())?;
+    trial.validate(1).map_err(|error| error.to_string())?;
+    if trial.bytes() > LETTER_BYTES {
+        let bytes = trial.bytes();
+        return Err(format!("letter too large: {bytes} bytes, and the limit is {LETTER_BYTES}"));
+    }
     let prefix = own_key(copy, sender, OUTBOX, &to.name, "");
     let value = records::encode(&Envelope { revived, lanes: to.lanes, ops });
     Ok((Op::Append { shard: copy.first_shard, prefix, value }, scope.digest))

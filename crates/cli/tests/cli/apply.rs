@@ -55,7 +55,7 @@ fn every_kind_of_request_gets_its_result() {
         json!({"seq": 1, "root": root(1), "root_seq": 1}),
         json!({"value": "hi", "version": 1}),
         json!({"value": null}),
-        json!({"seq": 2, "root": root(4), "root_seq": 2}),
+        json!({"seq": 2, "root": root(4), "root_seq": 2, "appended": ["m/00000000000000000002"]}),
         json!({"entries": [appended], "cursor": "a"}),
         json!({"entries": [{"key": "a", "value": "hi", "version": 1}]}),
         json!({"seq": 2, "root": root(4),

@@ -65,6 +65,7 @@ fn each_letter_applies_once_through_moves_and_restores() {
     let storm = |seed| {
         let mut storm =
             Storm::new(seed, Weather { restores: seed % 2 == 1, loses_catalogue: seed % 2 == 1 });
+        storm.tenants.iter_mut().for_each(|it| it.first_lane = 1);
         storm.mail = Some(mail::Mail::new(&storm.network, seed));
         storm
     };

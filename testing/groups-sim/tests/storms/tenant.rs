@@ -34,6 +34,8 @@ pub struct Tenant {
     /// Each commit ever saved, with the `seq` of the one before it, and what it left.
     pub commits: BTreeMap<Seq, (Seq, Contents)>,
     pub last_commit: Seq,
+    /// With 1, it leaves the lane with no name to letters that are set aside.
+    pub first_lane: ShardId,
     numbers: u64,
 }
 
@@ -89,6 +91,7 @@ impl Tenant {
             written: BTreeMap::new(),
             commits: BTreeMap::new(),
             last_commit: 0,
+            first_lane: 0,
             numbers: 0,
         }
     }
@@ -104,7 +107,8 @@ impl Tenant {
         let key = |rng: &mut Rng| Bytes::from(format!("k/{}/v", rng.u8(..12)));
         let before_seq = |rng: &mut Rng| rng.choice(self.written.keys()).map_or(1, |seq| seq + 1);
         for index in 0..rng.usize(1..5) {
-            let (shard, size) = (rng.u32(..LANES), if rng.u8(..40) == 0 { 150_000 } else { 8 });
+            let (shard, size) =
+                (rng.u32(self.first_lane..LANES), if rng.u8(..40) == 0 { 150_000 } else { 8 });
             let value = Bytes::from(rng.u64(..).to_le_bytes().repeat(size / 8));
             commit.ops.push(match rng.u8(..16) {
                 0 => Op::Delete { shard, key: key(rng) },
@@ -151,7 +155,7 @@ impl Tenant {
 
     /// What `seat` has of it, unless that has moved.
     pub fn read(&self, store: &Store, seat: &Seat) -> shardroot_store::Result<Contents> {
-        let mut scans = Vec::from_iter((0..LANES).map(Scan::all).map(Read::Scan));
+        let mut scans = Vec::from_iter((self.first_lane..LANES).map(Scan::all).map(Read::Scan));
         Translator::default().reads((&self.group, self.position), seat.copy, &mut scans).unwrap();
         let answers = store.clone().under(seat.deed.clone(), seat.tenure).read(&scans)?.answers;
         let of_lane = |(lane, answer)| {
@@ -161,6 +165,6 @@ impl Tenant {
                 ((lane, key), (it.value, it.version))
             })
         };
-        Ok((0..).zip(answers).flat_map(of_lane).collect())
+        Ok((self.first_lane..).zip(answers).flat_map(of_lane).collect())
     }
 }
