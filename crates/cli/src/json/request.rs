@@ -272,7 +272,8 @@ impl RawLine {
                     it.build(places)
                 })?,
                 skip_unchanged: self.skip_unchanged.unwrap_or(false),
-                group: None,
+                // Letters are valid only with one. Any other commit gets it as it is sent.
+                group: self.send.as_ref().and_then(|_| places.group.clone()).map(Box::new),
                 letters: each("send", self.send.unwrap_or_default(), RawLetter::build)?,
             })),
             (false, Some(get), None, None) => RawRead::Get(get).build(places).map(Asked::Read),

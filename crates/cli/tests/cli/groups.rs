@@ -85,6 +85,13 @@ fn groups_and_lanes_have_keys_of_their_own_and_shards_have_no_numbers() {
         pool.call(refused).run().fails_with("holds groups");
     }
 
+    let send = json!([{"group": "b", "ops": [{"op": "add", "lane": "l", "key": "n", "by": 1}]}]);
+    let sent = pool
+        .apply(&[json!({"ops": [], "send": send}), json!({"group": "a", "ops": [], "send": send})]);
+    assert_eq!([&sent[0]["error"], &sent[1]["error"]], [&json!("invalid"), &Value::Null]);
+    let get = [json!({"group": "b", "get": {"lane": "l", "key": "n"}})];
+    eventually("the letter arrives", || (pool.apply(&get)[0]["value"] == "1").then_some(()));
+
     pool.last("put --group=a --lane=x k v");
     pool.last("put --group=a --lane=x l w");
     assert_eq!(pool.last("scan --group=a --lane=x --limit=1")["cursor"], "l");
