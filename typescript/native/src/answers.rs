@@ -125,7 +125,12 @@ fn value(reply: Reply) -> std::result::Result<Value, Fault> {
     Ok(match reply {
         Reply::Receipt(client::Receipt { seq, root, root_seq, .. }, keys) => {
             let appended = keys.map(|all| all.into_iter().map(|it| Data(it.into())).collect());
-            Value::A(Receipt { seq: Exact(seq), root: root.to_string(), root_seq: Exact(root_seq), appended })
+            Value::A(Receipt {
+                seq: Exact(seq),
+                root: root.to_string(),
+                root_seq: Exact(root_seq),
+                appended,
+            })
         }
         Reply::Value(value) => Value::B(found(client::Answer::Value(value))),
         Reply::Page(page) => Value::B(found(client::Answer::Page(page))),

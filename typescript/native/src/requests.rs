@@ -12,12 +12,30 @@ use crate::data::{Data, Exact, Where};
 
 #[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum Asked {
-    Commit { ops: Vec<Write>, conditions: Vec<Test>, skip_unchanged: bool, id: Option<Identity>, letters: Option<Vec<Letter>> },
-    Get { shard: Where, key: Data },
-    Scan { range: Range },
-    Read { reads: Vec<OneRead> },
-    SeqAt { micros: Exact, now_micros: Exact },
-    SeqOlderThan { micros: Exact },
+    Commit {
+        ops: Vec<Write>,
+        conditions: Vec<Test>,
+        skip_unchanged: bool,
+        id: Option<Identity>,
+        letters: Option<Vec<Letter>>,
+    },
+    Get {
+        shard: Where,
+        key: Data,
+    },
+    Scan {
+        range: Range,
+    },
+    Read {
+        reads: Vec<OneRead>,
+    },
+    SeqAt {
+        micros: Exact,
+        now_micros: Exact,
+    },
+    SeqOlderThan {
+        micros: Exact,
+    },
     Info,
     Partitions,
 }
@@ -97,7 +115,9 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
 }
 
 fn letter(Letter { group, ops }: Letter, places: &mut Places) -> shardroot_client::Letter {
-    let Ok(letter) = places.letter::<Infallible>(group.0, |theirs| Ok(ops.into_iter().map(|it| op(it, theirs)).collect()));
+    let Ok(letter) = places.letter::<Infallible>(group.0, |theirs| {
+        Ok(ops.into_iter().map(|it| op(it, theirs)).collect())
+    });
     letter
 }
 
