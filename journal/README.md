@@ -19,6 +19,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [ordering](ordering.md) | Counters, appends and conditions in the order stage |
 | [batching](batching.md) | When to cut a batch; wide commits, mappings and huge pages |
 | [waits](waits.md) | Scheduler slices, the gap between batches, cold keys, and what four cores waste |
+| [small-node-tails](small-node-tails.md) | Stray reads, filling trees during the sync, and bursts of background work |
 | [build](build.md) | Link-time and profile-guided optimization |
 | [identities](identities.md) | Remembering commits for retries, in bounded space |
 | [append](append.md) | Appending after keys that were put |
