@@ -64,5 +64,8 @@ The large benchmark still fails at any wrong answer. Its templates now flush at 
 
 ## Repaired since
 
+`differential` counts each way's answers and requires some. `peek` had answered one read in a hundred, and in one run none, so it is now also asked for the last key put. `windows.rs` tries 800 flushes.
+`forms.rs` requires 1.1 again for nine of its ten steps. In the last, the shard outgrows its first windows, and they are merged again.
+
 The five scripts now forbid io_uring. A backup that cannot be proven to follow an earlier release's is refused again, so bug 582 is open. The changelog has the steps
 for the scrub, `env::Pool`, overload and a full link, and `--groups` has its comment.
