@@ -18,6 +18,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [commit-path](commit-path.md) | What a commit costs on nodes of one or two cores |
 | [ordering](ordering.md) | Counters, appends and conditions in the order stage |
 | [batching](batching.md) | When to cut a batch; wide commits, mappings and huge pages |
+| [four-cores](four-cores.md) | What fills up at 60,000 commits a second, and one network thread |
 | [waits](waits.md) | Scheduler slices, the gap between batches, cold keys, and what four cores waste |
 | [small-node-tails](small-node-tails.md) | Stray reads, filling trees during the sync, and bursts of background work |
 | [build](build.md) | Link-time and profile-guided optimization |
@@ -165,6 +166,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [second-use.patch](second-use.patch) | `8cb2edb` | rings |
 | [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
+| [four-cores.patch](four-cores.patch) | `b16543e7` | four-cores |
 | [waits.patch](waits.patch) | `ae6f7b61` | waits |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
 

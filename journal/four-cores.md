@@ -58,3 +58,11 @@ The machine was too busy to show any change in the waits. With no second runtime
 
 Quiet, in 20 s, its p99 was 158 ms, and 22 for reads. A new store's first burst makes that: the median second had 53 ms. A window of 16 MiB in place of the shares' gave 150 and 46.
 A burst brings 200,000 commits a second, which is about the peak of the write stage on the faster machine, and the first ones also miss the key cache with every counter.
+
+## Where it ended
+
+[The manual](../docs/performance.md#four-cores-a-copy) has the figures, with that time's changes to reads and to the write stage. 60,000/s holds on the shared machine, but that is mostly the machine:
+there `a93f1730` had a p99 of 9.4 ms and 26 for reads, in one run. Without the busy loops, and beside the compilers, the new build had 49 and 371.
+
+On a quiet machine the leader's network thread is 80% busy even at 30,000/s, so a message costs far more there than its commits do. We suspect the waking of the core that it goes to.
+Fewer messages from a busy node, and a disk for each copy, are what to try next.
