@@ -54,7 +54,18 @@ The longest waits through a `drain` and a restart of all three, 3 s apart, in th
 | The followers | 89, 61; 50, 108 | 26, 41 | 257, 295; 151, 864 | 32, 37 |
 | The leader | 110, 161 | 28, 40 | 627, 1,036 | 27, 26 |
 
-The three drains took 2 to 7 s longer in all.
+The three drains took 2 to 7 s longer in all. Four more runs of that build gave 27, 107, 26 and 30.
+
+These are of `16cd1123`, at a load average near 100, with reads going to the followers. Runs follow one another on one store, so an heir may have restarted 3 s before.
+
+| Fault | Longest wait of a commit, ms | Of a read |
+|---|---|---|
+| The leader is killed | 72, 97, 252, 104, 125 | 35, 67, 214, 142, 299 |
+| It is paused | 336, 340, 328, 334, 373 | 268 to 285 |
+| `drain` and a restart of all three | 63, 220, 100, 153, 116; ten minutes later 143, 21, 41, 46 | 24 to 754 |
+
+So 30 ms is not reached. The 143 came before any drain. In the one handover that was looked at, 7 ms passed from its start until the heir served. The long waits were not traced.
+
 
 ## A crowd of clients
 
@@ -70,6 +81,16 @@ connections. And a search that a member is holding asks a dead address at doubli
 
 With the two changes and the old elections, more clients are waiting when the leader comes. After a kill, a polite client's median was back to 3 ms in the fourth second. After a pause, the crowd's was
 back in the third, and rose to 578 ms once more in the fifth, when the pings to the paused node ran out. The clients' five cores were full in both.
+
+With a warm heir, the crowd is still not always back in 2 s. These are the seconds in which its median or a polite client's was over 10 ms, in single runs of three builds up to `16cd1123`:
+
+| The clients' cores | Kill and restart | Pause | `drain` and restart |
+|---|---|---|---|
+| Five | 3 or 4, none, 3, 3 | 2, 2 | None |
+| Four | Over 8 | It never came back, and had been behind before the pause | Over 8 |
+
+One of the kills brought a second election. The clients' cores and the new leader's network thread are full of new connections. The last row was not traced: its cores were not full.
+Left to try: a search that one member is holding need not connect to the others at once.
 
 ## The storms
 

@@ -33,7 +33,7 @@ alone has a p99 of 9 ms. Single runs of 8 to 12 s, on a busy machine, in ms.
 With no polite caller, the last build's flood gets 117,000, so the short queue and that caller's own work cost it 23%. Other changes lie between the two builds.
 The leader's memory under the first flood fell from 574 to 464 MiB. Reads needed no share to spare commits.
 
-**The aim was a p99 of 30 ms, and only the usual second reaches it.** Once or more in each run the store answers nothing for 100 to 150 ms, with 2 MB queued.
+**The aim was a p99 of 30 ms, and at first only the usual second reached it.** Once or more in each run the store answered nothing for 100 to 150 ms, with 2 MB queued.
 A profile shows the commit threads idle while a checkpoint thread allocates a file's pages. And one 8 MiB value takes about 40 ms to pass through the log. Only
 sending it to the followers before it is ordered would get it out of the way.
 
@@ -56,6 +56,7 @@ Single runs of the same floods, in ms.
 | A stream's next large message is not read while its last is in the store | p99 52 | 44 and 51, so it may be noise |
 | The C library keeps 256 MiB of freed blocks, to spare large values their page faults. Not taken: the memory bound has no room for it | p99 52 | 41 |
 
+With the first three, five runs beside the flood on 2 connections gave a polite p99 of 23, 18, 16, 17 and 22. Two earlier ones gave 29 and 62.
 A large value is copied, hashed or checksummed about ten times between its caller and a follower's disk, and no function has over 6% of the profile.
 
 ## Groups
