@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use shardroot_groups::Position;
 use shardroot_wire::pb::groups_client::GroupsClient;
 use shardroot_wire::{Malformed, pb};
@@ -92,11 +93,16 @@ impl Client {
         self.retry(route.reader(0), call).await
     }
 
-    /// Whether the first of the given addresses that answers is a node of a pooled partition, or of a
+    /// Whether the first of the given addresses that answers with a store is of a pooled partition, or of a
     /// catalogue, which is of use only to find groups.
     pub async fn is_given_a_pool(&self) -> Result<bool> {
         let fleet = &self.route().fleet;
-        let info = fleet.locate(&fleet.any_seed().await?).await?;
+        // A blank node says nothing of its cluster.
+        let ask = async |addr: &String| match fleet.locate(addr).await? {
+            info if info.store_id.is_empty() => Err(Error::Unavailable(info.detail).at(addr)),
+            info => Ok(info),
+        };
+        let (info, _) = select_ok(fleet.seeds.iter().map(|addr| Box::pin(ask(addr)))).await?;
         let id = u128::from_str_radix(&info.store_id, 16).unwrap_or(0);
         Ok(shardroot_types::Info { id, ..<_>::default() }.is_pooled()
             || info.partition == shardroot_groups::CATALOGUE)
