@@ -17,7 +17,8 @@ use shardroot_store::{Answer, Bytes, Commit, Op, Read, Receipt, Root, ShardId, V
 pub use self::servers::Process;
 
 /// The peers have neither `seq` nor root to put in a receipt.
-const SAVED: Receipt = Receipt { seq: 0, root: Root([0; 32]), root_seq: 0, ahead: shardroot_store::Ahead::None };
+const SAVED: Receipt =
+    Receipt { seq: 0, root: Root([0; 32]), root_seq: 0, ahead: shardroot_store::Ahead::None };
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Peer {
