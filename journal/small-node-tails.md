@@ -80,3 +80,12 @@ Those spells come when all three copies flush. With a journal, appends also wait
 
 The library's write stage was busy 88% of the time at 250,000/s, and 94% when it saved 325,000 of the 400,000 asked for. The helper's copying is the part of it that only one core does,
 so it should move to the record stage, which is a third busy, or to several helpers.
+
+With every change, `68acc964` ran on the shared machine, with a journal. † marks a generator over 1 ms late, which makes the run no measure of a tail.
+
+| | Median, ms | p99 | Leader's µs | Follower's |
+|---|---|---|---|---|
+| Standard, 60 s | 4.6†, 5.6†, 4.3 | 15†, 477†, 16 | 26 to 27 | 21 to 22 |
+| `customer`, 60 s | 12†, 5.4†, 3.3 | 61†, 42†, 8.1 | 36 to 43 | 39 to 43 |
+| Standard, 25 s | 3.8, 4.3†, 7.5† | 7.2, 15†, 36† | 19 to 22 | 16 to 18 |
+| `a93f1730` beside those | 4.3, 4.6†, 8.9† | 8.8, 33†, 50† | 21 to 23 | 16 to 18 |
