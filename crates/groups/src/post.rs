@@ -83,6 +83,12 @@ impl Outbox {
         Some(Self::new(&from, &keys::name_in(&to)?))
     }
 
+    /// The first letter that `sender` has in any outbox of `copy`.
+    pub fn first_letter(copy: Copy, sender: &[u8]) -> Scan {
+        let all = copy.own_key(Position::of(sender), sender, &[OUTBOX]);
+        Scan { limit: 1, ..Scan::prefix(copy.first_shard, all) }
+    }
+
     /// It copies the names, which may be slices of large buffers.
     pub fn new(from: &[u8], to: &[u8]) -> Self {
         Self { from: Bytes::copy_from_slice(from), to: Bytes::copy_from_slice(to) }

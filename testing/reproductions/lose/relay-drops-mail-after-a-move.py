@@ -1,5 +1,5 @@
 """The example must deliver each saved message, also after its groups were moved to another cluster
-with `dump` and `load`.
+with `dump` and `load`. No dump has a letter that still waits, so `dump` must warn of one.
 """
 
 import sys
@@ -27,7 +27,21 @@ def deliver(pool, stem, count):
 
 old, new = Pool(name="old").form(), Pool(name="new").form()
 need(deliver(old, "old", 50) == 50, "messages did not arrive before the move")
+old.move("ada", 0)
+old.move("max", 1)
+old.kill(1)
+need(Lanternpost(Client(old.at[1])).send(Message("ada+max", "ada", "w", "waits")), "not saved")
+
+
+def warns():
+    return "letters on their way" in call("dump", *old.at, "--group", "ada", "--log=warn").stderr
+
+
+warned = warns()
+old.start(1)
+need(within(30, lambda: not warns()), "the letter still waits")
 for group in "ada", "max":
     run("load", *new.at, "--group", group, stdin=call("dump", *old.at, "--group", group).stdout)
-got = deliver(new, "new", 10)
-verdict(got == 10, f"of 10 messages that were saved after the move, {got} arrived")
+deliver(new, "new", 10)
+got = Lanternpost(Client(new.at[1])).unread("max", "ada+max")
+verdict(warned and got == 61, f"of 61 messages {got} arrived, and the dump warned: {warned}")

@@ -65,6 +65,12 @@ impl Dump {
     pub fn of_cluster(&self, remote: &Remote, has_ages: bool) -> Result<()> {
         let reader = runtime::block_on(remote.connect())?.group(self.named().clone());
         let mut dump = runtime::block_on(reader.dump())?;
+        if dump.has_letters {
+            tracing::warn!(
+                "this group has letters on their way, which no dump has: to leave this cluster, \
+                 stop its writes, and dump their receivers once this warning has ended"
+            );
+        }
         let (head, partition) = (HeadLine::new(dump.head), Some(dump.partition));
         let entry = |lane: &Bytes, (item, age): (_, Duration)| {
             let extra = Extra { age_s: has_ages.then_some(age.as_secs()), tenure: None };

@@ -14,6 +14,8 @@ pub struct GroupDump {
     pub head: Head,
     /// The partition that it is of.
     pub partition: u32,
+    /// Whether the group has sent letters that may not have arrived. It does not have those.
+    pub has_letters: bool,
     /// `None` after the last.
     chunks: Option<Streaming<pb::GroupChunk>>,
 }
@@ -33,10 +35,10 @@ impl GroupReader {
             let request = pb::GroupDumpRequest { header: Some(header), group: Some(group) };
             let mut chunks = rpc(&node).dump(request).await?.into_inner();
             let first = chunks.message().await?.ok_or_else(cut_short)?;
-            Ok((parse_head(first.head.as_ref())?, Some(chunks)))
+            Ok((parse_head(first.head.as_ref())?, first.has_letters, Some(chunks)))
         };
-        let ((head, chunks), partition) = self.call(true, open).await?;
-        Ok(GroupDump { head, partition, chunks })
+        let ((head, has_letters, chunks), partition) = self.call(true, open).await?;
+        Ok(GroupDump { head, partition, has_letters, chunks })
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shardroot_groups::keys::{self, Copy};
 use shardroot_groups::records::{Part, State};
-use shardroot_groups::{Ages, Host};
+use shardroot_groups::{Ages, Host, Outbox};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::{Malformed, pb, status_of};
@@ -98,11 +98,18 @@ impl Service {
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
         let scans = copy.scans(&group).map_err(Status::invalid_argument)?;
+        let (read, first) = (snapshot.clone(), Outbox::first_letter(copy, &group.name));
+        let has_letters = !self.read_history(move || read.scan(first)).await?.entries.is_empty();
         Ok(self.spawn_stream(async move |service, sender| {
             let send = async |chunk| {
                 sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))
             };
-            send(pb::GroupChunk { head: Some(snapshot.head().into()), ..<_>::default() }).await?;
+            send(pb::GroupChunk {
+                head: Some(snapshot.head().into()),
+                has_letters,
+                ..<_>::default()
+            })
+            .await?;
             for scan in scans {
                 let mut rest = Some(scan);
                 while let Some(scan) = rest {
