@@ -59,7 +59,8 @@ for each, in alternating runs of 12, 12 and 6 s:
 | Commit p99, ms | 9.2, 8.8, 11.3 | 10.0, 11.3, 10.4 |
 
 The client misses 5% by far. Its profile is flat: allocations, and counts on shared names, since it clones each request in case that must go again.
-To encode once, and append the tenure for each attempt, is untried.
+It now encodes each once, and appends the tenure as a second `group` field. In single runs of 8 s on two cores, plain against groups was 34.8 and 51.9 µs before, and 35.6 and 44.6 after.
+Two later pairs gave 34 and 42. So it still misses, by 24%. What is left is flat: the router's lock and lookups, more allocations, and the generator's own naming of groups and lanes.
 
 Two such partitions, with `standard` at 50,000 commits/s in all:
 
@@ -117,13 +118,9 @@ goes through `Fleet`, and so runs in the storms as it is.
 
 | Piece | What it needs | Files |
 |---|---|---|
-| A cheaper client | Encode a request once | `client/router.rs`, `wire/src/commit_stream.rs`, `client/src/reads.rs` |
-| One feed | The model's `Feed`. A mover's commit writes `m/ID`, a seal a `Sealed` part and a take `a/COPY`; the take must also name its seal's `seq`. Nodes refuse a pool's feed in `service/history/feeds.rs` | new `groups/feed.rs`, `pool/feed.rs`, `client/feed.rs`; `cli/src/commands/watch.rs` |
 | Retention by group | Rules and backdates as keys with `!` after the group, which `keys::split` and `Mover::adopt` must then place in the first shard. A pass on the leader, by `Host::ages`. Then `load --group` can keep ages | `groups/{keys,request}.rs`, new `groups/expiry.rs`, `pool/keeper.rs`, `cli/src/groups/load.rs` |
 | `erase`, `compact --group` | One commit over all of a copy's shards, and a purge of each partition that has held the group | `groups/request.rs`, `pool/rpc.rs`, `cli/src/commands/compact.rs` |
 | Observers by group, `dump --from` | `Survey` of a snapshot, then `Translator::reads`. `--sealed`, and `ranges --dir` | `store/src/observer`, `cli/src/groups`, `cli/src/commands/{get,ranges}.rs` |
 | Damage | A group's read is not passed to another copy | `server/src/service/{reads,relay}.rs` |
 | Recovery's rest | Forced recoveries of a pool on real processes. A drop should go by the backup's `seq`, not by its time | `cli/src/admin/health.rs`, `server/src/monitor`, `pool/calls.rs`, `deploy` |
-| `send` | The model's `Send`. It shares the `!` keys with retention | new `groups/post.rs`, `pool/keeper.rs`, `commit.proto` |
 | Scale | A census asks one partition at a time. A client with no hint asks all, and then polls each one's members | `groups/catalogue.rs`, `client/seeker.rs` |
-| Examples | Lanternpost and the demo on groups | `examples`, `cli/src/commands/demo` |

@@ -70,6 +70,10 @@ Only the last was built. A child of a fork shares its parent's `epoll` set, so i
 | One blocking `get`, median µs | 335 and 423 | 325 and 238 |
 | One blocking `commit`, median µs | 1,195 and 1,180 | 768 and 815 |
 
+With three copies on six cores and tmpfs, a 1 ms sync, and the client on two others, `bench.py` sent 66,500, 64,700 and 60,000 a second at p99s of 11.1, 11.9 and 13.8 ms.
+Between those runs, the client from before quicker checks of arguments, `appended` and letters sent 49,000, 62,400 and 60,100 at 17.1, 12.8 and 12.2. So together they gain
+nothing that shows. The checks and one coroutine less had by themselves cut 26.5 and 25.5 µs a send to 21.9 and 20.4, on a busier machine.
+
 **A wrong guess.** One ordered stream seemed to give Python's order for nothing. But `Unknown` hands an identity out, and another client can run that commit while an earlier one is still undecided.
 `test_order.py` found it on both of its seeds. So a commit is now first sent only once those that were given up before it began are decided. The lane also takes a new name when it hands an identity out, which keeps that receipt.
 
