@@ -141,8 +141,13 @@ impl Drop for Replies {
 fn add_receipt(groups: &mut Vec<pb::Saved>, position: u64, receipt: Receipt) {
     let Receipt { seq, root, root_seq, ahead } = receipt;
     let ahead = pb::Ahead::of(ahead);
+    // A receipt that came with a move has another store's root, which may be at the same `seq`.
     let group = match groups.last_mut() {
-        Some(group) if (group.root_seq, group.ahead) == (root_seq, ahead) => group,
+        Some(group)
+            if (group.root_seq, group.ahead) == (root_seq, ahead) && group.root == root.0[..] =>
+        {
+            group
+        }
         _ => groups.push_mut(pb::Saved {
             root: root_bytes(root),
             root_seq,
