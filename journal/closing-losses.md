@@ -37,7 +37,7 @@ A tester who wrote no code checked these on `a9e0a157`. No record showed a lost 
 
 ## Tests that got weaker
 
-A second reader compared every older test with its form in 0.3.0, up to `fced6d4f`. Later changes have had no such reader. These are not repaired:
+A second reader compared every older test with its form in 0.3.0, up to `fced6d4f`. [second-reading](second-reading.md) has the later changes. A row is repaired only where it says so.
 
 | Test | What is weaker | Repair |
 |---|---|---|

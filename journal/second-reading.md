@@ -3,23 +3,25 @@
 An author cannot judge whether a changed test is as strict as it was. So a model that wrote none of the code compared every test, simulator, planted bug and
 script of `fced6d4f` with its form in `bcfa1a80`, and the manual's promises of `b93dcec1` likewise. [closing-losses](closing-losses.md) has the reading before.
 It built nothing, and ran only the five scripts of the first row. It planted no bug, and did not review new tests.
+[A later reading](#the-later-reading) goes on from there.
 
 ## Tests that got weaker
 
-A row is repaired only where it says so.
+A row is repaired only where it says so. The later reader checked each repair in the code.
 
 | Test | What is weaker | Repair |
 |---|---|---|
 | `stuck/hung-leader-stops-reads`, which CI runs, and `stuck/leader-with-hung-reads-keeps-leading` | **Unchanged, they passed emptily.** strace cannot hold a read in io_uring. In the first, the get took 5.2 s and the leader moved on `b93dcec1`; on `6d33d17a` it took 9 ms, with no traced call. `bad-sector-is-never-repaired`, `passing-read-error-ends-all-history` and `read-errors-in-turn-end-all-history` inject errors into gets in the same way | Done in `bcfa1a80`: all five forbid io_uring, and the first requires that the leader moved. The reader wrote that patch, and tried it on `0e4d9678`: the leader gives way in both, and all five hold |
 | The same, after that repair | No script hangs or fails a read inside io_uring | Put the tables on a device that can be suspended |
-| `maintenance/forms.rs` | Bytes merged for each flushed had to be under 1.1, and now under 1.3 | Find the cause, or state it in [directory](directory.md) |
-| `maintenance/windows.rs` | One merge a byte was required at 800 flushes, and now at 400, since windows doubled. Nothing between 400 and 1,500 is tried | Add 800 with a limit of 2.1 |
-| `differential/trial.rs` | Plain `read` has 3 of 12 reads, from 7. `peek` and rings have the rest, and may decline every one unnoticed | Count the answers of each way, and require some |
-| `load.rs`, `a_stalled_store_pushes_back_and_then_catches_up` | A stream had to get 64 to 80 MiB in, and now 3 to 20. The upper limit is stricter. A node's 64 MiB is left to `shares/tests.rs` | Stall a real node under many callers |
+| `maintenance/forms.rs` | Bytes merged for each flushed had to be under 1.1, and now under 1.3 | In part: 1.1 holds again after nine of ten steps. In the last, the shard outgrows its first windows, which are merged again, and the limit is still 1.3 |
+| `maintenance/windows.rs` | One merge a byte was required at 800 flushes, and now at 400, since windows doubled. Nothing between 400 and 1,500 is tried | Done: it tries 800, with a limit of 2.1. The old limit of 1.1 there is not back |
+| `differential/trial.rs` | Plain `read` has 3 of 12 reads, from 7. `peek` and rings have the rest, and may decline every one unnoticed | Done, with a low bar: each way must answer one read in 500, and plain `read` has 7 of 16. `peek` had answered one in a hundred, and in one run none, so it is also asked for the last key put. A way that is always `Unavailable` is not counted |
+| `load.rs`, `a_stalled_store_pushes_back_and_then_catches_up` | A stream had to get 64 to 80 MiB in, and now 3 to 20. The upper limit is stricter. A node's 64 MiB is left to `shares/tests.rs` | Done: a new test stalls a real node under twelve callers, bounds what it holds, and requires that every commit is saved |
 | `flushes.rs`, `once_it_has_lost_its_vote…` | Its workload changed: the follower is cut off, since failed flushes no longer demote it. Its assertions stand. The new story beside it checks neither reads nor memory once the leader is lost | Assert both when 493 is fixed |
+| `stuck/no-reads-beside-a-follower-with-failing-flushes` | It now kills the leader, so CI no longer ran the case that was fixed | Done: CI runs it with `follower` too |
 | `store/tests/helper.rs`, `a_cut_that_takes_only_padding_loses_nothing` | It is newer than `fced6d4f`. It no longer asserts that the checkpoint fails, only that the commit outlives it. If the log is flushed first, the cut is not tried | Done: it asserts the failure, in the first try that had no flush and did put a part past the end |
 | The storms and sweeps | They are unchanged, but a simulated disk has no helper process, so they no longer write logs as a busy node does | Simulate the helper's copy. Until then the two `helper.rs` test it, on real file systems |
-| Limits on memory in `testing/promises` and the scripts | They read the node's process alone, and not its helper | Done: they add its anonymous memory and page tables |
+| Limits on memory in `testing/promises` and the scripts | They read the node's process alone, and not its helper | Done: they add its anonymous memory and page tables. That is its present size, not its peak |
 
 `old_logs/confirmed.rs` restores three stories that were gone at `fced6d4f`. Two are weaker than in 0.3.0: the true members must keep their commits, but need not lead again.
 
@@ -64,8 +66,70 @@ The large benchmark still fails at any wrong answer. Its templates now flush at 
 
 ## Repaired since
 
-`differential` counts each way's answers and requires some. `peek` had answered one read in a hundred, and in one run none, so it is now also asked for the last key put. `windows.rs` tries 800 flushes.
-`forms.rs` requires 1.1 again for nine of its ten steps. In the last, the shard outgrows its first windows, and they are merged again.
-
 The five scripts now forbid io_uring. A backup that cannot be proven to follow an earlier release's is refused again, so bug 582 is open. The changelog has the steps
 for the scrub, `env::Pool`, overload and a full link, and `--groups` has its comment.
+
+Of the seven rows in [closing-losses](closing-losses.md#tests-that-got-weaker), only `traffic.rs` has changed since. It counts both twins again, so it is stricter than it was,
+though its 44 calls and 24 KiB are above 0.3.0's 40 and 16. The other six stand as they are written.
+
+## The later reading
+
+Another model that wrote none of the code compared every changed test, simulator, model, planted bug and script of `bcfa1a80` with its form in `a3547f46`, and the manual of `a93f1730` likewise.
+It built nothing, so it ran no Rust test and planted no bug. It ran the feed's model, and the example's five scripts on a debug build from just before `9bda7278`: all hold.
+It looked for unchanged tests that now pass emptily only among elections, seeded storms and pools, and by reading.
+
+### Weaker tests
+
+| Test | What is weaker | Repair |
+|---|---|---|
+| `test_lanternpost.py` | **The tests of bugs 30, 136 and 220 were deleted, and CI ran none of their scripts.** A simulated storm of letters does cover restores. Bug 31's test no longer sets an age: it expires at an hour in a cluster that is seconds old. The entries of those four and of 74 named tests that were gone | Done in `c5ec2eee`: CI runs all five scripts, and the entries are corrected |
+| `lose/relay-drops-mail-after-a-move` | **Its trigger was gone:** no message waited when the dumps were taken. The deleted test also required that such a message arrives. The reader stopped the receiver, sent one, and loaded both groups into a new pool. `dump` exited 0 with no warning, and only the sender had that message. Later ones arrived | In part, in `c5ec2eee`, which the reader did not run: `dump --addr` warns, and the script requires that. It then lets the message arrive before it dumps. No dump carries letters, each exits 0, and `--dir` and `--from` do not warn |
+| `test_each_message_is_delivered_once…` | No two relays race in it, which is left to the storm, and it no longer checks that the outbox empties. It kills six leaders, from four, and moves the groups | None is needed |
+| `storms.rs`, seed 494,586 | **Unchanged, it is no longer the storm that found bug 504.** Closes and resets draw from the network's generator, so every seed of `cluster-sim` now gives another run. The store's `image` tests still force that order | Assert the repair and the disk error, or delete the test |
+| The other storms of `cluster-sim` | They have more kinds of fault. But no quick storm requires that a reset happened, and none asks for a warm-up, as every real `drain` and leader's stop now does | Count the first, and add the second |
+| `a_recovered_catalogue_hears_from_every_store_first` | **It no longer catches the planted `no-census`,** the bug that it is named for. A new scripted race is named in its place | Steer the storm there again |
+| 27 other older planted bugs that name a storm of either simulator | Their seeds give other runs too, CI only checks that they fit, and the journal records no new run of them | Run `shardroot-planted` |
+| `spread.rs`, `the_leader_takes_a_backlog…` | Followers that took 200 and 100 ms had to bring the leader in, and now 1,000 and 400 | Test just above the new limit |
+| `upkeep.rs`, `an_erasure_takes_one_group…` | It is newer than `bcfa1a80`. Its purge had to succeed at once, and is now tried again after any failure | Try again only while `held_by` says `history` |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| `unreadable.rs`, the log with a bad inode | It now picks a log whose name all copies have, which it had met by chance. Its assertions stand. No story has a bad log whose name the peers lack |
+| `interruptions.rs`, `slow.rs` | A backup makes one more call first, so each cuts one later, and asserts the same |
+| `Feed` in `moves.py` | It models the new design, with the same bounds and checks. It fails without any one of its six rules |
+| `governor/background.rs` | It asserts the new shares exactly |
+| The example's other four scripts | They set the same scenes on a pool, and two no longer take a refusal for a fix |
+| `groups.rs`, `test_auditor.py` | A group's rule is now valid, so the first sends an invalid pattern. The second makes its own commits, and the tour over TLS is in `test_grants.py` |
+| `monitor.rs`, `test_dashboard.py` | They add a catalogue, for its metrics |
+| `merge_memory.rs`, `deletes.rs`, `promise/memory-with-many-large-values` | Stricter |
+
+The large benchmark's padded shard is now its last, so its earlier figures for rebuilds and backups do not compare.
+
+### Weaker promises, and the changelog
+
+`docs/guarantees.md` is unchanged.
+
+| Promise | Now | In the changelog |
+|---|---|---|
+| The example runs on any node, has `tour` and `relay`, and shows an outbox between plain partitions | It needs a pool and has neither command. The manual no longer says how to relay exactly once, or what to do about mail that a restore has lost | Yes, with a step |
+| The example's waiting mail survives `dump` and `load` | Letters stay behind, as the manual now says | No |
+| A leader may be silent for 500 ms | 250 ms, and a reset of its connections to both followers deposes it at once | The gain only |
+| `drain`, and a leader's SIGTERM, hand over at once | They first wait up to 20 s and 2 s | That `drain` warms up. No step for timeouts |
+| An overload of reads leaves commits half the cores | One core of three or four | No. That promise was unreleased |
+| Reads are shed after two seconds, and the leader helps once no follower is quick | After one, and only while both take over 50 ms | Yes, with no step |
+| Background work gets a fixed share, which was a fifth | A tenth, on one or two cores. The manual gives no figure | No |
+| A range moves only when it is told to | A pool balances itself by default | Yes. Pools are unreleased |
+| History keeps to `--history`, and a purge ends it | A move's target keeps up to a tenth of its disk more, and its source fails a purge for ten seconds | It needs no step |
+
+The new fields of `Commit`, `Receipt` and the `pb` messages have their steps, though the first two stand under "Added".
+
+### New switches that are off by default
+
+| Switch | Its comment |
+|---|---|
+| `--sealed` | Has the gain, the reason, the occasion and the entry |
+| `waits` in `CommitBatch` | Has the gain and the occasion, but not why it is off, and no entry. That is [shares](shares.md) |
+| `--backup-key` | Says only what it does. It names a file, so it can have no default, but it names no entry |
+| The large benchmark's `--observers` | Says only what it does |
