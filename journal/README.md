@@ -167,6 +167,8 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [read-threads.patch](read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
 | [four-cores.patch](four-cores.patch) | `b16543e7` | four-cores |
+| [huge-pages.patch](huge-pages.patch) | `2c961ad2` | sieves |
+| [small-node-tails.patch](small-node-tails.patch) | `056eb79e` | small-node-tails |
 | [waits.patch](waits.patch) | `ae6f7b61` | waits |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
 

@@ -176,9 +176,15 @@ impl Route {
     /// asked too, since it may grow. Gives how long a node has asked to be left alone.
     async fn refresh_members(&self) -> Option<Duration> {
         let (fleet, mut asked) = (&self.fleet, HashSet::new());
+        let (mut idle, mut any_serves) = (Vec::new(), false);
         for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
             let seen = self.seen.seq();
-            let Some(info) = fleet.locate(addr).await.ok().filter(serves) else { continue };
+            let Ok(info) = fleet.locate(addr).await else { continue };
+            if !serves(&info) {
+                idle.extend(self.includes(&info).then(|| addr.clone()));
+                continue;
+            }
+            any_serves = true;
             if self.partition == 0 && fleet.config.partition.is_none() {
                 // While the given nodes are still there to ask. A request gets any error.
                 fleet.unnamed.check(fleet, addr, &info).await.ok();
@@ -201,6 +207,10 @@ impl Route {
                 }
                 return Some(Duration::from_millis(info.poll_ms.into()));
             }
+        }
+        // All may have been replaced since the last poll. Their maps then name the heirs.
+        for addr in idle.iter().filter(|_| !any_serves) {
+            fleet.fetch_map(addr).await.ok();
         }
         None
     }
