@@ -118,9 +118,7 @@ goes through `Fleet`, and so runs in the storms as it is.
 
 | Piece | What it needs | Files |
 |---|---|---|
-| Retention by group | Rules and backdates as keys with `!` after the group, which `keys::split` and `Mover::adopt` must then place in the first shard. A pass on the leader, by `Host::ages`. Then `load --group` can keep ages | `groups/{keys,request}.rs`, new `groups/expiry.rs`, `pool/keeper.rs`, `cli/src/groups/load.rs` |
-| `erase`, `compact --group` | One commit over all of a copy's shards, and a purge of each partition that has held the group | `groups/request.rs`, `pool/rpc.rs`, `cli/src/commands/compact.rs` |
-| Observers by group, `dump --from` | `Survey` of a snapshot, then `Translator::reads`. `--sealed`, and `ranges --dir` | `store/src/observer`, `cli/src/groups`, `cli/src/commands/{get,ranges}.rs` |
+| Backdates in a group | Own keys, as its [rules](group-retention.md) are. Then `load --group` can keep ages | `groups/{request,expiry}.rs`, `cli/src/groups/load.rs` |
 | Damage | A group's read is not passed to another copy | `server/src/service/{reads,relay}.rs` |
 | Recovery's rest | Forced recoveries of a pool on real processes. A drop should go by the backup's `seq`, not by its time | `cli/src/admin/health.rs`, `server/src/monitor`, `pool/calls.rs`, `deploy` |
 | Scale | A census asks one partition at a time. A client with no hint asks all, and then polls each one's members | `groups/catalogue.rs`, `client/seeker.rs` |
