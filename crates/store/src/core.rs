@@ -1,13 +1,15 @@
 //! Owns an open store's parts, and drives their background work. Only this knows them all.
 
+mod close;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use self::close::Closer;
 use crate::Recovery;
 use crate::checkpoint::Checkpointer;
-use crate::close::Closer;
 use crate::disk::Handle;
 use crate::env::Pool;
 use crate::health::Health;
@@ -28,7 +30,7 @@ pub(crate) struct Core {
     pub reclaimer: Arc<Reclaimer>,
     pub maintenance: Arc<Maintenance>,
     pub expirer: Arc<Expirer>,
-    pub health: Health,
+    pub health: Arc<Health>,
     /// The lock that keeps out a second writer.
     pub writer_lock: Mutex<Option<Handle>>,
     pub closer: Mutex<Closer>,
@@ -67,9 +69,9 @@ impl Core {
         }
         self.maintenance.tick();
         self.expirer.tick();
-        self.watch_disk();
-        self.reread_if_due();
-        self.sync_suspects_if_due();
+        self.health.tick();
+        self.shared.reread_if_due();
+        self.shared.sync_suspects_if_due();
         self.spawn_after(TICK, Pool::Commit, |core| core.tick());
     }
 }

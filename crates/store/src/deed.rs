@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Buf;
 
-use crate::core::Core;
+use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
 use crate::{Answer, Bytes, DEEDS_SHARD, Error, Page, Reads, Result, Seq};
 
@@ -43,12 +43,18 @@ impl Deed {
 
     /// Fails unless it has its tenure at the saved root `at`. It reads the key only if the deeds'
     /// shard has changed, so that most reads write nothing that all cores share.
-    pub(crate) fn check(&self, core: &Core, at: Seq, reach: Reach) -> Result<Lookup<()>> {
+    pub(crate) fn check(
+        &self,
+        shared: &Shared,
+        deeds_changed: impl FnOnce() -> Seq,
+        at: Seq,
+        reach: Reach,
+    ) -> Result<Lookup<()>> {
         let held_at = self.held_at.load(Ordering::Acquire);
-        if held_at > 0 && core.pipeline.deeds_changed() <= held_at.min(at) {
+        if held_at > 0 && deeds_changed() <= held_at.min(at) {
             return Ok(Lookup::Found(()));
         }
-        let found = core.tree(DEEDS_SHARD).get(&core.forest, &self.key, at, reach)?;
+        let found = shared.tree(DEEDS_SHARD).get(&shared.forest, &self.key, at, reach)?;
         found.and_then(|found| {
             check_tenure(&self.key, self.tenure, found.map(|it| it.version))
                 .map_err(Error::Moved)?;

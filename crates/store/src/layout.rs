@@ -15,6 +15,7 @@ use crate::format::entry::{put_varint, take_varint};
 use crate::format::manifest::Manifest;
 use crate::format::record::{Header, Placed, Position, Record};
 use crate::format::{Dir, Extent, Name, sectors};
+use crate::install_marks::is_installing;
 use crate::log::{Reader, Remains};
 use crate::{Error, Head, Map, Result, Seq, ShardId};
 
@@ -160,7 +161,7 @@ impl Layout {
         }
         // A store that was only half made has no shard files and no records, and holds nothing.
         let is_bare = files.list(Dir::Logs)?.is_empty() && files.list(Dir::Tables)?.is_empty();
-        if (is_bare && !has_records(files)?) || crate::image::is_installing(files)? {
+        if (is_bare && !has_records(files)?) || is_installing(files)? {
             return Err(Error::NoStore(files.disk().location().into()));
         }
         Err(Error::Damaged {

@@ -5,14 +5,14 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardroot_tree::retention::RULES_SHARD;
 
 use crate::catalog::{Ages, Catalog, Clients};
 use crate::env::Clock;
 use crate::format::batch::{ClientCommits, Summary};
 use crate::format::record::{Place, Position, Record};
 use crate::format::{Digest, Name};
-use crate::reclaim::Garbage;
-use crate::retention::RULES_SHARD;
+use crate::garbage::Garbage;
 use crate::tree::Expiry;
 use crate::tree::TableSet;
 use crate::{Cause, CommitError, Identity, Outcome, Receipt, Root, Scope, Seq, ShardId};

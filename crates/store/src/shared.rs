@@ -1,7 +1,7 @@
-//! What an open store's parts share. It is passive: nothing here calls a part, or starts work.
+//! What an open store's parts share. Nothing here calls a part. Its only work of its own is to
+//! check known damage again.
 
 mod damage;
-mod own_reads;
 mod pacer;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -9,7 +9,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
+use futures_channel::oneshot;
 use parking_lot::Mutex;
+use shardroot_tree::retention::RULES_SHARD;
 
 use crate::catalog::{Ages, Catalog, Info};
 use crate::disk::Files;
@@ -18,11 +20,10 @@ use crate::format::manifest::Manifest;
 use crate::governor::Governor;
 use crate::ledger::Ledger;
 use crate::log::{Segments, ShardLogs, Writer};
-use crate::replica::Event;
 use crate::space::SpaceGuard;
 use crate::stats::Counters;
-use crate::tree::{Forest, TableSet, Tree};
-use crate::{Head, Options, Seq, ShardId};
+use crate::tree::{Expiry, Forest, TableSet, Tree};
+use crate::{Error, Event, Head, Options, Result, Seq, ShardId};
 
 pub(crate) type Events = Box<dyn Fn(Event) + Send + Sync>;
 
@@ -180,6 +181,39 @@ impl Shared {
 
     pub fn published(&self) -> Arc<Published> {
         self.published.lock().clone()
+    }
+
+    /// The rules and loads as of `at` or later. If their log is damaged, it gives the saved rules, and
+    /// the keys of loads that are not flushed count as newer than they are.
+    pub fn rules_at(&self, at: Seq) -> Result<Expiry> {
+        match self.tree(RULES_SHARD).expiry(&self.forest, at) {
+            Err(damage @ Error::Damaged { .. }) => {
+                self.report(&damage);
+                self.ledger.lock().rules().ok_or(damage)
+            }
+            read => read,
+        }
+    }
+
+    /// Asks `is_done` after each `gap` until it says yes, or until `patience` has passed.
+    pub fn poll(
+        &self,
+        patience: Duration,
+        gap: Duration,
+        mut is_done: impl FnMut() -> Result<bool>,
+    ) -> Result<bool> {
+        let deadline = self.now() + patience;
+        while !is_done()? {
+            if self.is_closing() {
+                return Err(Error::closed());
+            } else if self.now() >= deadline {
+                return Ok(false);
+            }
+            let (wake, woken) = oneshot::channel();
+            self.env.spawn_after(gap, Pool::Wait, move || _ = wake.send(()));
+            self.env.wait(woken).ok_or_else(Error::closed)?;
+        }
+        Ok(true)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -5,11 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::core::Core;
 use crate::disk::Space;
 use crate::format::record::Record;
-use crate::reclaim::Held;
-use crate::{CommitError, Head, Outcome, Seq, Store};
+use crate::{CommitError, Error, Head, Outcome, Seq};
 
 /// A store's state and counters. The counters start at 0 when it is opened.
 #[derive(Clone, Debug, Default)]
@@ -55,6 +53,34 @@ pub struct Stats {
     pub space: Space,
 }
 
+/// What opening a store found and did.
+#[derive(Clone, Debug, Default)]
+#[non_exhaustive]
+pub struct Recovery {
+    /// The last writer closed it, and left nothing to repair.
+    pub clean: bool,
+    /// Records read after the manifest.
+    pub replayed_records: u64,
+    /// Commit-log bytes that they took.
+    pub replayed_bytes: u64,
+    /// Records that were torn, or lay behind a torn one. None of them was saved.
+    pub dropped_records: u64,
+    /// Bytes that unsaved commits had left in shard logs.
+    pub dropped_bytes: u64,
+    /// Shard files that are missing or too short. Other shards work as usual.
+    pub damaged: Vec<Error>,
+    /// How long it took.
+    pub took: Duration,
+}
+
+/// What is kept beyond the live state.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Held {
+    pub pins: usize,
+    pub pinned_bytes: u64,
+    pub history_bytes: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Counters {
     saved: AtomicU64,
@@ -65,6 +91,21 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
+    /// Those that change once a batch or less.
+    pub fn slow(&self) -> Stats {
+        self.slow.lock().clone()
+    }
+
+    /// `stats`, with the present counts of answers.
+    pub fn with_answers(&self, stats: Stats) -> Stats {
+        Stats {
+            saved: self.saved.load(Relaxed),
+            conflicts: self.conflicts.load(Relaxed),
+            refused: self.refused.load(Relaxed),
+            ..stats
+        }
+    }
+
     pub fn answered(&self, outcome: &Outcome) {
         let counter = match outcome {
             Ok(_) => &self.saved,
@@ -103,32 +144,5 @@ impl Counters {
         let mut stats = self.slow.lock();
         (stats.pins, stats.pinned_bytes, stats.history_bytes) =
             (held.pins as u64, held.pinned_bytes, held.history_bytes);
-    }
-}
-
-impl Store {
-    /// Those of its [`stats`](Self::stats) that count records, parts and syncs. This waits for no disk.
-    pub fn log_stats(&self) -> Stats {
-        self.core.counters.slow.lock().clone()
-    }
-}
-
-impl Core {
-    pub fn stats(&self) -> Stats {
-        let counters = &self.counters;
-        let slow = counters.slow.lock().clone();
-        let queued = self.pipeline.state.lock().queued() as u64;
-        let head = self.visible.load();
-        Stats {
-            head,
-            returned_seq: self.returned.load(Relaxed),
-            saved: counters.saved.load(Relaxed),
-            conflicts: counters.conflicts.load(Relaxed),
-            refused: counters.refused.load(Relaxed),
-            queued,
-            replay_bytes: self.replay_bytes() + self.checkpointer.unsynced_bytes(),
-            space: self.files.space().unwrap_or_default(),
-            ..slow
-        }
     }
 }

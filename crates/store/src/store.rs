@@ -1,4 +1,15 @@
-//! The writer's handle on a store.
+//! The writer's handle on a store. All of its methods are here and in these modules.
+
+mod ages;
+mod conversion;
+mod delivery;
+mod erasure;
+mod faults;
+mod handover;
+mod own_reads;
+mod retention;
+mod stats;
+mod stream;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -7,6 +18,11 @@ use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 
+pub use delivery::{Delivery, Sending};
+pub use erasure::Compacted;
+pub use retention::Sweep;
+pub use stream::Stream;
+
 use crate::core::Core;
 use crate::deed::Deed;
 use crate::env::Env;
@@ -14,7 +30,7 @@ use crate::pipeline::{Callback, Lane, in_callback};
 use crate::tree::{Lookup, Reach, prefetch_reads};
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Error, Event, Head, Info, Options, Outcome, Page,
-    Read, Reads, Recovery, ReplicaLog, Result, Scan, Seq, ShardId, Stats, Versioned, open, read,
+    Read, Reads, Recovery, ReplicaLog, Result, Scan, Seq, ShardId, Versioned, WarmUp, open, read,
 };
 
 /// An open store, and its directory's one writer. Clones share it, and dropping the last closes it.
@@ -222,7 +238,9 @@ impl Store {
             let answer =
                 |()| read::answer(&core.forest, |shard| Ok(core.tree(shard)), reads, head, reach);
             let found = match &self.deed {
-                Some(deed) => deed.check(core, head.seq, reach).and_then(|it| it.and_then(answer)),
+                Some(deed) => deed
+                    .check(core, || self.deeds_changed(), head.seq, reach)
+                    .and_then(|it| it.and_then(answer)),
                 None => answer(()),
             };
             // A read writes nothing that all cores share, so a close cannot wait for it. One that a
@@ -304,11 +322,6 @@ impl Store {
         &self.core.recovery
     }
 
-    /// Its state and counters.
-    pub fn stats(&self) -> Stats {
-        self.core.stats()
-    }
-
     /// The account of the memory that peers, readers and watchers make this process hold.
     pub fn memory(&self) -> &crate::Memory {
         &self.core.governor.memory
@@ -320,11 +333,9 @@ impl Store {
         self.core.pipeline.state.lock().fence
     }
 
-    /// A `seq` whose commits were all made by `wall_micros`, in microseconds since 1970. Their
-    /// dates must say so, and so must their ages: see [`seq_older_than`](Self::seq_older_than).
-    /// What release 0.1.0 saved counts as new at the upgrade.
-    pub fn seq_at(&self, wall_micros: u64) -> Seq {
-        self.core.seq_at(wall_micros)
+    /// Starts to load and index its shards' logs in the background, as many as there is memory for.
+    pub fn warm_up(&self) -> WarmUp {
+        self.core.maintenance.warm_up()
     }
 
     /// Checkpoints all that has been returned, and waits for it. The store does this by itself.

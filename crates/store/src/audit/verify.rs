@@ -16,6 +16,7 @@ use crate::disk::Files;
 use crate::env::Pool;
 use crate::error::Flaw;
 use crate::format::{Label, Name};
+use crate::layout::Layout;
 use crate::log::check_gap;
 use crate::observer::{Observer, Snapshot, Status, look_again};
 use crate::tree::{TableMeta, verify_table};
@@ -86,7 +87,8 @@ pub fn verify(
     progress: impl Fn(u64) + Send + Sync + 'static,
 ) -> Result<Report> {
     let mut damage = tail::check(snapshot)?;
-    damage.extend(damage_in(look_again(snapshot.files(), || check_gap(snapshot.files())))?);
+    let gap = || check_gap(snapshot.files(), Layout::newest_generation(snapshot.files())?);
+    damage.extend(damage_in(look_again(snapshot.files(), gap))?);
     damage.extend(damage_in(Label::read(snapshot.files()).map(drop))?);
     for error in snapshot.manifest().check_twins(snapshot.files()) {
         damage.push(error.try_into()?);

@@ -87,11 +87,6 @@ impl Destination {
     }
 }
 
-/// Whether an install was decided, and may not be finished.
-pub(crate) fn is_installing(files: &Files) -> Result<bool> {
-    Ok(files.size(Name::Install)?.is_some())
-}
-
 /// Carries out an install that was decided, if there is one. The caller holds the writer's lock.
 pub(crate) fn finish_install(files: &Files) -> Result<()> {
     let Some(file) = files.try_open(Name::Install, Mode::Read)? else { return Ok(()) };
@@ -132,18 +127,6 @@ pub(crate) fn finish_install(files: &Files) -> Result<()> {
     files.sync_dir(Dir::Staging)?;
     files.remove(Name::Install)?;
     files.sync_dir(Dir::Staging)
-}
-
-/// Fails if the store has given up files to a fetch.
-pub(crate) fn check_not_dismantled(files: &Files) -> Result<()> {
-    match files.size(Name::Dismantled)? {
-        None => Ok(()),
-        Some(_) => Err(Error::Unavailable(format!(
-            "{} has given up files to make room for a peer's copy, which has not all come yet: run \
-             the node in its cluster until it has caught up",
-            files.disk().location().display()
-        ))),
-    }
 }
 
 /// Ends a restore: makes the closed store in `env` an unreplicated one, in a new epoch, with no

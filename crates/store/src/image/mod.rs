@@ -17,8 +17,9 @@ mod staging;
 mod steps;
 mod stock;
 
+pub(crate) use crate::install_marks::{check_not_dismantled, is_installing};
 pub use describe::{Blob, BlobKind, Image};
-pub(crate) use install::{check_not_dismantled, finish_install, is_installing};
+pub(crate) use install::finish_install;
 pub use install::{start_epoch, start_epoch_after};
 pub use lineage::Course;
 pub use request::{Piece, Request};

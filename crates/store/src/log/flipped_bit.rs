@@ -5,10 +5,10 @@
 use bytes::Bytes;
 
 use super::batch_of;
+use super::changes_of;
 use crate::disk::Files;
 use crate::format::record::{ALIGN, Header, Place, Record};
 use crate::format::{Extent, checksum, entry};
-use crate::observer::changes_of;
 use crate::{Error, Result};
 
 /// CRC-32C's, with its lowest power in the highest bit.

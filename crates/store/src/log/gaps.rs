@@ -8,7 +8,6 @@ use crate::Result;
 use crate::disk::{Files, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name};
-use crate::layout::Layout;
 
 /// The first format whose every writer marks its gaps.
 const MARKS_GAPS: u32 = 3;
@@ -27,11 +26,10 @@ pub(crate) fn mark_gap(files: &Files, number: u64) -> Result<()> {
     }
 }
 
-/// Fails if history starts where it does because a segment was lost.
-pub(crate) fn check_gap(files: &Files) -> Result<()> {
+/// Fails if history starts where it does because a segment was lost. `generation` is the newest.
+pub(crate) fn check_gap(files: &Files, generation: u64) -> Result<()> {
     // Asked first, since the upgrade marks a gap before it publishes its manifest.
-    let is_upgraded =
-        Manifest::read(files, Layout::newest_generation(files)?)?.version >= MARKS_GAPS;
+    let is_upgraded = Manifest::read(files, generation)?.version >= MARKS_GAPS;
     match unmarked_gap(files)? {
         Some(lost) if is_upgraded || !is_behind_a_pin(files, lost)? => Err(missing(lost)),
         _ => Ok(()),

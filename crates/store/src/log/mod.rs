@@ -4,6 +4,7 @@
 //! The last one is always unused. So a shortened or missing segment is never mistaken for the end
 //! of the log.
 
+mod changes;
 mod flipped_bit;
 mod gaps;
 mod reader;
@@ -11,6 +12,7 @@ mod segments;
 mod shard;
 mod writer;
 
+pub use changes::changes_of;
 pub(crate) use gaps::{adopt_gap, check_gap, mark_gap};
 pub use reader::{Reader, Remains, batch_of};
 pub(crate) use reader::{history_segments, list_segments};

@@ -10,7 +10,8 @@ use crate::disk::{Files, Handle, Mode};
 use crate::format::batch::{Batch, Part};
 use crate::format::record::{ALIGN, Header, Place, Position, Record};
 use crate::format::{Dir, Extent, Name, entry, sectors};
-use crate::{Result, Seq, image};
+use crate::install_marks::is_installing;
+use crate::{Result, Seq};
 
 /// Reads a store's records.
 pub struct Reader {
@@ -113,7 +114,7 @@ impl Reader {
     /// must be false up to some record and true from there on. If history starts later than the
     /// caller hoped, the record's header shows that. An install leaves no history.
     pub fn find(&mut self, reached: impl Fn(&Header) -> bool) -> Result<Option<(Record, Bytes)>> {
-        if image::is_installing(&self.files)? {
+        if is_installing(&self.files)? {
             return Ok(None);
         }
         self.relist()?;
@@ -324,7 +325,7 @@ pub(crate) fn list_segments(files: &Files) -> Result<Vec<Name>> {
 /// There are none while an image is installed. Its manifest comes before the gap that sets the old
 /// log apart, and that log may end in records that were never saved.
 pub(crate) fn history_segments(files: &Files) -> Result<Vec<Name>> {
-    if image::is_installing(files)? {
+    if is_installing(files)? {
         return Ok(Vec::new());
     }
     Ok(unbroken_end(&list_segments(files)?).to_vec())

@@ -5,7 +5,6 @@
 //! nothing visits every shard, and a store with nothing queued runs no job. `jobs` does the work,
 //! a bounded piece at a time. Work that fails has changed nothing, and is tried again later.
 
-mod age;
 mod compact;
 mod flushes;
 mod jobs;
@@ -28,7 +27,6 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
-pub use compact::Compacted;
 pub use stats::{ShardStats, StorageStats};
 pub use warm_up::WarmUp;
 

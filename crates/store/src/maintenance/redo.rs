@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use shardroot_tree::retention::RULES_SHARD;
+
 use super::Maintenance;
 use super::policy::Budget;
 use crate::Error;
 use crate::catalog::Catalog;
-use crate::retention::RULES_SHARD;
 
 impl Maintenance {
     /// Has the largest logs of the `durable` catalog flushed until the rest fit. A crash brings back

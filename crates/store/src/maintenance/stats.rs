@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use crate::{Map, ShardId, Store};
+use super::Maintenance;
+use crate::{Map, ShardId};
 
 /// How many shards each ranking lists.
 const RANKED: usize = 10;
@@ -94,12 +95,10 @@ impl Tally {
     }
 }
 
-impl Store {
-    /// The state of its tables and background work. Unlike [`stats`](Self::stats), this looks at
-    /// every written shard.
-    pub fn storage_stats(&self) -> StorageStats {
-        let (core, forest) = (&self.core, &self.core.forest);
-        let (planner, now) = (core.maintenance.planner.lock(), core.now());
+impl Maintenance {
+    pub fn stats(&self) -> StorageStats {
+        let (shared, forest) = (&self.shared, &self.shared.forest);
+        let (planner, now) = (self.planner.lock(), shared.now());
         let tally = planner.tally.clone();
         let mut stats = StorageStats {
             log_memory: forest.log_memory(),
@@ -112,13 +111,13 @@ impl Store {
             expired_bytes: tally.expired_bytes,
             failures: tally.failures,
             debt_bytes: planner.merges.debt,
-            pressure: core.governor.pressure(),
-            held: core.governor.held(),
+            pressure: shared.governor.pressure(),
+            held: shared.governor.held(),
             ..StorageStats::default()
         };
         drop(planner);
 
-        let catalog = core.ledger.lock().catalog.clone();
+        let catalog = shared.ledger.lock().catalog.clone();
         let mut shards = Vec::new();
         for (shard, state) in catalog.written() {
             let (table_bytes, runs) = (state.tables.bytes(), state.tables.depth() as u64);

@@ -7,17 +7,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use super::Maintenance;
+use crate::ShardId;
 use crate::env::Pool;
 use crate::governor::Backlog;
 use crate::shared::Part;
-use crate::{ShardId, Store};
 
 /// The shards of one job, so that flushes get their turns in between.
 const TOGETHER: usize = 16;
 /// Somebody waits for this, so it gets twice the usual share of the cores.
 const LAG: f64 = 0.5;
 
-/// See [`Store::warm_up`]. Dropping it stops the work.
+/// See [`Store::warm_up`](crate::Store::warm_up). Dropping it stops the work.
 pub struct WarmUp(Arc<AtomicBool>);
 
 impl WarmUp {
@@ -27,21 +27,18 @@ impl WarmUp {
     }
 }
 
-impl Store {
-    /// Starts to load and index its shards' logs in the background, as many as there is memory for.
-    pub fn warm_up(&self) -> WarmUp {
+impl Maintenance {
+    pub fn warm_up(self: &Arc<Self>) -> WarmUp {
         let is_done = Arc::default();
         let wanted = Arc::downgrade(&is_done);
-        self.core.maintenance.spawn(Pool::Background, |this| {
+        self.spawn(Pool::Background, |this| {
             let catalog = this.shared.ledger.lock().catalog.clone();
-            this.warm_up(catalog.written().map(|(shard, _)| shard).collect(), wanted);
+            this.warm_some(catalog.written().map(|(shard, _)| shard).collect(), wanted);
         });
         WarmUp(is_done)
     }
-}
 
-impl Maintenance {
-    fn warm_up(self: &Arc<Self>, mut shards: Vec<ShardId>, wanted: Weak<AtomicBool>) {
+    fn warm_some(self: &Arc<Self>, mut shards: Vec<ShardId>, wanted: Weak<AtomicBool>) {
         let (forest, pacer) = (&self.shared.forest, self.shared.pacer(Backlog::Logs));
         pacer.lag.set(LAG);
         // Appends then keep each index up.
@@ -58,7 +55,7 @@ impl Maintenance {
         pacer.rest();
         match wanted.upgrade() {
             Some(is_done) if shards.is_empty() => is_done.store(true, Relaxed),
-            Some(_) => self.spawn(Pool::Background, |this| this.warm_up(shards, wanted)),
+            Some(_) => self.spawn(Pool::Background, |this| this.warm_some(shards, wanted)),
             None => {}
         }
     }

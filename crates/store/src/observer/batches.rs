@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 
-use super::feed::{Change, OP_OVERHEAD, changes_of};
+use super::feed::{Change, OP_OVERHEAD};
 use crate::disk::Files;
 use crate::format::record::Record;
-use crate::log::batch_of;
+use crate::log::{batch_of, changes_of};
 use crate::{Error, Result};
 
 /// A record, with its commits decoded by the first feed that wants them.

@@ -37,7 +37,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-pub use feed::{Change, Feed, changes_of};
+pub use crate::log::changes_of;
+pub use feed::{Change, Feed};
 pub(crate) use pin::{look_again, pinned_through};
 pub use selection::{Selected, Selection};
 pub use shardroot_types::{Cursor, Origin};

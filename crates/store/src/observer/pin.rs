@@ -9,8 +9,9 @@ use std::sync::Arc;
 use crate::disk::{Files, Handle, Lock, Mode};
 use crate::format::Name;
 use crate::format::manifest::{Manifest, either_twin};
+use crate::install_marks::check_not_dismantled;
 use crate::layout::Layout;
-use crate::{Error, Result, Seq, image};
+use crate::{Error, Result, Seq};
 
 /// No `seq` reaches this.
 const END: Seq = 1 << 60;
@@ -100,7 +101,7 @@ impl Pin {
         let file = files.try_open(self.file.name(), Mode::Read)?;
         let found = file.map(|file| Fingerprint::of(&file, self.fingerprint.generation));
         if found.transpose()? == Some(self.fingerprint) {
-            return image::check_not_dismantled(files);
+            return check_not_dismantled(files);
         }
         Err(Error::Unavailable(
             "this snapshot is gone: the node's disk is full, it held more dead files than the node \
@@ -148,7 +149,7 @@ pub(crate) fn look_again<T>(files: &Files, mut look: impl FnMut() -> Result<T>) 
             Err(error @ (Error::Damaged { .. } | Error::NoStore(_))) => {
                 let failure = Some((error.to_string(), Layout::newest_generation(files).ok()));
                 if failure == last {
-                    image::check_not_dismantled(files)?;
+                    check_not_dismantled(files)?;
                     return Err(error);
                 }
                 last = failure;

@@ -3,6 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use shardroot_tree::retention::RULES_SHARD;
+use shardroot_types::Proof;
 
 use super::follower::is_final;
 use super::pace::Pace;
@@ -11,7 +13,6 @@ use super::source::{Context, Source};
 use super::turns::Turns;
 use super::view::{LogPlace, View};
 use super::{Cursor, Feed, ObserverOptions, Stale, Status};
-use crate::audit::Proof;
 use crate::catalog::{Catalog, Info, LogFile, Overview, ShardState};
 use crate::disk::Files;
 use crate::env::Env;
@@ -19,7 +20,6 @@ use crate::format::manifest::Manifest;
 use crate::format::{Dir, Extent, Name, entry};
 use crate::layout::Layout;
 use crate::log::{Reader, history_segments};
-use crate::retention::RULES_SHARD;
 use crate::roots::HashTree;
 use crate::{
     Error, Head, Item, KeyAges, Page, Read, Reads, Result, Scan, ShardId, Versioned, table,

@@ -22,30 +22,11 @@ use crate::format::Dir;
 use crate::layout::Layout;
 use crate::shared::Events;
 use crate::space::{Room, SpaceGuard};
+use crate::stats::Recovery;
 use crate::{Error, Options, Result, image};
 
 /// A full batch must fit. If it does not, its syncs take so long that the next one is full too.
 const LEAST_CARRY_CAP: u64 = 4 << 20;
-
-/// What opening a store found and did.
-#[derive(Clone, Debug, Default)]
-#[non_exhaustive]
-pub struct Recovery {
-    /// The last writer closed it, and left nothing to repair.
-    pub clean: bool,
-    /// Records read after the manifest.
-    pub replayed_records: u64,
-    /// Commit-log bytes that they took.
-    pub replayed_bytes: u64,
-    /// Records that were torn, or lay behind a torn one. None of them was saved.
-    pub dropped_records: u64,
-    /// Bytes that unsaved commits had left in shard logs.
-    pub dropped_bytes: u64,
-    /// Shard files that are missing or too short. Other shards work as usual.
-    pub damaged: Vec<Error>,
-    /// How long it took.
-    pub took: Duration,
-}
 
 /// A store that is being opened. It holds the writer's lock.
 struct Opening {

@@ -16,9 +16,9 @@ use crate::disk::{Files, Mode};
 use crate::env::Env;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name, sectors};
+use crate::garbage::Garbage;
 use crate::layout::Layout;
 use crate::log::{Remains, Unfinished, batch_of, list_segments, write_again};
-use crate::reclaim::Garbage;
 use crate::{Error, Result};
 
 /// What the shard files have beyond the durable catalog.

@@ -12,16 +12,17 @@ use crate::checkpoint::Checkpointer;
 use crate::core::Core;
 use crate::format::Name;
 use crate::format::record::Place;
+use crate::garbage::Garbage;
 use crate::governor::Governor;
+use crate::health::Health;
 use crate::layout::Layout;
 use crate::ledger::Ledger;
 use crate::log::{Segments, ShardLogs, Writer};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{Background, Pipeline, Role, State};
-use crate::reclaim::{Garbage, Reclaimer, Retained};
+use crate::pipeline::{Background, Notices, Pipeline, Recent, Role, State};
+use crate::reclaim::{Reclaimer, Retained};
 use crate::release::Releaser;
-use crate::replica::Recent;
-use crate::retention::{Expirer, Notices};
+use crate::retention::Expirer;
 use crate::roots::HashTree;
 use crate::shared::{Published, Shared};
 use crate::stats::Counters;
@@ -104,6 +105,7 @@ impl Opening {
         let pipeline =
             Pipeline::new(shared.clone(), releaser, background, state, last, overview, hash_tree);
         let core = Arc::new(Core {
+            health: Health::new(shared.clone()),
             shared,
             recovery,
             expirer: Expirer::new(pipeline.clone(), notices),
@@ -112,7 +114,6 @@ impl Opening {
             reclaimer,
             maintenance,
             writer_lock: Mutex::new(Some(writer_lock)),
-            health: Default::default(),
             closer: Mutex::default(),
         });
         // Before any reclaim, which would take the logs' parts for unneeded.
@@ -122,7 +123,7 @@ impl Opening {
             core.maintenance.flush_unreadable(&core.recovery.damaged);
         }
         core.maintenance.flush_uncopied_rules(&tail.durable);
-        core.recheck_suspects();
+        core.shared.recheck_suspects();
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();
         Ok(core)

@@ -2,13 +2,14 @@
 
 use std::io::ErrorKind;
 
+use shardroot_tree::retention::RULES_SHARD;
+
 use crate::catalog::{Catalog, RuleChanges};
 use crate::disk::Files;
 use crate::format::manifest::{Manifest, remove_twins};
 use crate::format::{Name, VERSION, entry};
 use crate::layout::Layout;
 use crate::log::adopt_gap;
-use crate::retention::RULES_SHARD;
 use crate::shared::Published;
 use crate::space::SpaceGuard;
 use crate::{Error, Result};

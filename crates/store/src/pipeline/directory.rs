@@ -4,7 +4,6 @@
 //! sync stage looks before it counts a record as durable, and the tick looks for an idle store.
 
 use super::Pipeline;
-use crate::{Result, Store};
 
 impl Pipeline {
     /// Fails the pipeline if the directory was disturbed, and says whether it was. The rollback
@@ -16,13 +15,5 @@ impl Pipeline {
             state.fail(&error, true);
         }
         true
-    }
-}
-
-impl Store {
-    /// Fails if the directory, or a file that the store needs, was removed, moved or replaced since
-    /// the store was opened. Such a store saves nothing more: close it, and open it again.
-    pub fn check_directory(&self) -> Result<()> {
-        self.core.files.check_undisturbed()
     }
 }

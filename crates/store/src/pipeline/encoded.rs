@@ -6,13 +6,13 @@
 
 use std::ops::Range;
 
+use shardroot_tree::retention::micros;
 use shardroot_types::Ahead;
 
 use crate::commit::{Number, number_ahead};
 use crate::format::batch::{put_op_order, take_op_order};
 use crate::format::entry::{self, LoggedOp};
 use crate::prefetch::prefetch;
-use crate::retention::micros;
 use crate::{Op, Seq, ShardId};
 
 /// Before each entry: its shard, and its length with [`HOLES`].

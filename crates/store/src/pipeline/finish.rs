@@ -10,10 +10,10 @@ use shardroot_types::Ahead;
 use super::Pipeline;
 use super::admit::{Reply, Unflushed};
 use super::state::{Stage, State, Task};
+use crate::event::Event;
 use crate::format::record::Record;
 use crate::ledger::{Ledger, RETURN_TIME};
 use crate::release::Releasing;
-use crate::replica::Event;
 use crate::{Cause, CommitError, Head, Outcome, Receipt, Seq};
 
 /// What the order stage made of a commit. It holds only if all ordered before it is saved.

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use super::finish::Verdict;
 use super::state::{Failure, Role, Stage, State, Task};
 use super::{Flight, Pipeline};
+use crate::event::Event;
 use crate::format::record::{Position, Record};
-use crate::replica::Event;
 use crate::{Cause, CommitError, ShardId};
 
 impl Pipeline {

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 
 use super::state::Role;
 use super::{Flight, Pipeline};
+use crate::event::{Event, LogEntry};
 use crate::format::batch::Batch;
 use crate::format::entry;
-use crate::replica::{Event, LogEntry};
 use crate::{Error, Result, Root};
 
 /// What sealing needs of a batch in flight, to run beside its appends.

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::Recent;
 use super::admit::{Load, Pending, Queue};
 use super::batching::{self, Batching, UnderWay};
 use super::finish::Replies;
 use super::syncs::{Syncs, Turn};
 use super::{Flight, Peers, joined};
 use crate::env::Pool;
+use crate::event::LogEntry;
 use crate::format::batch::Batch;
-use crate::replica::{LogEntry, Recent};
 use crate::{Cause, Error};
 
 /// Finishing this many parts and commits takes about a tenth of a millisecond.

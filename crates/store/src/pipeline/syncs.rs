@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use super::state::{Stage, Task};
 use super::{Flight, Pipeline};
+use crate::event::Event;
 use crate::log::{OpenSegment, SYNC_LANES};
-use crate::replica::Event;
 
 /// The syncs that have begun and do not count yet, oldest first.
 #[derive(Default)]

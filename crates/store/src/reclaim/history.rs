@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use super::{Held, Reclaimer, Retained};
+use super::{Reclaimer, Retained};
 use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
 use crate::log::Reader;
+use crate::stats::Held;
 use crate::{Error, Result, Seq};
 
 /// History with a stated age has at least this many segments in that time, however little is written.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 pub(crate) use relocation::Relocations;
-pub(crate) use retained::{Garbage, Held, Retained};
+pub(crate) use retained::Retained;
 
 use self::removals::Removals;
 use self::stretches::Stretches;
@@ -26,6 +26,7 @@ use crate::env::Pool;
 use crate::format::Name;
 use crate::format::manifest::Manifest;
 use crate::format::record::Place;
+use crate::garbage::Garbage;
 use crate::governor::{Backlog, Retry};
 use crate::shared::{Part, Published, Shared};
 

@@ -10,7 +10,7 @@ use shardroot_types::COPIED;
 
 use super::Reclaimer;
 use crate::tree::{Lookup, Reach};
-use crate::{DEEDS_SHARD, Item, Scan, Seq, Store};
+use crate::{DEEDS_SHARD, Item, Scan, Seq};
 
 /// A mover that has not read for so long has no more kept for it.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -18,14 +18,11 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// By the number of a copy: the last commit that its mover needs no more, and when it said so.
 pub(super) type Movers = BTreeMap<u32, (Seq, Duration)>;
 
-impl Store {
-    /// Keeps the history `after` a commit for ten seconds, or until the next call for that `copy`.
-    pub fn keep_for_mover(&self, copy: u32, after: Seq) {
-        self.core.reclaimer.movers.lock().insert(copy, (after, self.core.shared.now()));
-    }
-}
-
 impl Reclaimer {
+    pub fn keep_for_mover(&self, copy: u32, after: Seq) {
+        self.movers.lock().insert(copy, (after, self.shared.now()));
+    }
+
     /// The last commit that no mover needs.
     pub(super) fn read_by_movers(&self) -> Seq {
         let (now, mut movers) = (self.shared.now(), self.movers.lock());

@@ -11,25 +11,9 @@ use super::last_returned::OwnPin;
 use crate::disk::{Files, Mode};
 use crate::format::manifest::{Manifest, remove_twins};
 use crate::format::{Dir, Name};
+use crate::garbage::Garbage;
 use crate::observer::pinned_through;
-use crate::space::{Room, SpaceGuard};
 use crate::{Error, Result, Seq};
-
-/// A file that the catalog no longer names.
-pub(crate) struct Garbage {
-    pub name: Name,
-    pub size: u64,
-    /// It never reached the disk, and need not if it goes soon.
-    pub is_only_cached: bool,
-    /// The first generation that does not need it.
-    pub(super) retired: u64,
-    /// History needs it for as long as it has this record; 0 for never.
-    pub(super) history_index: u64,
-    /// The open found it, and it is not yet known which records and readers need it.
-    pub(super) is_guess: bool,
-    /// What the account of space expects back from it. Nothing while a reader or history holds it.
-    counted: Room,
-}
 
 /// A manifest that is still in the directory, or may be.
 pub(super) struct Kept {
@@ -38,14 +22,6 @@ pub(super) struct Kept {
     page_files: BTreeSet<u64>,
     /// Its readers need no commit after this one.
     through: Seq,
-}
-
-/// What is kept beyond the live state.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Held {
-    pub pins: usize,
-    pub pinned_bytes: u64,
-    pub history_bytes: u64,
 }
 
 #[derive(Default)]
@@ -64,35 +40,6 @@ pub(crate) struct Retained {
     pub(super) purged_below: u64,
     /// How many purges are running.
     pub(super) purges: usize,
-}
-
-impl Garbage {
-    pub fn new(name: Name, size: u64, history_index: u64) -> Self {
-        Self {
-            name,
-            size,
-            is_only_cached: false,
-            retired: 0,
-            history_index,
-            is_guess: false,
-            counted: Room::NONE,
-        }
-    }
-
-    /// Counts its room as on its way back, and says whether that is new.
-    pub fn count(&mut self, space: &SpaceGuard) -> bool {
-        let is_new = self.counted == Room::NONE;
-        if is_new {
-            self.counted = Room::file(self.size);
-            space.add_dead(self.counted);
-        }
-        is_new
-    }
-
-    /// Stops counting on its room: it is back, or nobody should wait for it.
-    pub fn uncount(&mut self, space: &SpaceGuard) {
-        space.remove_dead(std::mem::take(&mut self.counted));
-    }
 }
 
 impl Retained {

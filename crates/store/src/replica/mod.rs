@@ -3,66 +3,17 @@
 //! The store decides nothing about leadership. It is told to lead or follow and what is committed,
 //! and it reports what it has proposed and what is durable.
 
-mod conversion;
 mod entries;
-mod recent;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use recent::Recent;
-
-use crate::format::batch::Batch;
 use crate::pipeline::{Peers, Pipeline, Role, State};
-use crate::{Cause, Headroom, Seq, ShardId};
-
-/// One entry of the replicated log.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct LogEntry {
-    /// Its index, from 1.
-    pub index: u64,
-    /// The term of the leader that made it.
-    pub term: u64,
-    /// Replication's own data. The latest note outlives its record, in the manifest.
-    pub note: Option<Bytes>,
-    /// The encoded batch; empty if the entry has no commits.
-    pub batch: Bytes,
-}
-
-/// What a replica's store reports. The listener may be called under the store's locks, so it must
-/// only queue the event.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// While leading: a new entry, not yet durable here. None comes after [`ReplicaLog::follow`].
-    Proposed(LogEntry),
-    /// The log is durable up to this entry.
-    Durable {
-        /// Its index.
-        index: u64,
-        /// Its term.
-        term: u64,
-    },
-    /// Entries up to `index` are saved and readable.
-    Saved {
-        /// The last of them.
-        index: u64,
-    },
-    /// Answers wait for proof that this replica still leads. Pass it to [`ReplicaLog::confirm`].
-    Confirm(u64),
-    /// The disk failed, or a leader's entry was wrong. The store must be closed and opened again.
-    Failed(String),
-    /// The disk is too full for commits that add data, or fails the work that they leave.
-    Full,
-    /// Saved bytes are wrong: a shard's, or else the manifest's or the commit log's.
-    Damaged(Option<ShardId>),
-    /// All the shards, or else shared files, of which the disk will not give saved bytes now. Each
-    /// comes with whether that has lasted, and so is damage until it passes.
-    Unreadable(BTreeMap<Option<ShardId>, bool>),
-}
+use crate::{Cause, Headroom, LogEntry, Seq, ShardId};
 
 /// How far the log reaches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -84,21 +35,6 @@ pub struct Bounds {
 /// Replication's handle on a store. Only [`entries`](Self::entries) touches the disk.
 #[derive(Clone)]
 pub struct ReplicaLog(pub(crate) Arc<Pipeline>);
-
-impl LogEntry {
-    pub(crate) fn of(index: u64, term: u64, note: Option<Bytes>, batch: &Batch) -> Self {
-        Self {
-            index,
-            term,
-            note,
-            batch: if batch.summary.commits == 0 { Bytes::new() } else { batch.encode() },
-        }
-    }
-
-    fn size(&self) -> usize {
-        size_of::<Self>() + self.batch.len()
-    }
-}
 
 impl ReplicaLog {
     /// How far the log reaches.
@@ -240,7 +176,8 @@ impl ReplicaLog {
         self.0.follow(Cause::NotLeader);
     }
 
-    /// While leading: makes an entry of `note`, which comes back as [`Event::Proposed`].
+    /// While leading: makes an entry of `note`, which comes back as
+    /// [`Proposed`](crate::Event::Proposed).
     pub fn propose_note(&self, note: Bytes) {
         self.change(|state| state.notes.extend((state.role != Role::Following).then_some(note)));
     }
@@ -253,7 +190,8 @@ impl ReplicaLog {
         self.0.wake_and_finish(state);
     }
 
-    /// Says that this replica still led at some time after [`Event::Confirm`] gave `ticket`.
+    /// Says that this replica still led at some time after
+    /// [`Confirm`](crate::Event::Confirm) gave `ticket`.
     pub fn confirm(&self, ticket: u64) {
         self.change(|state| state.confirmed = state.confirmed.max(ticket));
     }

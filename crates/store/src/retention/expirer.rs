@@ -18,10 +18,9 @@ use parking_lot::Mutex;
 use super::Retention;
 use super::load_passes::LoadPasses;
 use super::loads::Loads;
-use super::notices::{Basis, Notices};
 use super::pass::{Passes, Saved};
 use crate::env::Pool;
-use crate::pipeline::{Callback, Pipeline, Role};
+use crate::pipeline::{Basis, Callback, Notices, Pipeline, Role};
 use crate::shared::{Part, Shared};
 use crate::{Cause, Commit, CommitError, Identity, Outcome, Result, Seq, limits};
 

@@ -31,12 +31,12 @@ const LONG_SEARCHES_PER_SHARD: usize = 2;
 const SLOTS_PER_SEARCH: usize = 16;
 
 /// The least time from the start of one of a rule's passes to the next.
-pub(super) fn gap(rule: &Retention) -> Duration {
+pub(crate) fn gap(rule: &Retention) -> Duration {
     (rule.after / PASSES_PER_AGE).max(SHORTEST_GAP)
 }
 
 /// When each shard last changed, as of the last saved commit.
-pub(super) struct Saved {
+pub(crate) struct Saved {
     pub head: Seq,
     returned: Catalog,
     unreturned: BTreeMap<ShardId, Seq>,
@@ -56,7 +56,7 @@ impl Saved {
 }
 
 /// One rule, and how far it has been carried out.
-pub(super) struct Passes {
+pub(crate) struct Passes {
     rule: Retention,
     shards: Range<ShardId>,
     /// For each group of neighbouring shards: no key of the kind has a version below this, unless

@@ -14,13 +14,12 @@ use parking_lot::Mutex;
 use self::rereads::Rereads;
 use super::{Part, Shared};
 use crate::audit::{verify_file, verify_segment};
-use crate::core::Core;
 use crate::disk::Mode;
 use crate::env::Pool;
+use crate::event::Event;
 use crate::format::{Dir, Name};
 use crate::observer::{Observer, ObserverOptions};
-use crate::replica::Event;
-use crate::{Error, Result, ShardId, Store};
+use crate::{Error, Result, ShardId};
 
 /// How often a list of suspects that cannot be read, or checked, is tried again.
 const RETRY: Duration = Duration::from_secs(60);
@@ -77,6 +76,44 @@ impl Shared {
         }
     }
 
+    /// One error for each damaged shard, and at most one for the files that they share.
+    pub fn known_damage(&self) -> Vec<Error> {
+        // Taken first, since a check lists what it finds before it takes the file off these.
+        let unchecked = self.damage.unchecked.lock().clone();
+        let found = self.damage.found.lock();
+        let mut errors =
+            Vec::from_iter(found.iter().map(|(key, it)| (key.clone(), it.error.clone())));
+        drop(found);
+        // A shared file may expire before any repair, which a lone store never gets.
+        errors.retain(|((shard, file), _)| shard.is_some() || !self.is_gone(file));
+        // The last of each shard's is kept, and wrong bytes say more than an error that may pass.
+        errors.sort_by_key(|(_, error)| !error.is_unreadable());
+        let found = errors.into_iter().map(|((shard, _), error)| (shard, error));
+        let unchecked = unchecked.into_iter().filter(|file| !self.is_gone(&file.path()));
+        let why = "an earlier run found damage there, and it is being checked again";
+        let earlier = unchecked.map(|file| (file.shard(), file.damaged(why)));
+        BTreeMap::from_iter(earlier.chain(found)).into_values().collect()
+    }
+
+    fn is_gone(&self, file: &Path) -> bool {
+        self.env.disk.size(file).is_err_and(|error| error.kind() == NotFound)
+    }
+
+    /// Forgets the damage in these `files` of `shard`, and in those of its files that have gone.
+    pub fn report_whole(&self, shard: ShardId, files: &[Name]) {
+        let found = self.damage.found.lock();
+        let mut ended = Vec::from_iter(found.keys().filter(|key| key.0 == Some(shard)).cloned());
+        drop(found);
+        ended.retain(|(_, file)| files.iter().any(|it| it.path() == *file) || self.is_gone(file));
+        let mut found = self.damage.found.lock();
+        let was_damaged = ended.iter().filter_map(|key| found.remove(key)).count() > 0;
+        drop(found);
+        if was_damaged && !self.is_closing() {
+            // A list that stays costs the next open only a check.
+            drop(self.clear_suspects());
+        }
+    }
+
     /// Adds the new suspects to their file, durably. If that fails, the next run knows of them only
     /// once it comes across them.
     pub fn note_suspects(&self) -> Result<()> {
@@ -118,7 +155,13 @@ fn suspect(path: &Path) -> Option<Name> {
     dirs.into_iter().find_map(|dir| Name::parse(dir, entry).filter(|name| name.path() == path))
 }
 
-impl Core {
+impl Part for Shared {
+    fn shared(&self) -> &Shared {
+        self
+    }
+}
+
+impl Shared {
     /// Has the files in which an earlier run found damage checked again, so that a restart does not
     /// pass for a repair.
     pub fn recheck_suspects(self: &Arc<Self>) {
@@ -137,16 +180,16 @@ impl Core {
             files.extend(self.segments.all());
         }
         *self.damage.unchecked.lock() = files;
-        self.spawn(Pool::Background, |core| core.recheck_until_done());
+        self.spawn(Pool::Background, |it| it.recheck_until_done());
     }
 
     /// Has new suspects made durable.
     pub fn sync_suspects_if_due(self: &Arc<Self>) {
         let is_due = !self.damage.unnoted.lock().is_empty();
         if is_due && !self.damage.is_noting.swap(true, Ordering::SeqCst) {
-            self.spawn(Pool::Wait, |core| {
-                drop(core.note_suspects());
-                core.damage.is_noting.store(false, Ordering::SeqCst);
+            self.spawn(Pool::Wait, |it| {
+                drop(it.note_suspects());
+                it.damage.is_noting.store(false, Ordering::SeqCst);
             });
         }
     }
@@ -174,58 +217,5 @@ impl Core {
             self.damage.unchecked.lock().remove(&file);
         }
         self.clear_suspects()
-    }
-}
-
-impl Store {
-    /// What has been found damaged, and not found whole since: one [`Error::Damaged`] for each such
-    /// shard, and at most one for the files that the shards share.
-    pub fn damage(&self) -> Vec<Error> {
-        // Taken first, since a check lists what it finds before it takes the file off these.
-        let unchecked = self.core.damage.unchecked.lock().clone();
-        let found = self.core.damage.found.lock();
-        let mut errors =
-            Vec::from_iter(found.iter().map(|(key, it)| (key.clone(), it.error.clone())));
-        drop(found);
-        // A shared file may expire before any repair, which a lone store never gets.
-        errors.retain(|((shard, file), _)| shard.is_some() || !self.is_gone(file));
-        // The last of each shard's is kept, and wrong bytes say more than an error that may pass.
-        errors.sort_by_key(|(_, error)| !error.is_unreadable());
-        let found = errors.into_iter().map(|((shard, _), error)| (shard, error));
-        let unchecked = unchecked.into_iter().filter(|file| !self.is_gone(&file.path()));
-        let why = "an earlier run found damage there, and it is being checked again";
-        let earlier = unchecked.map(|file| (file.shard(), file.damaged(why)));
-        BTreeMap::from_iter(earlier.chain(found)).into_values().collect()
-    }
-
-    fn is_gone(&self, file: &Path) -> bool {
-        self.env().disk.size(file).is_err_and(|error| error.kind() == NotFound)
-    }
-
-    /// Takes note of an error from another reader of the store's files, if it is damage.
-    pub fn report_damage(&self, error: &Error) {
-        self.core.report(error);
-        self.core.checkpointer.replace_if_damaged(error);
-    }
-
-    /// Reads back all files of the manifest in force. If one is damaged, the next checkpoint replaces it.
-    pub fn scrub_manifest(&self) {
-        self.core.checkpointer.renew_if_damaged();
-    }
-
-    /// Takes note that these `files` of `shard` were read, and are whole. Its damage is forgotten,
-    /// unless it is in another file that is still there, such as a newer one.
-    pub fn report_whole(&self, shard: ShardId, files: &[Name]) {
-        let found = self.core.damage.found.lock();
-        let mut ended = Vec::from_iter(found.keys().filter(|key| key.0 == Some(shard)).cloned());
-        drop(found);
-        ended.retain(|(_, file)| files.iter().any(|it| it.path() == *file) || self.is_gone(file));
-        let mut found = self.core.damage.found.lock();
-        let was_damaged = ended.iter().filter_map(|key| found.remove(key)).count() > 0;
-        drop(found);
-        if was_damaged && !self.core.is_closing() {
-            // A list that stays costs the next open only a check.
-            drop(self.core.clear_suspects());
-        }
     }
 }

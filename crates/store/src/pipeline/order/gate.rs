@@ -6,10 +6,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use crate::event::Event;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::resolve::Stop;
-use crate::replica::Event;
 use crate::shared::Shared;
 use crate::space::{Headroom, Purpose, Room};
 use crate::{Cause, CommitError, DEEDS_SHARD, ShardId};

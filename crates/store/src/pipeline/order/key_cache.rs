@@ -15,12 +15,12 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
+use shardroot_tree::retention::pattern;
 
 use crate::format::entry::LoggedOp;
 use crate::governor::{Charge, Memory, Use};
 use crate::pipeline::resolve::{COUNTER_BYTES, Need, Stored};
 use crate::prefetch::prefetch;
-use crate::retention::pattern;
 use crate::{Seq, ShardId};
 
 /// Of a longer value, only the version is kept.

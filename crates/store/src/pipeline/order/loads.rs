@@ -1,10 +1,11 @@
 //! Keeps the list of loads within its limit. It never forgets a key's age, so it must refuse instead.
 
+use shardroot_tree::retention::RULES_SHARD;
+use shardroot_tree::retention::loads::{MOST_BYTES, range_bytes};
+
 use crate::format::entry::LoggedOp;
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::resolve::Stop;
-use crate::retention::RULES_SHARD;
-use crate::retention::loads::{MOST_BYTES, range_bytes};
 use crate::shared::Shared;
 use crate::tree::Reach;
 use crate::{CommitError, Seq};

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shardroot_tree::retention::RULES_SHARD;
 
 use super::gate::{Limits, Peers};
 use super::reads::CommitReads;
 use super::{Decided, Sequencer};
+use crate::event::Event;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
@@ -16,8 +18,6 @@ use crate::pipeline::encoded::Asked;
 use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
-use crate::replica::Event;
-use crate::retention::RULES_SHARD;
 use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
 

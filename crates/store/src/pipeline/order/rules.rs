@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use crate::format::entry::LoggedOp;
+use crate::pipeline::Basis;
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::resolve::Stop;
-use crate::retention::Basis;
 use crate::shared::Shared;
 use crate::tree::Reach;
 use crate::{CommitError, Seq, limits};

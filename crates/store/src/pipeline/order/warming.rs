@@ -5,6 +5,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use shardroot_tree::retention::RULES_SHARD;
+
 use super::Sequencer;
 use super::ceilings::Search;
 use super::key_cache::{Awaited, Known};
@@ -13,7 +15,6 @@ use crate::ShardId;
 use crate::env::Pool;
 use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Request, Stop, Stored};
-use crate::retention::RULES_SHARD;
 use crate::shared::Shared;
 use crate::tree::Reach;
 

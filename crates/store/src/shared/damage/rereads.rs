@@ -10,10 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Key, is_in_images};
-use crate::core::Core;
 use crate::env::Pool;
-use crate::replica::Event;
-use crate::shared::Part;
+use crate::event::Event;
+use crate::shared::{Part, Shared};
 
 /// How long a file must stay unreadable before it needs a repair.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -41,12 +40,12 @@ impl Rereads {
     }
 }
 
-impl Core {
+impl Shared {
     pub fn reread_if_due(self: &Arc<Self>) {
         let (now, mut rereads) = (self.now(), self.damage.rereads.lock());
         if !rereads.is_running && rereads.due.take_if(|due| *due <= now).is_some() {
             rereads.is_running = true;
-            self.spawn(Pool::Background, |core| core.reread());
+            self.spawn(Pool::Background, |it| it.reread());
         }
     }
 

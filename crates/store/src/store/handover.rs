@@ -1,4 +1,4 @@
-//! What a range's move needs of a store: its size, and its clients.
+//! What a range's move needs of a store: its history, its size, and its clients.
 
 use std::ops::Range;
 
@@ -11,6 +11,11 @@ use crate::store::outcome;
 use crate::{Commit, Outcome, Seq, ShardId, Store};
 
 impl Store {
+    /// Keeps the history `after` a commit for ten seconds, or until the next call for that `copy`.
+    pub fn keep_for_mover(&self, copy: u32, after: Seq) {
+        self.core.reclaimer.keep_for_mover(copy, after);
+    }
+
     /// The size of the logs and tables of `shards`.
     pub fn bytes_in(&self, shards: Range<ShardId>) -> u64 {
         let catalog = self.core.ledger.lock().catalog.clone();

@@ -10,9 +10,9 @@ use crate::{Commit, Op, Seq};
 #[derive(Default)]
 pub(crate) struct Notices {
     /// The last commit that was ordered with a change of the rules. It may never be saved.
-    pub(super) rules_seq: AtomicU64,
+    pub rules_seq: AtomicU64,
     /// A load has had its answer since the loads were last read.
-    pub(super) has_new_loads: Arc<AtomicBool>,
+    pub has_new_loads: Arc<AtomicBool>,
 }
 
 /// What one of retention's commits rests on. It must not be ordered after a change of these rules.

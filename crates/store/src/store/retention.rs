@@ -1,15 +1,22 @@
-//! Finds what is due under a rule that the store does not keep, such as a group's.
+//! The store's rules, and what is due under one that it does not keep, such as a group's.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Retention;
-use super::pass::{Passes, Saved, gap};
+use crate::retention::{Passes, Retention, Saved, gap};
 use crate::shared::Part;
 use crate::{Error, Op, Result, Seq, ShardId, Store};
 
 /// Enough for a version of each of 512 shards, and so for 32 long searches.
 const SLOTS: usize = 512;
+
+impl Store {
+    /// The retention rules, by pattern. It may read the disk.
+    pub fn retention(&self) -> Result<Vec<Retention>> {
+        let core = self.core.enter().ok_or_else(Error::closed)?;
+        Ok(core.rules_at(self.head().seq)?.rules())
+    }
+}
 
 /// Searches some shards for one rule's keys. It commits nothing.
 ///

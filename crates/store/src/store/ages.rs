@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use crate::shared::Shared;
 use crate::{Error, Result, Seq, Store};
 
 /// A commit's age is noted up to this long after its date.
@@ -17,22 +16,14 @@ struct Reached {
     trusting: Seq,
 }
 
-impl Shared {
+impl Store {
+    /// A `seq` whose commits were all made by `wall_micros`, in microseconds since 1970. Their
+    /// dates must say so, and so must their ages: see [`seq_older_than`](Self::seq_older_than).
+    /// What release 0.1.0 saved counts as new at the upgrade.
     pub fn seq_at(&self, wall_micros: u64) -> Seq {
         self.reached(wall_micros, Duration::ZERO).sure
     }
 
-    /// The date is at least so long `ago`, whatever this machine's clock says.
-    fn reached(&self, wall_micros: u64, ago: Duration) -> Reached {
-        let dated = self.ledger.lock().catalog.seq_at(wall_micros);
-        let ages = self.ages();
-        let here = Duration::from_micros(self.env.clock.wall_micros().saturating_sub(wall_micros));
-        let aged = ago.max(here).checked_sub(LAG).map_or(dated, |age| ages.seq_older_than(age));
-        Reached { sure: dated.min(aged), trusting: dated.min(aged.max(ages.uncounted())) }
-    }
-}
-
-impl Store {
     /// As [`seq_at`](Self::seq_at), for a caller on another machine, by whose clock that time is
     /// `age` ago. If that clock is ahead, the date is too late, and the age is still right. So a date
     /// without one is invalid. So is a date among commits that have no ages.
@@ -40,7 +31,7 @@ impl Store {
         let why = "that time may be from a clock that is ahead: send how long ago it was as \
                    time_ago_micros, or 0 there to have it believed, at the risk of deleting early";
         let age = age.ok_or_else(|| Error::Invalid(why.into()))?;
-        match self.core.reached(wall_micros, age) {
+        match self.reached(wall_micros, age) {
             Reached { sure, trusting } if sure < trusting => Err(Error::Invalid(format!(
                 "this store began under release 0.1.0, and has only dates for that time, which a \
                  clock that jumped makes too early: ask by age, or take seq {trusting} if its clocks \
@@ -53,12 +44,22 @@ impl Store {
     /// As [`seq_at_remote`](Self::seq_at_remote), but it believes the dates of commits that have no
     /// ages. It is late if the clock jumped forward while release 0.1.0 ran.
     pub fn seq_trusting_dates(&self, wall_micros: u64, age: Duration) -> Seq {
-        self.core.reached(wall_micros, age).trusting
+        self.reached(wall_micros, age).trusting
     }
 
     /// A `seq` whose commits are all at least `age` old, whatever any wall clock says or said. It
     /// may be early by a second or 2% of `age`, and by any time that the machine was down.
     pub fn seq_older_than(&self, age: Duration) -> Seq {
         self.core.seq_older_than(age)
+    }
+
+    /// The date is at least so long `ago`, whatever this machine's clock says.
+    fn reached(&self, wall_micros: u64, ago: Duration) -> Reached {
+        let dated = self.core.ledger.lock().catalog.seq_at(wall_micros);
+        let ages = self.core.ages();
+        let here =
+            Duration::from_micros(self.core.env.clock.wall_micros().saturating_sub(wall_micros));
+        let aged = ago.max(here).checked_sub(LAG).map_or(dated, |age| ages.seq_older_than(age));
+        Reached { sure: dated.min(aged), trusting: dated.min(aged.max(ages.uncounted())) }
     }
 }

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use super::LogEntry;
+use super::State;
+use crate::LogEntry;
 use crate::catalog::Overview;
 use crate::format::record::{Position, Record};
-use crate::pipeline::State;
 
 /// Saved entries stay in memory up to this size, for followers that are a little behind.
 const RECENT_BYTES: usize = 8 << 20;
@@ -14,17 +14,17 @@ const RECENT_BYTES: usize = 8 << 20;
 pub(crate) struct Recent {
     pub last_index: u64,
     /// The last entries.
-    pub(super) entries: VecDeque<LogEntry>,
+    pub entries: VecDeque<LogEntry>,
     bytes: usize,
     /// Each term's first index, and the term.
-    pub(super) terms: Vec<(u64, u64)>,
+    pub terms: Vec<(u64, u64)>,
     /// Terms are known from this index on.
-    pub(super) known_from: u64,
+    pub known_from: u64,
     /// A purge has ended the history before this entry.
-    pub(super) purged_below: u64,
+    pub purged_below: u64,
     /// The last saved record that was read from history. The next read usually follows it, and
     /// finding its place anew would take a read of every header before it in its segment.
-    pub(super) last_read: Option<Position>,
+    pub last_read: Option<Position>,
 }
 
 impl Recent {
@@ -79,7 +79,7 @@ impl Recent {
         }
     }
 
-    pub(super) fn memory_index(&self) -> u64 {
+    pub fn memory_index(&self) -> u64 {
         self.last_index + 1 - self.entries.len() as u64
     }
 }

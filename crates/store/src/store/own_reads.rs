@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use super::Shared;
 use crate::catalog::{Ages, Catalog};
 use crate::disk::Files;
 use crate::format::manifest::Manifest;
 use crate::observer::{Observer, ObserverOptions, OpenStore};
+use crate::shared::Shared;
 use crate::{Result, Seq, Store};
 
 impl Observer {

@@ -7,12 +7,11 @@
 use bytes::Bytes;
 use futures_channel::oneshot;
 
-use super::{Event, ReplicaLog};
 use crate::disk::Files;
 use crate::env::Env;
 use crate::format::manifest::Manifest;
 use crate::layout::Layout;
-use crate::{Error, Result, Store};
+use crate::{Error, Event, ReplicaLog, Result, Store};
 
 impl Store {
     /// Whether the store in `env` opens only with [`open_replica`](Self::open_replica).

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
-use crate::core::Core;
+use super::Core;
 use crate::env::Pool;
 use crate::{Cause, Error, Result};
 
