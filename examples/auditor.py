@@ -1,7 +1,7 @@
 """Recomputes a partition's global root from its change feed, and compares it with the node's.
 
-The hashing follows "Roots" in `docs/format.md`, and shares no code with the node. It needs
-`pip install blake3`. The feed must reach back to the store's start, or to the last `--state`.
+The hashing follows "Roots" in `docs/reference/format.md`, and shares no code with the node. It
+needs `pip install blake3`. The feed must reach back to the store's start, or to the last `--state`.
 """
 
 import argparse

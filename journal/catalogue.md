@@ -16,7 +16,7 @@ story in the simulation in which an old disk led, and a proof that nothing insid
 | Lease leadership from a catalogue | Not built. Commits would depend on it |
 | **Ask a catalogue in those two elections only, or else wait for an operator** | Chosen. No old disk leads, and the 1,120 storms of the test suite pass with no operator, beside a catalogue that is down or slow at one blow in three |
 
-[Replication](../docs/replication.md#doubtful-elections) states the rule.
+[Replication](../docs/internals/replication.md#doubtful-elections) states the rule.
 
 ## What the model says
 

@@ -77,7 +77,7 @@ power loss saved a longer length and not the carried parts. Recovery cannot cut 
 |---|---|
 | Compare every unsynced stretch of log with its copies at open, or write them all again | Makes each restart wait for a checkpoint's work, to remove bytes that nothing reads. Not built |
 | Blank those stretches at open, since reads use the copies | Gives up space that the next checkpoint needs back, perhaps on a full disk. Not built |
-| Leave them to the checkpoint that syncs their log, which writes those stretches again anyway | Chosen, and stated in `docs/guarantees.md` |
+| Leave them to the checkpoint that syncs their log, which writes those stretches again anyway | Chosen, and stated in `docs/concepts/guarantees.md` |
 
 Blanking before the cut stayed, since it closes the case that the storms found, at one sync for each shard that was in
 flight. The simulation's search for traces passes over the two places that nothing reads, and over no carried part once

@@ -74,7 +74,7 @@ if each of them was at the limit. After a power loss (ext4 shut down with no flu
 | 150,000/s, two runs | 698, 679 | 1,210, 1,151 | 1.4, 1.3 | 2.3, 2.5 |
 | 25,000/s on 64 MiB | 89 | 165 | 0.30 | 0.43 |
 
-[Unread bytes after two faults](../docs/guarantees.md#where-the-promises-end) can also stay for up to four checkpoints, where it was one. Three storms in 20,000 showed that.
+[Unread bytes after two faults](../docs/concepts/guarantees.md#where-the-promises-end) can also stay for up to four checkpoints, where it was one. Three storms in 20,000 showed that.
 
 All six stores then passed `verify`. A small budget makes checkpoints frequent at any rate, so it gains too. With 12 GB on 56 MiB, at 25,000/s for 140 s with expiry, the device
 took 3.78 bytes for each committed, of which flushes and merges were 1.98. That leaves 1.8 for the two logs and the metadata, where the logs took 2.8. The page cache was not capped.

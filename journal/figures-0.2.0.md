@@ -88,7 +88,7 @@ over the 1 ms that a clean run allows, and RocksDB's 0.9. In each one's worst ru
 
 ## Storage
 
-These are single runs of [`storage-bench`](../docs/development.md), built without LTO, on a busy machine. So the counts can be trusted, and its waits are not given.
+These are single runs of [`storage-bench`](../docs/internals/development.md), built without LTO, on a busy machine. So the counts can be trusted, and its waits are not given.
 At `6502b0d` a store with binary keys whose ids rise had 12 GB on 56 MiB. It took 25,000 commits/s with expiry and five reads a commit for 180 s, which is a sixth
 of a turnover. Bytes are those that the process made dirty. The figures of 0.1.0 are over 30 minutes.
 

@@ -17,7 +17,7 @@ was written from the design and the manual, without reading the code. It uses on
 | Replicated | All the other checks hold on three copies. They end the same, and commits resume after each fault |
 | Once | A commit appears once, and a retry gets the first receipt, also from a new process |
 | Order | Commits keep line order and real-time order. Conditions held, and each conflict had a cause. Reads are linearizable |
-| Roots, feed, backups | Every root, and a proof, is recomputed from `docs/format.md`. The feed and restored stores equal the model |
+| Roots, feed, backups | Every root, and a proof, is recomputed from `docs/reference/format.md`. The feed and restored stores equal the model |
 | Follower reads | A client that only reads, from all three copies, is judged with the rest. One fault cuts it off together with a node |
 | Planned restarts | Through `drain`, rolling restarts and a leader's SIGTERM, every request is answered *saved*, *conflict* or with its value |
 | Epochs | After a forced recovery (four ways) or a recreated partition, old clients, cursors, feeds and observers get errors, also those that slept through it. Old nodes never serve, and restores keep the epochs apart |

@@ -42,7 +42,7 @@ The large benchmark still fails at any wrong answer. Its templates now flush at 
 
 ## Promises that got weaker
 
-`docs/guarantees.md` is unchanged. The fix of 582 let a short rollback across an upgrade go unseen, so `307afa5f` took that part back, and the bug is open again.
+`docs/concepts/guarantees.md` is unchanged. The fix of 582 let a short rollback across an upgrade go unseen, so `307afa5f` took that part back, and the bug is open again.
 
 | Promise | Now | In the changelog |
 |---|---|---|
@@ -109,7 +109,7 @@ The large benchmark's padded shard is now its last, so its earlier figures for r
 
 ### Weaker promises, and the changelog
 
-`docs/guarantees.md` is unchanged.
+`docs/concepts/guarantees.md` is unchanged.
 
 | Promise | Now | In the changelog |
 |---|---|---|

@@ -114,7 +114,7 @@ of a core on each node (estimated from the background's CPU against its bytes), 
 ## The counts of 2 TB
 
 Windows make more tables than 70,000: about 25 in each of 4,096 shards, and 30,000 more in the large ones (extrapolated). So the benchmark has 135,939
-tables of 2.5 KB, on ext4 with a warm cache and 1 ms added to each sync, under 25,000 commits/s, on ten cores. Its commands are in the [development guide](../docs/development.md).
+tables of 2.5 KB, on ext4 with a warm cache and 1 ms added to each sync, under 25,000 commits/s, on ten cores. Its commands are in the [development guide](../docs/internals/development.md).
 
 | | Before (tmpfs, no added delay) | After |
 |---|---|---|

@@ -1,4 +1,4 @@
-"""A client that is written from "Writing a client" in docs/api.md, with nothing of the package."""
+"""A client that is written from "Writing a client" in api.md, with nothing of the package."""
 
 import secrets
 import signal

@@ -1,6 +1,6 @@
 //! Groups: where their keys lie, and the rules by which they move between stores. It does no I/O.
 //!
-//! `docs/groups.md` has the words. These always hold:
+//! `docs/operating/pool.md` has the words. These always hold:
 //!
 //! 1. At most one copy serves a position. A store checks a request's tenure when it orders the commit,
 //!    or at the read's own root. Routes are only hints.

@@ -7,7 +7,7 @@
 //!
 //! Raft assumes that a disk never goes back in time. This crate does not, so every start is
 //! untrusted until the node has caught up with a leader that was confirmed after that start.
-//! `docs/replication.md` states the rules, and `testing/model` checks them.
+//! `docs/internals/replication.md` states the rules, and `testing/model` checks them.
 
 mod catalogue;
 mod driver;

@@ -1,10 +1,11 @@
-//! The test vector in `docs/format.md`, which was computed from that page's rules in Python.
+//! The test vector in `docs/reference/format.md`, which was computed from that page's rules in
+//! Python.
 
 use shardroot_store::{Commit, Op, Options, Store};
 
 #[test]
 fn a_store_gives_the_documented_roots() {
-    let manual = include_str!("../../../docs/format.md");
+    let manual = include_str!("../../../docs/reference/format.md");
     let dir = tempfile::tempdir().unwrap();
     let store =
         Store::open(dir.path(), Options { shards: Some(3), ..Options::creating() }).unwrap();

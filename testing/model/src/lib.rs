@@ -2,7 +2,7 @@
 //!
 //! It has votes, delayed and repeated messages, restarts with the same, an old or an empty disk,
 //! repairs, changes of voters from one voter on, machines that were replaced, and the catalogue.
-//! `docs/replication.md` states the rules. Each [`Weakening`] drops one, to show
+//! `docs/internals/replication.md` states the rules. Each [`Weakening`] drops one, to show
 //! that the rule is needed and that the checks can fail.
 
 mod rules;

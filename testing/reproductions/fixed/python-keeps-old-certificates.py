@@ -60,7 +60,7 @@ def command_line_commits():
 python.commit(Commit().put(1, "a", "1"))
 need(command_line_commits(), "the command line could not commit")
 
-# The three steps of docs/security.md, then its restart.
+# The three steps of security.md, then its restart.
 (certs / "ca.pem").write_text((certs / "ca.pem").read_text() + (new / "ca.pem").read_text())
 for name in ("peer.key", "peer.pem", "write.key", "write.pem", "ca.pem"):
     shutil.copy(new / name, certs / name)

@@ -1,4 +1,4 @@
-"""An `append` should replace no key (docs/guarantees.md), also after a slow read of a conversation
+"""An `append` should replace no key (guarantees.md), also after a slow read of a conversation
 that was moved from an older store.
 
 The cause is that of wrong/scan-skips-live-key: `append` finds the highest number with the same walk

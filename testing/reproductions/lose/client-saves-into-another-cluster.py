@@ -1,8 +1,8 @@
 """A client "outlives the nodes that it first knew", and `partition(n)` gives a client of one of its
-cluster's partitions (docs/python.md). It should never take a receipt from another cluster, though
+cluster's partitions (clients.md). It should never take a receipt from another cluster, though
 one of its first addresses now belongs to that.
 
-The client's given node is replaced, as operations.md says, and its machine becomes a node of a
+The client's given node is replaced, as failures.md says, and its machine becomes a node of a
 second cluster. The client, which has followed the replacement, then commits to partition 1 for the
 first time. No node fails. It needs the Python client. With `control` the second cluster uses
 another address.

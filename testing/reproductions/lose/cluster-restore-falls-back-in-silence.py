@@ -1,4 +1,4 @@
-"""`cluster restore` should not fall back to an older backup in silence (docs/backup.md) when the
+"""`cluster restore` should not fall back to an older backup in silence (restore.md) when the
 newest record is missing, and the lease names its root.
 
 A refusal or a warning counts as a fix. With `control` the record is cut short instead of missing.

@@ -1,5 +1,5 @@
 """`cluster restore --accept-data-loss` should start empty only a partition that has no backup
-(docs/backup.md), and print only roots that it restored.
+(restore.md), and print only roots that it restored.
 
 Partition 2 has no backup, so the flag is needed. While partition 1 is still being read, the node
 that has finished partition 0 comes back with an empty directory. With `control` it comes back with

@@ -1,4 +1,4 @@
-"""`cluster confirm` is refused if a map shows that the node's disk is an old one (docs/operations.md).
+"""`cluster confirm` is refused if a map shows that the node's disk is an old one (failures.md).
 
 A node starts on its disk from before its growth, while its peers and the catalogue are down, and
 partition 1 is paused. That wakes, and the command is given its map, which has three nodes for partition 0.

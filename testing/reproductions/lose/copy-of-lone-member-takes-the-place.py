@@ -1,4 +1,4 @@
-"""A place should refuse a `cp -a` of its store (docs/backup.md), also if the store is a one-node
+"""A place should refuse a `cp -a` of its store (backup.md), also if the store is a one-node
 partition of a cluster.
 
 The copy gets one commit of its own, and is backed up to the same place. With `control` the node is

@@ -2,7 +2,7 @@
 should not give the store that it replaced.
 
 "A lone store needs `--take-over` once to go on in the same place, and a recreated partition does
-not" (docs/backup.md). With `control` the partition is recreated from its backup.
+not" (backup.md). With `control` the partition is recreated from its backup.
 """
 
 import sys

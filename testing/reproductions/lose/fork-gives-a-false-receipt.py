@@ -1,5 +1,5 @@
 """A receipt means saved, and a `get` gives its own key's value. That should hold in a process that
-forks workers which do as docs/python.md says: "Make a new one after a fork".
+forks workers which do as python.md says: "Make a new one after a fork".
 
 Threads commit and read through one client, and each worker makes a client of its own and reads. At
 the end every receipt is checked against the store. It is a race, so it forks for 12 s in each of up

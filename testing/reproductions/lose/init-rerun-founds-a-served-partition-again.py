@@ -1,4 +1,4 @@
-"""`cluster init` "never creates a partition twice" (docs/operations.md), and "empty disks never
+"""`cluster init` "never creates a partition twice" (operations.md), and "empty disks never
 start afresh" (P62).
 
 `init` of twelve lone nodes fails, since one goes down, and so spreads no map. The last node serves,

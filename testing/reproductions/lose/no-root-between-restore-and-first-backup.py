@@ -1,4 +1,4 @@
-"""With a period far below the history, every root should be restorable (docs/backup.md), also those
+"""With a period far below the history, every root should be restorable (backup.md), also those
 that follow a `cluster restore`.
 
 The restored cluster waits a period for the lease. Its first backup then leaves out all commits

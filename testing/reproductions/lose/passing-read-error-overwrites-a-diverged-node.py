@@ -1,5 +1,5 @@
 """A node that holds saved commits which a forced recovery went on without "is not overwritten"
-(replication.md).
+(failures.md).
 
 Two machines go down, and a recovery is forced on the third, which had missed a commit. One of the
 two comes back, so that the operator can copy that commit out. Its manifest gives EIO for its first

@@ -1,7 +1,7 @@
 """A retried commit should apply once, also through a restore. Once its identity is forgotten it
 should end as unknown: never refused, and never run again.
 
-The identity has `since`, as docs/cli.md advises for very many client names. A restore goes back
+The identity has `since`, as cli.md advises for very many client names. A restore goes back
 before that seq. The commit is retried and saved. Then 33,000 other names pass, and it is retried
 before and after a restart of the node. With `control` the restore goes back only to that seq.
 """

@@ -2,8 +2,8 @@
 ran out of time in the network.
 
 `apply` uses one Rust client. Its commits here have identities with different client names, which
-api.md allows. The network delays one connection. The first commit ends as unknown, the second is
-saved over a new connection, and then the delayed bytes arrive.
+clients.md allows. The network delays one connection. The first commit ends as unknown, the second
+is saved over a new connection, and then the delayed bytes arrive.
 """
 
 import socket

@@ -1,4 +1,4 @@
-"""A moved key never expires early (docs/retention.md, docs/cli.md "Moving keys").
+"""A moved key never expires early (retention.md, cli.md "Moving keys").
 
 A key is copied ahead of its move. Two of the destination's nodes crash, and the third is stopped.
 When they are back, the key is renewed at the source, and `dump` and `load` run again. Then the

@@ -1,5 +1,5 @@
 """A lone node is moved by stopping it, copying its directory and recreating its partition
-(docs/operations.md).
+(failures.md).
 
 Its growth to three nodes has been abandoned before, and it has crashed since its last commit. With
 `control` it never began to grow, with `clean` it has not crashed, and with `empty` it has had an

@@ -1,4 +1,4 @@
-"""An `append` must not stop a client's pipeline. api.md names only conditions, `add` and
+"""An `append` must not stop a client's pipeline. clients.md names only conditions, `add` and
 `skip_unchanged` as what a commit of another name waits for.
 
 `apply` gets 4,000 commits for a healthy cluster, every second one with an identity of one name. The

@@ -1,4 +1,4 @@
-"""The command line "waits instead" of being refused under overload (docs/api.md). So `apply` alone
+"""The command line "waits instead" of being refused under overload (clients.md). So `apply` alone
 on a node should save every valid line, also where each has many conditions. The node's syncs take
 100 ms. With `control` each line has 100 conditions, not 300.
 """

@@ -1,4 +1,4 @@
-"""Two rules of docs/cli.md should hold for the settings of backups too.
+"""Two rules of cli.md should hold for the settings of backups too.
 
 A relative path in a config file starts from that file's directory, and a bare number that has
 surely lost its unit is refused.

@@ -1,4 +1,4 @@
-"""A node should stay within --memory plus 128 MiB (docs/storage.md), also while `cluster restore
+"""A node should stay within --memory plus 128 MiB (limits.md), also while `cluster restore
 --at` has it replay history.
 
 With `control` the newest backup is restored, which needs no replay.

@@ -1,4 +1,4 @@
-"""`dump --cursor` and then `watch --from` should be enough to follow a store, as observers.md says.
+"""`dump --cursor` and then `watch --from` should be enough to follow a store, as feeds.md says.
 But the feed deletes by version (`before_seq`, which every expiry has), and a dump prints no
 versions.
 

@@ -1,4 +1,4 @@
-"""A partition that takes no commits should raise an alert that pages (docs/monitoring.md), also
+"""A partition that takes no commits should raise an alert that pages (monitoring.md), also
 when its node came back on an empty disk.
 
 A blank node labels its metrics as partition 0, which has a leader. The nodes' real metrics from

@@ -1,5 +1,5 @@
 """`--full` "can run beside a schedule", and of two backups at once it "goes on at the latest root"
-(docs/backup.md).
+(backup.md).
 
 A partition is recreated from its backup. The operator starts a `--full` one, and an ordinary
 backup, as the schedule makes, ends first. Nothing is ever purged. With `control` one ordinary

@@ -1,5 +1,5 @@
 """After a purge, "make a new one, which needs nothing that has the value, and prune those before
-it" (docs/retention.md). Here the place's first backup was interrupted before the purge, as the
+it" (retention.md). Here the place's first backup was interrupted before the purge, as the
 purge's `readers` asks. With `control` that backup runs to its end.
 """
 

@@ -1,4 +1,4 @@
-"""The health service "says SERVING while the node can answer reads" (docs/api.md). So a follower
+"""The health service "says SERVING while the node can answer reads" (api.md). So a follower
 that fails every read should not say it.
 
 One follower has `--fsync-delay 3s`, under about 20 commits a second. It needs the Python client.

@@ -2,7 +2,7 @@
 bounds it, and the node warn.
 
 On an empty disk of 1 GiB, 64 MB is written, and a feed is asked for from the start. Run it in the
-checkout, as root, in a mount namespace of its own: it reads docs/cli.md. With `control` the setting
+checkout, as root, in a mount namespace of its own: it reads cli.md. With `control` the setting
 is `24h,500MiB`.
 """
 
@@ -21,7 +21,9 @@ fill(addr, list(range(4000)), 8)
 time.sleep(8)
 feed = call("watch", "--addr", addr, "--from", 0, "--no-follow")
 [row] = (
-    line for line in Path("docs/cli.md").read_text().splitlines() if line.startswith("| `--history")
+    line
+    for line in Path("docs/reference/cli.md").read_text().splitlines()
+    if line.startswith("| `--history")
 )
 is_told = "2%" in row.split("|")[3] or "WARN" in (TMP / "serve.log").read_text()
 verdict(

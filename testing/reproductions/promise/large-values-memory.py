@@ -1,4 +1,4 @@
-"""A node should stay within `--memory` plus 128 MiB (storage.md, "Memory"), also when its values
+"""A node should stay within `--memory` plus 128 MiB (limits.md, "Memory"), also when its values
 are large.
 
 Sixteen shards each get 36 values of 8 MiB that compress well, one commit at a time. The node is

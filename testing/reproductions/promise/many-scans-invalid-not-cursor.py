@@ -1,4 +1,4 @@
-""" "Scans that together pass 32 MiB end early, with a cursor" (docs/cli.md; docs/api.md, Limits).
+""" "Scans that together pass 32 MiB end early, with a cursor" (cli.md; limits.md).
 They should not be invalid.
 
 One request asks for the latest message of each of 100 conversations, and each of those has 700 kB.

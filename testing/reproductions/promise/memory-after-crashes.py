@@ -1,4 +1,4 @@
-"""A node should stay within --memory plus 128 MiB (docs/storage.md), also when it is killed again
+"""A node should stay within --memory plus 128 MiB (limits.md), also when it is killed again
 and again under load.
 """
 

@@ -1,4 +1,4 @@
-"""A node should stay within --memory plus 128 MiB (docs/storage.md), also with a small budget while
+"""A node should stay within --memory plus 128 MiB (limits.md), also with a small budget while
 several clients write values of 8 MiB that compress.
 """
 

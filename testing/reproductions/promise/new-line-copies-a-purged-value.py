@@ -1,4 +1,4 @@
-"""After a purge, a new backup "needs nothing that has the value" (docs/retention.md). Here the
+"""After a purge, a new backup "needs nothing that has the value" (retention.md). Here the
 store was restored to a root between two backups, and is purged before its first backup. With
 `control` it is restored to the backup's own root.
 """

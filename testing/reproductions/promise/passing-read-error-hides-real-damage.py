@@ -1,4 +1,4 @@
-"""Damage shows in `status` until it is repaired (operations.md).
+"""Damage shows in `status` until it is repaired (failures.md).
 
 A feed finds wrong bytes in a lone node's commit log. Another segment then gives EIO to one read. A
 minute later `status` is asked. With `control` there is no such error. Needs strace.

@@ -1,4 +1,4 @@
-"""With keys that may not delete, "nothing is pruned" (docs/backup.md). So a prune, which then
+"""With keys that may not delete, "nothing is pruned" (backup.md). So a prune, which then
 fails, must leave the backups as they were. With `control` it is a dry run.
 """
 

@@ -1,4 +1,4 @@
-"""After a purge, "make a new backup, and prune those before it" (docs/retention.md) should leave
+"""After a purge, "make a new backup, and prune those before it" (retention.md) should leave
 the erased value in no object of the place.
 """
 

@@ -1,5 +1,5 @@
 """While its files make no valid set, a Python client should go on with the last valid one
-(docs/security.md), as Rust's does.
+(security.md), as Rust's does.
 
 Two sets are copied over a working client's files: a certificate of another authority, and the same
 files saved with a byte order mark, which nodes and the command line accept. It needs the Python

@@ -1,4 +1,4 @@
-"""A due key should go within "about 4% of its age or a few seconds" (docs/retention.md), also on a
+"""A due key should go within "about 4% of its age or a few seconds" (retention.md), also on a
 node that keeps crashing.
 
 The rule is 10 s. The node is killed every 1.3 s for 40 s, and saves a commit in each of its lives.

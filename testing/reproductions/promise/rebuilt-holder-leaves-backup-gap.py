@@ -1,4 +1,4 @@
-"""With a period far below the history, every root should be restorable (docs/backup.md), also if
+"""With a period far below the history, every root should be restorable (backup.md), also if
 the copy that makes the backups loses its disk.
 """
 

@@ -1,5 +1,5 @@
 """After an interruption of `restore` or of a drill's `cluster restore`, the same command should
-finish the job (docs/backup.md). Needs strace.
+finish the job (restore.md). Needs strace.
 """
 
 import shutil

@@ -1,5 +1,5 @@
 """A store that is restored with --seq or --at should keep the ages of its keys, so that they go
-"late by about 4% of its age or a few seconds" (docs/retention.md).
+"late by about 4% of its age or a few seconds" (retention.md).
 
 A key is 30 s old at the root that is restored, under a rule of 40 s. The machine is never down.
 With `control` the root of the backup itself is restored, which is one commit later.

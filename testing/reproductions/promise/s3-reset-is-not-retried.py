@@ -1,4 +1,4 @@
-"""After the first, requests to S3 should be "retried for at least a minute" (docs/backup.md), also
+"""After the first, requests to S3 should be "retried for at least a minute" (backup.md), also
 the one that writes the record.
 
 The server stores the record and then resets that one connection, as a restart or a load balancer

@@ -1,7 +1,7 @@
 """A time that `cluster restore --at` could restore should still be restorable after a first restore
 went back too far.
 
-"`--at` follows the clock into an earlier epoch" (docs/backup.md). The partition was idle at that
+"`--at` follows the clock into an earlier epoch" (restore.md). The partition was idle at that
 time, as a quiet one of many is.
 """
 

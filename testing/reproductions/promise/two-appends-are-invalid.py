@@ -1,7 +1,7 @@
 """A commit should be taken unless the manual says why not.
 
 Two `append`s to one prefix must write two keys in order, or else write nothing, by a rule that
-docs/cli.md states. Run it in the checkout. With `control` the two have different prefixes.
+cli.md states. Run it in the checkout. With `control` the two have different prefixes.
 """
 
 import sys
@@ -19,7 +19,9 @@ ops = [
 values = [
     e["value"] for e in run("scan", "--addr", addr, "--shard", 1, "--prefix", "c/")[0]["entries"]
 ]
-is_told = "two appends to one prefix of a shard is invalid" in Path("docs/cli.md").read_text()
+is_told = (
+    "two appends to one prefix of a shard is invalid" in Path("docs/reference/cli.md").read_text()
+)
 is_refused = second == "c/1/m/" and result.get("error") == "invalid" and not values
 verdict(
     values == ["photo", "caption"] or (is_refused and is_told),

@@ -1,4 +1,4 @@
-"""The authority is changed as docs/security.md says, on a node with `--tls-crl`. Once the old one has
+"""The authority is changed as security.md says, on a node with `--tls-crl`. Once the old one has
 left `ca.pem`, its callers should be shut out. With `control` its list is taken away first.
 """
 

@@ -1,5 +1,5 @@
 """`backup check` should end while backups and prunes go on: a prune "is safe beside a running
-backup or check" (docs/backup.md).
+backup or check" (backup.md).
 
 Nothing is damaged. Every 2 s the oldest eighth of the backups is pruned, which is the share that a
 schedule takes each time. The --rate makes one pass last longer than that, as a large place does by

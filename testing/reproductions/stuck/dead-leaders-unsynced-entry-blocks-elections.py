@@ -1,4 +1,4 @@
-"""Entries that a dead disk has not synced do not count against a candidate (docs/replication.md).
+"""Entries that a dead disk has not synced do not count against a candidate (replication.md).
 
 The idle leader's device fails writes, unseen. Later both followers are killed, one commit reaches
 the leader, and they are started. With `control` no commit comes. With `abort` its ext4 stops

@@ -1,5 +1,5 @@
 """A `--full` backup that fails for lack of room must not keep that room for good: `prune` "works on
-a full volume" (docs/backup.md). With `control` there is no `--full` backup. Needs root.
+a full volume" (backup.md). With `control` there is no `--full` backup. Needs root.
 """
 
 import subprocess

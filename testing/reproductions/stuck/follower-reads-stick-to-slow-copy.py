@@ -1,5 +1,5 @@
 """With follower reads, a client "moves reads from one that falls behind or is away to the other"
-(docs/api.md). That should hold for dumps, proofs, feeds and rules too, while the leader and the
+(clients.md). That should hold for dumps, proofs, feeds and rules too, while the leader and the
 other follower are well.
 
 The first member's disk is slow: it has `--fsync-delay 3s`. With `control` no disk is slow.

@@ -1,4 +1,4 @@
-"""`backup --full`, the cure for a damaged pack (docs/backup.md), should be able to finish on a
+"""`backup --full`, the cure for a damaged pack (backup.md), should be able to finish on a
 partition that has a schedule and takes commits.
 
 The --rate makes it take longer than a period, as a large store does by its size. It is run again as

@@ -1,4 +1,4 @@
-"""From its first request, a Python client "outlives the nodes that it first knew" (docs/python.md).
+"""From its first request, a Python client "outlives the nodes that it first knew" (clients.md).
 That should hold too when the first requests are `partitions()` and those of `partition(n)`.
 
 The client is given one node of three, which is then killed. It needs the Python client. With

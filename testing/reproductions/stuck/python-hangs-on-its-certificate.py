@@ -1,4 +1,4 @@
-"""While its certificate files hang, a client goes on with the last valid set (docs/security.md).
+"""While its certificate files hang, a client goes on with the last valid set (security.md).
 
 A pipe with no writer stands for a mount that hangs. With `control` the file is only replaced.
 With `rust` the client is `apply`.

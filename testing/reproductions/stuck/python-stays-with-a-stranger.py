@@ -1,4 +1,4 @@
-"""A client "outlives the nodes that it first knew" (docs/python.md). That should hold also when the
+"""A client "outlives the nodes that it first knew" (clients.md). That should hold also when the
 machine of such a node is given to another store, which listens at the same address.
 
 The client's one given node is replaced. A lone node then starts at its address, and later the

@@ -1,4 +1,4 @@
-"""A Python request may take `timeout` seconds, with all its retries (docs/python.md). Opening a
+"""A Python request may take `timeout` seconds, with all its retries (python.md). Opening a
 `watch` should be one too.
 
 A lone node's reads of its disk hang, while it still answers pings. A client with a timeout of 3 s

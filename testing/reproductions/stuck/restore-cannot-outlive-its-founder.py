@@ -1,4 +1,4 @@
-"""`cluster restore` can be run again (docs/backup.md), also if the node that restored a partition
+"""`cluster restore` can be run again (restore.md), also if the node that restored a partition
 loses its disk while the other two copy from it. With `control` that node is only restarted.
 """
 

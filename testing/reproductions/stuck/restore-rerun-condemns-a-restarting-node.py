@@ -1,4 +1,4 @@
-"""After an interruption of `cluster restore`, "run the same command" (docs/backup.md, P85).
+"""After an interruption of `cluster restore`, "run the same command" (restore.md, P85).
 
 The last of two lone partitions has just been created, when its node restarts and the command dies.
 The rerun comes at once. With `control` it comes once the node serves again. It tries ten times.

@@ -1,4 +1,4 @@
-"""After an interruption of `cluster restore`, "run the same command" (docs/backup.md, P85).
+"""After an interruption of `cluster restore`, "run the same command" (restore.md, P85).
 
 The node that restored the backup loses its disk just as its two peers have installed their copies.
 With `control` it does so once the command has ended. The moment is short, so the script tries

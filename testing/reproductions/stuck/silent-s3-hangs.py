@@ -1,5 +1,5 @@
 """An S3 server that does not answer the first request should be "given a few seconds"
-(docs/backup.md), also if it accepts the connection.
+(backup.md), also if it accepts the connection.
 """
 
 import os

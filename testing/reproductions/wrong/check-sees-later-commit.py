@@ -1,5 +1,5 @@
 """A Rust client's commits apply in the order that they were made, and one "waits for the answer to
-any earlier one of another name that has conditions" (docs/api.md). So a commit that only checks a
+any earlier one of another name that has conditions" (clients.md). So a commit that only checks a
 key should never be judged against a later commit of its client.
 
 The client checks that a key is present, which it is not, and then creates the key under an identity

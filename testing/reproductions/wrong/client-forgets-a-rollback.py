@@ -1,5 +1,5 @@
 """Once a client has been told that its store was rolled back, "every request fails and says so"
-(docs/api.md). It should not take the store back, without a word, as soon as somebody else's commit
+(clients.md). It should not take the store back, without a word, as soon as somebody else's commit
 has brought the `seq` level again.
 
 It needs the Python client.

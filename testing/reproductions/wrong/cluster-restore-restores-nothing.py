@@ -1,4 +1,4 @@
-"""`cluster restore` should refuse while an old node still answers (docs/backup.md), or else bring
+"""`cluster restore` should refuse while an old node still answers (restore.md), or else bring
 the data back. It should not exit 0 and do neither.
 
 Two of three disks are lost. The third machine comes back with its own, and nothing was committed

@@ -1,5 +1,5 @@
 """A saved commit should end with a receipt or as `Unknown`, and never with an error that says it
-was not applied (docs/python.md). That should hold in a process that forks workers, as
+was not applied (python.md). That should hold in a process that forks workers, as
 `multiprocessing` does. These workers use no client at all. Nor should the client stop working while
 its node is well.
 

@@ -1,5 +1,5 @@
 """A feed gives each commit once, in order. That should hold in a process that forks workers, as
-`multiprocessing` does, if they do as docs/python.md says: "Make a new one after a fork". Here every
+`multiprocessing` does, if they do as python.md says: "Make a new one after a fork". Here every
 tenth worker does, and the others use no client at all.
 
 It is a race, so it forks for up to 100 s. It needs the Python client. With `control` each worker is

@@ -1,4 +1,4 @@
-"""Once its store is restored, a client should get an error for every request (docs/operations.md),
+"""Once its store is restored, a client should get an error for every request (failures.md),
 also through `partition(0)`.
 
 The client saves a value, the store is restored from an earlier backup, and the client reads the key

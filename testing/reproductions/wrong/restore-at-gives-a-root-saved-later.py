@@ -1,4 +1,4 @@
-"""`restore --at TIME` should give "a root saved by that time" (docs/backup.md), also if a commit
+"""`restore --at TIME` should give "a root saved by that time" (restore.md), also if a commit
 was waiting for a majority then.
 
 Both followers are paused for 8 s, and TIME is in the middle of that. From each copy's backup it must be

@@ -1,4 +1,4 @@
-"""`restore --at` should be early by at most a second or 2%, or else fail (docs/backup.md), also
+"""`restore --at` should be early by at most a second or 2%, or else fail (restore.md), also
 once a prune has removed an earlier epoch.
 
 A store is restored to an old backup and takes its place over. TIME is from before that, when the

@@ -1,5 +1,5 @@
 """A client remembers "the highest `seq` that it saw", and fails if the store is rolled back behind
-it (docs/api.md). That should hold also where it saw that `seq` in the change feed, or in `info()`.
+it (clients.md). That should hold also where it saw that `seq` in the change feed, or in `info()`.
 
 It needs the Python client. With `control` each client also reads the key before the rollback.
 """

@@ -1,5 +1,5 @@
 """Once its store is restored, every request of a Rust client should fail, until the caller makes a
-new one (docs/api.md).
+new one (clients.md).
 
 A `fork` is "a client of the same partition" that the manual recommends for each bulk load. Here the
 client saves a value, the store is restored from an earlier backup, and a `fork` and the first

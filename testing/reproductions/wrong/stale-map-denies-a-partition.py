@@ -1,5 +1,5 @@
 """A client "starts from any node's address", and `invalid` means that the request must be corrected
-(docs/api.md, docs/python.md). So a sound commit to a partition that exists should not be invalid
+(clients.md, python.md). So a sound commit to a partition that exists should not be invalid
 because one of the given nodes has an old map.
 
 One follower is out of reach while `cluster add-partition` runs. Once it is back, clients that are

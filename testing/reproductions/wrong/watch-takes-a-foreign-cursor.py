@@ -1,4 +1,4 @@
-"""`watch --from CURSOR` should refuse another store, as observers.md says and as `--dir` does. Here
+"""`watch --from CURSOR` should refuse another store, as feeds.md says and as `--dir` does. Here
 two stores have each saved one commit, so they are at the same `seq`. With `control` the second has
 saved two.
 """

@@ -1,7 +1,7 @@
 //! What a store should hold, worked out in the plainest way.
 //!
-//! It shares no encoding or hashing code with the store: it follows `docs/format.md`, as an
-//! outsider would.
+//! It shares no encoding or hashing code with the store: it follows `docs/reference/format.md`, as
+//! an outsider would.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

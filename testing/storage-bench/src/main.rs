@@ -1,4 +1,4 @@
-//! Measures a store whose data is far larger than its memory. See `docs/development.md`.
+//! Measures a store whose data is far larger than its memory. See `docs/internals/development.md`.
 //!
 //! Each phase prints JSON lines, and goes on from whatever the directory already holds.
 

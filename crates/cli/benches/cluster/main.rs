@@ -1,4 +1,4 @@
-//! Clusters of real processes on this machine. See `docs/development.md`.
+//! Clusters of real processes on this machine. See `docs/internals/development.md`.
 //!
 //!     cargo bench -p shardroot --bench cluster -- faults [SECONDS [SCENARIO...]]
 //!     cargo bench -p shardroot --bench cluster -- fleet NODES [tls]

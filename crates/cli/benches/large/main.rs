@@ -3,7 +3,7 @@
 //!     cargo bench -p shardroot --bench large -- [--copies 3] [--ids counted] [--help]
 //!
 //! The store takes a few gigabytes of disk, since its tables share their blocks.
-//! `docs/development.md` says what that does not prove.
+//! `docs/internals/development.md` says what that does not prove.
 
 mod chores;
 mod forge;

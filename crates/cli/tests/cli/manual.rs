@@ -88,7 +88,7 @@ fn the_readmes_example_and_an_import_run_as_they_are_written() {
         blocks.find(|it| it.contains(words)).unwrap().to_owned()
     };
     let example = block("README.md", "cargo install");
-    let import = block("docs/guides.md", "shardroot load").replace("ANY", "$addr");
+    let import = block("docs/operating/guides.md", "shardroot load").replace("ANY", "$addr");
     let steps = example
         .split_once('\n')
         .unwrap()

@@ -1,5 +1,5 @@
-//! The bytes on disk, as `docs/format.md` describes them. For tools that copy or check a store;
-//! the files' format is stable, and these types are not.
+//! The bytes on disk, as `docs/reference/format.md` describes them. For tools that copy or check a
+//! store; the files' format is stable, and these types are not.
 
 pub mod batch;
 mod digest;

@@ -8,7 +8,7 @@
 //! The top block finds a partition, whose index finds a data block. It holds the first indexes
 //! itself, and in most tables all. The directory and the filters rule most absent keys out. All
 //! blocks are paged through one cache, so an unread table costs no memory beyond its [`TableMeta`].
-//! `docs/storage.md` has the bytes.
+//! `docs/reference/format.md` has the bytes.
 
 mod bands;
 mod block;

@@ -1,7 +1,7 @@
 //! Shard roots, and the hash tree that makes one global root of them.
 //!
-//! Every hash is keyed BLAKE3, and the key names its domain and version. `docs/format.md` has the
-//! same rules in prose, with a test vector.
+//! Every hash is keyed BLAKE3, and the key names its domain and version. `docs/reference/format.md`
+//! has the same rules in prose, with a test vector.
 
 mod lanes;
 mod tree;

@@ -1,4 +1,5 @@
-//! The store's promises, checked on the simulated disk. `docs/guarantees.md` maps them to tests.
+//! The store's promises, checked on the simulated disk. `docs/internals/development.md` maps them
+//! to tests.
 
 mod appends;
 mod bad_input;

@@ -187,7 +187,7 @@ fn a_repeat_does_not_run_after_a_close_that_had_nothing_to_write() {
     assert_superseded(&node, claim);
 }
 
-/// The limit in `docs/guarantees.md`: the store cannot tell this from a first attempt.
+/// The limit in `docs/concepts/guarantees.md`: the store cannot tell this from a first attempt.
 #[test]
 fn without_born_such_a_repeat_runs_once() {
     let mut node = with_conflict();
