@@ -137,3 +137,10 @@ A lone node's schedule hid the fork: while a clone renewed the lease, the origin
 back at once, and backs up. A copy of three cannot do that, since the holder may be its peer, and it cannot call a lower `seq` a fork, since it may be catching up.
 
 At first a restore listed `leases` twice, which failed a test that counts requests. It now lists them once.
+
+## Volumes that are not mounted
+
+A backup starts no place beneath a volume that is not mounted, if that is in `/etc/fstab` or this user has backed up to it before. It notes such volumes in
+`~/.local/state/shardroot/volumes`. To use the disk beneath after all, make the place's folder first, inside the mount point. A mount point that holds other folders counts as a plain
+folder for a place that exists already, and for any place if it is not in `/etc/fstab`. Where the table names a mount point by way of another mounted volume, a first backup asks `realpath -m` where that leads.
+If that program is missing, or has no answer in 5 s, no place is started in a folder that holds no other.

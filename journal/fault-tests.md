@@ -101,3 +101,19 @@ One cluster storm in 100,000 left a follower unable to start: two records were m
 the next open found them in the page cache. Recovery writes such records again, but looked for them only among the unreturned ones.
 On a lone node returned implies synced. A follower's record says what the *leader* has returned, which the other two copies may have saved
 without it. Recovery now rewrites every record that nothing vouches for, returned or not.
+
+## Full runs up to 0.3.0
+
+On a shared 32-core AMD EPYC virtual machine with Linux 7.3 and ext4. Rows that name no commit were last measured for 0.1.0.
+
+| Run | Result |
+|---|---|
+| `storm`, 100,000 runs at `f67d695` | All passed: 11.7 million saved commits, 325,597 power losses, 224,322 kills, 136,786 failed syncs and 1.1 million tables removed |
+| Cluster storms, 57,000 seeds of five storms each at `f67d695` | One failed, and passes since bug 504 was fixed. The others passed |
+| Crash sweep | 376 to 406 calls change the disk, by carry limit. Five crashes before each |
+| Real threads, 1,500 runs | All passed |
+| Power loss on ext4, 40 runs of 6 | All passed |
+| Planted bugs, at `14cd608` | 83 of 85 were caught by every test that they named. [The other two](blunted-tests.md) were caught once their tests were mended |
+| libFuzzer, 300 s | 401,110 inputs, and no failure |
+| Disk calls for a commit to three shards, out of 16, 4,096 or 65,536 | 10 with carry limit 0, and 7 when carried, at every shard count |
+| The checkpoint after it | 18 and 21 calls at every shard count. It writes 2, 13 and 41 KB, since the manifest has a reference for each page of 64 shards |

@@ -122,3 +122,15 @@ goes through `Fleet`, and so runs in the storms as it is.
 | Damage | A group's read is not passed to another copy | `server/src/service/{reads,relay}.rs` |
 | Recovery's rest | Forced recoveries of a pool on real processes. A drop should go by the backup's `seq`, not by its time | `cli/src/admin/health.rs`, `server/src/monitor`, `pool/calls.rs`, `deploy` |
 | Scale | A census asks one partition at a time. A client with no hint asks all, and then polls each one's members | `groups/catalogue.rs`, `client/seeker.rs` |
+
+## What the store offers
+
+The library has these for programs that move a range of keys with its versions. A store that does not use them has consecutive `seq`s.
+
+| Part | Rule |
+|---|---|
+| `Op::PutAt` | Puts a key at a given version. Use a prefix that was never used and that no retention rule matches, since an earlier range delete or expiry would hide the key. The store cannot check that, so nodes refuse it from the network |
+| `Commit::replay` | Turns a change of the source's feed into operations with the same effect. It bounds range deletes and expiries by the change's `seq`, and leaves out a put that the change then deletes by range |
+| `Commit::under`, `Store::under` | Name a *deed*, which is a key of shard 0, and a *tenure*, which is its version. Under any other, the commit or the read is `moved`. A retry gets its receipt first, and `moved` uses up no number |
+| `Identity::scope` | Files the client under one copy of a range, with a digest that does not depend on shards or prefixes |
+| `Store::hand_over`, `take_over` | Carry a copy's receipts, used numbers and traces to another copy, in pieces that commits save in their `Summary`. Hand over once early, and what has changed after the old tenure ends |

@@ -68,11 +68,15 @@ fn every_link_leads_to_something_that_a_release_has() {
 
 #[test]
 fn the_indexes_list_every_page_and_journal_entry() {
-    for (index, folder) in [("README.md", "docs"), ("journal/README.md", "journal")] {
+    let list = |folder: PathBuf| folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let (chapters, mut pages): (Vec<_>, Vec<_>) =
+        list(in_repository("docs")).partition(|path| path.is_dir());
+    pages.extend(chapters.into_iter().flat_map(list));
+    let entries = list(in_repository("journal")).collect();
+    for (index, paths) in [("docs/README.md", pages), ("journal/README.md", entries)] {
         let index = in_repository(index);
         let links = Page::read(&index).links;
-        for entry in in_repository(folder).read_dir().unwrap() {
-            let path = entry.unwrap().path();
+        for path in paths {
             let is_entry = path.extension().is_some_and(|it| it == "md" || it == "patch");
             let is_listed = links.iter().any(|link| index.with_file_name(link) == path);
             assert!(!is_entry || is_listed || path == index, "{index:?} does not list {path:?}");

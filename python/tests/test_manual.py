@@ -1,0 +1,63 @@
+"""The manual's start page, and the examples that go on from its cluster, as they are written."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from conftest import SHARDROOT
+
+DOCS = Path(__file__).parents[2] / "docs"
+
+
+def blocks(page, language):
+    return re.findall(f"```{language}\n(.*?)```", (DOCS / page).read_text(), re.DOTALL)
+
+
+def shell(script, folder):
+    """The lines that `script` prints. Nothing that it starts outlives it."""
+    (folder / "shardroot").symlink_to(Path(SHARDROOT).resolve())
+    path = f"{folder}:{Path(sys.executable).parent}:{os.environ['PATH']}"
+    with subprocess.Popen(
+        ["bash", "-ec", "trap 'kill -9 $(jobs -p) 2> /dev/null || true' EXIT\n" + script],
+        env=os.environ | {"PATH": path, "TMPDIR": str(folder)},
+        stdout=subprocess.PIPE,
+        text=True,
+        start_new_session=True,
+    ) as bash:
+        try:
+            output, _ = bash.communicate(timeout=300)
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(bash.pid, signal.SIGKILL)
+    assert bash.returncode == 0, output
+    return output.splitlines()
+
+
+def test_the_start_page_deploys_serves_replaces_and_restores(tmp_path):
+    _install, *steps, stop = blocks("start.md", "sh")
+    later = [
+        blocks("concepts/groups.md", "sh")[0],
+        blocks("building/retention.md", "sh")[0],
+        f"shardroot apply --addr ANY <<'END'\n{blocks('reference/cli.md', 'json')[0]}END\n",
+        f"python3 <<'END'\n{blocks('building/python.md', 'python')[0]}END\n",
+    ]
+    # The page's ports are fixed, so each run has a loopback address of its own.
+    _, high, middle, low = os.getpid().to_bytes(4)
+    host = f"127.{high + 1}.{middle}.{low}"
+    script = "".join([*steps, "echo later\n", *later, stop])
+    lines = shell(script.replace("ANY", "$addr").replace("127.0.0.1", host), tmp_path)
+
+    assert lines.count("[b'lunch?', b'hi'] b'2'") == 2
+    end = lines.index("later")
+    status, load, page = map(json.loads, lines[end - 3 : end])
+    members = [node["addr"] for it in status["partitions"] for node in it["nodes"]]
+    assert f"{host}:7410" in members
+    assert f"{host}:7411" not in members
+    assert (load["loaded"], load["unchanged"]) == (6, 0)
+    assert [entry["value"] for entry in page["entries"]] == ["hi", "lunch?"]
+    assert sum(line.endswith(" b'hi'") for line in lines[end:]) == 3
