@@ -1,4 +1,4 @@
-"""Only `compact` without `--shard` should be refused while a peer fetches (cli.md).
+"""Only `compact` without `--shard` should be refused while a peer fetches (limits.md).
 
 A follower comes back empty, and fetches slowly. `compact --shard 3` is run meanwhile. With `down`
 that follower is just stopped. With `control` it is left alone.

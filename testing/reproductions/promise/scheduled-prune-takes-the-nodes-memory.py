@@ -1,4 +1,4 @@
-"""A node with a schedule should stay within --memory plus 128 MiB, plus the 100 MiB that backup.md
+"""A node with a schedule should stay within --memory plus 128 MiB, plus the 100 MiB that limits.md
 allows a backup: also while it prunes.
 
 The memory goes by (backups kept) x (packs that each needs). A large store has many packs. This gets
