@@ -23,6 +23,7 @@ pub use history::History;
 pub use network::Network;
 pub use node::Node;
 pub use storm::{
-    born_storm, growth_storm, hang_storm, member_storm, storm, succession_storm, traced_storm,
+    born_storm, growth_storm, hang_storm, member_storm, stop_storm, storm, succession_storm,
+    traced_storm,
 };
 pub use trace::Trace;

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicI64};
 use rayon::prelude::*;
 use shardroot_cluster_sim::{Cluster, SHARDS, ms};
 use shardroot_replication::{Input, Request};
-use shardroot_sim::{Fault, Rng, Survival};
-use shardroot_store::format::Name;
+use shardroot_sim::{CallKind, Fault, Rng, Survival};
+use shardroot_store::format::{Dir, Name};
 use shardroot_store::image::{Source, Staging, Steps};
 use shardroot_store::observer::{Observer, Snapshot};
-use shardroot_store::{Commit, Error, Store};
+use shardroot_store::{Commit, Error, Scan, Store};
 
 use crate::{assert_stopped, await_commit, loaded};
 
@@ -353,4 +353,57 @@ fn a_fetch_keeps_its_progress_through_every_kind_of_interruption() {
         assert!(faults >= 2, "seed {seed} was not interrupted");
         assert_healed(&mut cluster);
     });
+}
+
+/// Bug 504. The leader's image is older than the copy that it repairs, since the leader has lost
+/// power and with it the knowledge that its last entry is saved. The install fails after its renames.
+#[test]
+fn an_observer_names_no_damage_after_a_repair_has_failed_on_a_disk_error() {
+    let mut cluster = Cluster::new(1);
+    cluster.options.idle_checkpoint = ms(600_000);
+    cluster.create();
+    let leader = cluster.await_health();
+    let (node, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    let seq = |it: &Cluster, node: usize| it.nodes[node].store().unwrap().head().seq;
+    for key in 0..4 {
+        // So small that it stays in the shard's log.
+        let commit = Commit::new().put(0, key.to_string(), "v");
+        cluster.nodes[leader].store().unwrap().submit(commit, drop);
+        cluster.wait_for("a commit", |it| seq(it, node) > key);
+    }
+    // It must first hear that the last root was returned, or observers would not be shown that.
+    cluster.run_for(ms(300));
+    cluster.nodes[node].store().unwrap().checkpoint().unwrap();
+    let own = seq(&cluster, node);
+
+    assert_eq!(cluster.request(node, Request::Repair(0)), Ok(()));
+    cluster.wait_for("it to close for the repair", |it| it.nodes[node].store().is_none());
+    cluster.pause(node);
+    cluster.kill(other);
+    cluster.power_loss(leader, Survival::Nothing);
+    cluster.start(leader);
+    assert!(seq(&cluster, leader) < own, "the image is no older");
+
+    let (has_renamed, has_failed) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+    let failed = has_failed.clone();
+    cluster.nodes[node].process.set_hook(move |call| {
+        let is_log = call.kind == CallKind::Rename && call.path.starts_with(Dir::Logs.path());
+        has_renamed.fetch_or(is_log, Relaxed);
+        let is_manifest = call.name() == Some(Name::Draft(Dir::Manifests));
+        let fails = is_manifest && call.kind.changes_disk() && has_renamed.load(Relaxed);
+        failed.fetch_or(fails, Relaxed);
+        if fails { Fault::Fail } else { Fault::None }
+    });
+    cluster.resume(node);
+    cluster.wait_for("the install to fail", |_| has_failed.load(Relaxed));
+
+    let env = cluster.nodes[node].machine.process().read_only_env();
+    let found = Observer::open_in(env, Default::default()).unwrap().scan(Scan::all(0)).map(drop);
+    assert!(matches!(found, Err(Error::Unavailable(_))), "{found:?}");
+
+    cluster.nodes[node].process.clear_hook();
+    cluster.start(other);
+    cluster.await_health();
+    cluster
+        .wait_for("every copy to have every commit", |it| (0..3).all(|node| seq(it, node) == own));
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use shardroot_cluster_sim::{
-    Arbiter, growth_storm, hang_storm, member_storm, storm, succession_storm, traced_storm,
+    Arbiter, growth_storm, hang_storm, member_storm, stop_storm, storm, succession_storm,
+    traced_storm,
 };
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -32,6 +33,7 @@ fn every_promise_holds() {
         "starts with a dismantled store",
         "restarts after a disk error",
         "nodes that learned of their removal",
+        "resets of a live leader's connections",
     ] {
         assert!(
             runs.iter().filter(|counts| counts.contains_key(what)).count() > 10,
@@ -85,6 +87,17 @@ fn every_promise_holds_while_members_change() {
 }
 
 #[test]
+fn every_promise_holds_through_planned_stops() {
+    let runs = run_seeds(stop_storm, 60);
+    for what in
+        ["warm-ups", "warm-ups cut short", "restarts after a drain", "stops with no handover"]
+    {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 5, "too few {what}");
+    }
+}
+
+#[test]
 fn every_promise_holds_with_no_catalogue_and_an_operator_who_confirms() {
     let storms: [(Storm, u64); 5] = [
         (storm, 150),
@@ -107,10 +120,4 @@ fn a_seed_replays_exactly() {
         assert!(first.messages == second.messages, "seed {seed} sent other messages");
         assert!(first.files == second.files, "seed {seed} left other bytes on its disks");
     }
-}
-
-/// The seed that found bug 504. The store's `image` tests force its order of events.
-#[test]
-fn an_observer_names_no_damage_after_a_repair_has_failed_on_a_disk_error() {
-    storm(494_586, Arbiter::Catalogue);
 }

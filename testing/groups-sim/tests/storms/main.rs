@@ -102,3 +102,14 @@ fn a_recovered_catalogue_hears_from_every_store_first() {
     let weather = Weather { restores: true, loses_catalogue: true };
     blow(weather, 24, &["taken", "revived", "catalogue recovered"]);
 }
+
+/// Keepers soon list their own stores again, so a restore must come before they have.
+#[test]
+fn a_catalogue_that_is_restored_with_a_partition_makes_no_second_owner() {
+    let storm = |seed| {
+        let mut storm = Storm::new(seed, Weather { restores: false, loses_catalogue: true });
+        storm.forgets_moves = true;
+        storm
+    };
+    blow_on(storm, 24, &["taken", "revived", "catalogue recovered"]);
+}

@@ -46,6 +46,8 @@ pub struct Storm {
     pub world: World,
     /// How many think that they lead the catalogue.
     pub controllers: usize,
+    /// The catalogue's only backup is from the founding, and a partition is lost whenever it is.
+    pub forgets_moves: bool,
     pub mail: Option<Mail>,
     pub consumers: Vec<Consumer>,
     rules: Option<rules::Rules>,
@@ -88,6 +90,7 @@ impl Storm {
             tally,
             world,
             controllers: 0,
+            forgets_moves: false,
             rules: None,
             consumers: Vec::new(),
             mail: None,
@@ -114,6 +117,9 @@ impl Storm {
 
     pub fn run(mut self) -> BTreeMap<&'static str, u64> {
         self.found();
+        if self.forgets_moves {
+            self.catalogue.back_up();
+        }
         self.keepers =
             (0..PARTITIONS as usize * TASKS_EACH).map(|index| self.keeper(index)).collect();
         self.network.slow_one_in.set(self.rng.choice([30, 100, 400]).unwrap());
@@ -251,18 +257,11 @@ impl Storm {
             100..102 => self.partitions[index].fill(true),
             102..130 => self.partitions[index].fill(false),
             130..145 => self.back_up(index),
-            145..148 => self.catalogue.back_up(),
+            145..148 if !self.forgets_moves => self.catalogue.back_up(),
             148..150 if !self.partitions[index].is_full => {
                 drop(self.partitions[index].store.compact(None))
             }
-            150..155 if restores => {
-                self.partitions[index].restore();
-                self.mail.iter_mut().for_each(Mail::note_restore);
-                self.tenants
-                    .iter_mut()
-                    .for_each(|it| _ = it.holder.take_if(|holder| *holder == to));
-                self.check();
-            }
+            150..155 if restores => self.restore(index),
             155..165 if restores => {
                 self.command(async |pool| drop(pool.reconcile_all(false).await))
             }
@@ -270,12 +269,24 @@ impl Storm {
                 self.note_forgotten_leaps();
                 self.catalogue.restore();
                 self.count("catalogue recovered");
+                if self.forgets_moves {
+                    self.restore(index);
+                }
             }
             170..700 => self.write(tenant),
             700..800 => self.retry(tenant),
             800..850 => self.read(tenant),
             _ => self.act_on_rules(tenant, index),
         }
+    }
+
+    fn restore(&mut self, index: usize) {
+        self.partitions[index].restore();
+        self.mail.iter_mut().for_each(Mail::note_restore);
+        for tenant in &mut self.tenants {
+            tenant.holder.take_if(|holder| *holder as usize == index);
+        }
+        self.check();
     }
 
     fn back_up(&mut self, index: usize) {
