@@ -10,7 +10,7 @@ behind after a minute. Nothing was lost. Two earlier storms had such a `replace`
 **Cause.** Commits go as fast as the link takes them to one follower. A node that is behind gets no more of the link than that one, so it never gains. It is not
 413, since the links are a hundred times faster, nor 361, which needs a slow voter.
 
-**Fix.** `replica/turn.rs`. A link is full if entries that were sent a heartbeat before a round have not arrived when that round does, more often than not in 2 s. Distance and a slow disk do not cause that.
+**Fix.** `leader/followers/turn.rs`. A link is full if entries that were sent a heartbeat before a round have not arrived when that round does, more often than not in 2 s. Distance and a slow disk do not cause that.
 If that holds for every follower that is up to date, and one that is behind takes in 0.66 to 1.5 times as much, the others are sent half their rate for up to 10 s.
 
 At first every round had to find a queue, and the test failed: few writers leave the link idle between their batches. Pausing them for one heartbeat in four was ruled out by reasoning: a link with 400 ms queued would not notice. A rate tied to the laggard's would let a hopeless one stop the partition.

@@ -8,24 +8,46 @@
 //! Raft assumes that a disk never goes back in time. This crate does not, so every start is
 //! untrusted until the node has caught up with a leader that was confirmed after that start.
 //! `docs/internals/replication.md` states the rules, and `testing/model` checks them.
+//!
+//! Each row of modules uses only those below it:
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `replica` | Gives each input to a part, and changes the node's role |
+//! | `standing` | Says how the parts stand |
+//! | `election`, `leader`, `follower` | One role each, with its state. None uses another |
+//! | `reads`, `inquiry`, `requests`, `ages`, `fetchers` | What goes on in every role |
+//! | `node` | The store, Raft, the members, the peers and the time |
 
+mod ages;
 mod catalogue;
 mod driver;
+mod election;
+mod fetchers;
+mod follower;
+mod inquiry;
+mod leader;
 pub mod life;
 mod log;
 mod membership;
 mod message;
+mod node;
 mod peers;
 mod process;
 mod promise;
+mod reads;
 mod replica;
+mod requests;
+mod standing;
 mod status;
 
 pub use catalogue::{Listing, Question, VoterList};
 pub use driver::{Config, Input, Internal, Output, Refusal, Reply, Request, Timing};
+pub use leader::{FIRST_GEAR, TOP_GEAR};
 pub use membership::{Member, NodeId};
 pub use message::{Message, Traffic};
+pub use node::MESSAGE_BYTES;
 pub use process::Process;
 pub use promise::CLUSTER_NAME_BYTES;
-pub use replica::{FIRST_GEAR, MESSAGE_BYTES, Replica, TOP_GEAR};
+pub use replica::Replica;
 pub use status::{MemberStatus, Role, Status, how_to_confirm};

@@ -150,6 +150,11 @@ impl Membership {
         self.seat(id).is_some_and(Seat::votes)
     }
 
+    /// Whether `id` is being replaced, or has been.
+    pub fn is_leaving(&self, id: NodeId) -> bool {
+        self.removed.contains(&id) || self.seat(id).is_some_and(|seat| seat.leaving)
+    }
+
     pub fn is_joint(&self) -> bool {
         self.seats.iter().any(|seat| seat.voter != seat.was_voter)
     }

@@ -10,11 +10,10 @@ use shardroot_store::format::Name;
 use shardroot_store::{Error, Result, Store};
 
 use super::Replica;
-use super::requests::{Progress, done_if};
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::promise::Claim;
-use crate::{Config, Input, Member, Refusal};
+use crate::{Config, Input, Member};
 
 impl Replica {
     /// Whether the directory of a node that began alone must now be [opened](Self::open) as a
@@ -53,32 +52,7 @@ impl Replica {
         });
         let replica = adopted.inspect_err(|_| drop(store.close()))?;
         // This store has been serving all along, and commits must not wait.
-        replica.config.process.set_sole(true);
+        replica.node.config.process.set_sole(true);
         Ok(replica)
-    }
-
-    pub(super) fn grow(&mut self, new: &[Member]) -> Progress {
-        if !new.is_empty() && new.iter().all(|it| self.membership.seat(it.id).is_some()) {
-            return done_if(self.are_members_settled());
-        }
-        self.must_lead()?;
-        let grown = self.membership.growing(new).map_err(Refusal::Invalid)?;
-        if self.can_change_members() {
-            self.propose_members(&grown);
-        }
-        done_if(false)
-    }
-
-    pub(super) fn abandon_growth(&mut self) -> Progress {
-        self.must_lead()?;
-        if !self.membership.is_growing() {
-            let late = "more than one of its nodes has voted: use `cluster replace` to swap one";
-            return Err(Refusal::Invalid(late.into()));
-        } else if !self.can_change_members() {
-            return done_if(false);
-        } else if self.membership.seats.len() > 1 {
-            self.propose_members(&self.membership.without_learners());
-        }
-        done_if(self.membership.seats.len() == 1)
     }
 }

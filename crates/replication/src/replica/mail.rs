@@ -1,241 +1,189 @@
-//! Messages in and out: who is heard, and when a message may leave.
+//! Messages in: who is heard, and which part hears them.
 
-use raft::eraftpb::{Message as RaftMessage, MessageType};
+use std::time::Duration;
+
+use raft::eraftpb::Message as RaftMessage;
 use shardroot_store::Bytes;
 
 use super::Replica;
-use super::follower::Append;
-use super::reads::Ask;
-use crate::driver::News;
-use crate::log::Position;
-use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round};
+use crate::election::{Bid, Grant, is_voided_by_restart};
+use crate::follower::Append;
+use crate::message::{Body, Envelope, Hello, Round};
 use crate::peers::Met;
-use crate::{Message, NodeId, Output};
+use crate::{Listing, Message, NodeId};
 
 impl Replica {
     pub(super) fn receive(&mut self, message: Message) {
         let (envelope, body) = match message.decode() {
             Ok(decoded) => decoded,
-            Err(stranger) => return self.peers.refuse(stranger, self.now),
+            Err(stranger) => return self.node.peers.refuse(stranger, self.node.now),
         };
         if let Body::Hello(hello) = body {
             return self.receive_hello(&envelope, &hello);
         }
-        if envelope.to_incarnation != self.incarnation || !self.peers.hear(&envelope, self.now) {
-            return self.greet(envelope.from);
+        if envelope.to_incarnation != self.node.incarnation
+            || !self.node.peers.hear(&envelope, self.node.now)
+        {
+            return self.node.greet(envelope.from);
         }
         match body {
             Body::Hello(_) => unreachable!("handled above"),
-            Body::Vote { round, last } => self.receive_vote(&envelope, round, last),
-            _ if self.only_votes() => {}
-            Body::Voted { round, granted, blank, unwritten } => {
-                self.receive_voted(&envelope, round, granted, blank, unwritten);
+            Body::Vote { round, last } => {
+                self.receive_bid(Bid { from: envelope.from, term: envelope.term, round, last })
+            }
+            _ if self.node.only_votes() => {}
+            // A refusal counts only for its term, below.
+            Body::Voted { round, granted: true, blank, unwritten } => {
+                let grant = Grant { trusted: envelope.trusted, blank, unwritten };
+                self.receive_grant(&envelope, round, grant);
             }
             // Any reply tells a deposed leader of the later term.
-            Body::Beat(..) if envelope.term < self.raft.term => self.send_echo(envelope.from, 0),
-            _ if envelope.term < self.raft.term => {}
+            Body::Beat(..) if envelope.term < self.node.raft.term => {
+                self.send_echo(envelope.from, 0)
+            }
+            _ if envelope.term < self.node.raft.term => {}
             body => {
-                if envelope.term > self.raft.term {
+                if envelope.term > self.node.raft.term {
                     self.stand_down(envelope.term);
                 }
-                self.receive_in_term(&envelope, body, message.batches);
+                match &mut self.leader {
+                    Some(it) => it.receive(&mut self.node, &mut self.reads, envelope.from, body),
+                    None => self.receive_as_follower(envelope.from, body, message.batches),
+                }
             }
         }
     }
 
-    fn receive_in_term(&mut self, envelope: &Envelope, body: Body, batches: Vec<Bytes>) {
-        let from = envelope.from;
-        match (body, self.leader.is_some()) {
-            (Body::Echo(echo, fitness, dating), true) => {
-                self.take_followers_ages(from, &dating);
-                self.receive_echo(from, &echo, fitness);
+    fn receive_as_follower(&mut self, from: NodeId, body: Body, batches: Vec<Bytes>) {
+        let node = &mut self.node;
+        match body {
+            Body::Beat(beat, dating) => {
+                self.ages.hear(node.log(), &dating);
+                node.disk.try_for(&node.store, node.raft.term, beat.trial);
+                node.warmth.warm_up(&node.store, node.raft.term, beat.warm_up);
+                self.hear_leader(from);
+                self.follower.receive_beat(&mut self.node, &beat);
+                beat.answer.into_iter().for_each(|answer| self.reads.answered(answer));
+                self.send_echo(from, beat.round);
             }
-            (Body::Accepted { index }, true) => self.receive_ack(from, index, None),
-            (Body::Rejected { index, hint }, true) => self.receive_ack(from, index, Some(hint)),
-            (Body::Ask { ticket }, true) => {
-                self.receive_ask(Ask { node: from, ticket, urgent: true })
+            Body::Append { entries, .. } if entries.len() != batches.len() => {
+                tracing::warn!(from, "dropped entries that came without their batches");
             }
-            (Body::Beat(beat, dating), false) => {
-                self.take_leaders_ages(&dating);
-                self.try_disk_for(beat.trial);
-                self.warm_up(beat.warm_up);
-                self.receive_beat(from, &beat);
+            Body::Append { previous, commit, entries } => {
+                self.hear_leader(from);
+                let append = Append { previous, commit, heads: entries, batches };
+                if let Some(append) = self.follower.admit(&self.node, append) {
+                    self.take_entries(from, append);
+                }
             }
-            (Body::Append { previous, commit, entries }, false) => {
-                self.receive_append(from, Append { previous, commit, heads: entries, batches });
-            }
-            (Body::Answer(answer), false) => {
-                self.learn_commit(answer.commit);
+            Body::Answer(answer) => {
+                self.follower.learn_commit(node, answer.commit);
                 self.reads.answered(answer);
             }
-            (Body::TakeOver, false) => self.election.take_over = Some(self.raft.term),
+            Body::TakeOver => self.election.take_over(node.raft.term),
             _ => {}
         }
     }
 
+    fn send_echo(&mut self, to: NodeId, round: u64) {
+        let echo = self.follower.echo(&self.node, &mut self.reads, &mut self.ages, round);
+        self.node.send(to, echo);
+    }
+
+    pub(super) fn take_entries(&mut self, from: NodeId, append: Append) {
+        let commit = append.commit;
+        self.step(append.into_raft(&self.node, from));
+        self.follower.learn_commit(&mut self.node, commit);
+    }
+
+    fn receive_bid(&mut self, bid: Bid) {
+        let Some(bid) = bid.admit(&self.node, self.follower.is_loyal(&self.node)) else { return };
+        self.step(bid.to_raft(&self.node));
+        if self.election.yields_to(&self.node, bid) {
+            self.stand_down(self.node.raft.term);
+        }
+        let is_rival_poll = bid.round == Round::Poll && bid.term > self.node.raft.term;
+        if is_rival_poll && self.follower.is_bereft(&self.node) {
+            self.election.weigh_rival_poll(&self.node, bid.last);
+        }
+    }
+
+    /// Gives Raft all the votes of a round, once they are enough.
+    fn receive_grant(
+        &mut self,
+        &Envelope { from, term, .. }: &Envelope,
+        round: Round,
+        grant: Grant,
+    ) {
+        let Some(kind) = self.election.count(&self.node, from, (term, round), grant) else {
+            return;
+        };
+        if !self.election.ballot().has_won(&self.node, &self.doubt()) {
+            return;
+        }
+        let state = self.node.raft.state;
+        for voter in self.election.ballot().voters() {
+            if self.node.raft.state == state {
+                self.step(RaftMessage { term, ..self.node.raft_message(kind, voter) });
+            }
+        }
+        self.after_round();
+    }
+
     fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello) {
-        let (config, from) = (&self.config, envelope.from);
-        let ours = (&hello.cluster, hello.partition) == (&config.cluster, config.partition);
-        if !ours || envelope.to != self.me() || from == self.me() || from != hello.member.id {
-            let Hello { member, partition, cluster, .. } = hello;
-            let stranger = format!(
-                "{member} of partition {partition} in cluster {cluster:?}, which wants node {}",
-                envelope.to
-            );
-            return self.peers.refuse(stranger, self.now);
-        }
-        let met = self.peers.meet(envelope, hello, &*self.env.random);
-        if self.peers.hear(envelope, self.now) {
-            self.removed |= hello.removed;
-        }
+        let (Some(met), from) = (self.node.meet(envelope, hello), envelope.from) else { return };
         if met == Met::New {
-            self.forget_progress(from);
-            self.peer_restarted(from);
-            self.read_list_after(from);
+            self.leader.iter_mut().for_each(|it| it.forget_progress(&mut self.node, from));
+            if is_voided_by_restart(&self.node, from) {
+                self.stand_down(self.node.raft.term);
+                self.election.campaign_after(&self.node, Duration::ZERO);
+            }
+            self.inquiry.read_list_after(&self.node, from);
         }
         if hello.wants_reply || met == Met::Unproven {
-            self.send_hello(from, Some(hello.challenge), met == Met::Unproven);
+            self.node.send_hello(from, Some(hello.challenge), met == Met::Unproven);
+        }
+    }
+
+    pub(super) fn peer_hung_up(&mut self, address: &str) {
+        let leading = self.standing().leading_member();
+        if self.leader.is_none() && leading.is_some_and(|it| it.address == address) {
+            self.election.replace_leader_after(&self.node, Duration::ZERO);
+            self.stand_down(self.node.raft.term);
+        }
+    }
+
+    pub(super) fn receive_listing(&mut self, ticket: u64, listing: Listing) {
+        let was_down = matches!(self.inquiry.answer(), Some(Listing::Unreachable(_)));
+        let is_awaited = self.inquiry.receive(&mut self.node, ticket, listing);
+        let Some(leader) = self.leader.as_mut().filter(|_| is_awaited) else { return };
+        if was_down && self.inquiry.list().is_some() {
+            leader.note_catalogue_back();
+        }
+        // One that is outranked could never promote a node. This may be all that it hears of a forced recovery.
+        if let Some(list) = self.inquiry.outranked_by() {
+            self.stand_down(list.saved.term.max(self.node.raft.term));
         }
     }
 
     /// Calls on the members whose present start is unknown. A leader also calls on those that do
     /// not answer, and a node with no leader on all, so that it can say whom it waits for.
     pub(super) fn greet_the_silent(&mut self) {
+        let (node, doubt) = (&self.node, self.doubt());
         let silent = |id: &NodeId| match self.known_leader() {
             None => true,
-            Some(leader) if leader == self.me() => {
-                self.peers.heard_within(*id, 2 * self.heartbeat(), self.now).is_none()
+            Some(leader) if leader == node.me() => {
+                node.peers.heard_within(*id, 2 * node.heartbeat(), node.now).is_none()
             }
             // A log that is being filled names former members, and a spare would take its old seat.
-            Some(_) if !self.trusted => false,
-            Some(_) => self.peers.get(*id).is_none_or(|peer| peer.incarnation.is_none()),
+            Some(_) if !node.trusted => false,
+            Some(_) => node.peers.get(*id).is_none_or(|peer| peer.incarnation.is_none()),
         };
-        let members = self.electorate().seats.iter().map(|seat| seat.id());
-        let members = members.chain(self.canvassed().map(|peer| peer.member.id));
-        let due: Vec<NodeId> = members.filter(|&id| id != self.me()).filter(silent).collect();
-        if !self.removed {
-            due.into_iter().for_each(|id| self.greet(id));
-        }
-    }
-
-    /// Sends a hello, at most about once a heartbeat.
-    pub(super) fn greet(&mut self, to: NodeId) {
-        let (now, gap) = (self.now, self.heartbeat() * 3 / 4);
-        let Some(peer) = self.peers.get_mut(to) else { return };
-        if peer.greeted.is_none_or(|greeted| now >= greeted + gap) {
-            peer.greeted = Some(now);
-            self.send_hello(to, None, true);
-        }
-    }
-
-    fn send_hello(&mut self, to: NodeId, response: Option<u64>, wants_reply: bool) {
-        let Some(peer) = self.peers.get(to) else { return };
-        let committed = self.membership_index <= self.raft.raft_log.committed;
-        let hello = Hello {
-            cluster: self.config.cluster.clone(),
-            partition: self.config.partition,
-            member: self.config.me.clone(),
-            challenge: peer.challenge,
-            response,
-            wants_reply,
-            report: Report {
-                last: self.last(),
-                blank: self.is_blank(),
-                committed: self.committed(),
-                store: self.store.info(),
-                witnessed: self.promise.durable().witnessed,
-            },
-            removed: committed && self.membership.removed.contains(&to),
-            bar: self.bar().max(self.promise.witnessed()),
-        };
-        self.send(to, Body::Hello(hello));
-    }
-
-    pub(super) fn send(&mut self, to: NodeId, body: Body) {
-        self.send_with(to, self.raft.term, body, Vec::new());
-    }
-
-    /// Seals a message for the incarnation of `to` that is known now.
-    fn send_with(&mut self, to: NodeId, term: u64, body: Body, batches: Vec<Bytes>) {
-        let Some(peer) = self.peers.get(to) else { return };
-        let is_hello = matches!(body, Body::Hello(_));
-        let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
-        // A bad disk must not hold up an election that needs every voter. Its vote may be forgotten,
-        // so it counts only there, where the others' disks record the term.
-        let is_unwritten_vote = matches!(body, Body::Voted { unwritten: true, .. });
-        let trusted = self.trusted && !is_unwritten_vote;
-        let (from, from_incarnation) = (self.me(), self.incarnation);
-        let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
-        let address = peer.member.address.clone();
-        let message = Message::encode(envelope, &body, batches);
-        let output = Output::Send { to, address, message };
-        self.outbox.hold(if is_hello || is_unwritten_vote { 0 } else { self.raft.term }, output);
-    }
-
-    pub(super) fn send_raft_messages(&mut self) {
-        for message in std::mem::take(&mut self.raft.msgs) {
-            let (to, term) = (message.to, message.term);
-            if let Some((body, batches)) = self.translate(message) {
-                self.send_with(to, term, body, batches);
-            }
-        }
-    }
-
-    fn translate(&mut self, message: RaftMessage) -> Option<(Body, Vec<Bytes>)> {
-        let RaftMessage { index, commit, reject, .. } = message;
-        let position = Position { term: message.log_term, index };
-        let voted = |round| Body::Voted {
-            round,
-            granted: !reject,
-            blank: self.is_blank(),
-            unwritten: self.has_a_hung_promise() || self.only_votes(),
-        };
-        let body = match message.msg_type {
-            MessageType::MsgAppend => {
-                let entries = message.entries.into_iter();
-                let (entries, batches) = entries
-                    .map(|entry| (EntryHead { term: entry.term, note: entry.context }, entry.data))
-                    .unzip();
-                return Some((Body::Append { previous: position, commit, entries }, batches));
-            }
-            MessageType::MsgAppendResponse if reject => {
-                Body::Rejected { index, hint: Position { index: message.reject_hint, ..position } }
-            }
-            // Raft accepts at once. The follower tells the leader when the entries are durable.
-            MessageType::MsgAppendResponse => {
-                self.follower.accept(index);
-                return None;
-            }
-            MessageType::MsgRequestPreVote => Body::Vote { round: Round::Poll, last: position },
-            MessageType::MsgRequestVote if message.context == raft::CAMPAIGN_TRANSFER => {
-                Body::Vote { round: Round::TakeOver, last: position }
-            }
-            MessageType::MsgRequestVote => Body::Vote { round: Round::Vote, last: position },
-            MessageType::MsgRequestPreVoteResponse => voted(Round::Poll),
-            MessageType::MsgRequestVoteResponse => voted(Round::Vote),
-            _ => return None,
-        };
-        Some((body, Vec::new()))
-    }
-
-    /// Lets out the messages whose term is on the disk, and writes the term if it is not.
-    pub(super) fn release_messages(&mut self) {
-        self.send_raft_messages();
-        if self.may_promise() {
-            let inbox = self.inbox.clone();
-            self.promise.raise(self.raft.term, &self.env, move |it| inbox.post(News::Promised(it)));
-        }
-        self.outbox.let_out(self.promise.durable().term);
-    }
-
-    /// A message for Raft from `from`, in the present term.
-    pub(super) fn raft_message(&self, msg_type: MessageType, from: NodeId) -> RaftMessage {
-        RaftMessage {
-            msg_type,
-            from,
-            to: self.me(),
-            term: self.raft.term,
-            ..RaftMessage::default()
+        let members = node.members.electorate().seats.iter().map(|seat| seat.id());
+        let members = members.chain(doubt.canvassed().map(|peer| peer.member.id));
+        let due: Vec<NodeId> = members.filter(|&id| id != node.me()).filter(silent).collect();
+        if !node.removed {
+            due.into_iter().for_each(|id| self.node.greet(id));
         }
     }
 }

@@ -1,125 +1,55 @@
-//! One replica: its state, and the order in which it does things.
+//! One replica: its parts, and the order in which they act.
 //!
 //! The Raft library matches logs, paces entries, counts acknowledgements and judges votes. All
-//! timers are here, and so is everything that decides whom Raft gets to hear.
+//! timers are in the parts, and so is everything that decides whom Raft gets to hear. No part sees
+//! the [`Replica`]: each is lent the [`Node`], and whichever other parts a call needs.
 
-mod ages;
-mod allowance;
-mod damage;
-mod disk;
-mod doubt;
-mod election;
-mod epoch;
-mod feed;
-mod fetchers;
-mod follower;
-mod gear;
 mod growth;
-mod handover;
-mod inbox;
-mod leader;
-mod listing;
 mod mail;
-mod memory_disk;
-mod outbox;
-mod progress;
-mod reads;
-mod report;
 mod requests;
-mod reservation;
-mod room;
-mod rounds;
-mod silence;
-mod stand_in;
-mod steps;
-mod turn;
-mod warmth;
+mod roles;
 
 use std::time::Duration;
 
-use raft::Raft;
 use shardroot_store::env::Env;
-use shardroot_store::{Event, Options, ReplicaLog, Result, Store};
+use shardroot_store::{Event, Options, Result, Store};
 
-pub use self::feed::MESSAGE_BYTES;
-pub use self::gear::{FIRST_GEAR, TOP_GEAR};
-
-use self::ages::Ages;
-use self::damage::Damage;
-use self::disk::Disk;
-use self::election::Election;
-use self::follower::Follower;
-use self::handover::DiskWatch;
-use self::inbox::Inbox;
-use self::leader::Leader;
-use self::listing::Inquiry;
-use self::outbox::Outbox;
-use self::progress::Vitals;
-use self::reads::Reads;
-use self::requests::Pending;
-use self::silence::Silence;
-use self::stand_in::{Opened, open_store};
-use self::steps::{new_raft, read_membership};
-use self::warmth::Warmth;
+use crate::ages::Ages;
 use crate::driver::News;
-use crate::log::{self, Log, Position};
-use crate::membership::Membership;
-use crate::peers::Peers;
+use crate::election::doubt::has_a_blank_voter;
+use crate::election::{Doubt, Election};
+use crate::follower::Follower;
+use crate::inquiry::Inquiry;
+use crate::leader::{DiskWatch, Leader};
+use crate::log::Position;
+use crate::message::Body;
+use crate::node::{Inbox, Node, Opened, open_store};
 use crate::promise::{Claim, Promise};
-use crate::{Config, Input, Internal, NodeId, Output, Refusal, Status};
-
-/// Stands for a vote that an earlier start may have cast.
-const FORGOTTEN_VOTE: NodeId = NodeId::MAX;
+use crate::reads::{Ask, Reads};
+use crate::requests::Requests;
+use crate::standing::Standing;
+use crate::{Config, Input, Internal, NodeId, Output, Reply, Status, fetchers, log};
 
 /// One copy of a partition.
 ///
 /// Give it every [`Input`] that is waiting, [`poll`](Self::poll) it, carry out what that returns,
 /// and sleep until the next input or for [`wait`](Self::wait). None of these touches the disk.
 pub struct Replica {
-    // Fixed for this start.
-    env: Env,
-    config: Config,
-    store: Store,
-    /// Names this start.
-    incarnation: u64,
-    started: Duration,
-
-    // The log, and what it says.
-    raft: Raft<Log>,
-    promise: Promise,
-    /// The last membership in the log, and its index.
-    membership: Membership,
-    membership_index: u64,
-
-    // How this node stands.
-    /// Whether it has caught up since this start, and has not failed.
-    trusted: bool,
-    removed: bool,
-    damage: Damage,
-    disk: Disk,
-    /// Why it has stopped.
-    failure: Option<String>,
+    node: Node,
 
     // The parts of the protocol.
-    peers: Peers,
+    election: Election,
     /// Set exactly while Raft leads.
     leader: Option<Leader>,
     follower: Follower,
-    warmth: Warmth,
-    silence: Silence,
-    election: Election,
     inquiry: Inquiry,
     reads: Reads,
     ages: Ages,
-    requests: Vec<Pending>,
+    requests: Requests,
     disk_watch: DiskWatch,
-    vitals: Vitals,
 
     // The driver's side.
-    inbox: Inbox,
-    outbox: Outbox,
     announced: Option<Status>,
-    now: Duration,
     wake_at: Duration,
 }
 
@@ -152,62 +82,60 @@ impl Replica {
     ) -> Result<Self> {
         let incarnation = config.process.incarnation((env.random)());
         let inbox = Inbox::new(incarnation, post);
-        let ((store, log, stand_in), promise) = open(&inbox)?;
-        let saved_index = log.store.bounds().saved_index;
-        let (membership_index, membership) = read_membership(&log)?;
-
-        let mut raft = new_raft(config.me.id, log);
-        raft.raft_log.commit_to(saved_index);
-        raft.become_follower(
-            promise.durable().term.max(raft.raft_log.last_term()),
-            raft::INVALID_ID,
-        );
-        raft.vote = FORGOTTEN_VOTE;
-
-        let now = env.clock.monotonic();
-        let mut replica = Self {
-            env,
-            config,
-            store,
-            incarnation,
-            started: now,
-            raft,
-            promise,
-            membership,
-            membership_index,
-            trusted: false,
-            removed: false,
-            damage: Damage::new(stand_in),
-            failure: None,
-            peers: Peers::default(),
-            disk: Disk::default(),
+        let (opened, promise) = open(&inbox)?;
+        let node = Node::new(env, config, incarnation, inbox, opened, promise)?;
+        let mut election = Election::default();
+        election.campaign_after(&node, Duration::ZERO);
+        Ok(Self {
+            election,
             leader: None,
             follower: Follower::default(),
-            warmth: Warmth::default(),
-            silence: Silence::default(),
-            election: Election::default(),
             inquiry: Inquiry::default(),
             reads: Reads::default(),
             ages: Ages::default(),
-            requests: Vec::new(),
+            requests: Requests::default(),
             disk_watch: DiskWatch::default(),
-            vitals: Vitals::default(),
-            inbox,
-            outbox: Outbox::default(),
             announced: None,
-            now,
-            wake_at: now,
-        };
-        replica.trusted |= replica.config.process.claim_trust(replica.raft.term, replica.last());
-        replica.seat_voters();
-        replica.campaign_after(Duration::ZERO);
-        Ok(replica)
+            wake_at: node.now,
+            node,
+        })
     }
 
     /// The store. It takes commits only while this replica leads, and a read of it is linearizable
     /// only after an [`Input::Read`].
     pub fn store(&self) -> &Store {
-        &self.store
+        &self.node.store
+    }
+
+    /// Whether [`store`](Self::store) is only a blank stand-in for one that cannot be opened. It
+    /// must then be shown to nobody.
+    pub fn is_stand_in(&self) -> bool {
+        self.node.damage.stand_in.is_some()
+    }
+
+    /// How it stands, as of the last input or poll.
+    pub fn status(&self) -> Status {
+        self.standing().status()
+    }
+
+    /// Whether a blank node may take the seat that this one calls it by, with no catalogue's word.
+    pub fn vouches_for_members(&self) -> bool {
+        let is_current = match self.leader {
+            Some(_) => self.node.has_trusted_quorum(),
+            None => self.node.trusted && self.known_leader().is_some(),
+        };
+        is_current || self.doubt().is_ruled_out()
+    }
+
+    /// Says how many bytes of large messages have come from peers, whole or not. Only a change counts.
+    pub fn set_received(&mut self, bytes: u64) {
+        self.follower.set_received(bytes);
+    }
+
+    /// Says whether the disk has just been seen to sync quickly. A leader that is then slower than
+    /// its followers is so because it has more to do, and an heir would fare no better.
+    pub fn set_syncs_quick(&mut self, are_syncs_quick: bool) {
+        self.disk_watch.set_syncs_quick(are_syncs_quick);
     }
 
     /// Takes one input.
@@ -216,20 +144,29 @@ impl Replica {
         match input {
             Input::Read(reply) => self.read(reply),
             Input::Request(request, reply) => self.request(request, reply),
-            Input::Fetching(address, reply) => reply(self.admit_fetch(&address)),
-            Input::Message(message) if self.only_votes() => self.receive(message),
-            _ if self.failure.is_some() => {}
+            Input::Fetching(address, reply) => {
+                let has_leader = self.known_leader().is_some();
+                let admitted = fetchers::admit(&mut self.node, &address, has_leader);
+                reply(admitted.map(|()| self.standing().gear()));
+            }
+            Input::Message(message) if self.node.only_votes() => self.receive(message),
+            _ if self.node.failure.is_some() => {}
             Input::Message(message) => self.receive(message),
             Input::HungUp(address) => self.peer_hung_up(&address),
-            Input::Unseated(id) => self.peers.note_unseated(id, self.now),
-            Input::Internal(internal) if internal.incarnation != self.incarnation => {}
+            Input::Unseated(id) => self.node.peers.note_unseated(id, self.node.now),
+            Input::Internal(internal) if internal.incarnation != self.node.incarnation => {}
             Input::Internal(Internal { news, .. }) => match news {
-                News::Events => self.act_on(self.inbox.take_events()),
-                News::Promised(Ok(pledge)) => self.promise.written(pledge),
+                News::Events => self.act_on(self.node.inbox.take_events()),
+                News::Promised(Ok(pledge)) => self.node.promise.written(pledge),
                 News::Promised(Err(error)) => self.fail(error.to_string()),
                 News::Listing { ticket, listing } => self.receive_listing(ticket, listing),
                 News::History { follower, term, range, entries } => {
-                    self.send_history(follower, term, range, entries);
+                    // A leader's log only grows, so what was read in this term still stands.
+                    if let Some(leader) = &mut self.leader
+                        && term == self.node.raft.term
+                    {
+                        leader.send_history(&mut self.node, follower, range.start, entries);
+                    }
                 }
             },
         }
@@ -239,10 +176,10 @@ impl Replica {
     pub fn poll(&mut self) -> Vec<Output> {
         self.read_clock();
         self.retry_own_store();
-        if self.failure.is_none() {
+        if let Some(reason) = self.node.failure.clone() {
+            self.restart_if_possible(reason);
+        } else {
             self.follow_the_disk();
-            self.heed_the_disk();
-            self.watch_for_hangs();
             self.advance_requests();
             self.campaign_if_due();
             self.advance_reads();
@@ -253,133 +190,183 @@ impl Replica {
                 self.read_list_if_needed();
             }
             self.greet_the_silent();
-            self.log().commit(self.raft.raft_log.committed);
+            self.node.log().commit(self.node.raft.raft_log.committed);
             self.release_messages();
-        } else {
-            self.restart_if_possible();
         }
+        assert_eq!(self.leader.is_some(), self.node.leads(), "Raft and the replica lead together");
+        self.leader.iter().for_each(|leader| leader.check(&self.node));
         self.announce();
         self.wake_at = self.next_wake();
-        self.outbox.take()
+        self.node.outbox.take()
     }
 
     /// How long the driver may wait for an input before it polls again.
     pub fn wait(&self) -> Duration {
-        self.wake_at.saturating_sub(self.env.clock.monotonic())
-    }
-
-    fn next_wake(&self) -> Duration {
-        let due = self.leader.as_ref().map_or(self.election.due, |it| it.rounds.next_beat);
-        // A follower is woken by heartbeats. It looks up as soon as one is late, so that it can
-        // tell its own stall from the leader's silence.
-        let quarters = if self.known_leader().is_some() { 5 } else { 4 };
-        let latest = self.next_feed().unwrap_or(self.now + self.heartbeat() * quarters / 4);
-        // A timer that is due but cannot fire is waiting for an input.
-        if due <= self.now { latest } else { latest.min(due) }
+        self.wake_at.saturating_sub(self.node.env.clock.monotonic())
     }
 
     /// Fails what is waiting, and closes the store. It blocks.
     pub fn close(mut self) -> Result<()> {
-        if self.trusted && self.failure.is_none() && self.is_dismissed() {
-            self.config.process.leave_trust(self.raft.term, self.last());
+        if self.node.trusted && self.node.failure.is_none() && self.follower.is_dismissed() {
+            self.node.config.process.leave_trust(self.node.raft.term, self.node.last());
         }
         self.refuse_everything("the node is closing");
-        self.store.close()
+        self.node.store.close()
     }
 
-    fn me(&self) -> NodeId {
-        self.config.me.id
+    fn known_leader(&self) -> Option<NodeId> {
+        self.follower.known_leader(&self.node)
     }
 
-    fn heartbeat(&self) -> Duration {
-        self.config.timing.heartbeat
+    fn doubt(&self) -> Doubt<'_> {
+        self.election.doubt(&self.node, &self.inquiry, self.requests.is_confirmed())
     }
 
-    fn log(&self) -> &ReplicaLog {
-        &self.raft.store().store
+    fn standing(&self) -> Standing<'_> {
+        let Self { node, leader, follower, reads, inquiry, .. } = self;
+        Standing { node, leader: leader.as_ref(), follower, reads, inquiry, doubt: self.doubt() }
     }
 
-    fn last(&self) -> Position {
-        Position { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    fn announce(&mut self) {
+        if !self.announced.as_ref().is_some_and(|last| self.standing().is_as(last)) {
+            let status = self.status();
+            self.node.outbox.push(Output::Changed(status.clone()));
+            self.announced = Some(status);
+        }
     }
 
-    fn committed(&self) -> Position {
-        let (index, term) = self.raft.raft_log.commit_info();
-        Position { term, index }
-    }
-
-    /// The entry at `index`, if the log knows its term.
-    fn position(&self, index: u64) -> Option<Position> {
-        let term = raft::Storage::term(self.raft.store(), index).ok()?;
-        Some(Position { term, index })
+    fn next_wake(&self) -> Duration {
+        let (node, leader) = (&self.node, self.leader.as_ref());
+        let due = leader.map_or(self.election.due(), |it| it.rounds().next_beat());
+        let next_feed = leader.and_then(|it| it.followers().next_feed(node.now));
+        // A follower is woken by heartbeats. It looks up as soon as one is late, so that it can
+        // tell its own stall from the leader's silence.
+        let quarters = if self.known_leader().is_some() { 5 } else { 4 };
+        let latest = next_feed.unwrap_or(node.now + node.heartbeat() * quarters / 4);
+        // A timer that is due but cannot fire is waiting for an input.
+        if due <= node.now { latest } else { latest.min(due) }
     }
 
     fn read_clock(&mut self) {
-        self.now = self.env.clock.monotonic();
+        let (now, heartbeat) = (self.node.env.clock.monotonic(), self.node.heartbeat());
+        self.node.now = now;
         // This node was not running, so it is not its peers that were silent. Hear them first.
-        if self.now > self.wake_at + self.heartbeat() {
-            self.wake_at = self.now;
-            let grace = self.now + 2 * self.heartbeat();
-            self.election.due = self.election.due.max(grace);
-            if let Some(leader) = &mut self.leader {
-                leader.rounds.wait_until(grace);
-            }
-            self.silence.note_stall(self.now);
+        if now > self.wake_at + heartbeat {
+            self.wake_at = now;
+            let grace = now + 2 * heartbeat;
+            self.election.wait_until(grace);
+            self.leader.iter_mut().for_each(|leader| leader.forgive_stall(now, grace));
+            self.follower.forgive_stall(now);
             self.disk_watch.reset();
-            self.forgive_stall();
         }
     }
 
     fn act_on(&mut self, events: Vec<Event>) {
         let mut proposed = Vec::new();
         let mut failure = None;
-        self.disk_watch.stuck = None;
+        self.disk_watch.hear_store();
         for event in events {
             match event {
                 Event::Proposed(entry) => proposed.push(log::to_raft(entry)),
-                Event::Confirm(ticket) => self.confirm_for_store(ticket),
-                Event::Damaged(shard) => self.damage.add(shard),
-                Event::Unreadable(shards) => self.damage.unreadable = shards,
-                Event::Full => self.disk_watch.full = true,
+                Event::Confirm(ticket) => {
+                    self.leader.iter_mut().for_each(|leader| leader.confirm_for_store(ticket));
+                }
+                Event::Damaged(shard) => self.node.damage.add(shard),
+                Event::Unreadable(shards) => self.node.damage.unreadable = shards,
+                Event::Full => self.disk_watch.note_full(),
                 Event::Failed(reason) => failure = Some(reason),
                 // The log's bounds say the same, and cannot be out of date.
                 Event::Durable { .. } | Event::Saved { .. } => {}
             }
         }
-        self.take_proposed(proposed);
+        match &mut self.leader {
+            Some(leader) => leader.take_proposed(&mut self.node, proposed),
+            None => assert!(proposed.is_empty(), "only a leader proposes"),
+        }
         if let Some(reason) = failure {
             self.fail(reason);
         }
     }
 
     fn follow_the_disk(&mut self) {
-        let bounds = self.log().bounds();
-        let durable = bounds.durable_index.min(self.raft.raft_log.last_index());
-        if let Some(Position { term, index }) = self.position(durable) {
-            self.raft.on_persist_entries(index, term);
+        let node = &mut self.node;
+        let bounds = node.log().bounds();
+        let durable = bounds.durable_index.min(node.raft.raft_log.last_index());
+        if let Some(Position { term, index }) = node.position(durable) {
+            node.raft.on_persist_entries(index, term);
         }
-        self.raft.mut_store().trim(bounds);
+        node.raft.mut_store().trim(bounds);
         if let Some(leader) = &mut self.leader {
-            leader.gearbox.saved(bounds.saved_index, self.now);
+            leader.note_saved(bounds.saved_index, node.now);
+        }
+        node.disk.heed(&node.store);
+        node.disk.watch_for_hangs(&node.raft, node.promise.durable().term, node.now);
+    }
+
+    fn read(&mut self, reply: Reply<()>) {
+        if !self.node.trusted || self.node.removed || self.node.failure.is_some() {
+            return reply(Err(self.standing().unavailable()));
+        }
+        self.reads.add(&self.node, reply);
+    }
+
+    fn advance_reads(&mut self) {
+        if !self.standing().has_a_role() {
+            self.reads.excuse(self.node.now);
+        }
+        if let Some(id) = self.known_leader()
+            && let Some(ticket) = self.reads.ask_if_due(&self.node, id)
+        {
+            let own = Ask { node: id, ticket, urgent: true };
+            match &mut self.leader {
+                Some(leader) => leader.receive_ask(&mut self.node, &mut self.reads, own),
+                None => self.node.send(id, Body::Ask { ticket }),
+            }
+        }
+        self.finish_reads();
+    }
+
+    fn finish_reads(&mut self) {
+        self.reads.serve(&self.node, &mut self.ages);
+        while let Some(reply) = self.reads.pop_late(self.node.now) {
+            reply(Err(self.standing().unavailable()));
         }
     }
 
-    /// Stops for good. What the disk now holds is unknown, so only a new start can go on.
-    fn fail(&mut self, reason: String) {
-        if self.failure.replace(reason.clone()).is_some() {
-            return;
+    fn lead(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.start_serving(&mut self.node, &mut self.inquiry);
+            leader.advance_rounds(&mut self.node, &mut self.reads);
         }
-        tracing::error!(%reason, "the replica has stopped");
-        self.name_an_heir();
-        self.release_messages();
-        self.stand_down(self.raft.term);
-        self.refuse_everything(&reason);
-        self.await_the_disk();
+        self.finish_reads();
+        if let Some(leader) = &mut self.leader {
+            leader.advance(&mut self.node, &mut self.inquiry, &mut self.disk_watch);
+        }
+        self.give_way_if_due();
     }
 
-    fn refuse_everything(&mut self, reason: &str) {
-        let refusal = Refusal::Unavailable(reason.into());
-        self.reads.refuse_all(&refusal);
-        self.requests.drain(..).for_each(|pending| (pending.reply)(Err(refusal.clone())));
+    fn follow(&mut self) {
+        let Some(leader) = self.known_leader() else { return };
+        if let Some(append) = self.follower.admit_early(&self.node) {
+            self.take_entries(leader, append);
+        }
+        if let Err(reason) = self.follower.follow(&mut self.node, leader) {
+            self.fail(reason.into());
+        }
+        self.follower.acknowledge(&mut self.node, leader);
+    }
+
+    /// Reads the list for as long as this node, which does not lead, has a use for it.
+    fn read_list_if_needed(&mut self) {
+        let is_needed = self.known_leader().is_none()
+            && self.node.has_catalogue()
+            && (self.doubt().is_doubtful(has_a_blank_voter(&self.node))
+                || self.requests.is_asked_to_force());
+        if is_needed { self.inquiry.ask_if_due(&mut self.node) } else { self.inquiry.end() }
+    }
+
+    fn release_messages(&mut self) {
+        let may_promise = self.leader.as_ref().is_none_or(|it| it.may_promise(&self.node));
+        self.node.release_messages(may_promise);
     }
 }

@@ -1,0 +1,155 @@
+//! Talking to the catalogue: a leader keeps its list true, and a node in [doubt](crate::election::Doubt) reads it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::membership::{Health, Membership, Seat};
+use crate::node::Node;
+use crate::{Listing, NodeId, Output, Question, VoterList};
+
+/// How long after an answer a node asks again, while it waits for something.
+const RETRY: Duration = Duration::from_millis(500);
+
+/// How often a leader repeats a list that was taken. A catalogue that is recovered has none.
+const REFRESH: Duration = Duration::from_secs(10);
+
+/// One question, asked again and again.
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    /// Only the answer to the last asking counts.
+    ticket: u64,
+    is_open: bool,
+    due: Duration,
+    /// On a leader: its latest list, and the generation of the catalogue that it was made for.
+    offer: Option<VoterList>,
+    catalogue: Option<u64>,
+    answer: Option<Listing>,
+    /// The peers whose present start was met after the last asking.
+    met: BTreeSet<NodeId>,
+}
+
+impl Inquiry {
+    /// Forgets the question, and any answer that has come or will.
+    pub fn end(&mut self) {
+        if self.is_open || self.answer.is_some() {
+            *self = Self { ticket: self.ticket + 1, ..Self::default() };
+        }
+    }
+
+    pub fn list(&self) -> Option<&VoterList> {
+        match &self.answer {
+            Some(Listing::Listed(list)) => Some(list),
+            _ => None,
+        }
+    }
+
+    pub fn answer(&self) -> Option<&Listing> {
+        self.answer.as_ref()
+    }
+
+    /// On a leader: whether the present catalogue has its latest list.
+    pub fn is_listed(&self, node: &Node) -> bool {
+        let Self { offer, catalogue, .. } = self;
+        offer.is_some()
+            && self.list() == offer.as_ref()
+            && *catalogue == node.config.process.catalogue()
+    }
+
+    /// On a leader: the list that the catalogue holds in place of its own.
+    pub fn outranked_by(&self) -> Option<&VoterList> {
+        self.list().filter(|&list| self.offer.as_ref() != Some(list))
+    }
+
+    pub fn ask_if_due(&mut self, node: &mut Node) {
+        if !self.is_open && node.now >= self.due {
+            self.is_open = true;
+            self.met.clear();
+            let (offer, ticket) = (self.offer.clone(), self.ticket);
+            let question = Question { offer, incarnation: node.incarnation, ticket };
+            node.outbox.push(Output::AskCatalogue(question));
+        }
+    }
+
+    /// Takes the catalogue's answer, and says whether that was to the last asking.
+    pub fn receive(&mut self, node: &mut Node, ticket: u64, listing: Listing) -> bool {
+        if ticket != self.ticket {
+            return false;
+        }
+        let is_news = self.answer.as_ref() != Some(&listing);
+        (self.answer, self.is_open) = (Some(listing), false);
+        self.due = node.now + if self.is_listed(node) { REFRESH } else { RETRY };
+        if let Some(list) = self.list().filter(|_| !node.leads()) {
+            for voter in list.voters.iter().filter(|it| is_news && !node.members.votes(it.id)) {
+                node.peers.canvass(voter, &*node.env.random);
+            }
+            std::mem::take(&mut self.met).into_iter().for_each(|id| self.read_list_after(node, id));
+        }
+        true
+    }
+
+    /// A new start of `id` may be that of a machine which was replaced and emptied since the list was read.
+    pub fn read_list_after(&mut self, node: &Node, id: NodeId) {
+        if node.leads() {
+            return;
+        }
+        if node.members.votes(id) || self.list().is_some_and(|it| it.names(id)) {
+            self.end();
+        } else {
+            self.met.insert(id);
+        }
+    }
+
+    /// Keeps the catalogue's list in step with the membership, which is committed. Says whether
+    /// `next` may be proposed.
+    pub fn list_voters(
+        &mut self,
+        node: &mut Node,
+        next: Option<&Membership>,
+        health: impl Fn(&Node, NodeId) -> Health,
+    ) -> bool {
+        if !node.members.catalogued {
+            return true;
+        }
+        let promotes = next.is_some_and(|next| next.voters().any(|id| !node.members.votes(id)));
+        let last = self.offer.as_ref();
+        // A growth lists both of its learners at once, so that it cannot be held at two voters.
+        let may_vote = |seat: &&Seat| {
+            let is_wanted = promotes || last.is_some_and(|last| last.names(seat.id()));
+            seat.votes() || (is_wanted && !seat.leaving && health(node, seat.id()).keeps_pace())
+        };
+        let voters = node.members.seats.iter().filter(may_vote).map(|seat| &seat.member);
+        let is_current = last.is_some_and(|last| {
+            last.removed.len() == node.members.removed.len()
+                && voters.clone().map(|it| it.id).eq(last.voters.iter().map(|it| it.id))
+        });
+        let catalogue = node.config.process.catalogue();
+        if !is_current || self.catalogue != catalogue {
+            let offer = VoterList {
+                saved: node.committed(),
+                serial: last.map_or(0, |last| last.serial + 1),
+                voters: voters.cloned().collect(),
+                removed: node.members.removed.clone(),
+            };
+            assert_eq!(offer.saved.term, node.raft.term, "its first entry is saved");
+            self.end();
+            (self.offer, self.catalogue) = (Some(offer), catalogue);
+        }
+        self.ask_if_due(node);
+        !promotes || self.is_listed(node)
+    }
+
+    /// On a leader: why the catalogue is not known to have its list.
+    pub fn unlisted(&self, node: &Node) -> Option<String> {
+        let is_unlisted = node.leads() && node.has_catalogue() && !self.is_listed(node);
+        is_unlisted.then(|| self.why_no_list(node))
+    }
+
+    pub fn why_no_list(&self, node: &Node) -> String {
+        match &self.answer {
+            _ if !node.has_catalogue() => "there is no catalogue of voters to ask".into(),
+            None => "the catalogue has not answered yet".into(),
+            Some(Listing::Unreachable(why)) => format!("the catalogue does not answer ({why})"),
+            Some(_) => "the catalogue has no current list of this partition's voters".into(),
+        }
+    }
+}

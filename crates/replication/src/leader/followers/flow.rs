@@ -1,0 +1,88 @@
+//! Heartbeats show that a node runs. This judges whether a leader's entries reach it.
+//!
+//! Slowness is never a fault here: bytes that arrive count as progress, and each remedy waits twice
+//! as long as the last. So a slow link or disk cannot have a partition elect, or dial, for ever.
+
+use std::time::Duration;
+
+use super::feed::Feed;
+use crate::message::{Echo, Fitness};
+use crate::node::Node;
+use crate::{NodeId, Output};
+
+/// In election timeouts: how long entries may fail to reach a follower before the leader dials it
+/// again, and to reach any before it gives way.
+pub(super) const REDIAL: u32 = 5;
+pub(super) const GIVE_WAY: u32 = 10;
+const MOST_DOUBLINGS: u32 = 6;
+
+/// How a leader's entries fare with one follower.
+#[derive(Default)]
+pub(super) struct Flow {
+    /// What came with its last echo.
+    fitness: Option<Fitness>,
+    /// When it last took some in, or had none on their way.
+    reached: Duration,
+    /// The same, but entries that wait for its disk do not count.
+    written: Duration,
+    /// When it was last dialled again, and how often since it last acknowledged more.
+    redialled: (Duration, u32),
+}
+
+pub(super) fn doubled(span: Duration, times: u32) -> Duration {
+    span * (1 << times.min(MOST_DOUBLINGS))
+}
+
+impl Flow {
+    pub fn fitness(&self) -> Option<&Fitness> {
+        self.fitness.as_ref()
+    }
+
+    /// It has acknowledged more, or has nothing to acknowledge.
+    pub fn advance(&mut self, now: Duration) {
+        (self.reached, self.written, self.redialled) = (now, now, Default::default());
+    }
+
+    /// This node was not running, which says nothing about its follower.
+    pub fn forgive_stall(&mut self, now: Duration) {
+        self.reached = now;
+    }
+
+    /// Takes note of an echo from `id`, and dials it again if entries have stopped reaching it.
+    pub fn watch(
+        &mut self,
+        node: &mut Node,
+        id: NodeId,
+        feed: &Feed,
+        echo: &Echo,
+        fitness: Fitness,
+    ) {
+        let (now, patience) = (node.now, REDIAL * node.config.timing.election);
+        let is_awaited = feed.awaits_word(node);
+        let is_writing = echo.last.index > node.matched(id) && !node.lacks(echo.last);
+        let received = Some(fitness.received);
+        let before = self.fitness.replace(fitness).map(|it| it.received);
+        if !feed.is_open() || !is_awaited {
+            self.advance(now);
+        } else if is_writing {
+            self.reached = now;
+        } else if received != before {
+            (self.reached, self.written) = (now, now);
+        }
+        let (redialled, times) = self.redialled;
+        if now >= self.reached.max(redialled) + doubled(patience, times) {
+            self.redialled = (now, times + 1);
+            node.outbox.push(Output::Redial(id));
+        }
+    }
+
+    /// Whether it has long held entries, or been sent them, and acknowledged none.
+    pub fn is_stuck(&self, node: &Node) -> bool {
+        node.now >= self.written + 2 * node.config.timing.demotion
+    }
+
+    /// Whether no entry has reached it for `span`. Only an echo tells a slow link from a dead one.
+    pub fn is_unreached(&self, now: Duration, span: Duration) -> bool {
+        self.fitness.is_some() && now >= self.reached + span
+    }
+}

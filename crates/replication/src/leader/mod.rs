@@ -1,0 +1,248 @@
+//! Leading one term: taking office, serving, and the order of a leader's work.
+
+mod answers;
+mod changes;
+mod disk_watch;
+mod followers;
+mod handover;
+mod requests;
+mod rounds;
+
+use std::time::Duration;
+
+use raft::eraftpb::Entry;
+use shardroot_store::{LogEntry, Result};
+
+pub(crate) use self::disk_watch::DiskWatch;
+pub use self::followers::{FIRST_GEAR, TOP_GEAR};
+
+use self::changes::{Changes, Next};
+use self::followers::Followers;
+use self::handover::{Handover, LAST_ANSWERS};
+use self::rounds::Rounds;
+use crate::NodeId;
+use crate::inquiry::Inquiry;
+use crate::membership::Membership;
+use crate::message::Body;
+use crate::node::Node;
+use crate::reads::{Ask, Reads};
+
+const OWN_MEMBERS: &str = "a leader can read the membership that it wrote";
+
+/// All that a node knows as a leader. It is dropped when the node stands down.
+pub(crate) struct Leader {
+    /// The index of this term's first entry.
+    first_index: u64,
+    /// Whether the store takes commits.
+    serving: bool,
+    followers: Followers,
+    rounds: Rounds,
+    changes: Changes,
+    handover: Option<Handover>,
+}
+
+impl Leader {
+    /// Raft has just won, and has made the term's first entry.
+    pub fn take_office(node: &mut Node, is_unanimous: bool) -> Self {
+        tracing::info!(term = node.raft.term, "elected");
+        let first_index = node.raft.raft_log.last_index();
+        let first = &mut node.raft.raft_log.unstable.entries[0];
+        assert_eq!(first.index, first_index, "the store has every earlier entry");
+        node.members.enact_charter(first);
+        // Raft waits for its own kind of membership change to be applied, which never happens here.
+        // Until then it would send each new commit index in a message of its own.
+        node.raft.pending_conf_index = 0;
+        node.trusted = true;
+        node.config.process.set_sole(node.votes_alone());
+        Self {
+            first_index,
+            serving: false,
+            followers: Followers::new(node, first_index, is_unanimous),
+            rounds: Rounds::new(node.now, node.config.timing.election),
+            changes: Changes::default(),
+            handover: None,
+        }
+    }
+
+    /// Asserts what holds between any two polls.
+    pub fn check(&self, node: &Node) {
+        debug_assert!(node.trusted && node.members.charter().is_none());
+        debug_assert_eq!(node.last().term, node.raft.term, "a leader's log ends in its own term");
+        debug_assert!(!self.serving || self.is_established(node), "its first entry comes first");
+        debug_assert!(self.serving || !self.changes.is_proposing(), "only its store proposes");
+        self.followers.check(node);
+    }
+
+    pub fn first_index(&self) -> u64 {
+        self.first_index
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving
+    }
+
+    pub fn followers(&self) -> &Followers {
+        &self.followers
+    }
+
+    pub fn rounds(&self) -> &Rounds {
+        &self.rounds
+    }
+
+    /// Whether the term may go to the disk. A sole voter's waits for that term's first entry, so
+    /// that no crash leaves it looking like one that is [sole no more](crate::election::is_sole_no_more).
+    pub fn may_promise(&self, node: &Node) -> bool {
+        node.raft.raft_log.persisted >= self.first_index || !node.votes_alone()
+    }
+
+    /// Takes a message of this term.
+    pub fn receive(&mut self, node: &mut Node, reads: &mut Reads, from: NodeId, body: Body) {
+        match body {
+            Body::Echo(echo, fitness, dating) => {
+                self.receive_echo(node, reads, from, (&echo, fitness, &dating))
+            }
+            Body::Accepted { index } => self.followers.receive_ack(node, from, index, None),
+            Body::Rejected { index, hint } => {
+                self.followers.receive_ack(node, from, index, Some(hint))
+            }
+            Body::Ask { ticket } => {
+                self.receive_ask(node, reads, Ask { node: from, ticket, urgent: true })
+            }
+            _ => {}
+        }
+    }
+
+    /// Forgets all that an earlier start of `id` said.
+    pub fn forget_progress(&mut self, node: &mut Node, id: NodeId) {
+        if self.followers.forget(node, id) {
+            // The new start counts its tickets afresh, and would take an old answer for its own.
+            self.rounds.forget_readers_on(id);
+            self.next_round();
+        }
+    }
+
+    /// This node was not running until `now`, so its followers have until `grace` to be heard.
+    pub fn forgive_stall(&mut self, now: Duration, grace: Duration) {
+        self.rounds.wait_until(grace);
+        self.followers.forgive_stall(now);
+    }
+
+    pub fn note_saved(&mut self, index: u64, now: Duration) {
+        self.followers.note_saved(index, now);
+    }
+
+    /// The catalogue answers again. A trial from before that wait says nothing of the voters' disks now.
+    pub fn note_catalogue_back(&mut self) {
+        self.changes.drop_trial();
+    }
+
+    /// Sends on the `entries` that a job has read in this term, from `start` on.
+    pub fn send_history(
+        &mut self,
+        node: &mut Node,
+        to: NodeId,
+        start: u64,
+        entries: Result<Vec<LogEntry>>,
+    ) {
+        self.followers.send_history(node, to, start, entries);
+    }
+
+    /// Takes in entries that the store has numbered and is already writing.
+    pub fn take_proposed(&mut self, node: &mut Node, mut entries: Vec<Entry>) {
+        let Some(first) = entries.first() else { return };
+        let next = (node.raft.term, node.raft.raft_log.last_index() + 1);
+        assert_eq!((first.term, first.index), next, "the store and Raft number entries alike");
+        assert!(node.raft.append_entry(&mut entries), "Raft was given no limit");
+        node.settle_entries();
+        self.followers.note_proposed(node.raft.raft_log.last_index(), node.now);
+        if node.reread_members(&entries).expect(OWN_MEMBERS) {
+            self.changes.end_proposal();
+            self.followers.track_members(node);
+        }
+        self.followers.feed(node);
+        node.send_raft_messages();
+    }
+
+    /// Lets the store take commits, once this term's first entry is saved.
+    pub fn start_serving(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
+        if self.serving
+            || self.handover.is_some()
+            || node.log().bounds().saved_index < self.first_index
+        {
+            return;
+        }
+        // An empty disk may vote in a partition that is forming, so that must end before any commit.
+        if node.members.forming {
+            // From then on, the lack of a list would no longer show that the partition is new.
+            inquiry.list_voters(node, None, |node, id| self.followers.health(node, id));
+            if node.members.catalogued && !inquiry.is_listed(node) {
+                return;
+            }
+            let formed = Membership { forming: false, ..node.members.clone() };
+            let entry = Entry { context: formed.encode(), ..Entry::default() };
+            assert!(node.raft.append_entry(&mut [entry]), "Raft was given no limit");
+            node.write_entries().expect(OWN_MEMBERS);
+            node.send_raft_messages();
+        }
+        node.log().lead(node.raft.term);
+        self.followers.heed_room(node);
+        self.serving = true;
+    }
+
+    /// Stops the store from taking commits, and collects those that it has numbered.
+    pub fn stop_serving(&mut self, node: &mut Node) {
+        if self.serving {
+            node.log().follow();
+            self.take_proposed(node, node.inbox.take_proposed());
+        }
+        self.serving = false;
+        self.changes.end_proposal();
+        self.changes.note_peers(node, false);
+    }
+
+    /// Feeds and repairs the followers, changes the members, and hands over if it should.
+    pub fn advance(&mut self, node: &mut Node, inquiry: &mut Inquiry, disk_watch: &mut DiskWatch) {
+        self.followers.advance_repairs(
+            node,
+            self.changes.is_proposing(),
+            self.changes.proposed_at(),
+        );
+        self.followers.feed(node);
+        self.change_members(node, inquiry);
+        let has_no_peers = node.members.seats.len() == 1 && self.can_change_members(node);
+        self.changes.note_peers(node, has_no_peers);
+        self.consider_handover(node, disk_watch);
+    }
+
+    /// Whether the membership is committed, and the next can be proposed.
+    fn can_change_members(&self, node: &Node) -> bool {
+        self.serving && self.handover.is_none() && self.changes.is_idle(node)
+    }
+
+    fn change_members(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
+        if !self.can_change_members(node) {
+            return;
+        } else if node.has_catalogue() && !node.members.catalogued && !node.members.is_joint() {
+            let catalogued = Membership { catalogued: true, ..node.members.clone() };
+            return self.changes.propose(node, &catalogued);
+        }
+        let next = match self.changes.prepare(node, &self.followers) {
+            Next::Proposal(next) => Some(next),
+            Next::Nothing => None,
+            Next::Handover => {
+                if let Some(heir) = self.followers.heir(node) {
+                    self.hand_over(node, heir, LAST_ANSWERS, "this node is being replaced");
+                }
+                None
+            }
+        };
+        // Preparing may have proposed something else, or begun a handover.
+        if self.can_change_members(node)
+            && inquiry.list_voters(node, next.as_ref(), |node, id| self.followers.health(node, id))
+            && let Some(next) = next
+        {
+            self.changes.drop_trial();
+            self.changes.propose(node, &next);
+        }
+    }
+}

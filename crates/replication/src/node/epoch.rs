@@ -1,0 +1,67 @@
+//! Keeping apart the histories before and after a forced recovery.
+//!
+//! A forced recovery may give lost `seq`s to new commits, so its entry starts a new epoch. The lost
+//! nodes may be running after all, and each side takes up any higher term that it hears of. Were
+//! both to lead one term, Raft would take their different entries for the same.
+//!
+//! So the terms are cut into eras. A recovery moves to a later one, drawn at random, and only a log
+//! that has its entry may lead there. Whoever has heard of it can never lead the old history again.
+
+use super::Node;
+use crate::log::Position;
+use crate::message::Report;
+use crate::peers::Peer;
+
+/// A term's bits above these are its era.
+const ELECTION_BITS: u32 = 28;
+
+/// A recovery skips up to this many eras, so that two recoveries from one log differ.
+const MOST_SKIPPED: u64 = 1 << 24;
+
+pub(crate) fn era(term: u64) -> u64 {
+    term >> ELECTION_BITS
+}
+
+/// Whether a bid for `term`, from a log that ends at `last`, is a forced recovery's. No other
+/// candidate bids beyond its log's era.
+pub(crate) fn is_forced(term: u64, last: Position) -> bool {
+    era(term) > era(last.term)
+}
+
+impl Node {
+    /// The epoch that the store will be in once its whole log is saved.
+    pub fn log_epoch(&self) -> u64 {
+        self.store.info().epoch.max(self.members.epoch)
+    }
+
+    /// The epoch of a forced recovery, and the first place that its entry could have. That is in a later
+    /// era than this node's term, and than the term `listed`.
+    pub fn draw_epoch(&self, listed: u64) -> (u64, Position) {
+        let next = era(self.raft.term.max(listed)) + 1 + (self.env.random)() % MOST_SKIPPED;
+        let first = Position { term: (next << ELECTION_BITS) + 1, index: self.last().index + 1 };
+        (self.log_epoch() + next - era(self.last().term), first)
+    }
+
+    /// Whether a forced recovery has begun that this log lacks, and so must not lead in.
+    pub fn is_left_behind(&self) -> bool {
+        let charter = self.members.charter().map(|charter| charter.term);
+        era(self.raft.term) > era(charter.unwrap_or(self.last().term))
+    }
+
+    /// Whether the store is in the latest epoch, so that clients may be told of it.
+    pub fn is_in_epoch(&self) -> bool {
+        !self.is_left_behind() && self.store.info().epoch == self.log_epoch()
+    }
+
+    /// The peers, members or not, whose commits are of this log's store and epoch.
+    pub fn peers_in_epoch(&self) -> impl Iterator<Item = &Peer> {
+        let ours = (self.store.info().id, self.log_epoch());
+        let is_ours = move |Report { store, .. }: Report| (store.id, store.epoch) == ours;
+        self.peers.iter().filter(move |peer| is_ours(peer.report))
+    }
+
+    /// Those of them that have committed what this log lacks.
+    pub fn rivals(&self) -> impl Iterator<Item = &Peer> {
+        self.peers_in_epoch().filter(|peer| self.lacks(peer.report.committed))
+    }
+}
