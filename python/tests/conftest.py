@@ -6,7 +6,6 @@ import json
 import os
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import threading
@@ -14,12 +13,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from types import SimpleNamespace
 
 import grpc
 import pytest
 
 import shardroot
+
+from harness.clock import Clock
+from harness.launch import Launcher, free_addrs, poll, system
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 SHARDROOT = os.environ["SHARDROOT"]
@@ -30,10 +31,8 @@ ANY_PINGS = [("grpc.http2.max_ping_strikes", 0)]
 
 
 def eventually(check, seconds=60):
-    deadline = time.monotonic() + seconds
-    while not (result := check()):
-        assert time.monotonic() < deadline, "gave up waiting"
-        time.sleep(0.05)
+    result = poll(seconds, check)
+    assert result, "gave up waiting"
     return result
 
 
@@ -42,14 +41,11 @@ def example(name, *args):
 
 
 def run(*argv, **options):
-    ran = subprocess.run(argv, capture_output=True, text=True, timeout=120, **options)
-    assert ran.returncode == 0, ran.stderr
-    return ran.stdout
+    return system(*argv, timeout=120, **options)
 
 
 def free_addr():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return f"127.0.0.1:{free.getsockname()[1]}"
+    return free_addrs(1)[0]
 
 
 def serve_proxy(handler, node, threads):
@@ -63,16 +59,14 @@ def serve_proxy(handler, node, threads):
         server.stop(None).wait()
 
 
-class Processes(ExitStack):
-    """Starts processes, and stops them when the test ends."""
+class Processes(Launcher):
+    """Asks them to stop, so that `cluster up` takes its nodes with it."""
+
+    def __init__(self):
+        super().__init__(signal.SIGTERM)
 
     def start(self, argv, stdin=None):
-        process = self.enter_context(
-            subprocess.Popen(argv, stdin=stdin, stdout=subprocess.PIPE, text=True)
-        )
-        self.callback(process.terminate)
-        self.callback(process.send_signal, signal.SIGCONT)
-        return process
+        return super().start(argv, stdin=stdin, stdout=subprocess.PIPE, text=True)
 
 
 class Node:
@@ -189,15 +183,7 @@ def node(processes, tmp_path):
 
 @pytest.fixture
 def clock(tmp_path):
-    """A command's prefix under which its wall clock is off, and a way to say how far."""
-    source, shift = EXAMPLES.parent / "testing/promises/clock.c", tmp_path / "shift"
-    run("cc", "-shared", "-fPIC", "-o", tmp_path / "clock.so", source)
-    with shift.open("wb") as file:
-        file.truncate(8)
-        yield SimpleNamespace(
-            wrap=["env", f"LD_PRELOAD={tmp_path}/clock.so", f"CLOCK_SHIFT={shift}"],
-            shift=lambda seconds: os.pwrite(file.fileno(), struct.pack("q", seconds), 0),
-        )
+    return Clock(tmp_path)
 
 
 @pytest.fixture(scope="session")

@@ -15,6 +15,8 @@ from itertools import pairwise
 from pathlib import Path
 from time import monotonic
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))  # For `harness`.
+
 import busy
 import epochs
 import expiry

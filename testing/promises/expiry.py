@@ -6,16 +6,17 @@ from functools import partial
 from hashlib import sha256
 from itertools import pairwise
 from math import inf
-from pathlib import Path
 from time import monotonic, sleep, time
 
 from actors import Session, watch
-from machine import Rig, comes_true, system, wait_until
+from machine import Rig, comes_true, wait_until
 from model import Model, Roots, matches
 from quiet import settle, touched_by_nodes
 from record import DAY, Json, digest
 from resources import Contents, entries_of, finish_dump, oldest, stalled_dump, trickle
 from scenarios import SMALL, Plan, Scenario, Story
+
+from harness.clock import Clock
 
 # In seconds, by pattern. The shortest that matches wins.
 AGES = {"c/*/m/": 6, "outbox/": 3, "c/": 3600}
@@ -129,22 +130,15 @@ def summary(lines: list[Json]) -> str:
 def clocks(scenario: Scenario) -> None:
     """The wall clock jumps by years, under rules, history and backups that are to last an hour."""
     rig = scenario.rig
-    shift, library = rig.home / "shift", rig.home / "clock.so"
-    system("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock.c"))
-    shift.write_bytes(bytes(8))
-    rig.environment |= {"LD_PRELOAD": str(library), "CLOCK_SHIFT": str(shift)}
-
-    def set_clock(days: int) -> None:
-        with shift.open("r+b") as file:
-            file.write((days * DAY).to_bytes(8, "little", signed=True))
-
+    clock = Clock(rig.home)
+    rig.environment |= clock.environment
     store, node, place = Contents(scenario), scenario.nodes[0], rig.home / "backups"
     set_rule(rig, "*", 3600)
     set_rule(rig, "brief/", 1)
     backups = []
     jumps = [(0, False), (400, False), (-400, False), (0, False), (800, True), (1200, False)]
     for turn, (days, restart) in enumerate(jumps):
-        set_clock(days)
+        clock.shift(days * DAY)
         if restart:
             scenario.kill_all()
         scenario.heal()

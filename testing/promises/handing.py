@@ -1,17 +1,18 @@
 """When a node may say saved: with its reply on the wire, under its identity, in its directory."""
 
 import shutil
-import subprocess
 from functools import partial
 from signal import SIGTERM
 from time import monotonic, sleep
 
 from actors import Session
-from machine import Node, Rig, system, wait_until
+from machine import Node, Rig, wait_until
 from quiet import fingerprint, puts
 from record import Json
 from resources import Contents
 from scenarios import Plan, Scenario, Story
+
+from harness.launch import system
 
 SENDS = "writev,sendto,sendmsg"
 
@@ -23,7 +24,7 @@ def hold_replies(rig: Rig, node: Node) -> None:
     argv = ["strace", "-f", "-o/dev/null", f"-p{pid}", f"-etrace={SENDS}"]
     with said.open("wb") as errors:
         delay = f"-einject={SENDS}:delay_enter=3s"
-        rig.processes.append(subprocess.Popen([*argv, delay], stderr=errors))
+        rig.cleanup.start([*argv, delay], stderr=errors)
     wait_until("strace", lambda: f"{pid} attached" in said.read_text())
 
 

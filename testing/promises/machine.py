@@ -1,34 +1,29 @@
 """The processes, nodes and disks of one scenario. It ends and unmounts whatever it made."""
 
-import fcntl
 import json
 import os
 import select
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 from random import Random
-from time import monotonic, sleep
+from time import monotonic
 
 from record import Json, Record, Sighting, Tally, digest
 
+from harness import disks, usage
+from harness.launch import Launcher, call, poll, system
+
 Process = subprocess.Popen[bytes]
 PATIENCE = 90.0
-EXT4_IOC_SHUTDOWN = 0x8004587D
-NO_LOG_FLUSH = 2
 IMAGE_SIZES = {"ext4": "512M", "large ext4": "10G"}  # Both are sparse.
-
-
-def usage(pid: int, file: str, field: str) -> int:
-    return int(Path(f"/proc/{pid}/{file}").read_text().partition(f"\n{field}:")[2].split()[0])
 
 
 class Stuck(Exception):
@@ -36,12 +31,7 @@ class Stuck(Exception):
 
 
 def comes_true(seconds: float, condition: Callable[[], object]) -> bool:
-    deadline = monotonic() + seconds
-    while not condition():
-        if monotonic() > deadline:
-            return False
-        sleep(0.1)
-    return True
+    return bool(poll(seconds, condition, 0.1))
 
 
 def wait_until(what: str, condition: Callable[[], object]) -> None:
@@ -87,10 +77,10 @@ class Rig:
         self.random = Random(seed)
         self.tally = Tally()
         self.complaints: Counter[str] = Counter()
-        self.cleanup = ExitStack()
+        self.cleanup = Launcher()
         self.stopping = threading.Event()
         self.threads: list[threading.Thread] = []
-        self.processes: list[Process] = []
+        self.processes: list[Process] = self.cleanup.started
         self.nodes: list[Node] = []
         # An address of its own, so that a dead node's port never leads to another program.
         self.host = "127.77.{}.{}".format(*divmod(os.getpid() % 62_500 + 1, 250))
@@ -128,21 +118,16 @@ class Rig:
 
     def spawn(self, log: str, *args: object, under: Sequence[str] = ()) -> Process:
         with (self.home / f"{log}.log").open("ab") as errors:
-            argv = [*under, str(self.binary), *map(str, args)]
-            pipe = subprocess.PIPE
-            process = subprocess.Popen(
+            argv, pipe = [*under, self.binary, *args], subprocess.PIPE
+            return self.cleanup.start(
                 argv, stdin=pipe, stdout=pipe, stderr=errors, bufsize=0, env=self.environment
             )
-        self.processes.append(process)
-        return process
 
     def attempt(self, *args: object, given: list[Json] | None = None) -> tuple[str, list[Json]]:
         """Runs a command to its end. Gives its complaint, which is empty on success, and output."""
-        done = subprocess.run(
-            [str(self.binary), *map(str, args)],
+        done = call(
+            [self.binary, *args],
             input="\n".join(map(json.dumps, given or [])),
-            capture_output=True,
-            text=True,
             env=self.environment,
             timeout=2 * PATIENCE,
         )
@@ -195,17 +180,13 @@ class Node:
         if disk == "tmpfs":
             system("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", self.disk)
         elif disk in IMAGE_SIZES:
-            system("mkfs.ext4", "-q", "-b", "4096", self.image, IMAGE_SIZES[disk])
+            disks.make_image(self.image, "ext4", IMAGE_SIZES[disk], "-b", 4096)
             self.mount()
-        rig.cleanup.callback(self.release)
+        rig.cleanup.callback(disks.unmount, self.disk)
 
     def mount(self) -> None:
         system("mount", "-o", "loop", self.image, self.disk)
         system("fstrim", self.disk)  # Keeps the image sparse.
-
-    def release(self) -> None:
-        if self.disk.is_mount():
-            system("umount", "--lazy", self.disk)
 
     def start(self, *extra: str, under: Sequence[str] = ()) -> None:
         after, self.ready = monotonic(), threading.Event()
@@ -231,17 +212,11 @@ class Node:
     def usage(self, file: str, field: str) -> int:
         """A number that the kernel keeps about the process."""
         assert self.process
-        return usage(self.process.pid, file, field)
+        return usage.count(self.process.pid, file, field)
 
     def peak_memory(self) -> int:
-        """In bytes, with what its helpers have now apart from the page cache."""
         assert self.process
-        kib = self.usage("status", "VmHWM")
-        for children in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
-            with suppress(OSError, IndexError):  # it has ended
-                for helper in map(int, children.read_text().split()):
-                    kib += usage(helper, "status", "RssAnon") + usage(helper, "status", "VmPTE")
-        return kib * 1024
+        return usage.memory_bytes(self.process.pid)
 
     def bytes_in(self, *folders: str) -> int:
         """The disk space that some of the store's folders take."""
@@ -270,9 +245,7 @@ class Node:
     def drop_unsynced(self) -> None:
         """Shuts the file system down with no flush. Every later call on it fails."""
         self.rig.note(f"shut down the disk of {self.name}")
-        descriptor = os.open(self.disk, os.O_RDONLY)
-        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
-        os.close(descriptor)
+        disks.shut_down(self.disk)
 
     def remount(self) -> None:
         for observer in self.observers:
@@ -298,7 +271,3 @@ def flip_a_bit(path: Path, at: int) -> bool:
         if byte := os.pread(file.fileno(), 1, at):
             return bool(os.pwrite(file.fileno(), bytes([byte[0] ^ 1]), at))
     return False
-
-
-def system(*args: object) -> None:
-    subprocess.run(list(map(str, args)), check=True, stdout=subprocess.DEVNULL)

@@ -8,10 +8,12 @@ from math import ceil
 from signal import SIGTERM
 from time import sleep, time
 
-from machine import Node, end, system, tell, wait_until
+from machine import Node, end, tell, wait_until
 from record import Json, digest
 from resources import Contents, entries_of
 from scenarios import MIXED, PLAIN, Plan, Scenario, Story
+
+from harness.launch import system
 
 MARK = "a commit that was torn"
 

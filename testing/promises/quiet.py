@@ -56,10 +56,7 @@ class Trace:
         argv = ["strace", "-f", "-y", "-s", "0", "-e", CALLS, "-o", self.log, *what]
         nothing = subprocess.DEVNULL
         with (rig.home / "strace.log").open("wb") as errors:
-            self.process = subprocess.Popen(
-                list(map(str, argv)), stdin=nothing, stdout=nothing, stderr=errors
-            )
-        rig.processes.append(self.process)
+            self.process = rig.cleanup.start(argv, stdin=nothing, stdout=nothing, stderr=errors)
 
     def touched(self) -> set[str]:
         """A file counts as touched if it is mapped for writing at any time."""

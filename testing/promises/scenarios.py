@@ -12,11 +12,13 @@ from signal import SIGCONT, SIGSTOP, SIGTERM
 from time import monotonic, sleep
 
 from actors import Client, observe, verify, watch
-from machine import Node, Rig, Stuck, end, flip_a_bit, system, wait_until
+from machine import Node, Rig, Stuck, end, flip_a_bit, wait_until
 from record import SPREAD, Call, Json
 from tasks import Tasks
 from wires import Wires
 from workload import Reader, Workload
+
+from harness.launch import system
 
 
 @dataclass

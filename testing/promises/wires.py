@@ -2,12 +2,14 @@
 
 import socket
 import struct
-import threading
-from contextlib import suppress
-from pathlib import Path
+from collections.abc import Iterator
+from functools import partial
 from time import sleep
 
 from machine import Node, Process, Rig
+
+from harness.proxy import Link, Proxy, dial, endpoint
+from harness.usage import open_files
 
 # The node itself listens this far above its address's port.
 BEHIND = 1000
@@ -33,48 +35,31 @@ class Wires:
     def __init__(self, rig: Rig) -> None:
         self.rig = rig
         self.held: set[tuple[Process | None, Process | None]] = set()  # Sender and receiver.
+        self.ends: dict[Link, tuple[Process | None, Process | None]] = {}  # Caller and callee.
 
     def connect(self, node: Node) -> None:
         """Takes the address of a node that has not started."""
-        host, _, port = node.addr.partition(":")
-        listener = self.rig.cleanup.enter_context(socket.create_server((host, int(port))))
-        # A closed socket goes on listening while a thread waits in `accept`.
-        self.rig.cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
-        inner = host, int(port) + BEHIND
-        node.listen = "{}:{}".format(*inner)
+        host, port = endpoint(node.addr)
+        node.listen = inner = f"{host}:{port + BEHIND}"
         node.flags += ["--advertise", node.addr]
-        threading.Thread(target=self.accept, args=(listener, node, inner), daemon=True).start()
 
-    def accept(self, listener: socket.socket, node: Node, inner: tuple[str, int]) -> None:
-        with suppress(OSError):
-            while True:
-                args = listener.accept()[0], node.process, inner
-                threading.Thread(target=self.relay, args=args, daemon=True).start()
+        def reach(link: Link) -> socket.socket:
+            callee, far = node.process, dial(inner)
+            self.ends[link] = self.caller(link.caller), callee
+            return far
 
-    def relay(self, near: socket.socket, callee: Process | None, inner: tuple[str, int]) -> None:
-        with near, suppress(OSError), socket.create_connection(inner) as far:
-            caller = self.caller(near)
-            back = threading.Thread(target=self.pump, args=(far, near, callee, caller), daemon=True)
-            back.start()
-            self.pump(near, far, caller, callee)
-            back.join()
+        up, down = partial(self.carry, is_reply=False), partial(self.carry, is_reply=True)
+        self.rig.cleanup.callback(Proxy(reach, up, down, listen=node.addr, no_delay=True).close)
 
-    def pump(self, source: socket.socket, sink: socket.socket, *ends: Process | None) -> None:
-        with suppress(OSError):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 16):
-                while ends in self.held:
-                    sleep(0.02)
-                sink.sendall(data)
-        with suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
+    def carry(self, link: Link, chunks: Iterator[bytes], is_reply: bool) -> Iterator[bytes]:
+        way = self.ends[link][::-1] if is_reply else self.ends[link]
+        for data in chunks:
+            while way in self.held:
+                sleep(0.02)
+            yield data
 
     def caller(self, near: socket.socket) -> Process | None:
         """The rig's long-lived process that holds the other end, if one does."""
         name = f"socket:[{peer_inode(near)}]"
-        for process in [it for it in self.rig.processes if it.poll() is None]:
-            for descriptor in Path(f"/proc/{process.pid}/fd").glob("*"):
-                with suppress(OSError):
-                    if str(descriptor.readlink()) == name:
-                        return process
-        return None
+        live = [it for it in self.rig.processes if it.poll() is None]
+        return next((it for it in live if name in open_files(it.pid)), None)

@@ -4,13 +4,14 @@ Call `isolate(network=True)` first. Needs root and iproute2.
 """
 
 import base64
-import json
 import os
 import subprocess
 import time
 from typing import NoReturn
 
 from rig import TMP, cleanup, kill, need, run, spawn, stop, system, verdict, within
+
+from harness.launch import three_zones, topology
 
 ADDRS = ["10.9.0.1:7400", "10.9.0.1:7401", "10.9.0.2:7400"]
 
@@ -29,11 +30,8 @@ class FarCluster:
             system(*wrap, "sh", "-ec", f"ip link set lo up; {address}; ip link set {end} up")
         self.log = TMP / "log"
         self.nodes = [self.start(n) for n in range(3)]
-        zones = "".join(f'z{n} = ["{addr}"]\n' for n, addr in enumerate(ADDRS))
-        (TMP / "t.toml").write_text(
-            f'cluster = "c"\nreplicas = 3\nshards = 64\n[zones]\n{zones}'
-            f"[[partition]]\nnodes = {json.dumps(ADDRS)}\n"
-        )
+        text = topology(three_zones(ADDRS), [ADDRS], cluster="c", replicas=3, shards=64)
+        (TMP / "t.toml").write_text(text)
         run("cluster", "init", TMP / "t.toml")
         if self.roles()[ADDRS[2]] == "leader":
             stop(self.nodes[2])

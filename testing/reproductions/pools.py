@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import itertools
-import json
 import subprocess
 
 from rig import TMP, Json, free_addrs, kill, lines, need, next_line, run, spawn, within
+
+from harness.launch import three_zones, topology
 
 
 class Pool:
@@ -20,15 +21,9 @@ class Pool:
         self.dirs = [TMP / f"{name}-{addr.split(':')[1]}" for addr in self.addrs]
         self.at = ("--addr", ",".join(self.addrs[:-3]))
         self.topology = TMP / f"{name}.toml"
-        self.topology.write_text(
-            f'cluster = "{name}"\nreplicas = {replicas}\nshards = 32\n'
-            + f"catalogue = {json.dumps(self.addrs[-3:])}\n[zones]\n"
-            + "".join(f"z{zone} = {json.dumps(self.addrs[zone::3])}\n" for zone in range(3))
-            + "".join(
-                f"[[partition]]\nnodes = {json.dumps([self.addrs[n] for n in self.nodes(p)])}\n"
-                for p in range(partitions)
-            )
-        )
+        crews = [[self.addrs[n] for n in self.nodes(p)] for p in range(partitions)]
+        settings = dict(cluster=name, replicas=replicas, shards=32, catalogue=self.addrs[-3:])
+        self.topology.write_text(topology(three_zones(self.addrs), crews, **settings))
         self.children: dict[int, subprocess.Popen[bytes]] = {}
         self.start(*range(len(self.addrs)))
 

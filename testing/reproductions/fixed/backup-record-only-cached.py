@@ -4,13 +4,11 @@
 
 import shutil
 
-from rig import TMP, call, lines, mount, need, parse, put, run, system, verdict
+from rig import TMP, call, lines, mount, need, parse, put, run, system, verdict, volume
 
 need(all(map(shutil.which, ("mkfs.xfs", "xfs_io", "strace"))), "this needs xfsprogs and strace")
 store, image = TMP / "store", TMP / "image"
-system("truncate", "-s", "320M", image)
-system("mkfs.xfs", "-q", image)
-disk = mount("disk", "-o", "loop", image)
+disk = volume("disk", "xfs", "320M", image=image)
 place = disk / "backups"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "a", "1")]}]))
 run("backup", "--dir", store, "--to", place)

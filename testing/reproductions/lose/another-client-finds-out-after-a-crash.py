@@ -5,43 +5,20 @@ A key holds "old". A relay loses a put of another value until it ends as `Unknow
 new client finds out about the first put. With `control` there is no restart.
 """
 
-import socket
 import sys
 import threading
-from contextlib import suppress
 
 from rig import TMP, free_addrs, kill, need, serve, verdict
 from shardroot import Client, Commit, Refused, Unknown
 
+from harness.proxy import Proxy, cut_at, hang_up
+
 [addr] = free_addrs(1)
 node, _ = serve(TMP / "store", "--shards", 8, listen=addr)
-front = socket.create_server(("127.0.0.1", 0))
 mended = threading.Event()
-
-
-def carry(source: socket.socket, sink: socket.socket) -> None:
-    with suppress(OSError):
-        while (data := source.recv(65536)) and (mended.is_set() or b"EARLIER" not in data):
-            sink.sendall(data)
-    for end in source, sink:
-        with suppress(OSError):
-            end.shutdown(socket.SHUT_RDWR)
-
-
-def relay() -> None:
-    while True:
-        near, _ = front.accept()
-        try:
-            far = socket.create_connection(("127.0.0.1", int(addr.split(":")[1])))
-        except OSError:
-            near.close()
-            continue
-        for ends in (near, far), (far, near):
-            threading.Thread(target=carry, args=ends, daemon=True).start()
-
-
-threading.Thread(target=relay, daemon=True).start()
-client = Client(f"127.0.0.1:{front.getsockname()[1]}", timeout=3)
+lossy = cut_at(b"EARLIER", until=mended)
+proxy = Proxy(addr, lossy, lossy, ending=hang_up)
+client = Client(proxy.addr, timeout=3)
 client.commit(Commit().put(0, "k", "old"))
 earlier, identity = Commit().put(0, "k", "EARLIER"), None
 try:

@@ -6,14 +6,12 @@ from isolation import isolate
 
 isolate()
 
-from rig import TMP, call, lines, mount, put, run, system, verdict
+from rig import TMP, call, lines, mount, put, run, system, verdict, volume
 
 
 def keys_restored(kind: str) -> list[str]:
     place, original, clone = (TMP / f"{kind}-{it}" for it in ("place", "original", "clone"))
-    system("truncate", "-s", "300M", original)
-    system(f"mkfs.{kind}", "-q", original)
-    store = mount("data", "-o", "loop", original) / "store"
+    store = volume("data", kind, "300M", image=original) / "store"
     run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
     run("backup", "--dir", store, "--to", place)
     system("umount", store.parent)

@@ -7,12 +7,10 @@ from isolation import isolate
 
 isolate()
 
-from rig import TMP, call, lines, mount, put, run, system, verdict
+from rig import TMP, call, lines, mount, put, run, system, verdict, volume
 
 place, original, clone = TMP / "place", TMP / "original.img", TMP / "clone.img"
-system("truncate", "-s", "300M", original)
-system("mkfs.ext4", "-q", original)
-store = mount("data", "-o", "loop", original) / "store"
+store = volume("data", "ext4", "300M", image=original) / "store"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
 run("backup", "--dir", store, "--to", place)
 system("umount", store.parent)

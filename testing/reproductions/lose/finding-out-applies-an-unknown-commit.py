@@ -6,39 +6,19 @@ first, as python.md says to. With `late` the restart follows the later commit. W
 is none.
 """
 
-import socket
 import sys
 import threading
-from contextlib import suppress
 
 from rig import TMP, free_addrs, kill, need, serve, verdict
 from shardroot import Client, Commit, Refused, Unknown
 
+from harness.proxy import Proxy, cut_at, hang_up
+
 [addr] = free_addrs(1)
 node, _ = serve(TMP / "store", "--shards", 8, listen=addr)
-front = socket.create_server(("127.0.0.1", 0))
 mended = threading.Event()
-
-
-def carry(source: socket.socket, sink: socket.socket) -> None:
-    with suppress(OSError):
-        while (data := source.recv(65536)) and (mended.is_set() or b"EARLIER" not in data):
-            sink.sendall(data)
-    for end in source, sink:
-        with suppress(OSError):
-            end.shutdown(socket.SHUT_RDWR)
-
-
-def relay() -> None:
-    while True:
-        near, _ = front.accept()
-        try:
-            far = socket.create_connection(("127.0.0.1", int(addr.split(":")[1])))
-        except OSError:
-            near.close()
-            continue
-        for ends in (near, far), (far, near):
-            threading.Thread(target=carry, args=ends, daemon=True).start()
+lossy = cut_at(b"EARLIER", until=mended)
+proxy = Proxy(addr, lossy, lossy, ending=hang_up)
 
 
 def restart() -> None:
@@ -46,8 +26,7 @@ def restart() -> None:
     serve(TMP / "store", listen=addr)
 
 
-threading.Thread(target=relay, daemon=True).start()
-client = Client(f"127.0.0.1:{front.getsockname()[1]}", timeout=3)
+client = Client(proxy.addr, timeout=3)
 earlier = Commit().put(0, "k", "EARLIER")
 try:
     client.commit(earlier)

@@ -10,13 +10,11 @@ isolate()
 import os
 import sys
 
-from rig import TMP, Cluster, call, lines, mount, need, put, run, system, verdict
+from rig import TMP, Cluster, call, lines, mount, need, put, run, system, verdict, volume
 
 os.environ["XDG_STATE_HOME"] = str(TMP / "state")
 place, original, clone = TMP / "place", TMP / "original.img", TMP / "clone.img"
-system("truncate", "-s", "600M", original)
-system("mkfs.ext4", "-q", original)
-store = mount("data", "-o", "loop", original) / "store"
+store = volume("data", "ext4", "600M", image=original) / "store"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
 run("backup", "--dir", store, "--to", place)
 if "control" in sys.argv:

@@ -6,7 +6,6 @@ while the caller waits.
 """
 
 import signal
-import socket
 import sys
 import threading
 import time
@@ -15,29 +14,12 @@ from contextlib import suppress
 import shardroot
 from rig import TMP, free_addrs, kill, need, serve, verdict
 
+from harness.proxy import Proxy, lose_while
+
 [addr] = free_addrs(1)
 node, _ = serve(TMP / "store", "--shards", 8, listen=addr)
-proxy, is_cut = socket.create_server(("127.0.0.1", 0)), threading.Event()
-
-
-def carry(source: socket.socket, sink: socket.socket, is_reply: bool) -> None:
-    with suppress(OSError):
-        while data := source.recv(1 << 16):
-            if not (is_reply and is_cut.is_set()):
-                sink.sendall(data)
-    with suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
-
-
-def accept() -> None:
-    while near := proxy.accept()[0]:
-        try:
-            far = socket.create_connection(tuple(addr.split(":")))
-        except OSError:
-            near.close()
-            continue
-        for ends in (near, far, False), (far, near, True):
-            threading.Thread(target=carry, args=ends, daemon=True).start()
+is_cut = threading.Event()
+proxy = Proxy(addr, down=lose_while(is_cut))
 
 
 def restart() -> None:
@@ -46,8 +28,7 @@ def restart() -> None:
     serve(TMP / "store", listen=addr)
 
 
-threading.Thread(target=accept, daemon=True).start()
-client = shardroot.Client(f"127.0.0.1:{proxy.getsockname()[1]}")
+client = shardroot.Client(proxy.addr)
 client.commit(shardroot.Commit().put(1, "other", ""))
 first = shardroot.Commit().if_present(1, "k").put(1, "k", "interrupted")
 for n in range(20_000):

@@ -3,13 +3,12 @@
 The control has barriers. Needs root.
 """
 
-from rig import TMP, call, lines, mount, need, put, system, verdict
+from rig import call, lines, need, put, verdict, volume
 
 
 def saves(options: str) -> bool:
-    image = TMP / f"{options}.img"
-    system("mkfs.ext4", "-q", "-O", "has_journal,^fast_commit", image, "256M")
-    store = mount(options, "-o", f"loop,{options}", image) / "store"
+    disk = volume(options, "ext4", "256M", "-O", "has_journal,^fast_commit", options=options)
+    store = disk / "store"
     request = lines([{"ops": [put(1, "k", "v")]}])
     return not call("apply", "--dir", store, "--shards", 4, stdin=request).returncode
 

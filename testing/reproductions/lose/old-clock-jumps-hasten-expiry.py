@@ -2,30 +2,28 @@
 
 A node of 0.1.0 takes twenty puts, and its clock jumps 8 s forward after each. After the upgrade a
 rule of 100 s must keep them all. `seq_at` must refuse a date among them, and name the seq that
-their dates give. Run it in the checkout: it builds testing/promises/clock.c. Name the binary of
-0.1.0 in SHARDROOT_OLD. If SHARDROOT_RELEASED is set, that binary makes the first upgrade.
+their dates give. It needs a C compiler. Name the binary of 0.1.0 in SHARDROOT_OLD. If
+SHARDROOT_RELEASED is set, that binary makes the first upgrade.
 """
 
 import os
 import re
-import struct
 import time
 
 import rig
 import shardroot
-from rig import BIN, TMP, need, run, serve, stop, system, verdict
+from rig import BIN, TMP, need, run, serve, stop, verdict
+
+from harness.clock import Clock
 
 rig.BIN = os.environ.get("SHARDROOT_OLD", "")
 need(os.path.exists(rig.BIN), "name the binary of 0.1.0 in SHARDROOT_OLD")
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-store, shift = TMP / "store", TMP / "shift"
-shift.write_bytes(struct.pack("q", -160))
-wrong = ("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={shift}")
+clock = Clock(TMP, -160)
+store = TMP / "store"
 began = time.monotonic()
-node, addr = serve(store, "--shards", 8, wrap=wrong)
+node, addr = serve(store, "--shards", 8, wrap=clock.wrap)
 for n in range(20):
-    with shift.open("r+b") as file:
-        file.write(struct.pack("q", 8 * (n - 19)))
+    clock.shift(8 * (n - 19))
     run("put", "--addr", addr, "--shard", 1, f"m/{n}", "v")
 stop(node)
 

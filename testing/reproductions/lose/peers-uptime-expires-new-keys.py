@@ -9,28 +9,15 @@ It needs root (a time namespace) and a C compiler.
 """
 
 import shutil
-import struct
 import sys
 import time
 
-from rig import (
-    TMP,
-    Cluster,
-    call,
-    lines,
-    need,
-    put,
-    run,
-    settle_doubts,
-    spawn,
-    system,
-    verdict,
-    within,
-)
+from rig import TMP, Cluster, call, lines, need, put, run, settle_doubts, spawn, verdict, within
+
+from harness.clock import Clock
 
 AHEAD = 40 * 86400
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(struct.pack("q", AHEAD))
+clock = Clock(TMP, AHEAD)
 uptime = AHEAD - 3600 * ("control" in sys.argv)
 machine = (
     "unshare",
@@ -41,9 +28,7 @@ machine = (
     uptime,
     "--fork",
     "--kill-child",
-    "env",
-    f"LD_PRELOAD={TMP}/clock.so",
-    f"CLOCK_SHIFT={TMP}/shift",
+    *clock.wrap,
 )
 
 c = Cluster().form()

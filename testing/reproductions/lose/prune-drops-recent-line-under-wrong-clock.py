@@ -2,19 +2,19 @@
 old root.
 
 A store is restored to a root that is older than the window, and takes its place over. The earlier
-line's last backup is 3 s old when a prune runs with a clock that is an hour ahead. Run it in the
-checkout: it builds testing/promises/clock.c. With `control` the clock is right.
+line's last backup is 3 s old when a prune runs with a clock that is an hour ahead. It needs a C
+compiler. With `control` the clock is right.
 """
 
-import struct
 import sys
 import time
 
-from rig import TMP, need, run, system, verdict
+from rig import TMP, need, run, verdict
+
+from harness.clock import Clock
 
 KEEP = 15
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(struct.pack("q", 0 if sys.argv[1:] == ["control"] else 3600))
+clock = Clock(TMP, 0 if sys.argv[1:] == ["control"] else 3600)
 store, place = TMP / "store", TMP / "place"
 run("put", "--dir", store, "--create", "--shards", 8, "--shard", 1, "k", "old")
 run("backup", "--dir", store, "--to", place)
@@ -33,7 +33,7 @@ run("backup", "--dir", TMP / "restored", "--to", place)
     place,
     "--keep-within",
     f"{KEEP}s",
-    wrap=("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift"),
+    wrap=clock.wrap,
 )
 age = time.monotonic() - made
 need(age < KEEP - 2, "the machine is too slow")

@@ -8,7 +8,6 @@ node behind it.
 
 import asyncio
 import json
-import socket
 import sys
 import threading
 import time
@@ -16,6 +15,8 @@ from contextlib import suppress
 
 from rig import TMP, call, free_addrs, need, run, spawn, verdict, within
 from shardroot import AsyncClient, Commit, Identity
+
+from harness.proxy import Proxy, dial, half_close
 
 addrs = free_addrs(2)
 for n, addr in enumerate(addrs):
@@ -30,38 +31,25 @@ need(
     "no cluster",
 )
 
-front = socket.create_server(("127.0.0.1", 0))
 backs = addrs[:1] if "control" in sys.argv else addrs
 flows = threading.Event()
 
 
-def carry(source: socket.socket, sink: socket.socket, stalls: bool) -> None:
-    with suppress(OSError):
-        while data := source.recv(65536):
-            if stalls and b"EARLIER" in data:
-                flows.wait()
-                sink.sendall(data)
-                time.sleep(0.5)  # the packets behind it come a little later
-            else:
-                sink.sendall(data)
-    with suppress(OSError):
-        sink.shutdown(socket.SHUT_WR)
+def stall(link, chunks):
+    for data in chunks:
+        if link.number == 0 and b"EARLIER" in data:
+            flows.wait()
+            yield data
+            time.sleep(0.5)  # the packets behind it come a little later
+        else:
+            yield data
 
 
-def balance() -> None:
-    for count in range(10**6):
-        near, _ = front.accept()
-        host, port = backs[count % len(backs)].split(":")
-        far = socket.create_connection((host, int(port)))
-        threading.Thread(target=carry, args=(near, far, count == 0), daemon=True).start()
-        threading.Thread(target=carry, args=(far, near, False), daemon=True).start()
-
-
-threading.Thread(target=balance, daemon=True).start()
+proxy = Proxy(lambda link: dial(backs[link.number % len(backs)]), stall, ending=half_close)
 
 
 async def main() -> None:
-    async with AsyncClient(f"127.0.0.1:{front.getsockname()[1]}", partition=0) as client:
+    async with AsyncClient(proxy.addr, partition=0) as client:
         await client.info()
         with suppress(TimeoutError):
             await asyncio.wait_for(

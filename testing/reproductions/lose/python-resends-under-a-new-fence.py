@@ -8,60 +8,47 @@ With `control` there is no other task.
 
 import asyncio
 import sys
+import threading
 import time
-from contextlib import suppress
 
 from rig import TMP, free_addrs, kill, need, serve, verdict
 from shardroot import AsyncClient, Client, Commit, Identity
+
+from harness.proxy import Proxy, delay, dial
 
 [ADDR] = free_addrs(1)
 node, _ = serve(TMP / "store", "--shards", 8, listen=ADDR)
 
 
+first_replies, node_is_up, late = (threading.Event() for _ in range(3))
+delayed, buffered = [], delay(0)
+
+
+def up(link, chunks):
+    is_held = False
+    for data in buffered(link, chunks):
+        if is_held:
+            time.sleep(0.2)
+        elif b"the old value" in data and len(proxy.links) > 2:
+            is_held = True
+            delayed.append(data)
+            late.wait()
+        yield data
+    time.sleep(0.2)
+
+
+def down(link, chunks):
+    for data in buffered(link, chunks):
+        if link.number == 0:
+            first_replies.wait()
+        yield data
+    time.sleep(0.2)
+
+
+proxy = Proxy(lambda _: node_is_up.wait() and dial(ADDR), up, down, no_delay=True)
+
+
 async def main():
-    first_replies, node_is_up, late = (asyncio.Event() for _ in range(3))
-    connections, delayed = [], []
-
-    async def pipe(reader, writer, wait):
-        queue = asyncio.Queue()
-
-        async def take():
-            with suppress(OSError):
-                while data := await reader.read(1 << 16):
-                    queue.put_nowait(data)
-            queue.put_nowait(b"")
-
-        async def give():
-            while data := await queue.get():
-                await wait(data)
-                writer.write(data)
-            await asyncio.sleep(0.2)
-            writer.close()
-
-        await asyncio.gather(take(), give())
-
-    async def forward(reader, writer):
-        connections.append(asyncio.current_task())
-        is_first = len(connections) == 1
-        await node_is_up.wait()
-        back, forth = await asyncio.open_connection(*ADDR.split(":"))
-        is_held = False
-
-        async def up(data):
-            nonlocal is_held
-            if is_held:
-                await asyncio.sleep(0.2)
-            elif b"the old value" in data and len(connections) > 2:
-                is_held = True
-                delayed.append(data)
-                await late.wait()
-
-        async def down(_):
-            if is_first:
-                await first_replies.wait()
-
-        await asyncio.gather(pipe(reader, forth, up), pipe(back, writer, down))
-
     async def until(seconds):
         await asyncio.sleep(began + seconds - time.monotonic())
 
@@ -69,9 +56,8 @@ async def main():
         kill(node)
         serve(TMP / "store", listen=ADDR)
 
-    proxy = await asyncio.start_server(forward, "127.0.0.1", 0)
     first_replies.set(), node_is_up.set()
-    async with AsyncClient(f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}") as client:
+    async with AsyncClient(proxy.addr) as client:
         await client.info()
         began = time.monotonic()
         first_replies.clear(), node_is_up.clear()
@@ -96,8 +82,6 @@ async def main():
         print(f"the later commit was saved as {receipt.seq}; {len(delayed)} copies are delayed")
         late.set()
         await asyncio.sleep(1.5)
-    for task in connections:
-        task.cancel()
 
 
 asyncio.run(main())

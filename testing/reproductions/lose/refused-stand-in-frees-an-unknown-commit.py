@@ -7,7 +7,6 @@ finds out about its first commit, as python.md says to. With `control` the disk 
 """
 
 import resource
-import socket
 import sys
 import threading
 import time
@@ -17,35 +16,17 @@ from contextlib import suppress
 from rig import TMP, free_addrs, kill, need, serve, spawn, verdict
 from shardroot import Client, Commit, Refused, Unknown
 
+from harness.proxy import Proxy, cut_at, hang_up
+
 CLIENTS = 24
 [addr] = free_addrs(1)
 # The signal of that limit is ignored, so that writes fail instead.
 node, _ = serve(
     TMP / "store", "--shards", 8, listen=addr, wrap=["sh", "-c", 'trap "" XFSZ; exec "$@"', "-"]
 )
-front = socket.create_server(("127.0.0.1", 0))
 mended = threading.Event()
-
-
-def carry(source: socket.socket, sink: socket.socket) -> None:
-    with suppress(OSError):
-        while (data := source.recv(65536)) and (mended.is_set() or b"EARLIER" not in data):
-            sink.sendall(data)
-    for end in source, sink:
-        with suppress(OSError):
-            end.shutdown(socket.SHUT_RDWR)
-
-
-def relay() -> None:
-    while True:
-        near, _ = front.accept()
-        try:
-            far = socket.create_connection(("127.0.0.1", int(addr.split(":")[1])))
-        except OSError:
-            near.close()
-            continue
-        for ends in (near, far), (far, near):
-            threading.Thread(target=carry, args=ends, daemon=True).start()
+lossy = cut_at(b"EARLIER", until=mended)
+proxy = Proxy(addr, lossy, lossy, ending=hang_up)
 
 
 def earlier(n: int) -> Commit:
@@ -65,8 +46,7 @@ def try_once(n: int) -> None:
         clients[n].commit(Commit().put(1, f"other{n}", "x"))
 
 
-threading.Thread(target=relay, daemon=True).start()
-clients = [Client(f"127.0.0.1:{front.getsockname()[1]}", timeout=3) for _ in range(CLIENTS)]
+clients = [Client(proxy.addr, timeout=3) for _ in range(CLIENTS)]
 with ThreadPoolExecutor(CLIENTS) as pool:
     identities = list(pool.map(lose, range(CLIENTS)))
     mended.set()

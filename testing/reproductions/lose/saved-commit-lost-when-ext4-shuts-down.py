@@ -5,11 +5,8 @@ The kernel can then return 0 from `fdatasync` for a block that it drops. It is a
 for up to 600 rounds. Needs root.
 """
 
-import fcntl
-import os
 import random
 import shutil
-import struct
 import subprocess
 import time
 
@@ -27,13 +24,15 @@ from rig import (
     spawn,
     system,
     verdict,
+    volume,
     within,
 )
 
-SHUTDOWN, NO_LOG_FLUSH, ROUNDS = 0x8004587D, 2, 600
+from harness.disks import shut_down
+
+ROUNDS = 600
 image = mount("backing", "-t", "tmpfs", "-o", "size=1g", "none") / "image"
-system("mkfs.ext4", "-q", "-b", 4096, image, "512M")
-disk = mount("disk", "-o", "loop", image)
+disk = volume("disk", "ext4", "512M", "-b", 4096, image=image)
 requests = TMP / "requests"
 requests.write_text(lines({"ops": [put(n % 8, "k", str(n))]} for n in range(3000)))
 
@@ -54,9 +53,7 @@ for attempt in range(1, ROUNDS + 1):
     first = next_line(client)
     need(first and "root" in first, f"the first commit failed: {first}")
     time.sleep(random.uniform(0.005, 0.03))
-    folder = os.open(disk, os.O_RDONLY)
-    fcntl.ioctl(folder, SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
-    os.close(folder)
+    shut_down(disk)
     time.sleep(0.03)
     kill(node)
     answers = [first, *parse(client.stdout.read().decode())]

@@ -28,12 +28,12 @@ from rig import (
     spawn,
     system,
     verdict,
+    volume,
     within,
 )
 
 image = mount("backing", "-t", "tmpfs", "-o", "size=1g", "none") / "image"
-system("mkfs.ext4", "-q", "-b", 4096, image, "512M")
-disk = mount("disk", "-o", "loop,errors=remount-ro", image)
+disk = volume("disk", "ext4", "512M", "-b", 4096, image=image, options="errors=remount-ro")
 requests = TMP / "requests"
 requests.write_text(lines({"ops": [put(n % 8, "k", str(n))]} for n in range(3000)))
 control, attempt = "control" in sys.argv, 0

@@ -8,14 +8,12 @@ from isolation import isolate
 
 isolate()
 
-from rig import TMP, call, lines, mount, need, put, run, serve, system, verdict, within
+from rig import TMP, call, lines, mount, need, put, run, serve, system, verdict, volume, within
 
 (TMP / "all").mkdir()
 place, image = TMP / "all/partition-0", TMP / "disk.img"
 schedule = ("--backup-to", TMP / "all", "--backup-every", "2s")
-system("truncate", "-s", "600M", image)
-system("mkfs.ext4", "-q", image)
-store = mount("data", "-o", "loop", image) / "store"
+store = volume("data", "ext4", "600M", image=image) / "store"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
 system("fsfreeze", "--freeze", store.parent)
 system("cp", "--sparse=always", image, TMP / "clone.img")

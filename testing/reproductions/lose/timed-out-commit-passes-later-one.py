@@ -6,47 +6,38 @@ clients.md allows. The network delays one connection. The first commit ends as u
 is saved over a new connection, and then the delayed bytes arrive.
 """
 
-import socket
 import subprocess
 import threading
 import time
-from contextlib import suppress
 
 from rig import TMP, Json, lines, need, next_line, put, run, serve, spawn, verdict, within
 
+from harness.proxy import Proxy, dial, tell_nobody
+
 _, addr = serve(TMP / "store", "--shards", 8)
-listener = socket.create_server(("127.0.0.1", 0))
-flowing, gates = threading.Event(), []
+flowing, gates = threading.Event(), {}
 flowing.set()
 
 
-def carry(source: socket.socket, sink: socket.socket, gate: threading.Event) -> None:
-    with suppress(OSError):
-        while data := source.recv(1 << 16):
-            gate.wait()
-            sink.sendall(data)
-            time.sleep(0.005)
+def reach(link):
+    gates[link] = threading.Event()
+    if flowing.is_set():
+        gates[link].set()
+    return dial(addr)
 
 
-def relay() -> None:
-    while True:
-        client, _ = listener.accept()
-        node, gate = (
-            socket.create_connection(("127.0.0.1", int(addr.split(":")[1]))),
-            threading.Event(),
-        )
-        gates.append((gate, client, node))
-        if flowing.is_set():
-            gate.set()
-        for ends in (client, node), (node, client):
-            threading.Thread(target=carry, args=(*ends, gate), daemon=True).start()
+def gated(link, chunks):
+    for data in chunks:
+        gates[link].wait()
+        yield data
+        time.sleep(0.005)
 
 
-threading.Thread(target=relay, daemon=True).start()
+proxy = Proxy(reach, gated, gated, ending=tell_nobody)
 client = spawn(
     "apply",
     "--addr",
-    f"127.0.0.1:{listener.getsockname()[1]}",
+    proxy.addr,
     "--timeout",
     "2s",
     stdin=subprocess.PIPE,
@@ -63,7 +54,7 @@ def commit(name: str, value: str) -> Json:
 
 
 need("seq" in commit("request-1", "first"), "no commit")
-delayed = [gate for gate, *_ in gates]
+delayed = list(gates.values())
 flowing.clear()
 [gate.clear() for gate in delayed]
 need(
@@ -72,7 +63,7 @@ need(
 )
 time.sleep(3)  # the client gives a silent connection up after 4 s
 flowing.set()
-[gate.set() for gate, *_ in gates if gate not in delayed]
+[gate.set() for gate in list(gates.values()) if gate not in delayed]
 later: Json = {}
 need(
     within(10, lambda: later.update(commit("request-3", "later")) or "seq" in later),

@@ -7,47 +7,25 @@ put, as python.md says to. With `control` the other client makes only its first 
 """
 
 import signal
-import socket
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 from rig import TMP, Cluster, free_addrs, need, spawn, verdict
 from shardroot import Client, Commit, Refused, Unknown
 
+from harness.proxy import Proxy, cut_at, hang_up
+
 mended = threading.Event()
-
-
-def carry(source: socket.socket, sink: socket.socket) -> None:
-    with suppress(OSError):
-        while (data := source.recv(65536)) and (mended.is_set() or b"EARLIER" not in data):
-            sink.sendall(data)
-    for end in source, sink:
-        with suppress(OSError):
-            end.shutdown(socket.SHUT_RDWR)
-
-
-def relay(front: socket.socket, back: str) -> None:
-    while True:
-        near, _ = front.accept()
-        try:
-            far = socket.create_connection(("127.0.0.1", int(back.split(":")[1])))
-        except OSError:
-            near.close()
-            continue
-        for ends in (near, far), (far, near):
-            ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            threading.Thread(target=carry, args=ends, daemon=True).start()
+lossy = cut_at(b"EARLIER", until=mended)
 
 
 class Relayed(Cluster):
     def start(self, *nodes: int) -> None:
         for n in nodes:
-            front = socket.create_server(("127.0.0.1", int(self.addrs[n].split(":")[1])))
             [back] = free_addrs(1)
-            threading.Thread(target=relay, args=(front, back), daemon=True).start()
+            Proxy(back, lossy, lossy, listen=self.addrs[n], ending=hang_up, no_delay=True)
             flags = "--dir", self.dirs[n], "--listen", back, "--advertise", self.addrs[n]
             self.children[n] = spawn("serve", "--cluster", TMP.name, *flags)
 

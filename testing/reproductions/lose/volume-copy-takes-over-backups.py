@@ -6,12 +6,10 @@ from isolation import isolate
 
 isolate()
 
-from rig import TMP, call, lines, mount, put, run, system, verdict
+from rig import TMP, call, lines, mount, put, run, system, verdict, volume
 
 place, disk = TMP / "place", TMP / "production.img"
-system("truncate", "-s", "300M", disk)
-system("mkfs.ext4", "-q", disk)
-store = mount("production", "-o", "loop", disk) / "store"
+store = volume("production", "ext4", "300M", image=disk) / "store"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "first", "v")]}]))
 run("backup", "--dir", store, "--to", place)
 # It stays mounted, so that the copy cannot be given its device's number.

@@ -10,11 +10,9 @@ import os
 import sys
 import time
 
-from rig import TMP, call, lines, mount, parse, peak_mib, put, serve, system, verdict
+from rig import call, lines, parse, peak_mib, put, serve, system, verdict, volume
 
-system("truncate", "-s", "3G", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-store = mount("disk", "-o", "loop", TMP / "image") / "store"
+store = volume("disk", "ext4", "3G") / "store"
 node, addr = serve(store, "--memory", "32MiB", "--shards", 8)
 if "control" not in sys.argv:
     system("chattr", "+i", store / "tables")

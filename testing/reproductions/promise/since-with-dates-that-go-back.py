@@ -1,22 +1,17 @@
 """`watch --since T` should start after the last commit dated at or before T, also after a node's
 clock was stepped back.
 
-Starting before the first commit dated after T would do too, since that skips nothing. Run it in the
-checkout: it builds testing/promises/clock.c.
+Starting before the first commit dated after T would do too, since that skips nothing. It needs a C
+compiler.
 """
 
-import os
-import struct
+from rig import TMP, need, run, serve, verdict
 
-from rig import TMP, need, run, serve, system, verdict
+from harness.clock import Clock
 
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-shift = (TMP / "shift").open("wb", buffering=0)
-shift.write(bytes(8))
+clock = Clock(TMP)
 store = TMP / "store"
-node, addr = serve(
-    store, "--shards", 8, wrap=("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift")
-)
+node, addr = serve(store, "--shards", 8, wrap=clock.wrap)
 for seconds, commits in (
     (0, 3),
     (60, 3),
@@ -24,7 +19,7 @@ for seconds, commits in (
     (60, 10),
     (0, 3),
 ):  # as when a leader whose clock is ahead comes and goes
-    os.pwrite(shift.fileno(), struct.pack("q", seconds), 0)
+    clock.shift(seconds)
     for _ in range(commits):
         run("put", "--addr", addr, "--shard", 1, "k", "v")
 feed = run("watch", "--addr", addr, "--from", 0, "--no-follow")

@@ -14,7 +14,6 @@ from rig import (
     call,
     free_addrs,
     lines,
-    mount,
     need,
     parse,
     put,
@@ -22,12 +21,11 @@ from rig import (
     spawn,
     system,
     verdict,
+    volume,
     within,
 )
 
-system("truncate", "-s", "2G", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop,errors=remount-ro", TMP / "image")
+disk = volume("disk", "ext4", "2G", options="errors=remount-ro")
 pool = base64.b64encode(os.urandom(1 << 20)).decode()
 (addr,) = free_addrs(1)
 spawn("serve", "--cluster", "c", "--dir", disk / "a", "--listen", addr, "--memory", "32MiB")

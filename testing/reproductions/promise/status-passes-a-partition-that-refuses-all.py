@@ -9,23 +9,9 @@ import os
 import sys
 import time
 
-from rig import (
-    TMP,
-    call,
-    free_addrs,
-    lines,
-    mount,
-    parse,
-    put,
-    run,
-    spawn,
-    system,
-    verdict,
-)
+from rig import TMP, call, free_addrs, lines, parse, put, run, spawn, system, verdict, volume
 
-system("truncate", "-s", "2G", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "ext4", "2G")
 pool = base64.b64encode(os.urandom(1 << 20)).decode()
 
 

@@ -1,21 +1,21 @@
 """A connection must end once an intermediate that it needs has expired, whatever the node needs.
 
-The node trusts its issuer as a root. A Python client trusts only another root, which has signed that
-issuer for 8 s more by the client's clock. The node presents that cross-certificate, and its clock is
-a minute ahead. With `listed` it is in the client's `ca.pem` instead. The client commits before the
-expiry and 3 s after it. With `control` the clocks agree. Needs openssl and cc.
+The node trusts its issuer as a root. A Python client trusts only another root, which has signed
+that issuer for 8 s more by the client's clock. The node presents that cross-certificate, and its
+clock is a minute ahead. With `listed` it is in the client's `ca.pem` instead. The client commits
+before the expiry and 3 s after it. With `control` the clocks agree. Needs openssl and cc.
 """
 
-import struct
 import sys
 import time
 
 from rig import TMP, need, run, serve, system, verdict_now
 from shardroot import Client, Commit, Error, Tls
 
+from harness.clock import Clock
+
 run("certs", "--dir", TMP, "--hosts", "127.0.0.1")
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(struct.pack("q", 0 if "control" in sys.argv else 60))
+clock = Clock(TMP, 0 if "control" in sys.argv else 60)
 (TMP / "index").touch()
 (TMP / "ca.conf").write_text(
     f"[ca]\ndefault_ca=x\n[x]\ndatabase={TMP}/index\nnew_certs_dir={TMP}\nrand_serial=yes\n"
@@ -58,8 +58,7 @@ def is_saved(client: Client) -> bool:
 
 
 tls = "--tls-cert", TMP / "peer.pem", "--tls-key", TMP / "peer.key", "--tls-ca", roots
-clock = "env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift"
-_, addr = serve(TMP / "store", "--shards", 8, *tls, wrap=clock)
+_, addr = serve(TMP / "store", "--shards", 8, *tls, wrap=clock.wrap)
 run("put", "--addr", addr, "--shard", 0, "k", "v", *tls)
 before = is_saved(client := connect())
 need(before or not sys.argv[1:], "the client could not commit before the expiry")

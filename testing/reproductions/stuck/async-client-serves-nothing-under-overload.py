@@ -11,44 +11,26 @@ import collections
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import shardroot
-from rig import TMP, cleanup, kill, need, serve, verdict
+from rig import TMP, cleanup, need, serve, verdict
 
 DELAY, RATE, TIMEOUT, SECONDS = 2, 360, 10, 60
+# A process of its own, so that it does not compete for the client's interpreter.
 PROXY = """
-import asyncio, sys, time
-async def pipe(reader, writer, delay):
-    queue = asyncio.Queue()
-    async def send():
-        while (item := await queue.get())[1]:
-            await asyncio.sleep(item[0] - time.monotonic())
-            writer.write(item[1])
-        writer.close()
-    task = asyncio.create_task(send())
-    try:
-        while data := await reader.read(1 << 16):
-            queue.put_nowait((time.monotonic() + delay, data))
-    except OSError:
-        pass
-    queue.put_nowait((0, b""))
-    await task
-async def serve(reader, writer):
-    back, forth = await asyncio.open_connection(*sys.argv[1].split(":"))
-    await asyncio.gather(pipe(reader, forth, 0), pipe(back, writer, float(sys.argv[2])))
-async def main():
-    server = await asyncio.start_server(serve, "127.0.0.1", 0)
-    print(server.sockets[0].getsockname()[1], flush=True)
-    await server.serve_forever()
-asyncio.run(main())
+import signal, sys
+from harness.proxy import Proxy, delay
+print(Proxy(sys.argv[1], down=delay(float(sys.argv[2])), no_delay=True).addr, flush=True)
+signal.pause()
 """
 for arg in sys.argv[1:]:
     if "=" in arg:
         globals()[arg.split("=")[0]] = float(arg.split("=")[1])
 _, addr = serve(TMP / "store", "--shards", 8)
-proxy = subprocess.Popen([sys.executable, "-c", PROXY, addr, str(DELAY)], stdout=subprocess.PIPE)
-cleanup.callback(kill, proxy)
-far = f"127.0.0.1:{int(proxy.stdout.readline())}"
+argv = sys.executable, "-c", PROXY, addr, DELAY
+proxy = cleanup.start(argv, stdout=subprocess.PIPE, cwd=Path(__file__).resolve().parents[2])
+far = proxy.stdout.readline().decode().strip()
 
 
 async def load():

@@ -3,11 +3,7 @@
 Six puts are made from a network namespace in which the nodes' own addresses lead nowhere.
 """
 
-import itertools
-import socket
 import subprocess
-import threading
-from contextlib import suppress
 
 from isolation import isolate
 
@@ -15,21 +11,9 @@ isolate(network=True)
 
 from rig import TMP, call, cleanup, kill, run, spawn, system, verdict_now
 
+from harness.proxy import Proxy, dial, half_close
+
 PORTS = 7401, 7402, 7403
-
-
-def carry(source, sink):
-    with suppress(OSError):
-        while data := source.recv(65536):
-            sink.sendall(data)
-        sink.shutdown(socket.SHUT_WR)
-
-
-def balance(listener):
-    for port in itertools.cycle(PORTS):
-        ends = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
-        for pair in ends, ends[::-1]:
-            threading.Thread(target=carry, args=pair, daemon=True).start()
 
 
 hold = ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"]
@@ -45,9 +29,9 @@ for port in PORTS:
 zones = "".join(f'z{port} = ["127.0.0.1:{port}"]\n' for port in PORTS)
 (TMP / "t.toml").write_text(f'cluster = "c"\nreplicas = 3\nshards = 8\n[zones]\n{zones}')
 run("cluster", "init", TMP / "t.toml")
-threading.Thread(
-    target=balance, args=[socket.create_server(("10.9.0.1", 7400))], daemon=True
-).start()
+Proxy(
+    lambda it: dial(f"127.0.0.1:{PORTS[it.number % 3]}"), listen="10.9.0.1:7400", ending=half_close
+)
 
 put = "put", "--addr", "10.9.0.1:7400", "--shard", 1, "k", "v"
 failed = [done.stderr for done in (call(*put, wrap=there) for _ in range(6)) if done.returncode]

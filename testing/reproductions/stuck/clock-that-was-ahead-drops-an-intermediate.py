@@ -5,15 +5,15 @@ node's clock is two hours ahead for one call, and is then put right. With `contr
 ten minutes. Needs openssl and cc.
 """
 
-import struct
 import sys
 import time
 
 from rig import TMP, call, need, run, serve, system, verdict, within
 
+from harness.clock import Clock
+
 run("certs", "--dir", TMP, "--hosts", "127.0.0.1")
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(bytes(8))
+clock = Clock(TMP)
 (TMP / "index").touch()
 (TMP / "ca.conf").write_text(
     f"[ca]\ndefault_ca=x\n[x]\ndatabase={TMP}/index\nnew_certs_dir={TMP}\nrand_serial=yes\n"
@@ -42,10 +42,6 @@ def is_saved() -> bool:
     put = "put", "--addr", addr, "--timeout", "2s", "--shard", 0, "k", "v"
     return call(*put, *flags("write")).returncode == 0
 
-
-def shift(seconds: int) -> None:
-    with (TMP / "shift").open("r+b") as file:
-        file.write(struct.pack("q", seconds))
     time.sleep(0.3)  # The files are read at most five times a second.
 
 
@@ -53,11 +49,10 @@ def shift(seconds: int) -> None:
 sign("middle", "/CN=middle", "ca", "i")
 sign("write", "/CN=app/OU=write", "middle", "e")
 ca.write_text(ca.read_text() + (TMP / "middle.pem").read_text())
-clock = "env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift"
-_, addr = serve(TMP / "store", "--shards", 8, *flags("peer"), wrap=clock)
+_, addr = serve(TMP / "store", "--shards", 8, *flags("peer"), wrap=clock.wrap)
 need(within(30, is_saved), "the client could not commit at first")
-shift(600 if "control" in sys.argv else 7200)
+clock.shift(600 if "control" in sys.argv else 7200)
 is_saved()
-shift(0)
+clock.shift(0)
 saved = within(30, is_saved)
 verdict(saved, f"with the clock right again, a put was {'saved' if saved else 'turned away'}")

@@ -9,11 +9,9 @@ import subprocess
 import sys
 import time
 
-from rig import TMP, Cluster, call, cleanup, lines, mount, next_line, put, spawn, system, verdict
+from rig import TMP, Cluster, call, cleanup, lines, next_line, put, spawn, system, verdict, volume
 
-for n in range(3):
-    system("mkfs.ext4", "-q", "-E", "lazy_itable_init=0", TMP / f"image{n}", "300M")
-disks = [mount(f"disk{n}", "-o", "loop", TMP / f"image{n}") for n in range(3)]
+disks = [volume(f"disk{n}", "ext4", "300M", "-E", "lazy_itable_init=0") for n in range(3)]
 cluster = Cluster(dirs=[disk / "store" for disk in disks]).form()
 pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
 apply = spawn("apply", "--addr", cluster.addr, "--timeout", "1s", **pipes)
@@ -30,8 +28,8 @@ leader = cluster.leader()
 followers = {0, 1, 2} - {leader}
 system("sync", "-f", disks[leader])
 if "abort" not in sys.argv:
-    system("chattr", "+i", TMP / f"image{leader}")
-    cleanup.callback(system, "chattr", "-i", TMP / f"image{leader}")
+    system("chattr", "+i", TMP / f"disk{leader}.img")
+    cleanup.callback(system, "chattr", "-i", TMP / f"disk{leader}.img")
 time.sleep(8)
 for n in followers:
     cluster.kill(n)

@@ -10,13 +10,11 @@ import subprocess
 import sys
 import time
 
-from rig import TMP, Cluster, call, cleanup, kill, mount, need, run, system, verdict, within
+from rig import TMP, Cluster, call, cleanup, kill, need, run, system, verdict, volume, within
 
 BAD, is_hung, dirs = 2, "hung" in sys.argv, None
 if is_hung:
-    system("truncate", "-s", "400M", TMP / "image")
-    system("mkfs.ext4", "-q", TMP / "image")
-    disk = mount("disk", "-o", "loop", TMP / "image")
+    disk = volume("disk", "ext4", "400M")
     dirs = [TMP / "a", TMP / "b", disk / "c"]
 cluster = Cluster("--memory", "64MiB", dirs=dirs).form()
 sound = ",".join(cluster.addrs[:BAD])

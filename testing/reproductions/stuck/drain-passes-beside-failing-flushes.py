@@ -10,22 +10,9 @@ import os
 import sys
 import time
 
-from rig import (
-    TMP,
-    Cluster,
-    call,
-    lines,
-    mount,
-    need,
-    parse,
-    put,
-    system,
-    verdict,
-)
+from rig import Cluster, call, lines, need, parse, put, system, verdict, volume
 
-system("truncate", "-s", "2G", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "ext4", "2G")
 pool = base64.b64encode(os.urandom(1 << 20)).decode()
 
 

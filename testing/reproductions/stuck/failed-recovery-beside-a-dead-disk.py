@@ -7,10 +7,9 @@ With `control` there is no such command.
 import sys
 import time
 
-from rig import TMP, Cluster, call, mount, run, system, verdict
+from rig import TMP, Cluster, call, run, system, verdict, volume
 
-system("mkfs.ext4", "-q", TMP / "image", "400M")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "ext4", "400M")
 cluster = Cluster(dirs=[TMP / "a", TMP / "b", disk / "c"]).form()
 addr = "--addr", cluster.addr
 run("put", *addr, "--shard", 1, "k", "v")

@@ -18,13 +18,11 @@ import time
 from contextlib import suppress
 
 import shardroot
-from rig import TMP, Cluster, cleanup, mount, need, spawn, system, verdict, within
+from rig import Cluster, cleanup, need, spawn, system, verdict, volume, within
 
 WAIT_S, disks = 40, []
 for n in range(3):
-    system("truncate", "-s", "1G", TMP / f"image{n}")
-    system("mkfs.xfs", "-q", TMP / f"image{n}")
-    disks.append(mount(f"disk{n}", "-o", "loop", TMP / f"image{n}"))
+    disks.append(volume(f"disk{n}", "xfs", "1G"))
 cluster = Cluster(dirs=[disk / "store" for disk in disks]).form()
 client = shardroot.Client(cluster.addr)
 cursor = client.info().cursor

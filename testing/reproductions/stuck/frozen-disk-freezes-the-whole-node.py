@@ -17,19 +17,17 @@ from rig import (
     call,
     cleanup,
     lines,
-    mount,
     need,
     put,
     spawn,
     system,
     verdict_now,
+    volume,
     within,
 )
 
 HUNG = 2
-system("truncate", "-s", "400M", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "ext4", "400M")
 cluster = Cluster("--memory", "64MiB", dirs=[TMP / "a", TMP / "b", disk / "c"]).form()
 sound, is_on = ",".join(cluster.addrs[:HUNG]), threading.Event()
 writer = spawn("apply", "--addr", sound, stdin=subprocess.PIPE)

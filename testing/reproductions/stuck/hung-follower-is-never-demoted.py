@@ -10,11 +10,9 @@ isolate()
 import subprocess
 import time
 
-from rig import TMP, Cluster, call, cleanup, mount, need, system, verdict, within
+from rig import TMP, Cluster, call, cleanup, need, system, verdict, volume, within
 
-system("truncate", "-s", "1G", TMP / "image")
-system("mkfs.xfs", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "xfs", "1G")
 cluster = Cluster(dirs=[TMP / "n0", TMP / "n1", disk / "n2"]).form()
 if cluster.leader() == 2:
     cluster.stop(2)

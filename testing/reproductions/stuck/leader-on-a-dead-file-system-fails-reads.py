@@ -5,18 +5,15 @@ gets, and puts with a condition, of keys that are in tables. With `control` one 
 first. Needs root, a mount namespace of its own and mkfs.ext4.
 """
 
-import fcntl
-import os
-import struct
 import sys
 import time
 
-from rig import TMP, Cluster, call, fill, lines, mount, need, put, run, system, verdict, within
+from rig import TMP, Cluster, call, fill, lines, need, put, run, verdict, volume, within
 
-BAD, SHARDS, EXT4_IOC_SHUTDOWN, NO_FLUSH = 2, 64, 0x8004587D, 2
-system("truncate", "-s", "600M", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+from harness.disks import shut_down
+
+BAD, SHARDS = 2, 64
+disk = volume("disk", "ext4", "600M")
 cluster = Cluster("--memory", "16MiB", dirs=[TMP / "a", TMP / "b", disk / "c"], shards=SHARDS)
 addr = ("--addr", cluster.form().addr)
 fill(cluster.addr, list(range(3000)), SHARDS)
@@ -33,9 +30,7 @@ for _ in range(30):
 need(cluster.leader() == BAD, "that node never led")
 run("put", *addr, "--shard", 0, "k", "v")
 time.sleep(5)
-handle = os.open(disk, os.O_RDONLY)
-fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_FLUSH))
-os.close(handle)
+shut_down(disk)
 if "control" in sys.argv:
     run("put", *addr, "--shard", 0, "k", "w")
 failed = []

@@ -10,11 +10,9 @@ import os
 import sys
 import time
 
-from rig import TMP, Cluster, lines, mount, peak_mib, put, run, system, verdict
+from rig import Cluster, lines, peak_mib, put, run, system, verdict, volume
 
-system("truncate", "-s", "3G", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "ext4", "3G")
 cluster = Cluster("--memory", "32MiB", dirs=[disk / name for name in "abc"]).form()
 bad = (cluster.leader() + ("control" in sys.argv)) % 3
 system("chattr", "+i", cluster.dirs[bad] / "tables")

@@ -7,50 +7,23 @@ cancelled.
 
 import asyncio
 import os
-import socket
 import sys
-import threading
 import time
 from collections import Counter
-from contextlib import suppress
 from pathlib import Path
 
 from rig import TMP, need, serve, verdict
 from shardroot import AsyncClient, Commit
 
+from harness.proxy import Proxy, Throttle
+
 RATE = 250_000
 _, addr = serve(TMP / "store", "--shards", 8)
-front = socket.create_server(("127.0.0.1", 0))
-link, carried, free = threading.Lock(), 0, 0.0
-
-
-def carry(source: socket.socket, sink: socket.socket, is_slow: bool) -> None:
-    global carried, free
-    with suppress(OSError):
-        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        while data := source.recv(1 << 15):
-            if is_slow:
-                with link:
-                    free = until = max(free, time.monotonic()) + len(data) / RATE
-                    carried += len(data)
-                time.sleep(max(0, until - time.monotonic()))
-            sink.sendall(data)
-    with suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
-
-
-def accept() -> None:
-    while True:
-        near, far = (
-            front.accept()[0],
-            socket.create_connection(("127.0.0.1", int(addr.split(":")[1]))),
-        )
-        threading.Thread(target=carry, args=(near, far, True), daemon=True).start()
-        threading.Thread(target=carry, args=(far, near, False), daemon=True).start()
+proxy = Proxy(addr, link := Throttle(RATE), chunk=1 << 15, no_delay=True)
 
 
 async def main() -> Counter[str]:
-    async with AsyncClient(f"127.0.0.1:{front.getsockname()[1]}", timeout=10) as client:
+    async with AsyncClient(proxy.addr, timeout=10) as client:
         await client.info()
         tasks = [
             asyncio.create_task(client.commit(Commit().put(0, f"k{n}", os.urandom(4000))))
@@ -67,10 +40,9 @@ async def main() -> Counter[str]:
         )
 
 
-threading.Thread(target=accept, daemon=True).start()
 start, outcomes = time.monotonic(), asyncio.run(main())
 verdict(
     set(outcomes) == {"Receipt"},
-    f"{dict(outcomes)} after {time.monotonic() - start:.0f} s, with {carried / 1e6:.1f} MB sent; "
+    f"{dict(outcomes)} after {time.monotonic() - start:.0f} s, with {link.carried / 1e6:.1f} MB sent; "
     f"the client's peak memory was {int(Path('/proc/self/status').read_text().split('VmHWM:')[1].split()[0]) >> 10} MiB",
 )

@@ -15,13 +15,11 @@ import random
 import shutil
 import time
 
-from rig import TMP, Json, call, lines, mount, need, parse, put, serve, system, verdict
+from rig import TMP, Json, call, lines, need, parse, put, serve, system, verdict, volume
 
 SHARDS = 64
 need(shutil.which("mkfs.btrfs"), "this needs btrfs-progs")
-system("truncate", "-s", "3g", TMP / "image")
-system("mkfs.btrfs", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "btrfs", "3g")
 system("btrfs", "quota", "enable", disk)
 system("btrfs", "qgroup", "limit", "200m", disk)
 user = random.randrange(200_000, 300_000)

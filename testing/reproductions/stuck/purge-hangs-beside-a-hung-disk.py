@@ -9,12 +9,10 @@ import subprocess
 import sys
 import time
 
-from rig import TMP, Cluster, call, cleanup, mount, need, run, spawn, system, verdict, within
+from rig import TMP, Cluster, call, cleanup, need, run, spawn, system, verdict, volume, within
 
 HUNG = 2
-system("truncate", "-s", "400M", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "ext4", "400M")
 cluster = Cluster("--memory", "64MiB", dirs=[TMP / "a", TMP / "b", disk / "c"]).form()
 while cluster.leader() == HUNG:
     cluster.stop(HUNG)

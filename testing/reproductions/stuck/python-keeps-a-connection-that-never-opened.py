@@ -5,38 +5,28 @@ in silence, and for 1.5 s takes new ones without passing them on. With `control`
 """
 
 import signal
-import socket
 import sys
 import threading
 import time
-from contextlib import suppress
+from itertools import takewhile
 
 from rig import TMP, serve, verdict
 from shardroot import Client, Commit, Error
 
+from harness.proxy import Proxy, dial, tell_nobody
+
 node, addr = serve(TMP / "store", "--shards", 8)
-front = socket.create_server(("127.0.0.1", 0))
-era, back_at, held = 0, 0.0, []
+lost_at = back_at = 0.0
 
 
-def carry(source: socket.socket, sink: socket.socket, born: int) -> None:
-    with suppress(OSError):
-        while (data := source.recv(65536)) and born == era:
-            sink.sendall(data)
+def carry(link, chunks):
+    return takewhile(lambda _: link.opened > lost_at, chunks)
 
 
-def relay() -> None:
-    while True:
-        near, _ = front.accept()
-        held.append(near)
-        if time.monotonic() > back_at:
-            held.append(far := socket.create_connection(("127.0.0.1", int(addr.split(":")[1]))))
-            for ends in (near, far, era), (far, near, era):
-                threading.Thread(target=carry, args=ends, daemon=True).start()
-
-
-threading.Thread(target=relay, daemon=True).start()
-client, commit = Client(f"127.0.0.1:{front.getsockname()[1]}"), Commit().put(0, "k", "v")
+proxy = Proxy(
+    lambda link: dial(addr) if link.opened > back_at else None, carry, carry, ending=tell_nobody
+)
+client, commit = Client(proxy.addr), Commit().put(0, "k", "v")
 client.commit(commit)
 if "control" not in sys.argv:
     node.send_signal(signal.SIGSTOP)
@@ -47,7 +37,7 @@ for _ in range(36):
     client.commit(commit)
 
 start = time.monotonic()
-era, back_at = 1, start + 1.5
+lost_at, back_at = start, start + 1.5
 try:
     client.commit(commit)
 except Error as error:

@@ -6,52 +6,19 @@ client with the default timeout, and each commits for 70 s. No commit should run
 """
 
 import os
-import queue
-import socket
 import sys
-import threading
 import time
-from contextlib import suppress
 
 from rig import TMP, run, serve, verdict_now
 from shardroot import Client, Commit, Error, Tls
+
+from harness.proxy import Proxy, background, delay
 
 TRIP = 0.8 if "control" in sys.argv else float(os.environ.get("TRIP", 2))
 run("certs", "--dir", TMP, "--hosts", "127.0.0.1")
 tls = "--tls-ca", TMP / "ca.pem", "--tls-cert", TMP / "peer.pem", "--tls-key", TMP / "peer.key"
 _, addr = serve(TMP / "store", "--shards", 8, *tls)
-front, dialled, saved, failed = socket.create_server(("127.0.0.1", 0)), [], [], []
-
-
-def start(work, *args) -> threading.Thread:
-    (thread := threading.Thread(target=work, args=args, daemon=True)).start()
-    return thread
-
-
-def take(source: socket.socket, line: queue.Queue) -> None:
-    with suppress(OSError):
-        while data := source.recv(65536):
-            line.put((time.monotonic() + TRIP / 2, data))
-    line.put((0, b""))
-
-
-def give(sink: socket.socket, line: queue.Queue) -> None:
-    with suppress(OSError):
-        for due, data in iter(line.get, (0, b"")):
-            time.sleep(max(0, due - time.monotonic()))
-            sink.sendall(data)
-        sink.shutdown(socket.SHUT_RDWR)
-
-
-def relay() -> None:
-    with suppress(OSError):
-        while True:
-            dialled.append(near := front.accept()[0])
-            far = socket.create_connection(("127.0.0.1", int(addr.split(":")[1])))
-            for source, sink in (near, far), (far, near):
-                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                start(take, source, line := queue.Queue())
-                start(give, sink, line)
+proxy, saved, failed = Proxy(addr, delay(TRIP / 2), delay(TRIP / 2), no_delay=True), [], []
 
 
 def commit(after: float) -> None:
@@ -64,13 +31,12 @@ def commit(after: float) -> None:
             failed.append(type(error).__name__)
 
 
-start(relay)
 files = Tls(TMP / "ca.pem", TMP / "write.pem", TMP / "write.key")
-client, until = Client(f"127.0.0.1:{front.getsockname()[1]}", tls=files), time.monotonic() + 70
-for thread in [start(commit, 0.3 * n) for n in range(int(os.environ.get("THREADS", 4)))]:
+client, until = Client(proxy.addr, tls=files), time.monotonic() + 70
+for thread in [background(commit, 0.3 * n) for n in range(int(os.environ.get("THREADS", 4)))]:
     thread.join()
 verdict_now(
     not failed,
     f"{len(saved)} commits were saved, the slowest in {max(saved, default=0):.0f} s, and "
-    f"{len(failed)} failed {sorted(set(failed))}, on {len(dialled)} connections",
+    f"{len(failed)} failed {sorted(set(failed))}, on {len(proxy.links)} connections",
 )

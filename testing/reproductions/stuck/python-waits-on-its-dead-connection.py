@@ -5,48 +5,39 @@ connections are closed at once, and then they work. The timeout is the default 3
 the old connection is closed too.
 """
 
-import socket
 import sys
-import threading
 import time
-from contextlib import suppress
+from itertools import takewhile
 
 from rig import TMP, serve, verdict
 from shardroot import Client, Commit, Error
 
+from harness.proxy import Proxy, dial, hang_up, tell_nobody
+
 OUTAGE = 18
 _, addr = serve(TMP / "store", "--shards", 8)
-front = socket.create_server(("127.0.0.1", 0))
-kept, dead, back_at = [], set(), 0.0
+dead, back_at = set(), 0.0
 
 
-def carry(source: socket.socket, sink: socket.socket) -> None:
-    with suppress(OSError):
-        while (data := source.recv(65536)) and source not in dead:
-            sink.sendall(data)
+def reach(link):
+    if link.opened < back_at:
+        raise ConnectionRefusedError
+    return dial(addr)
 
 
-def relay() -> None:
-    while True:
-        near, _ = front.accept()
-        if time.monotonic() < back_at:
-            near.close()
-            continue
-        far = socket.create_connection(("127.0.0.1", int(addr.split(":")[1])))
-        kept.extend((near, far))
-        for ends in (near, far), (far, near):
-            threading.Thread(target=carry, args=ends, daemon=True).start()
+def carry(link, chunks):
+    return takewhile(lambda _: link not in dead, chunks)
 
 
-threading.Thread(target=relay, daemon=True).start()
-client = Client(f"127.0.0.1:{front.getsockname()[1]}")
+proxy = Proxy(reach, carry, carry, ending=tell_nobody)
+client = Client(proxy.addr)
 client.commit(Commit())
 time.sleep(1.5)
 start = time.monotonic()
 back_at = start + OUTAGE
-dead.update(kept)
-for end in kept if "control" in sys.argv else ():
-    end.shutdown(socket.SHUT_RDWR)
+dead.update(proxy.links)
+for link in dead if "control" in sys.argv else ():
+    hang_up(link.caller, link.callee)
 try:
     client.commit(Commit().put(0, "k", "v"))
     answer = "saved"

@@ -29,21 +29,20 @@ from rig import (
     spawn,
     system,
     verdict,
+    volume,
     within,
 )
 
 control = "control" in sys.argv
 need(shutil.which("mkfs.btrfs"), "this needs btrfs-progs")
 image = mount("backing", "-t", "tmpfs", "-o", "size=2g", "none") / "image"
-system("truncate", "-s", "4g", image)
-system("mkfs.btrfs", "-q", image)
-disk = mount("disk", "-o", "loop", image)
+disk = volume("disk", "btrfs", "4g", image=image)
 system("btrfs", "quota", "enable", disk)
 volumes, user = [disk / f"v{n}" for n in range(3)], random.randrange(200_000, 300_000)
-for volume in volumes:
-    system("btrfs", "subvolume", "create", volume)
-    system("btrfs", "qgroup", "limit", "none" if control else "150m", volume)
-    os.chown(volume, user, user)
+for subvolume in volumes:
+    system("btrfs", "subvolume", "create", subvolume)
+    system("btrfs", "qgroup", "limit", "none" if control else "150m", subvolume)
+    os.chown(subvolume, user, user)
 
 
 class Limited(Cluster):
@@ -61,7 +60,7 @@ class Limited(Cluster):
             )
 
 
-cluster = Limited(dirs=[volume / "store" for volume in volumes]).form()
+cluster = Limited(dirs=[subvolume / "store" for subvolume in volumes]).form()
 
 
 def send(requests: list[Json]) -> list[Json]:
@@ -94,8 +93,8 @@ for start in range(0, 1500 if control else 6000, 50):
 need(control or failures == 3, "the quota was never reached")
 time.sleep(12)  # The last checkpoint.
 
-for volume in volumes:
-    system("btrfs", "qgroup", "limit", "none", volume)
+for subvolume in volumes:
+    system("btrfs", "qgroup", "limit", "none", subvolume)
 answers, began = [], time.monotonic()
 
 

@@ -8,18 +8,17 @@ only stops writing, and with `detached` its device goes. With `unseen` the devic
 the check cannot know. With `control` one put comes just after the fault. Needs root and mkfs.ext4.
 """
 
-import fcntl
 import os
-import struct
 import sys
 import time
 
-from rig import TMP, Cluster, call, cleanup, mount, need, system, verdict, within
+from rig import TMP, Cluster, call, cleanup, need, system, verdict, volume, within
 
-BAD, EXT4_IOC_SHUTDOWN, NO_FLUSH = 2, 0x8004587D, 2
+from harness.disks import shut_down
+
+BAD = 2
 image = TMP / "image"
-system("mkfs.ext4", "-q", "-E", "lazy_itable_init=0", image, "400M")
-disk = mount("disk", "-o", "loop", image)
+disk = volume("disk", "ext4", "400M", "-E", "lazy_itable_init=0", image=image)
 cluster = Cluster(dirs=[TMP / "a", TMP / "b", disk / "c"]).form()
 
 
@@ -49,7 +48,7 @@ elif "unseen" in sys.argv:
     system("chattr", "+i", image)
     cleanup.callback(system, "chattr", "-i", image)
 else:
-    fcntl.ioctl(os.open(disk, os.O_RDONLY), EXT4_IOC_SHUTDOWN, struct.pack("I", NO_FLUSH))
+    shut_down(disk)
 if "control" in sys.argv:
     need(saves(), "the put failed")
 time.sleep(20)

@@ -9,22 +9,9 @@ import base64
 import os
 import sys
 
-from rig import (
-    TMP,
-    Cluster,
-    call,
-    lines,
-    mount,
-    need,
-    put,
-    system,
-    verdict,
-    within,
-)
+from rig import Cluster, call, lines, need, put, system, verdict, volume, within
 
-system("truncate", "-s", "2G", TMP / "image")
-system("mkfs.ext4", "-q", TMP / "image")
-disk = mount("disk", "-o", "loop", TMP / "image")
+disk = volume("disk", "ext4", "2G")
 pool = base64.b64encode(os.urandom(1 << 20)).decode()
 
 

@@ -3,54 +3,45 @@ one does whose policy or token ends during a call. The commit is saved, so it mu
 invalid or refused. With `control` the status is UNAUTHENTICATED.
 """
 
-import socket
 import sys
 import threading
-from contextlib import suppress
+from itertools import chain, islice
 
 from rig import TMP, call, lines, need, parse, run, serve, verdict
+
+from harness.proxy import Proxy, tell_nobody
 
 DATA, HEADERS, END_STREAM_AND_HEADERS = 0, 1, 5
 status = b"16" if "control" in sys.argv else b"7"
 _, addr = serve(TMP / "s", "--shards", 4)
-listener, ended = socket.create_server(("127.0.0.1", 0)), threading.Event()
+marked, ended = set(), threading.Event()
 
 
 def frames(source):
-    while len(head := source.read(9)) == 9:
-        yield head, source.read(int.from_bytes(head[:3]))
+    while len(head := bytes(islice(source, 9))) == 9:
+        yield head, bytes(islice(source, int.from_bytes(head[:3])))
 
 
-def upward(client, node, marked):
-    source = client.makefile("rb")
-    with suppress(OSError):
-        node.sendall(source.read(24))
-        for head, body in frames(source):
-            if head[3] == DATA and b"counter" in body and not ended.is_set():
-                marked.add(head[5:])
-            node.sendall(head + body)
+def upward(link, chunks):
+    source = chain.from_iterable(chunks)
+    yield bytes(islice(source, 24))
+    for head, body in frames(source):
+        if head[3] == DATA and b"counter" in body and not ended.is_set():
+            marked.add((link, head[5:]))
+        yield head + body
 
 
-def downward(client, node, marked):
-    with suppress(OSError):
-        for head, body in frames(node.makefile("rb")):
-            if head[3] == DATA and head[5:] in marked and not ended.is_set():
-                ended.set()
-                body = b"\0\x0bgrpc-status" + bytes([len(status)]) + status
-                head = len(body).to_bytes(3) + bytes([HEADERS, END_STREAM_AND_HEADERS]) + head[5:]
-            client.sendall(head + body)
+def downward(link, chunks):
+    for head, body in frames(chain.from_iterable(chunks)):
+        if head[3] == DATA and (link, head[5:]) in marked and not ended.is_set():
+            ended.set()
+            body = b"\0\x0bgrpc-status" + bytes([len(status)]) + status
+            head = len(body).to_bytes(3) + bytes([HEADERS, END_STREAM_AND_HEADERS]) + head[5:]
+        yield head + body
 
 
-def proxy():
-    while True:
-        ends = listener.accept()[0], socket.create_connection(addr.split(":")), set()
-        for way in (upward, downward):
-            threading.Thread(target=way, args=ends, daemon=True).start()
-
-
-threading.Thread(target=proxy, daemon=True).start()
 add = {"ops": [{"op": "add", "shard": 1, "key": "counter", "by": 1}]}
-through = f"127.0.0.1:{listener.getsockname()[1]}"
+through = Proxy(addr, upward, downward, ending=tell_nobody).addr
 [told] = parse(call("apply", "--addr", through, stdin=lines([add])).stdout)
 need(ended.is_set(), "the proxy ended no stream")
 need(run("get", "--addr", addr, "--shard", 1, "counter")[0]["value"] == "1", "it was not saved")

@@ -8,15 +8,15 @@ program. With `control` the check also has a put.
 """
 
 import shutil
-import socket
 import subprocess
 import sys
 import threading
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from rig import TMP, cleanup, free_addrs, kill, need, next_line, serve, system, verdict
+
+from harness.proxy import Proxy, lose_while
 
 (TMP / "app/src").mkdir(parents=True)
 shutil.copy("Cargo.lock", TMP / "app")
@@ -65,35 +65,12 @@ system(
 
 [addr], store = free_addrs(1), TMP / "store"
 node, _ = serve(store, "--shards", 8, listen=addr)
-listener, losing = socket.create_server(("127.0.0.1", 0)), threading.Event()
-
-
-def carry(source: socket.socket, sink: socket.socket, is_answer: bool) -> None:
-    with suppress(OSError):
-        while data := source.recv(1 << 16):
-            if not (is_answer and losing.is_set()):
-                sink.sendall(data)
-    with suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
-
-
-def relay() -> None:
-    while True:
-        caller, _ = listener.accept()
-        try:
-            far = socket.create_connection(("127.0.0.1", int(addr.split(":")[1])))
-        except OSError:
-            caller.close()
-            continue
-        for ends in (caller, far, False), (far, caller, True):
-            threading.Thread(target=carry, args=ends, daemon=True).start()
-
-
-threading.Thread(target=relay, daemon=True).start()
+losing = threading.Event()
+proxy = Proxy(addr, down=lose_while(losing))
 app = subprocess.Popen(
     [
         TMP / "target/debug/app",
-        f"127.0.0.1:{listener.getsockname()[1]}",
+        proxy.addr,
         *[a for a in sys.argv[1:] if a == "control"],
     ],
     stdin=subprocess.PIPE,

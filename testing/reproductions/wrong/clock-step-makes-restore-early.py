@@ -2,25 +2,21 @@
 stepped back by a second.
 
 The node commits, its clock goes back, and it commits a few more times within that second. Then it
-is idle, and later it commits again. TIME is at the end of the idle spell. Run it in the checkout:
-it builds testing/promises/clock.c. With `control` the clock is left alone.
+is idle, and later it commits again. TIME is at the end of the idle spell. It needs a C compiler.
+With `control` the clock is left alone.
 """
 
-import struct
 import sys
 import time
 
-from rig import TMP, lines, put, run, serve, system, verdict
+from rig import TMP, lines, put, run, serve, verdict
+
+from harness.clock import Clock
 
 IDLE = 20
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(
-    struct.pack("q", 0 if sys.argv[1:] == ["control"] else 1)
-)  # a second fast, until it is put right
+clock = Clock(TMP, 0 if sys.argv[1:] == ["control"] else 1)  # a second fast, until it is put right
 store, place = TMP / "store", TMP / "place"
-node, addr = serve(
-    store, "--shards", 8, wrap=("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift")
-)
+node, addr = serve(store, "--shards", 8, wrap=clock.wrap)
 
 
 def save(*values):
@@ -33,8 +29,7 @@ save("first")
 time.sleep(2.5)
 run("backup", "--dir", store, "--to", place)
 save("before the step")
-with (TMP / "shift").open("r+b") as shift:
-    shift.write(bytes(8))
+clock.shift(0)
 save("after the step", "the last before TIME")
 time.sleep(IDLE)
 moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())

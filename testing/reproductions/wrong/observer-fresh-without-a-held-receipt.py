@@ -13,52 +13,33 @@ import socket
 import sys
 import threading
 import time
-from contextlib import suppress
 
 import grpc
 
 from rig import TMP, cleanup, free_addrs, need, run, serve, verdict
 from shardroot.v1 import commit_pb2, read_pb2
 
+from harness.proxy import Proxy, Throttle, endpoint, hang_up
+
 control = sys.argv[1:] == ["control"]
 RATE = 1e6
 front, back = free_addrs(2)
 
 
-def place(addr):
-    return ("127.0.0.1", int(addr.split(":")[1]))
+def reach(_):
+    node = socket.socket()
+    # As on a real link, and not loopback's megabytes of buffer.
+    node.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+    node.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)
+    node.connect(endpoint(back))
+    return node
 
 
-listener = socket.create_server(place(front))
+def slow(link, chunks):
+    return Throttle(RATE, slack=0.02)(link, chunks)
 
 
-def carry(source: socket.socket, sink: socket.socket, is_slow: bool) -> None:
-    free = 0.0
-    with suppress(OSError):
-        while data := source.recv(1 << 14):
-            if is_slow:
-                free = max(free, time.monotonic() - 0.02) + len(data) / RATE
-                time.sleep(max(0, free - time.monotonic()))
-            sink.sendall(data)
-    for it in source, sink:
-        with suppress(OSError):
-            it.shutdown(socket.SHUT_RDWR)
-
-
-def accept() -> None:
-    while True:
-        caller, _ = listener.accept()
-        node = socket.socket()
-        # As on a real link, and not loopback's megabytes of buffer.
-        node.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
-        node.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)
-        node.connect(place(back))
-        for source, sink in (caller, node), (node, caller):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            threading.Thread(target=carry, args=(source, sink, source is node), daemon=True).start()
-
-
-threading.Thread(target=accept, daemon=True).start()
+Proxy(reach, down=slow, listen=front, ending=hang_up, chunk=1 << 14, no_delay=True)
 store = TMP / "store"
 serve(store, "--shards", 8, listen=back)
 run(

@@ -2,29 +2,21 @@
 minute behind for a moment after TIME.
 
 A good commit, a pause with TIME in it, and then a mistake while the clock is behind. The clock is
-put right, and commits go on. Run it in the checkout: it builds testing/promises/clock.c. With
-`control` the clock is left alone.
+put right, and commits go on. It needs a C compiler. With `control` the clock is left alone.
 """
 
-import struct
 import sys
 import time
 
-from rig import TMP, run, serve, system, verdict
+from rig import TMP, run, serve, verdict
 
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(bytes(8))
+from harness.clock import Clock
 
-
-def shift(seconds):
-    with (TMP / "shift").open("r+b") as file:
-        file.write(struct.pack("q", seconds))
+clock = Clock(TMP)
 
 
 store, place = TMP / "store", TMP / "place"
-node, addr = serve(
-    store, "--shards", 8, wrap=("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift")
-)
+node, addr = serve(store, "--shards", 8, wrap=clock.wrap)
 
 
 def save(key, value):
@@ -38,9 +30,9 @@ save("k", "good")
 time.sleep(3)
 moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 time.sleep(6)
-shift(0 if sys.argv[1:] == ["control"] else -60)
+clock.shift(0 if sys.argv[1:] == ["control"] else -60)
 save("k", "the mistake")
-shift(0)
+clock.shift(0)
 for _ in range(2):
     time.sleep(1.5)
     save("other", "v")

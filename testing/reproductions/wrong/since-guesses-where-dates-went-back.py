@@ -2,21 +2,20 @@
 any other time.
 
 The clock is an hour ahead for commits 3 and 4. The node that takes them is SHARDROOT_RELEASED if
-that is set, and then this one. Run it in the checkout: it builds testing/promises/clock.c.
+that is set, and then this one. It needs a C compiler.
 """
 
 import os
 import re
-import struct
 import time
 from datetime import UTC, datetime
 
 import rig
-from rig import BIN, TMP, call, parse, run, serve, stop, system, verdict
+from rig import BIN, TMP, call, parse, run, serve, stop, verdict
 
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(bytes(8))
-shifted = ("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift")
+from harness.clock import Clock
+
+clock = Clock(TMP)
 
 
 def watch(*args):
@@ -31,10 +30,9 @@ def watch(*args):
 wrong = []
 for n, writer in enumerate({BIN, os.environ.get("SHARDROOT_RELEASED", BIN)}):
     rig.BIN, store, times = writer, TMP / f"store{n}", []
-    node, addr = serve(store, "--shards", 8, wrap=shifted)
+    node, addr = serve(store, "--shards", 8, wrap=clock.wrap)
     for shift in [0, 0, 3600, 3600, 0, 0, 0, 0, 0, 0]:
-        with (TMP / "shift").open("r+b") as file:
-            file.write(struct.pack("q", shift))
+        clock.shift(shift)
         run("put", "--addr", addr, "--shard", 1, "k", "v")
         times.append(time.time())
         time.sleep(0 if shift else 1)

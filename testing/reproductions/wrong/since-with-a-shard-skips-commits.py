@@ -2,22 +2,19 @@
 once dates have gone back.
 
 After T comes a commit to shard 1. The node's clock then steps 30 s back, as at a failover, and
-three commits go to shard 2. Run it in the checkout: it builds testing/promises/clock.c. With
-`control` the clock is left alone.
+three commits go to shard 2. It needs a C compiler. With `control` the clock is left alone.
 """
 
-import struct
 import sys
 import time
 
-from rig import TMP, run, serve, system, verdict
+from rig import TMP, run, serve, verdict
 
-system("cc", "-shared", "-fPIC", "-o", TMP / "clock.so", "testing/promises/clock.c")
-(TMP / "shift").write_bytes(bytes(8))
+from harness.clock import Clock
+
+clock = Clock(TMP)
 store = TMP / "store"
-node, addr = serve(
-    store, "--shards", 8, wrap=("env", f"LD_PRELOAD={TMP}/clock.so", f"CLOCK_SHIFT={TMP}/shift")
-)
+node, addr = serve(store, "--shards", 8, wrap=clock.wrap)
 
 
 def save(shard):
@@ -29,8 +26,7 @@ time.sleep(1.1)
 moment = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 for _ in range(10):
     save(1)
-with (TMP / "shift").open("r+b") as file:
-    file.write(struct.pack("q", 0 if "control" in sys.argv else -30))
+clock.shift(0 if "control" in sys.argv else -30)
 later = [save(2) for _ in range(3)]
 time.sleep(1)
 

@@ -8,15 +8,15 @@ the connection at that batch.
 
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import threading
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from rig import TMP, cleanup, kill, need, next_line, run, serve, system, verdict
+
+from harness.proxy import Proxy
 
 PROGRAM = """
 use shardroot_client::{Client, Config};
@@ -61,38 +61,23 @@ system(
 shutil.copy(target / "debug/app", TMP / "program")
 
 _, addr = serve(TMP / "store", "--shards", 8)
-listener, changed = socket.create_server(("127.0.0.1", 0)), threading.Event()
+changed = threading.Event()
 PUT = b"\x08\x01\x12\x02k3\x1a\x01v"  # shard 1, key k3, value v
 KNOWN, UNKNOWN = (bytes([field << 3 | 2, len(PUT)]) + PUT for field in (1, 15))
 
 
-def carry(source: socket.socket, sink: socket.socket) -> None:
-    with suppress(OSError):
-        while data := source.recv(1 << 16):
-            if KNOWN in data and not changed.is_set():
-                changed.set()
-                if sys.argv[1:] == ["control"]:
-                    break
-                data = data.replace(KNOWN, UNKNOWN)
-            sink.sendall(data)
-    with suppress(OSError):
-        sink.shutdown(socket.SHUT_RDWR)
+def garble(_, chunks):
+    for data in chunks:
+        if KNOWN in data and not changed.is_set():
+            changed.set()
+            if sys.argv[1:] == ["control"]:
+                return
+            data = data.replace(KNOWN, UNKNOWN)
+        yield data
 
 
-def relay() -> None:
-    while True:
-        caller, far = (
-            listener.accept()[0],
-            socket.create_connection(("127.0.0.1", int(addr.split(":")[1]))),
-        )
-        for ends in (caller, far), (far, caller):
-            threading.Thread(target=carry, args=ends, daemon=True).start()
-
-
-threading.Thread(target=relay, daemon=True).start()
-app = subprocess.Popen(
-    [TMP / "program", f"127.0.0.1:{listener.getsockname()[1]}"], stdout=subprocess.PIPE
-)
+proxy = Proxy(addr, garble, garble)
+app = subprocess.Popen([TMP / "program", proxy.addr], stdout=subprocess.PIPE)
 cleanup.callback(kill, app)
 for number in range(1, 6):
     time.sleep(0.6)
