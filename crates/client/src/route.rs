@@ -112,6 +112,10 @@ impl Route {
     pub fn failure_at(&self, node: &Node, status: Status) -> Error {
         let is_indirect = !node.info.members.is_empty() && node.addr != node.info.addr;
         let is_mismatch = status.code() == Code::FailedPrecondition;
+        // No node gives this. Whatever did may garble all calls on its connection, and never close it.
+        if status.code() == Code::Unknown && std::error::Error::source(&status).is_none() {
+            _ = self.fleet.redial(&node.addr);
+        }
         match self.failure(status) {
             Error::Failed(why) if is_indirect && is_mismatch => {
                 self.seen.addrs.lock().retain(|addr| *addr != node.addr);
