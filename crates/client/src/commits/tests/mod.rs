@@ -1,3 +1,6 @@
+mod order;
+mod world;
+
 use shardroot_wire::Line;
 use tokio::time::Instant;
 
