@@ -184,8 +184,11 @@ mod tests {
         let backlogs = [[0; 3], [0, 0, full], [full, 0, full]];
         assert_eq!(backlogs.map(choose), [2, 0, 2]);
         spread.note(0, Duration::from_millis(1000));
-        spread.note(2, Duration::from_millis(400));
-        assert_eq!(backlogs.map(choose), [2, 1, 1]);
+        // The manual's limit is 50 ms.
+        for (micros, chosen) in [(50_000, [2, 2, 2]), (50_001, [2, 1, 1])] {
+            spread.waits[2].store(micros, Relaxed);
+            assert_eq!(backlogs.map(choose), chosen);
+        }
     }
 
     #[test]

@@ -84,8 +84,14 @@ fn an_erasure_takes_one_group_and_a_purge_reaches_where_it_was() {
     assert_eq!((pool.keys("a").len(), pool.keys("a0").len()), (0, 4));
     assert_ne!(files_with("q7Xw2Kp9Zr4"), "");
     eventually("the old copy is dropped", || pool.states().is_empty().then_some(()));
-    let purges = || pool.call("compact --group=a --purge").run().status.success();
-    eventually("the source lets go of its mover's history", || purges().then_some(()));
+    eventually("the source lets go of its mover's history", || {
+        let purge = pool.call("compact --group=a --purge").run();
+        let lines = purge.lines();
+        let holders = Vec::from_iter(lines.iter().flat_map(|it| it["held_by"].as_array().unwrap()));
+        assert!(holders.iter().all(|it| it.as_str().unwrap().starts_with("history:")), "{lines:?}");
+        assert_eq!(purge.status.success(), holders.is_empty(), "{}", purge.stderr);
+        holders.is_empty().then_some(())
+    });
     assert_eq!(files_with("q7Xw2Kp9Zr4"), "");
 }
 
