@@ -23,7 +23,8 @@ argv = ["strace", "-fqq", "-o/dev/null", *faults, *tables, f"-p{cluster.children
 cleanup.callback(kill, subprocess.Popen(argv))
 time.sleep(0.5)
 call("dump", "--addr", cluster.addrs[bad])
-need(within(15, lambda: "closed for now" in log.read_text()), "no repair began")
+# The error must last for 10 s, and an idle partition with a new leader then waits 5 s more.
+need(within(30, lambda: "closed for now" in log.read_text()), "no repair began")
 time.sleep(3)
 if "control" in sys.argv:
     need(within(30, cluster.healthy, 0.5), "the partition did not heal")

@@ -12,6 +12,7 @@ import sys
 from isolation import isolate
 
 isolate(network=True)
+import signal
 import subprocess
 import time
 
@@ -26,7 +27,6 @@ from rig import (
     put,
     run,
     spawn,
-    stop,
     system,
     verdict,
     within,
@@ -110,11 +110,10 @@ for _ in range(20):
     )
     if leader == 0:
         break
-    run("cluster", "drain", names[leader], "--addr", every)
-    run("cluster", "drain", names[leader], "--cancel", "--addr", every)
-    if leader == 2:
-        stop(nodes[2])
-        nodes[2] = start(2)
+    # A handover prefers the other two. A pause this short leaves the client's connections open.
+    nodes[leader].send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+    nodes[leader].send_signal(signal.SIGCONT)
 need(leader == 0, "node 0 did not get to lead")
 answers = [commit() for _ in range(3)]
 run("put", "--addr", every, "--shard", 1, "k", "from a new client")
