@@ -37,7 +37,7 @@ def pytest_generate_tests(metafunc):
         chosen = [it for it in SCRIPTS if is_every or it in OPEN or it in BUGS["fixed"]]
         twins = [it for it in chosen if "settle_doubts(" in (HERE / f"{it}.py").read_text()]
         cases = [case(it) for it in chosen] + [case(it, "no-catalogue") for it in twins]
-        cases += [pytest.param(it[0], it[1:], id="-".join(it)) for it in BUGS["partly_fixed"]]
+        cases += [pytest.param(it[0], it[1:], id="-".join(it)) for it in BUGS["with_arguments"]]
         metafunc.parametrize(("script", "args"), cases)
 
 
