@@ -8,13 +8,15 @@ import time
 from cluster import ZONES, with_zones, zone_of
 from traffic import Traffic
 
-FLAGS = {"partitions": 30, "groups": 100_000, "rate": 1000, "replace-after": 40}
+# A node takes a thread for each shard that it syncs, up to 64 in each of two pools. So hundreds of
+# nodes on one machine need few shards, or they use up its process ids.
+FLAGS = {"partitions": 30, "shards": 256, "groups": 100_000, "rate": 1000, "replace-after": 40}
 
 
 def run(cluster, args):
     random.seed(1)
     cluster.flags = ["--memory=32MiB", "--history=4MiB"]
-    crews = cluster.create(args.partitions, shards=256)
+    crews = cluster.create(args.partitions, args.shards)
     doomed = [random.choice(crew) for crew in random.sample(crews, round(0.12 * len(crews)))]
     spares = [cluster.start(zone) for zone in (*ZONES, *map(zone_of, doomed))]
     cluster.call("cluster", "spare", "add", *with_zones(spares))
