@@ -4,33 +4,48 @@
 
 use std::sync::Arc;
 
+use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
 use shardroot_client::Client;
-use shardroot_groups::keys;
+use shardroot_groups::{Position, Positions, keys};
 use shardroot_load::{Reply, Session, Target, Usage};
-use shardroot_store::{Bytes, Commit, Group, Read, ShardId};
+use shardroot_store::{Bytes, Commit, Group, Outcome, Read, ShardId};
+use shardroot_wire::pb::RangeState;
+use tokio::sync::oneshot;
 
-use crate::remote::Remote;
+use crate::remote::{Remote, Roots};
 use crate::runtime;
 
 /// The shards that the load is made for.
 pub const LANES: u32 = 4096;
 /// A conversation's keys begin with so many hex digits that were drawn for it.
 const DRAWN_DIGITS: usize = 8;
+/// The names that are tried, in search of groups that one partition holds.
+const NAMES: u32 = 1 << 24;
 
 /// A client, and the names of the groups and lanes.
 #[derive(Clone)]
 pub struct Tenants {
     client: Client,
+    /// The partition that held all the groups at the start, if one was chosen.
+    home: Option<u32>,
+    roots: Arc<Roots>,
     /// Of the groups, and of the lanes.
     names: Arc<[Vec<Bytes>; 2]>,
 }
 
 impl Tenants {
-    pub fn new(client: Client, groups: u32) -> anyhow::Result<Self> {
-        runtime::block_on(client.group(Group::new("bench0")).locate())?;
-        let names = |prefix, count| (0..count).map(|it| format!("{prefix}{it}").into()).collect();
-        Ok(Self { client, names: Arc::new([names("bench", groups), names("", LANES)]) })
+    pub fn new(client: Client, groups: u32, home: Option<u32>, roots: Arc<Roots>) -> Result<Self> {
+        let held = home.map_or(Ok(Positions::all()), |home| owned(&client.partition(home)))?;
+        let names = |prefix, count| (0..count).map(move |it| Bytes::from(format!("{prefix}{it}")));
+        let chosen = names("bench", NAMES).filter(|name| held.contains(Position::of(name)));
+        let chosen: Vec<_> = chosen.take(groups as usize).collect();
+        ensure!(
+            chosen.len() == groups as usize,
+            "that partition holds too little of the pool for {groups} groups"
+        );
+        runtime::block_on(client.group(Group::new(chosen[0].clone())).locate())?;
+        Ok(Self { client, home, roots, names: Arc::new([chosen, names("", LANES).collect()]) })
     }
 
     /// The group of the conversation that has `key`. The `n`th gets a share of about 1 / `n`.
@@ -41,19 +56,43 @@ impl Tenants {
         Group::new(self.names[0][(rank as usize - 1).min(self.names[0].len() - 1)].clone())
     }
 
+    fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        let roots = self.roots.clone();
+        self.client.submit_located(commit, move |outcome, partition| {
+            roots.note(&outcome, partition);
+            done(outcome);
+        });
+    }
+
     fn relabel(&self, group: &mut Group, shard: &mut ShardId) {
         *shard = group.lane(self.names[1][*shard as usize].clone());
     }
 }
 
+/// The positions that the client's partition serves.
+fn owned(client: &Client) -> Result<Positions> {
+    let ranges = runtime::block_on(client.ranges(false))?.ranges;
+    let mut owned = Positions::default();
+    for range in ranges.iter().filter(|it| it.state() == RangeState::Owned) {
+        owned.add(&range.positions.parse().map_err(|cause| anyhow!("{cause}"))?);
+    }
+    ensure!(!owned.is_empty(), "that partition holds no groups");
+    Ok(owned)
+}
+
 impl Target for Tenants {
     fn session(&self) -> Box<dyn Session> {
-        let client = self.client.fork();
+        let session = Self { client: self.client.fork(), ..self.clone() };
         // Finding the partitions is not part of the first commits' waits.
         let names = self.names[0].iter().take(256);
-        let commits = names.map(|it| client.commit(Commit::new().in_group(Group::new(it.clone()))));
+        let commits = names.map(|name| {
+            let (done, answered) = oneshot::channel();
+            session
+                .submit(Commit::new().in_group(Group::new(name.clone())), |it| drop(done.send(it)));
+            answered
+        });
         crate::remote::briefly(join_all(commits));
-        Box::new(Self { client, ..self.clone() })
+        Box::new(session)
     }
 
     fn is_one_store(&self) -> bool {
@@ -68,6 +107,7 @@ impl Target for Tenants {
         let map = runtime::block_on(self.client.map()).ok()?;
         map.partitions
             .iter()
+            .filter(|it| self.home.is_none_or(|home| home == it.id))
             .map(|it| Remote::from(self.client.partition(it.id)).server_usage())
             .sum()
     }
@@ -80,7 +120,7 @@ impl Session for Tenants {
         let lanes = commit.ops.iter_mut().filter_map(keys::of_op_mut).map(|(shard, _)| shard);
         let lanes = lanes.chain(commit.conditions.iter_mut().map(|it| &mut it.shard));
         lanes.for_each(|shard| self.relabel(&mut group, shard));
-        self.client.submit(commit.in_group(group), move |outcome| reply.commit(outcome));
+        self.submit(commit.in_group(group), move |outcome| reply.commit(outcome));
     }
 
     fn read(&mut self, mut reads: Vec<Read>, reply: Reply) {

@@ -30,7 +30,7 @@ impl Target for Remote {
     fn session(&self) -> Box<dyn Session> {
         let client = self.0.fork();
         // Connecting is not part of the first commit's wait. If this fails, the run will say why.
-        briefly(client.commit(Commit::new())).inspect(|outcome| self.1.note(outcome));
+        briefly(client.commit(Commit::new())).inspect(|outcome| self.1.note(outcome, None));
         Box::new(Remote(client, self.1.clone()))
     }
 
@@ -55,7 +55,7 @@ impl Session for Remote {
     fn commit(&mut self, commit: Commit, reply: Reply) {
         let roots = self.1.clone();
         self.0.submit(commit, move |outcome| {
-            roots.note(&outcome);
+            roots.note(&outcome, None);
             reply.commit(outcome);
         });
     }

@@ -112,6 +112,10 @@ fn groups_and_lanes_have_keys_of_their_own_and_shards_have_no_numbers() {
         pool.last("bench --groups=20 --workload=customer --rate=300 --duration=1s")["errors"],
         0
     );
+    let one = "bench --groups=20 --partition=1 --print-roots=1 --rate=300 --duration=1s";
+    let lines = pool.call(one).run().success().lines();
+    let roots: Vec<_> = lines.iter().filter(|line| line.get("root").is_some()).collect();
+    assert!(!roots.is_empty() && roots.iter().all(|line| line["partition"] == 1), "{roots:?}");
 
     let before = pool.call("ranges").run().success().lines().len();
     pool.call("cluster move --group=a --to=7").run().fails_with("no partition 7");

@@ -39,8 +39,8 @@ pub struct Args {
     /// Also print one in N of the roots that were returned: those whose first two bytes N divides
     #[arg(long, value_name = "N", requires = "addr")]
     print_roots: Option<NonZeroU16>,
-    /// Spread the conversations over this many groups of a pool, unevenly
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1 << 24), conflicts_with_all = ["dir", "partition", "trace", "print_roots"])]
+    /// Spread the conversations over this many groups of a pool, unevenly. With --partition, they are groups that it holds at the start
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1 << 24), conflicts_with_all = ["dir", "trace"])]
     groups: Option<u32>,
     #[command(flatten)]
     writer: WriterArgs,
@@ -85,7 +85,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             let shards = args.groups.map_or(writer.shards(), |_| traffic::LANES);
             let target: Box<dyn Target> = match writer {
                 Writer::Client { client, .. } if let Some(groups) = args.groups => {
-                    Box::new(Tenants::new(client.clone(), groups)?)
+                    let home = args.writer.target.remote.partition;
+                    Box::new(Tenants::new(client.clone(), groups, home, roots.clone())?)
                 }
                 Writer::Store(store, _) => {
                     ensure!(!store.info().is_pooled(), POOLED);
