@@ -16,7 +16,7 @@ compaction. Only a loop device loses its unsynced writes in these machines' powe
 
 Commit dd1c329, one run on each kind of disk. Ten partitions of three in three zones, on four cores each, with disks capped at
 16,000 IOPS. Three more machines send 25,000 commits a second to each partition, so the figures include every outage.
-Ten nodes' clocks are set 2 s to 3 h off, and four of those jump every 7 s. Every machine runs [the rig](../docs/scale.md#running-the-rig):
+Ten nodes' clocks are set 2 s to 3 h off, and four of those jump every 7 s. Every machine runs [the rig](../testing/rig/README.md):
 
 ```sh
 python3 -m rig machine --host $ME --hosts $H0,…,$H29 --loaders $L0,$L1,$L2 --lose $H3,$H18=$SPARE@100 \

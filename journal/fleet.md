@@ -189,7 +189,7 @@ we held was 78, generators included. So the fault run had 15 nodes, and the othe
 
 ## The whole fleet, at a9cac7e
 
-For a later build, 979 machines could be had. The figures are in [scale](../docs/scale.md).
+For a later build, 979 machines could be had. The figures are in [their own entry](fleet-0.2.0.md).
 
 - **Thirty machines passed at the first try,** on both kinds of disk. A rebuild no longer overruns four cores: the requests that failed fell from
   5.1 million in five partitions to 0.4 million in ten.
