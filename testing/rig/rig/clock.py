@@ -68,14 +68,15 @@ async def agree(plan: Plan, host: str) -> Clock:
     others = [other for other in plan.machines if other != host]
     while True:
         for other in [plan.admin, *random.sample(others, min(len(others), 8))]:
-            if other != host and (clock := await _ask(plan, other)):
-                return clock
+            if other != host and (answer := await _ask(plan, other)):
+                return answer[0]
         if host == plan.admin:
             return Clock(time.monotonic() + plan.lead)
         await asyncio.sleep(0.2)
 
 
-async def _ask(plan: Plan, host: str) -> Clock | None:
+async def _ask(plan: Plan, host: str) -> tuple[Clock, float] | None:
+    """Give another machine's clock, and the seconds that asking took."""
     with (
         socket.socket(type=socket.SOCK_DGRAM) as line,
         contextlib.suppress(OSError, ValueError),
@@ -88,8 +89,18 @@ async def _ask(plan: Plan, host: str) -> Clock | None:
             answer = float(await asyncio.get_running_loop().sock_recv(line, 64))
         answered = time.monotonic()
         if answered - asked <= PATIENCE:
-            return Clock((asked + answered) / 2 - answer)
+            return Clock((asked + answered) / 2 - answer), answered - asked
     return None
+
+
+async def round_trips(plan: Plan, host: str) -> list[float]:
+    """Time some questions to another machine, in milliseconds."""
+    trips = []
+    for _ in range(40):
+        if answer := await _ask(plan, host):
+            trips.append(answer[1] * 1000)
+        await asyncio.sleep(0.02)
+    return trips
 
 
 async def tell(plan: Plan, host: str, clock: Clock) -> None:

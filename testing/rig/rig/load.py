@@ -21,15 +21,17 @@ async def send(site: Site, partition: int, rate: float) -> None:
         f"--rate={rate}",
         f"--workload={plan.workload}",
         f"--print-roots={plan.root_sample}",
+        *([f"--groups={plan.groups}"] if plan.groups else []),
         *shlex.split(plan.bench),
     ]
     async for line in site.lines("bench", *plan.target(partition), *flags):
         if "root" in line:
-            site.sample("returned", partition, line["root_seq"], line["root"])
+            site.sample(
+                "returned", line.get("partition", partition), line["root_seq"], line["root"]
+            )
         elif "commit_waits" in line:
             line.pop("read_waits", None)
             site.out.write(kind="load", partition=partition, **line)
         else:
-            figures = {key: line[key] for key in ("commits", "p99_ms", "max_ms", "errors", "wrong")}
-            second = first + line["second"]
-            site.out.write(kind="second", partition=partition, second=second, **figures)
+            line["second"] += first
+            site.out.write(kind="second", partition=partition, **line)

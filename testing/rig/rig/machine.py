@@ -7,6 +7,7 @@ where the plan is.
 import asyncio
 import contextlib
 import os
+import statistics
 import time
 from dataclasses import asdict
 from itertools import chain
@@ -49,6 +50,8 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
             *([admin.run(site)] if host == plan.admin else []),
             *(witness.run(site, partition) for partition in witnessed),
             *(load.send(site, partition, rate) for partition, rate in plan.loads(host).items()),
+            _time_trips(site),
+            *(_work(site, server) for server in servers.values()),
             *(_rest(site, server) for server in servers.values()),
             *(
                 faults.suffer(site, servers[f.node], f)
@@ -72,6 +75,36 @@ async def _note_jumps(site: Site) -> None:
             site.out.write(kind="clock", host=site.host, at=site.clock.now(), offset=offset)
             last = offset
         await asyncio.sleep(0.5)
+
+
+async def _time_trips(site: Site) -> None:
+    """Record the round trip to a neighbour, before the load can lengthen it."""
+    plan = site.plan
+    if site.started < FIRST_REST:
+        await site.clock.until(FIRST_REST)
+        neighbour = plan.machines[plan.machines.index(site.host) - 1]
+        if trips := await clock.round_trips(plan, neighbour):
+            site.out.write(kind="trip", host=site.host, ms=statistics.median(trips))
+
+
+async def _work(site: Site, server: Server) -> None:
+    """Record the cores that a node, and its whole machine, use under the load, if it stays up."""
+
+    async def used_by(when: int) -> dict[str, float]:
+        await site.clock.until(when)
+        ticks = Path("/proc/stat").read_text().split()[1:9]
+        user, nice, system, _, _, irq, softirq, stolen = (
+            int(each) / os.sysconf("SC_CLK_TCK") for each in ticks
+        )
+        busy = user + nice + system + irq + softirq
+        return {"node": server.usage()["cpu_s"], "machine": busy, "stolen": stolen}
+
+    process, duration = server.process, site.plan.duration
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        before, after = await used_by(0), await used_by(duration)
+        if site.started < 0 and server.process is process:
+            cores = {key: (after[key] - before[key]) / duration for key in after}
+            site.out.write(kind="worked", partition=server.node.partition, **cores)
 
 
 async def _rest(site: Site, server: Server) -> None:

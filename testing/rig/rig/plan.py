@@ -11,6 +11,7 @@ import random
 import re
 from dataclasses import MISSING, dataclass, field, fields
 from functools import cached_property
+from itertools import count, cycle, islice
 
 FAULT_KINDS = ("kill", "pause", "old-disk", "empty-disk", "damage", "tight-disk")
 
@@ -50,11 +51,20 @@ class Fault:
 
 
 @dataclass(frozen=True)
-class Move:
-    """A `cluster replace`, and when to run it."""
+class Replacement:
+    """A lost node's spare. The rig runs `cluster replace` at `at`, or leaves it to the cluster."""
 
     old: Node
     new: Node
+    at: int | None
+
+
+@dataclass(frozen=True)
+class Move:
+    """A `cluster move` of the busiest group that `source` starts with."""
+
+    source: int
+    target: int
     at: int
 
 
@@ -73,8 +83,16 @@ class Plan:
         default_factory=list,
         metadata={
             "help": "hosts that will be destroyed: HOST for one that returns with an empty disk, "
-            "and HOST=SPARE@SECOND for one that another machine replaces"
+            "HOST=SPARE for one that the cluster replaces by itself, "
+            "and HOST=SPARE@SECOND for one that the rig replaces"
         },
+    )
+    groups: int = field(
+        default=0, metadata={"help": "make a pool, with so many groups for each partition"}
+    )
+    move: list[str] = field(
+        default_factory=list,
+        metadata={"help": "FROM=TO@SECOND moves one partition's busiest group to another"},
     )
     grow_at: int = field(
         default=0,
@@ -95,7 +113,7 @@ class Plan:
     replicas: int = field(default=3, metadata={"help": "1 or 3"})
     catalogue: int = field(
         default=3,
-        metadata={"help": "its nodes, on the first machine. With 0, the rig confirms elections"},
+        metadata={"help": "its nodes, on the first loaders. With 0, the rig confirms elections"},
     )
     nodes_per_host: int = field(default=1, metadata={"help": "each has its own port"})
     port: int = field(
@@ -153,8 +171,16 @@ class Plan:
         if self.lose and (not self.loaders or self.nodes_per_host > 1):
             raise SystemExit("--lose needs --loaders, and one node on each host")
         for loss in self.lose:
-            if not re.fullmatch(r"[^=]+(=[^@]+@\d+)?", loss) or self.lost - set(self.hosts):
-                raise SystemExit("--lose takes HOST or HOST=SPARE@SECOND, with a HOST of --hosts")
+            if not re.fullmatch(r"[^=]+(=[^@]+(@\d+)?)?", loss) or self.lost - set(self.hosts):
+                raise SystemExit("--lose takes HOST[=SPARE[@SECOND]], with a HOST of --hosts")
+        if (self.groups or self.spares) and not self.catalogue:
+            raise SystemExit("--groups, and a spare with no @SECOND, need the catalogue")
+        if self.move and not (self.groups and self.loaders):
+            raise SystemExit("--move needs --groups and --loaders")
+        if not all(re.fullmatch(r"\d+=\d+@\d+", move) for move in self.move) or any(
+            max(move.source, move.target) not in self.partitions for move in self.moves
+        ):
+            raise SystemExit("--move takes FROM=TO@SECOND, with two of the partitions")
         if self.lead <= -WITNESSES_START or self.settle <= REST:
             raise SystemExit(f"--lead must be above {-WITNESSES_START}, and --settle above {REST}")
 
@@ -171,7 +197,7 @@ class Plan:
     @property
     def machines(self) -> list[str]:
         """Every machine that runs the rig."""
-        return [*self.loaders, *self.hosts, *(move.new.host for move in self.moves)]
+        return [*self.loaders, *self.hosts, *(swap.new.host for swap in self.replacements)]
 
     @property
     def admin(self) -> str:
@@ -181,17 +207,18 @@ class Plan:
     @cached_property
     def nodes(self) -> list[Node]:
         """The nodes that the cluster starts with. Neighbouring hosts share a partition."""
-        count = len(self.hosts)
+        hosts = len(self.hosts)
         return [
-            Node(self.hosts[at % count], self.port + at // count, at // self.replicas)
-            for at in range(count * self.nodes_per_host)
+            Node(self.hosts[at % hosts], self.port + at // hosts, at // self.replicas)
+            for at in range(hosts * self.nodes_per_host)
         ]
 
     @property
     def catalogue_nodes(self) -> list[Node]:
         """The catalogue's nodes, which suffer no fault of the rig's."""
         first = self.port + self.nodes_per_host
-        return [Node(self.admin, first + at, -1) for at in range(self.catalogue)]
+        hosts = islice(cycle(self.loaders or [self.admin]), self.catalogue)
+        return [Node(host, first + at, -1) for at, host in enumerate(hosts)]
 
     @property
     def lost(self) -> set[str]:
@@ -199,19 +226,49 @@ class Plan:
         return {loss.partition("=")[0] for loss in self.lose}
 
     @cached_property
-    def moves(self) -> list[Move]:
+    def replacements(self) -> list[Replacement]:
         """The lost nodes that spares replace."""
-        moves = []
-        for host, spare, at in (re.split("[=@]", loss) for loss in self.lose if "=" in loss):
+        replacements = []
+        for host, spare, *at in (re.split("[=@]", loss) for loss in self.lose if "=" in loss):
             old = self.nodes[self.hosts.index(host)]
-            moves.append(Move(old, Node(spare, old.port, old.partition), int(at)))
-        return moves
+            new = Node(spare, old.port, old.partition)
+            replacements.append(Replacement(old, new, int(at[0]) if at else None))
+        return replacements
+
+    @property
+    def spares(self) -> list[str]:
+        """The spares that the cluster is given, each in the zone of the node that will be lost."""
+        return [
+            f"zone{self.nodes.index(swap.old) % self.replicas}={swap.new.addr}"
+            for swap in self.replacements
+            if swap.at is None
+        ]
+
+    @property
+    def replace_after(self) -> int:
+        """The seconds that a node must be missing. None of the rig's own faults lasts so long."""
+        return 2 * self.fault_seconds
+
+    @cached_property
+    def moves(self) -> list[Move]:
+        """The groups that change partitions."""
+        return [Move(*map(int, re.split("[=@]", move))) for move in self.move]
+
+    def group(self, partition: int, rank: int) -> str:
+        """Name one of the load's groups that `partition` starts with. Rank 0 is its busiest."""
+
+        def home(name: str) -> int:
+            position = int.from_bytes(hashlib.sha256(name.encode()).digest()[:6])
+            return position * len(self.partitions) >> 48
+
+        names = (name for n in count() if home(name := f"bench{n}") == partition)
+        return next(islice(names, rank, None))
 
     @property
     def last_nodes(self) -> list[Node]:
         """The nodes that the cluster ends with."""
-        moved = {move.old: move.new for move in self.moves}
-        return [moved.get(node, node) for node in self.nodes]
+        heirs = {swap.old: swap.new for swap in self.replacements}
+        return [heirs.get(node, node) for node in self.nodes]
 
     @property
     def partitions(self) -> range:
@@ -229,19 +286,22 @@ class Plan:
 
     def target(self, partition: int) -> list[str]:
         """Give the flags that aim a command at a partition."""
-        addrs = ",".join(node.addr for node in self.members(partition))
-        return [f"--addr={addrs}", f"--partition={partition}"]
+        return [self.seeds(partition), f"--partition={partition}"]
+
+    def seeds(self, partition: int) -> str:
+        """Give the flag that names a partition's first nodes."""
+        return "--addr=" + ",".join(node.addr for node in self.members(partition))
 
     def nodes_on(self, host: str) -> list[Node]:
         """Give the nodes that `host` runs."""
-        spares = [move.new for move in self.moves]
+        spares = [swap.new for swap in self.replacements]
         return [node for node in self.nodes + spares if node.host == host]
 
     def loads(self, host: str) -> dict[int, float]:
         """Give the rate that `host` sends to each partition."""
         if self.loaders:
-            count = len(self.loaders)
-            return {p: self.rate for p in self.partitions if self.loaders[p % count] == host}
+            senders = zip(self.partitions, cycle(self.loaders))
+            return {partition: self.rate for partition, sender in senders if sender == host}
         rates: dict[int, float] = {}
         for node in self.nodes_on(host):
             rates[node.partition] = rates.get(node.partition, 0) + self.rate / self.replicas

@@ -27,7 +27,7 @@ def percentile(loads: list[Record], share: float) -> float:
 
 def _speed(run: Run) -> Record:
     plan, loads = run.plan, run.by_kind["load"]
-    unhit = [load for load in loads if not run.blind(load["partition"])]
+    unhit = [load for load in loads if run.is_spared(load["partition"])]
     p99s = sorted(percentile(run.by_partition["load", p], 0.99) for p in plan.partitions)
     rate = sum(second["commits"] for second in run.by_kind["second"]) / plan.duration
     # A machine that lost power has started more than once.
@@ -47,7 +47,9 @@ def _speed(run: Run) -> Record:
         "p50 ms": percentile(loads, 0.5),
         "p99 ms": percentile(loads, 0.99),
         "p99.9 ms": percentile(loads, 0.999),
+        "p50 ms, partitions with no fault": percentile(unhit, 0.5),
         "p99 ms, partitions with no fault": percentile(unhit, 0.99),
+        "p99 ms, each of those": _spread([percentile([load], 0.99) for load in unhit]),
         "p99 ms, median partition": statistics.median(p99s),
         "p99 ms, worst partition": p99s[-1],
         "p99.9 ms, worst partition": worst,
@@ -59,6 +61,18 @@ def _speed(run: Run) -> Record:
     }
 
 
+def _machines(run: Run) -> Record:
+    worked = [it for it in run.by_kind["worked"] if run.is_spared(it["partition"])]
+    users = {"node": "a spared node", "machine": "its machine", "stolen": "that machine's host"}
+    return {
+        "round trip, ms": _spread([it["ms"] for it in run.by_kind["trip"]]),
+        **{
+            f"cores taken by {who}": _spread([it[key] for it in worked])
+            for key, who in users.items()
+        },
+    }
+
+
 def _isolation(run: Run) -> Record:
     """Compare the seconds of partitions with no fault: as a fault strikes another, and the rest.
 
@@ -67,7 +81,7 @@ def _isolation(run: Run) -> Record:
     """
     p99s: dict[bool, list[float]] = {True: [], False: []}
     for second in run.by_kind["second"]:
-        if not run.blind(second["partition"]) and second["commits"]:
+        if run.is_spared(second["partition"]) and second["commits"]:
             at = second["second"]
             p99s[any(0 <= at - int(o.at) <= 1 for o in run.outages)].append(second["p99_ms"])
     return {
@@ -94,6 +108,10 @@ def _faults(run: Run) -> Record:
         "faults skipped": len(run.by_kind["skipped"]),
         "seconds for cluster replace": [round(it["took"], 1) for it in run.by_kind["replaced"]],
         "seconds for cluster add-replicas": [round(it["took"], 1) for it in run.by_kind["grown"]],
+        "moves: MB, seconds, and ms of pause": [
+            (round(it["bytes"] / 1e6), round(it["took"], 1), round(it["pause_ms"]))
+            for it in run.by_kind["moved"]
+        ],
         "wall clocks were off by, in seconds": sorted(set(skews)),
     }
 
@@ -161,7 +179,7 @@ def _timeline(run: Run) -> str:
         seconds[second["second"]].append(second)
     order = sorted(at for at in seconds if at < run.plan.duration)
     rates = {"fleet": [sum(second["commits"] for second in seconds[at]) for at in order]}
-    spared = {p for p in run.plan.partitions if not run.blind(p)}
+    spared = {p for p in run.plan.partitions if run.is_spared(p)}
     waits = {
         label: [
             max((s["p99_ms"] for s in seconds[at] if s["partition"] in group), default=0)
@@ -196,9 +214,12 @@ def main(args: argparse.Namespace) -> int:
     """Write the report, and say whether every run passed."""
     runs = [Run(folder) for folder in args.runs]
     args.to.mkdir(parents=True, exist_ok=True)
-    figures = [_speed(run) | _isolation(run) | _faults(run) | _checks(run) for run in runs]
+    figures = [
+        _speed(run) | _machines(run) | _isolation(run) | _faults(run) | _checks(run) for run in runs
+    ]
     for run, each in zip(runs, figures, strict=True):
-        each["targets missed"] = targets.missed(each, run.plan.replicas, args.round_trip)
+        round_trip = each["round trip, ms"].get("median", 0)
+        each["targets missed"] = targets.missed(each, run.plan.replicas, round_trip)
     lines = [_row(["", *(run.name for run in runs)]), _row(["---"] * (len(runs) + 1))]
     lines += [_row([key, *(each[key] for each in figures)]) for key in figures[0]]
     for run, each in zip(runs, figures, strict=True):

@@ -1,6 +1,7 @@
 """What one run's machines recorded, and the checks that need the records of several."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -62,11 +63,38 @@ class Run:
             if o.partition == partition
         ]
 
+    def is_spared(self, partition: int) -> bool:
+        """Say whether no fault hit the partition, nor any that part of its load moved to."""
+        targets = [move.target for move in self.plan.moves if move.source == partition]
+        return not any(map(self.blind, [partition, *targets]))
+
+    def _roots(self, partition: int) -> Iterator[check.Broken]:
+        moves = [it for it in self.by_kind["moved"] if partition in (it["from"], it["to"])]
+        # A retry after a move gets the receipt that the source gave.
+        inherited = {
+            (it["seq"], it["root"])
+            for move in moves
+            if move["to"] == partition
+            for kind in ("returned", "shown")
+            for it in self.by_partition[kind, move["from"]]
+        }
+        shown = self.by_partition["shown", partition]
+        inherited -= {(it["seq"], it["root"]) for it in shown}
+        returned = self.by_partition["returned", partition]
+        own = [it for it in returned if (it["seq"], it["root"]) not in inherited]
+        # The commits that found a pool, and a move's, return to no client of the rig's.
+        unheard = [(it["at"], it["until"] + 1) for it in moves]
+        if self.plan.groups:
+            unheard += [
+                (-self.plan.lead, it["until"] + MARGIN[0]) for it in self.by_kind["created"]
+            ]
+        return check.roots(own, shown, self.blind(partition) + unheard)
+
     def _check(self, partition: int) -> list[check.Broken]:
         def of(kind: str) -> list[Record]:
             return self.by_partition[kind, partition]
 
-        found = list(check.roots(of("returned"), of("shown"), self.blind(partition)))
+        found = list(self._roots(partition))
         found += [
             check.Broken("saved", f"the load saw: {load['first_wrong']}")
             for load in of("load")
@@ -104,9 +132,10 @@ class Run:
         counts = {
             "judged": sum(len(plan.witnessed(host)) for host in last_hosts),
             "load": sum(len(plan.loads(host)) for host in plan.machines),
-            "quiet": len(plan.nodes) - len(plan.lost) + len(plan.moves),
+            "quiet": len(plan.nodes) - len(plan.lost) + len(plan.replacements),
             "settled": len(plan.nodes),
-            "replaced": len(plan.moves),
+            "replaced": len(plan.replacements) - len(plan.spares),
+            "moved": len(plan.moves),
             "grown": int(plan.growing is not None),
             "ended": 1,
         }

@@ -2,7 +2,7 @@
 
 Each of its commits writes a token to two shards and counts it in a third, so a lost, torn or
 repeated commit shows in any read of the three. It also sends retries, and commits that must
-conflict.
+conflict. In a pool it writes to three lanes of one of the load's groups.
 """
 
 import asyncio
@@ -22,34 +22,36 @@ GAP = 0.1
 
 @dataclass(frozen=True)
 class Ledger:
-    """The keys of one run of a witness."""
+    """The keys of one run of a witness. With no `shards` they are in a group's lanes."""
 
     name: str
     shards: int
 
+    def _places(self) -> list[Record]:
+        if self.shards:
+            return [{"shard": shard} for shard in (0, self.shards - 1, self.shards // 2)]
+        return [{"lane": lane} for lane in ("first", "second", "counter")]
+
     def commit(self, n: int) -> Record:
         """Give commit number `n`, which must conflict if `n` is a multiple of 7."""
+        first, second, counter = self._places()
         ops = [
-            {"op": "append", "shard": 0, "prefix": f"{self.name}/a/", "value": str(n)},
-            {
-                "op": "append",
-                "shard": self.shards - 1,
-                "prefix": f"{self.name}/b/",
-                "value": str(n),
-            },
-            {"op": "add", "shard": self.shards // 2, "key": f"{self.name}/count", "by": 1},
+            {"op": "append", **first, "prefix": f"{self.name}/a/", "value": str(n)},
+            {"op": "append", **second, "prefix": f"{self.name}/b/", "value": str(n)},
+            {"op": "add", **counter, "key": f"{self.name}/count", "by": 1},
         ]
-        never = [{"shard": 0, "key": f"{self.name}/never", "absent": False}] if n % 7 == 0 else []
+        never = [{**first, "key": f"{self.name}/never", "absent": False}] if n % 7 == 0 else []
         return {"id": {"client": self.name, "n": n}, "if": never, "ops": ops}
 
     def read(self, limit: int) -> Record:
         """Give a read of the latest tokens and the count, at one root."""
+        first, second, counter = self._places()
         latest = {"reverse": True, "limit": limit}
         return {
             "reads": [
-                {"scan": {"shard": 0, "prefix": f"{self.name}/a/", **latest}},
-                {"scan": {"shard": self.shards - 1, "prefix": f"{self.name}/b/", **latest}},
-                {"get": {"shard": self.shards // 2, "key": f"{self.name}/count"}},
+                {"scan": {**first, "prefix": f"{self.name}/a/", **latest}},
+                {"scan": {**second, "prefix": f"{self.name}/b/", **latest}},
+                {"get": {**counter, "key": f"{self.name}/count"}},
             ]
         }
 
@@ -57,6 +59,15 @@ class Ledger:
 def history_path(site: Site, partition: int) -> Path:
     """Give the file with all that this machine's witnesses of `partition` sent and got."""
     return site.work / f"{partition}.witnessed"
+
+
+def _target(site: Site, partition: int) -> list[str]:
+    plan = site.plan
+    if not plan.groups:
+        return plan.target(partition)
+    # A loader's witness is in the group that may move. One that times an observer must stay.
+    group = plan.group(partition, 0 if site.host in plan.loaders else 1)
+    return [plan.seeds(partition), f"--group={group}"]
 
 
 def _requests(site: Site, ledger: Ledger) -> Iterator[Record]:
@@ -80,10 +91,10 @@ async def run(site: Site, partition: int) -> None:
     log = Recorder(path)
     earlier = sorted({record["ledger"] for record in records.read(path)})
     ledgers = [
-        Ledger(name, site.plan.shards)
+        Ledger(name, 0 if site.plan.groups else site.plan.shards)
         for name in (*earlier, f"witness-{site.host}-{time.monotonic_ns()}")
     ]
-    apply = [site.binary, "apply", *site.plan.target(partition)]
+    apply = [site.binary, "apply", *_target(site, partition)]
     pipe = asyncio.subprocess.PIPE
     process = None
 
@@ -100,7 +111,9 @@ async def run(site: Site, partition: int) -> None:
         result: Record = json.loads(line) if line else {"error": "unknown"}
         log.write(ledger=ledger.name, at=site.clock.now(), got=result)
         if "root_seq" in result:
-            site.sample("returned", partition, result["root_seq"], result["root"])
+            site.sample(
+                "returned", result.get("partition", partition), result["root_seq"], result["root"]
+            )
 
     await site.clock.until(WITNESSES_START)
     for request in _requests(site, ledgers[-1]):

@@ -66,12 +66,12 @@ def test_three_nodes_keep_every_promise_through_faults(tmp_path, catalogue):
     assert "at second 4 was skipped" in (tmp_path / "report/report.md").read_text()
 
 
-def test_six_nodes_keep_every_promise_through_faults_and_a_lost_machine(tmp_path):
+def lose_one_of_six(tmp_path, when, *flags):
     loader, *hosts, spare = addresses(8)
     lost = hosts[3]
     plan = [
-        *(f"--hosts={','.join(hosts)}", f"--loaders={loader}", f"--lose={lost}={spare}@8"),
-        "--fault-partitions=1",
+        *(f"--hosts={','.join(hosts)}", f"--loaders={loader}", f"--lose={lost}={spare}{when}"),
+        *("--fault-partitions=1", *flags),
     ]
     machines = {host: start(tmp_path, host, plan) for host in (loader, *hosts, spare)}
     try:
@@ -86,8 +86,17 @@ def test_six_nodes_keep_every_promise_through_faults_and_a_lost_machine(tmp_path
     assert [host for host, code in ends.items() if code] == [lost]
     fault = {"kind": "fault", "what": "destroyed", "partition": 1, "at": 4, "until": 8}
     (tmp_path / "out/faults.jsonl").write_text(json.dumps(fault))
+    return assert_passes(tmp_path, faults=3)
 
-    assert len(assert_passes(tmp_path, faults=3)["seconds for cluster replace"]) == 1
+
+def test_six_nodes_keep_every_promise_through_faults_and_a_lost_machine(tmp_path):
+    assert len(lose_one_of_six(tmp_path, "@8")["seconds for cluster replace"]) == 1
+
+
+def test_a_pool_moves_a_group_and_replaces_a_lost_machine_by_itself(tmp_path):
+    figures = lose_one_of_six(tmp_path, "", "--groups=20", "--move=0=1@2", "--settle=40")
+    assert len(figures["moves: MB, seconds, and ms of pause"]) == 1
+    assert figures["seconds for cluster replace"] == []
 
 
 def test_a_damaged_copy_heals_while_a_lone_node_grows_to_three(tmp_path):
