@@ -109,11 +109,11 @@ async def run(site: Site, partition: int) -> None:
         process.stdin.write(json.dumps(request).encode() + b"\n")
         line = await process.stdout.readline()
         result: Record = json.loads(line) if line else {"error": "unknown"}
+        # Who answered is no part of a receipt: after a move, another partition answers a retry.
+        answerer = result.pop("partition", partition)
         log.write(ledger=ledger.name, at=site.clock.now(), got=result)
         if "root_seq" in result:
-            site.sample(
-                "returned", result.get("partition", partition), result["root_seq"], result["root"]
-            )
+            site.sample("returned", answerer, result["root_seq"], result["root"])
 
     await site.clock.until(WITNESSES_START)
     for request in _requests(site, ledgers[-1]):
