@@ -257,7 +257,11 @@ impl<'a> Search<'a> {
     fn accepts(&mut self, node: &Node) -> Result<bool> {
         if !serves(&node.info) {
             let (role, detail) = (node.info.role().name(), &node.info.detail);
-            self.route.note_trouble(format!("{} is {role} {detail}", node.addr).trim_end().into());
+            // A machine that was replaced and wiped is not why its partition is slow.
+            if !node.info.members.is_empty() || self.may_be_member(&node.addr) {
+                self.route
+                    .note_trouble(format!("{} is {role} {detail}", node.addr).trim_end().into());
+            }
             return Ok(match self.want {
                 Want::Seated => !node.info.members.is_empty(),
                 want => matches!(want, Want::Member),
@@ -272,6 +276,11 @@ impl<'a> Search<'a> {
             self.fallback.get_or_insert_with(|| (node.clone(), Instant::now() + PREFER_FOR));
         }
         Ok(self.want.prefers(&node.info))
+    }
+
+    fn may_be_member(&self, addr: &String) -> bool {
+        let members = self.route.seen.addrs.lock();
+        members.is_empty() || members.contains(addr)
     }
 
     fn try_next(&mut self, addrs: Vec<String>) {
