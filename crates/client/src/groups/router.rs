@@ -166,7 +166,7 @@ impl Router {
                     self.send(client, ticket, way, route);
                 }
                 Out::Passed(ticket) => {
-                    let why = "its answer was lost, and a later commit was saved first";
+                    let why = "its answer was lost, and a later commit ran first";
                     ticket.request.job.fail(Cause::Superseded, Error::Unavailable(why.into()));
                 }
             });
@@ -197,7 +197,7 @@ impl Router {
                         return router.settle(way, false, Fate::Moved(ticket));
                     }
                     if let Err(Error::Unavailable(_)) = answers {
-                        router.settle(way, false, Fate::Unanswered);
+                        router.settle(way, false, Fate::Unanswered(None));
                     }
                     let location = Location { position: ticket.position, partition, tenure };
                     let Job::Read { done, .. } = ticket.request.job else {
@@ -225,22 +225,21 @@ impl Router {
             return self.settle(way, true, Fate::Moved(ticket));
         }
         let fate = match outcome.as_ref().map_err(|unsaved| &unsaved.error) {
-            Ok(_) => Fate::Saved(ticket.order),
             Err(Refused(Cause::Moved, _)) => return self.settle(way, true, Fate::Moved(ticket)),
             // It may have been refused as moved, by a leader whose answer was lost.
             Err(Refused(Cause::Superseded, _)) if ticket.name.is_none() => {
                 return self.settle(way, true, Fate::Superseded(ticket));
             }
-            Err(Refused(Cause::Unreachable, _) | Unknown(Cause::Unreachable, _)) => {
-                Fate::Unanswered
-            }
+            Err(Refused(Cause::Unreachable, _)) => Fate::Unanswered(None),
+            Err(Unknown(Cause::Unreachable, _)) => Fate::Unanswered(Some(ticket.order)),
             Err(Refused(Cause::Overloaded, why))
                 if why != TOO_FAST && !self.is_loader.load(Relaxed) =>
             {
                 self.state.lock().restraint.note_refusal(ticket.position, Instant::now());
-                Fate::Failed
+                Fate::Refused
             }
-            Err(_) => Fate::Failed,
+            Err(Refused(..)) => Fate::Refused,
+            _ => Fate::Ran(ticket.order),
         };
         self.settle(way, true, fate);
         let Job::Commit { done, .. } = ticket.request.job else {

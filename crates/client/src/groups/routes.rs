@@ -36,14 +36,14 @@ pub(super) struct Ticket<T> {
 
 /// What became of a request on its way.
 pub(super) enum Fate<T> {
-    Saved(u64),
-    /// It failed by what it asks.
-    Failed,
-    /// No node answered. The range may have moved.
-    Unanswered,
+    /// The commit of this order was saved or failed by what it found, or it may have.
+    Ran(u64),
+    Refused,
+    /// No node answered, and the range may have moved. It has the order of a commit that may have run.
+    Unanswered(Option<u64>),
     /// It is not applied there, and never will be.
     Moved(Ticket<T>),
-    /// The same, but later commits on its way may have been saved. Then it is [`Out::Passed`].
+    /// The same, but later commits on its way may have run. Then it is [`Out::Passed`].
     Superseded(Ticket<T>),
 }
 
@@ -70,7 +70,7 @@ struct Traffic<T> {
     /// No request waits for it, so a new one may go at once.
     is_open: bool,
     undecided: usize,
-    last_saved: u64,
+    last_run: u64,
     superseded: Vec<Ticket<T>>,
 }
 
@@ -101,8 +101,8 @@ impl<T> Routes<T> {
             known.into_iter().for_each(|id| self.retire(id));
             self.count += 1;
             self.current.extend(way.positions.intervals().map(|interval| (interval, self.count)));
-            let (is_retired, is_open, undecided, last_saved, superseded) = Default::default();
-            let traffic = Traffic { way, is_retired, is_open, undecided, last_saved, superseded };
+            let (is_retired, is_open, undecided, last_run, superseded) = Default::default();
+            let traffic = Traffic { way, is_retired, is_open, undecided, last_run, superseded };
             self.ways.insert(self.count, traffic);
         }
         self.release();
@@ -110,10 +110,12 @@ impl<T> Routes<T> {
 
     /// Notes how a request ended on `way`. Every commit must be told of, once.
     pub fn settle(&mut self, id: WayId, was_commit: bool, fate: Fate<T>) {
-        let retires = !matches!(fate, Fate::Saved(_) | Fate::Failed);
+        let retires = !matches!(fate, Fate::Ran(_) | Fate::Refused);
         let mut traffic = self.ways.get_mut(&id);
         match (fate, &mut traffic) {
-            (Fate::Saved(order), Some(it)) => it.last_saved = it.last_saved.max(order),
+            (Fate::Ran(order) | Fate::Unanswered(Some(order)), Some(it)) => {
+                it.last_run = it.last_run.max(order)
+            }
             (Fate::Superseded(ticket), Some(it)) => it.superseded.push(ticket),
             (Fate::Moved(ticket) | Fate::Superseded(ticket), _) => {
                 self.held_names.extend(ticket.name.clone());
@@ -152,9 +154,9 @@ impl<T> Routes<T> {
         if traffic.undecided > 0 {
             return;
         }
-        let Traffic { superseded, last_saved, .. } = self.ways.remove(&id).expect("it was found");
+        let Traffic { superseded, last_run, .. } = self.ways.remove(&id).expect("it was found");
         for ticket in superseded {
-            match ticket.order < last_saved {
+            match ticket.order < last_run {
                 true => self.out.push_back(Out::Passed(ticket)),
                 false => drop(self.held.insert(ticket.order, ticket)),
             }
@@ -226,7 +228,7 @@ mod tests {
             routes.settle(id, true, Fate::Moved(ticket));
         }
         sent(&mut routes, "e2");
-        routes.settle(old[0].1, true, Fate::Saved(old[0].0.order));
+        routes.settle(old[0].1, true, Fate::Ran(old[0].0.order));
         sent(&mut routes, "b3 c3 d3");
     }
 
@@ -244,19 +246,23 @@ mod tests {
     }
 
     #[test]
-    fn a_superseded_commit_goes_again_unless_a_later_one_was_saved() {
-        let mut routes = Routes::new();
-        routes.learn([way(1, 0..10)]);
-        "abc".chars().for_each(|it| commit(&mut routes, it, 5, None));
-        for (ticket, id) in sent(&mut routes, "a1 b1 c1") {
-            let is_saved = ticket.request == 'b';
-            routes.settle(
-                id,
-                true,
-                if is_saved { Fate::Saved(ticket.order) } else { Fate::Superseded(ticket) },
-            );
+    fn a_superseded_commit_goes_again_unless_a_later_one_may_have_run() {
+        let fates: [(fn(u64) -> Fate<char>, _); 4] = [
+            (Fate::Ran, "a! c2"),
+            (|order| Fate::Unanswered(Some(order)), "a! c2"),
+            (|_| Fate::Unanswered(None), "a2 c2"),
+            (|_| Fate::Refused, "a2 c2"),
+        ];
+        for (of_b, expected) in fates {
+            let mut routes = Routes::new();
+            routes.learn([way(1, 0..10)]);
+            "abc".chars().for_each(|it| commit(&mut routes, it, 5, None));
+            for (it, id) in sent(&mut routes, "a1 b1 c1") {
+                let fate = if it.request == 'b' { of_b(it.order) } else { Fate::Superseded(it) };
+                routes.settle(id, true, fate);
+            }
+            routes.learn([way(2, 0..10)]);
+            sent(&mut routes, expected);
         }
-        routes.learn([way(2, 0..10)]);
-        sent(&mut routes, "a! c2");
     }
 }
