@@ -107,15 +107,29 @@ impl<F: Fleet> Pool<F> {
 
     /// Gives the pool's rules to a partition that was added or recovered. All must then answer.
     pub async fn inherit(&self, survey: &Survey) -> Result<()> {
+        let (site, seen, is_current) = self.own_rules(survey).await?;
+        if !is_current {
+            self.give(site, seen.as_ref(), &self.editions().await?.1).await?;
+        }
+        Ok(())
+    }
+
+    /// The pool's rules. A partition that has yet to inherit them must ask all the others.
+    pub async fn rules(&self, survey: &Survey) -> Result<PoolRules> {
+        match self.own_rules(survey).await? {
+            (_, seen, true) => Ok(seen.map(|it| it.value).unwrap_or_default()),
+            _ => Ok(self.editions().await?.1),
+        }
+    }
+
+    /// The rules of the surveyed partition, and whether they are current.
+    async fn own_rules(&self, survey: &Survey) -> Result<(Site, Option<Saved<PoolRules>>, bool)> {
         let (site, seen) = self.record::<PoolRules>(survey.site.partition, POOL.into()).await?;
         let is_current = match &seen {
             Some(seen) => seen.value.origin == Some(site.origin),
             None => survey.founders.as_ref().is_some_and(|it| it.value.contains(&site)),
         };
-        if !is_current {
-            self.give(site, seen.as_ref(), &self.editions().await?.1).await?;
-        }
-        Ok(())
+        Ok((site, seen, is_current))
     }
 
     /// Each pooled partition's rules, and the latest.

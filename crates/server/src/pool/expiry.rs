@@ -95,18 +95,21 @@ async fn slice(
 
 impl Service {
     /// The rules of the group that `header` names, or else of the pool, or else of a plain store.
-    pub(crate) async fn rules(&self, mut header: pb::Header) -> Result<Vec<Retention>, Status> {
+    pub(crate) async fn rules(
+        self: &Arc<Self>,
+        mut header: pb::Header,
+    ) -> Result<Vec<Retention>, Status> {
         let group = header.group.take().map(Group::from);
         let store = self.for_reads(&header).await?;
         if let Some(group) = group {
             let (copy, store) = self.copy_of(store, &group)?;
             return blocking(move || Host::rules(&store, copy, &group.name)).await;
         }
-        if !store.info().is_pooled() {
+        let Some(view) = self.deeds.last(&store) else {
             return blocking(move || store.retention()).await;
-        }
-        let rules = blocking(move || Host::pool_rules(&store)).await?;
-        let rules = rules.into_iter().flat_map(|it| it.value.rules);
+        };
+        let known = self.pool().rules(&view.survey).await;
+        let rules = known.map_err(|it| Status::unavailable(it.to_string()))?.rules.into_iter();
         Ok(rules.map(|(pattern, after)| Retention { pattern, after }).collect())
     }
 }
