@@ -42,6 +42,7 @@ pub struct Controller {
     /// The positions that no partition served at the last look.
     unserved: Positions,
     looked: Option<Duration>,
+    was_braked: bool,
     pause: Duration,
 }
 
@@ -126,8 +127,10 @@ impl Controller {
         self.crews = numbers.into_iter().zip(crews).collect();
 
         view.is_braked = Look { crews: &self.crews, spares: &self.spares }.calls_for_brakes(nodes);
+        // The brakes may have held for all but the end of the time that has passed.
+        let is_excused = std::mem::replace(&mut self.was_braked, view.is_braked) || view.is_braked;
         let found = |((addr, spare), answer): ((&String, &Spare), Option<Probed>)| {
-            let counts = spare.duty.is_some() && view.roster.settings.replaces && !view.is_braked;
+            let counts = spare.duty.is_some() && view.roster.settings.replaces && !is_excused;
             let before = self.spares.remove(addr).unwrap_or_default();
             (addr.clone(), before.next(answer, counts.then_some(passed)))
         };
@@ -135,7 +138,7 @@ impl Controller {
         for (&partition, crew) in &mut self.crews {
             for (node, time) in &mut crew.missing {
                 // Or the last nodes of a zone that returns would be replaced at once.
-                if view.is_braked {
+                if is_excused {
                     *time = Duration::ZERO;
                 }
                 view.missing.push((partition, node.clone(), *time));
