@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
+use shardroot_store::Info;
 use shardroot_wire::pb::{Description, Placement, Seat, StoreId};
 
 /// Mistakes that an operator may declare to be none.
@@ -47,6 +48,19 @@ pub fn keep_to(plan: &mut Placement, founder: &Description) -> Option<String> {
              restore its backup on one of its nodes",
             plan.partition,
             if held == 0 { "empty".into() } else { format!("at seq {held}") },
+        )
+    })
+}
+
+/// The loss if `founder` brings groups into a pool that they are not of. All positions have owners there,
+/// and of two copies of one only the later is kept.
+pub fn foreign_groups(founder: &Description) -> Option<String> {
+    let StoreId { id_high, id_low, epoch, shards } = founder.seed.filter(|it| it.seq > 0)?.store?;
+    Info { id: u128::from(id_high) << 64 | u128::from(id_low), epoch, shards }.is_pooled().then(|| {
+        format!(
+            "{} holds groups, and where its ranges meet those of other partitions, one side's are \
+             deleted: to merge pools, `dump` and `load` each group",
+            founder.addr
         )
     })
 }
@@ -111,9 +125,13 @@ pub fn check_cluster(
             );
         }
     }
+    let cluster_of = |(_, node): &(u32, &Description)| node.seed?.cluster;
+    let first = founders.iter().find_map(cluster_of);
+    let strangers = founders.iter().filter(|it| overrides.renumber && cluster_of(it) != first);
+    let merged = Vec::from_iter(strangers.filter_map(|(_, node)| foreign_groups(node)));
     let is_restored = |node: &Description| node.seed.is_some_and(|seed| seed.partition.is_some());
     let restored = founders.iter().find(|(_, node)| is_restored(node));
-    let Some((restored, _)) = restored else { return Ok(Vec::new()) };
+    let Some((restored, _)) = restored else { return Ok(merged) };
     let blank = founders.iter().filter(|(_, node)| {
         node.seat.is_none() && node.seed.is_none_or(|it| it.seq == 0 && it.partition.is_none())
     });
@@ -123,5 +141,5 @@ pub fn check_cluster(
              its backup on one of its nodes"
         )
     };
-    Ok(blank.map(loss).collect())
+    Ok(blank.map(loss).chain(merged).collect())
 }

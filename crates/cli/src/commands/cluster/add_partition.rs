@@ -107,10 +107,9 @@ async fn add_before(
     if recreated && founder.seat.is_none() && !args.overrides.accept_data_loss {
         succession::check_not_empty(map::placement(&map, number), &nodes)?;
     }
-    seeding::accept(
-        seeding::keep_to(&mut plan, founder).as_slice(),
-        args.overrides.accept_data_loss,
-    )?;
+    let merged = seeding::foreign_groups(founder).filter(|_| !recreated || args.overrides.renumber);
+    let losses = Vec::from_iter(seeding::keep_to(&mut plan, founder).into_iter().chain(merged));
+    seeding::accept(&losses, args.overrides.accept_data_loss)?;
     let reports = census::take(&fleet, map::partitions(&map)).await?;
     let answers = || reports.iter().flatten().flat_map(|report| &report.answer);
     let seats: Vec<Seat> = answers().flat_map(|node| node.seat.clone()).collect();
