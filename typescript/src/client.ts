@@ -78,6 +78,10 @@ export class Client {
     }
     const { partition, timeoutMs = 30_000, followerReads = false, tls, ...rest } = settings;
     only(rest);
+    if (tls !== undefined) {
+      const { ca: _ca, cert: _cert, key: _key, crl: _crl, ...others } = tls;
+      only(others);
+    }
     if (partition !== undefined) u32(partition, "partition");
     if (!(timeoutMs > 0)) throw new RangeError(`a timeout of ${timeoutMs} ms is none`);
     const seeds = (typeof addrs === "string" ? addrs.split(",") : addrs).map((it) => it.trim());

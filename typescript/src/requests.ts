@@ -128,7 +128,8 @@ export class Commit {
   readonly #skipUnchanged: boolean;
 
   /** With `skipUnchanged`, puts of the same value and deletes of absent keys are dropped. */
-  constructor({ skipUnchanged = false }: { skipUnchanged?: boolean } = {}) {
+  constructor({ skipUnchanged = false, ...rest }: { skipUnchanged?: boolean } = {}) {
+    only(rest);
     this.#skipUnchanged = skipUnchanged;
   }
 

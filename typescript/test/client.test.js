@@ -77,6 +77,8 @@ test("what would be changed in silence is refused", async (t) => {
     () => client.commit(count(), { client: "me", number: 1 }),
     () => client.watch(0, { prefix: "m/" }).next(),
     () => new Client("127.0.0.1:1", { timeout: 5 }),
+    () => new Client("127.0.0.1:1", { tls: { ca: "a", cert: "b", key: "c", crls: "d" } }),
+    () => new Commit({ skipUnchange: true }),
   ];
   for (const make of bad)
     await assert.rejects(async () => make(), /TypeError|RangeError/, `${make}`);
