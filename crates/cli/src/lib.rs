@@ -55,8 +55,30 @@ pub fn main() -> ExitCode {
     code
 }
 
+/// Clap waives a flag's `requires` when a third flag conflicts with the required one. The flag would
+/// then be ignored.
+fn check_needs(matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+    let Some((command, flags)) = matches.subcommand() else { return Ok(()) };
+    let has = |flag: &str| {
+        flags.try_contains_id(flag).is_ok()
+            && flags.value_source(flag) == Some(clap::parser::ValueSource::CommandLine)
+    };
+    let (flag, needed) = match command {
+        _ if has("lane") && !has("group") => ("--lane", "--group"),
+        "watch" if has("snapshot") && !has("group") && !has("groups") => {
+            ("--snapshot", "--group or --groups")
+        }
+        "certs" if (has("read") || has("write")) && !has("name") => ("a grant", "--name"),
+        _ => return check_needs(flags),
+    };
+    let kind = clap::error::ErrorKind::MissingRequiredArgument;
+    Err(clap::Error::raw(kind, format!("{flag} needs {needed}\n")))
+}
+
 fn run() -> Result<()> {
-    let mut cli = Cli::parse();
+    let matches = Cli::command().get_matches();
+    check_needs(&matches).unwrap_or_else(|error| error.exit());
+    let mut cli = Cli::from_arg_matches(&matches)?;
     if let Command::Serve(serve) = &cli.command
         && let Some(file) = &serve.config
     {

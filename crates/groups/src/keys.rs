@@ -106,18 +106,25 @@ impl Copy {
     }
 
     /// The keys of the lanes that `group` lists, or of all.
-    pub fn scans(&self, group: &Group) -> Result<Vec<Scan>, String> {
-        group.check()?;
-        let prefix = self.group_prefix(&group.name);
-        let of_lane = |lane: &Bytes| {
-            let mut prefix = prefix.to_vec();
-            put_lane(&mut prefix, lane);
-            Scan::prefix(self.shard_of(hash(&prefix[self.key(b"").len()..])), prefix)
+    pub fn scans(&self, group: &Group) -> Vec<Scan> {
+        let scans = |prefix: Bytes| {
+            let own = split(&prefix).map(|(_, it)| self.shard_of(hash(it.stem)));
+            let shards = own.map_or(self.all_shards(), |shard| shard..shard + 1);
+            shards.map(move |shard| Scan::prefix(shard, prefix.clone()))
         };
-        Ok(match group.lanes.is_empty() {
-            true => self.all_shards().map(|shard| Scan::prefix(shard, prefix.clone())).collect(),
-            false => group.lanes.iter().map(of_lane).collect(),
-        })
+        self.lane_prefixes(group).into_iter().flat_map(scans).collect()
+    }
+
+    /// Those of the lanes that `group` lists, or else the one that all of its lanes share.
+    pub(crate) fn lane_prefixes(&self, group: &Group) -> Vec<Bytes> {
+        let shared = self.group_prefix(&group.name);
+        let of_lane = |lane: &Bytes| {
+            let mut prefix = shared.to_vec();
+            put_lane(&mut prefix, lane);
+            Bytes::from(prefix)
+        };
+        let lanes = std::collections::BTreeSet::from_iter(group.lanes.iter().map(of_lane));
+        if lanes.is_empty() { vec![shared] } else { lanes.into_iter().collect() }
     }
 
     /// What the keys of the group `name` begin with.

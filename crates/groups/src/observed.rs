@@ -5,7 +5,7 @@ use shardroot_store::observer::Snapshot;
 use shardroot_store::{Answer, Error, Group, Item, Read, Result, Scan, Seq};
 
 use crate::keys;
-use crate::records::{Part, Saved, Site, Survey};
+use crate::records::{Part, Saved, Site, State, Survey};
 use crate::{Position, Translator};
 
 /// The groups of one store at one root.
@@ -75,8 +75,11 @@ impl Observed {
     pub fn entries(&self, group: Option<&Group>) -> Result<impl Iterator<Item = Result<Entry>>> {
         let mut scans = Vec::new();
         match group.map(|group| Ok::<_, Error>((group, self.part(group)?))).transpose()? {
-            Some((group, part)) => {
-                scans.push((part, part.value.copy.scans(group).map_err(Error::Invalid)?));
+            Some((group, part)) => scans.push((part, part.value.copy.scans(group))),
+            None if !self.shows_sealed && self.awaits_reconcile() => {
+                let why = "this store was restored or recovered, and serves no group until it is \
+                           reconciled: add --sealed for the copies that it has";
+                return Err(Error::Moved(why.into()));
             }
             None => {
                 for part in self.shown() {
@@ -91,6 +94,11 @@ impl Observed {
             }
         }
         Ok(scans.into_iter().flat_map(|(part, scans)| entries(&self.snapshot, part, scans)))
+    }
+
+    fn awaits_reconcile(&self) -> bool {
+        let mut parts = self.survey.parts.iter().map(|it| &it.value);
+        parts.any(|part| part.state == State::Owned && self.survey.is_stale(part))
     }
 
     fn shown(&self) -> impl Iterator<Item = &Saved<Part>> {
@@ -112,7 +120,8 @@ impl Entry {
         part: &Saved<Part>,
         group: &Group,
     ) -> Result<impl Iterator<Item = Result<Self>>> {
-        Ok(entries(snapshot, part, part.value.copy.scans(group).map_err(Error::Invalid)?))
+        group.check().map_err(Error::Invalid)?;
+        Ok(entries(snapshot, part, part.value.copy.scans(group)))
     }
 }
 

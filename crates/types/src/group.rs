@@ -71,14 +71,15 @@ impl Group {
     }
 }
 
-/// Stands for all of a group's lanes, in a commit that only deletes every key of it.
-const EVERY_LANE: ShardId = ShardId::MAX;
+/// In place of a lane's number: the operation applies to every lane. A feed may show any such
+/// deletion, but a caller can send only that of [`Commit::erasing`].
+pub const ALL_LANES: ShardId = ShardId::MAX;
 
 impl Commit {
     /// Deletes every key of `group`. Its retention rules stay. It may have conditions and an identity,
     /// but no other operation.
     pub fn erasing(group: Group) -> Self {
-        let (shard, start) = (EVERY_LANE, Bytes::new());
+        let (shard, start) = (ALL_LANES, Bytes::new());
         Self::new()
             .op(Op::DeleteRange { shard, start, end: None, before_seq: None })
             .in_group(group)
@@ -86,7 +87,7 @@ impl Commit {
 
     /// Whether it has the operation of [`erasing`](Self::erasing).
     pub fn is_erasure(&self) -> bool {
-        let [Op::DeleteRange { shard: EVERY_LANE, start, end: None, before_seq: None }] =
+        let [Op::DeleteRange { shard: ALL_LANES, start, end: None, before_seq: None }] =
             &self.ops[..]
         else {
             return false;

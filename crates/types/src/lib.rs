@@ -18,7 +18,7 @@ pub use bytes::Bytes;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
 pub use cursor::{Cursor, Origin};
 pub use error::{Cause, CommitError, Error, Flaw, Result};
-pub use group::{Group, Letter};
+pub use group::{ALL_LANES, Group, Letter};
 pub use history::{Change, Info, Selection};
 pub use moves::{COPIED, DEEDS_SHARD, Scope};
 pub use proof::Proof;

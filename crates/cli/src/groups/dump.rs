@@ -6,7 +6,8 @@ use anyhow::Result;
 use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::LaneEntries;
-use shardroot_groups::{Entry, Observed};
+use shardroot_groups::records::{Part, Saved};
+use shardroot_groups::{Entry, Observed, Outbox};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Seq};
 
@@ -14,6 +15,9 @@ use crate::args::Remote;
 use crate::json::{Field, HeadLine};
 use crate::output::Output;
 use crate::{progress, runtime};
+
+const LETTERS_WAIT: &str = "this group has letters on their way, which no dump has: to leave this \
+    cluster, stop its writes, and dump their receivers once this warning has ended";
 
 /// What to print.
 pub struct Dump {
@@ -66,10 +70,7 @@ impl Dump {
         let reader = runtime::block_on(remote.connect())?.group(self.named().clone());
         let mut dump = runtime::block_on(reader.dump())?;
         if dump.has_letters {
-            tracing::warn!(
-                "this group has letters on their way, which no dump has: to leave this cluster, \
-                 stop its writes, and dump their receivers once this warning has ended"
-            );
+            tracing::warn!("{LETTERS_WAIT}");
         }
         let (head, partition) = (HeadLine::new(dump.head), Some(dump.partition));
         let entry = |lane: &Bytes, (item, age): (_, Duration)| {
@@ -87,7 +88,11 @@ impl Dump {
     }
 
     pub fn of_directory(&self, snapshot: Snapshot, shows_sealed: bool) -> Result<()> {
-        let (head, groups) = (snapshot.status().into(), Observed::new(snapshot, shows_sealed)?);
+        let (head, groups) =
+            (snapshot.status().into(), Observed::new(snapshot.clone(), shows_sealed)?);
+        if let Some(group) = &self.group {
+            self.look_for_letters(&snapshot, groups.part(group)?)?;
+        }
         let entries = groups.entries(self.group.as_ref())?.map(|entry| {
             let entry = entry?;
             let tenure = shows_sealed.then_some(entry.tenure);
@@ -100,9 +105,18 @@ impl Dump {
         let spinner = progress::spinner("reading the backups");
         let found = super::saved::find(from, at, self.named())?;
         drop(spinner);
+        self.look_for_letters(&found.snapshot, &found.part)?;
         let entries = Entry::all_of(&found.snapshot, &found.part, self.named())?;
         let entries = entries.map(|entry| Ok((entry?, Extra::default())));
         self.print(&HeadLine::new(found.head), found.partition, entries)
+    }
+
+    fn look_for_letters(&self, snapshot: &Snapshot, part: &Saved<Part>) -> Result<()> {
+        let first = Outbox::first_letter(part.value.copy, &self.named().name);
+        if !snapshot.scan(first)?.entries.is_empty() {
+            tracing::warn!("{LETTERS_WAIT}");
+        }
+        Ok(())
     }
 
     fn named(&self) -> &Group {

@@ -20,8 +20,9 @@ const COMMIT_BYTES: usize = 4 << 20;
 #[derive(Deserialize)]
 struct RawLine {
     root: Option<IgnoredAny>,
-    #[serde(alias = "group", alias = "group_base64")]
     store: Option<IgnoredAny>,
+    group: Option<String>,
+    group_base64: Option<String>,
     ends_at: Option<String>,
     shard: Option<IgnoredAny>,
     lane: Option<String>,
@@ -74,7 +75,7 @@ pub async fn run(
     let (mut summary, mut entries, mut bytes) = (Summary::default(), Entries::new(), 0);
     let (mut ending, mut is_empty) = (None, true);
     while let Some(line) =
-        input.read_with(|it| parse(it, &lane)).context("cannot read standard input")?
+        input.read_with(|it| parse(it, &group, &lane)).context("cannot read standard input")?
     {
         is_empty = false;
         match line? {
@@ -105,18 +106,24 @@ pub async fn run(
     out.in_partition(Some(client.group(group).locate().await?.partition)).line(&summary)
 }
 
-fn parse(text: &[u8], usual_lane: &Option<Bytes>) -> Result<Line, String> {
+fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line, String> {
     let raw: RawLine = serde_json::from_slice(text)
         .map_err(|error| format!("not a line that `dump` prints: {}", in_plain_words(&error)))?;
     if raw.error.is_some() {
         return Err(format!("the dump failed here: {}", raw.message.unwrap_or_default()));
     }
+    let group = Spelled::new("group", raw.group, raw.group_base64)?.take().ok();
     if raw.root.is_some() {
         if !crate::json::is_first_of_a_dump(text) {
             return Err("this is not the first line of a dump: give what `dump` printed".into());
         }
-        let marked = raw.store.filter(|_| !raw.last).map(|_| Ending::Marked);
+        let marked =
+            ((raw.store.is_some() || group.is_some()) && !raw.last).then_some(Ending::Marked);
         return Ok(Line::First(marked.or(raw.ends_at.map(Ending::At))));
+    }
+    if let Some(other) = group.filter(|it| *it != target.name) {
+        let other = other.escape_ascii();
+        return Err(format!("this key is of group \"{other}\": give the dump of one --group"));
     }
     if raw.age_s.is_some() {
         return Err(
@@ -149,24 +156,26 @@ async fn save(
     let found = client.group(group.clone()).read(gets.clone()).await?.answers;
     let mut commit = Commit::new();
     for ((((lane, key), value), get), found) in entries.into_iter().zip(gets).zip(found) {
-        match found {
-            Answer::Value(Some(found)) if found.value == value => summary.unchanged += 1,
-            _ if overwrites => commit = commit.put(get.shard(), key, value),
-            Answer::Value(None) => {
-                commit = commit.when(get.shard(), key.clone(), Expect::Absent).put(
-                    get.shard(),
-                    key,
-                    value,
-                );
-            }
+        let expect = match found {
+            Answer::Value(Some(found)) if found.value == value => Expect::Version(found.version),
+            Answer::Value(None) => Expect::Absent,
+            _ if overwrites => Expect::Present,
             _ => bail!(
                 "key \"{}\" of lane \"{}\" has another value here: to replace it, add --overwrite",
                 key.escape_ascii(),
                 lane.escape_ascii()
             ),
+        };
+        match expect {
+            Expect::Version(_) => summary.unchanged += 1,
+            _ => summary.loaded += 1,
         }
+        if !overwrites {
+            commit = commit.when(get.shard(), key.clone(), expect);
+        }
+        // An equal key is put too: its source may have renewed it, so it must not keep its age.
+        commit = commit.put(get.shard(), key, value);
     }
-    summary.loaded += commit.ops.len();
     let saved = client.commit(commit.in_group(group)).await.map_err(Failure::from);
     let receipt = saved.context("the load is incomplete: run it again")?;
     (summary.seq, summary.root) = (receipt.root_seq, receipt.root.to_string());

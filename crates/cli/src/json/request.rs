@@ -342,6 +342,7 @@ fn each<R, T>(list: &str, raw: Vec<R>, mut build: impl FnMut(R) -> Result<T>) ->
 
 impl RawOp {
     fn build(mut self, places: &mut Places) -> Result<Op> {
+        let has_lane = self.lane.is_some() || self.lane_base64.is_some() || places.lane.is_some();
         let shard = places.number(self.shard, self.lane, self.lane_base64)?;
         let mut key = Spelled::new("key", self.key, self.key_base64)?;
         let mut value = Spelled::new("value", self.value, self.value_base64)?;
@@ -373,6 +374,9 @@ impl RawOp {
             }
             Kind::SetRetention | Kind::Backdate if shard != 0 && places.group.is_none() => {
                 return Err("this operation is logged in shard 0, so give that as `shard`".into());
+            }
+            Kind::SetRetention if has_lane => {
+                return Err("a rule holds in every lane of its group, so it takes no `lane`".into());
             }
             Kind::Backdate => Op::Backdate {
                 of_shard: self.of_shard.take().ok_or("missing field `of_shard`")?,

@@ -1,5 +1,6 @@
 //! A pool of partitions that hold groups.
 
+mod copying;
 mod upkeep;
 
 use std::io::Write;

@@ -16,7 +16,8 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use shardroot_types::{Change, Group, Item, Seq, ShardId};
+pub use shardroot_types::ALL_LANES;
+use shardroot_types::{Change, Group, Item, Seq};
 
 pub use self::cursor::PoolCursor;
 use self::cursor::{Leg, Place};
@@ -24,9 +25,6 @@ pub use self::notes::{Scope, entries_of};
 use self::search::Search;
 use crate::records::Site;
 use crate::{Position, Positions};
-
-/// In place of a lane's number: the operation applies to every lane.
-pub const ALL_LANES: ShardId = ShardId::MAX;
 
 /// A poll takes no further answer once it has this many events.
 const ENOUGH: usize = 256;

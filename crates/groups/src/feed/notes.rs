@@ -27,7 +27,7 @@ impl Scope {
     /// What the keys of the operations that it needs of `copy` begin with. With none, it needs all.
     pub fn prefixes(&self, copy: u32) -> Vec<Bytes> {
         let Self::Group(group) = self else { return Vec::new() };
-        let lanes = lane_prefixes(group, Copy { number: copy, first_shard: 0, shards: 1 });
+        let lanes = Copy { number: copy, first_shard: 0, shards: 1 }.lane_prefixes(group);
         lanes.into_iter().chain([format!("{PARTS}{copy:x}/").into()]).collect()
     }
 
@@ -37,12 +37,7 @@ impl Scope {
             let spans = |shard| positions.intervals().map(move |it| copy.span(shard, it));
             return copy.all_shards().flat_map(spans).collect();
         };
-        let scans = |prefix: Bytes| {
-            let own = keys::split(&prefix).map(|(_, it)| copy.shard_of(keys::hash(it.stem)));
-            let shards = own.map_or(copy.all_shards(), |shard| shard..shard + 1);
-            shards.map(move |shard| Scan::prefix(shard, prefix.clone()))
-        };
-        lane_prefixes(group, copy).into_iter().flat_map(scans).collect()
+        copy.scans(group)
     }
 
     /// What a feed needs to know of `change`, which has passed its [prefixes](Self::prefixes).
@@ -82,18 +77,6 @@ impl Scope {
         };
         owners.into_iter().filter_map(note).collect()
     }
-}
-
-/// Those of the lanes that `group` lists, or else the one that all of its lanes share.
-fn lane_prefixes(group: &Group, copy: Copy) -> Vec<Bytes> {
-    let shared = copy.group_prefix(&group.name);
-    let of_lane = |lane: &Bytes| {
-        let mut prefix = shared.to_vec();
-        keys::put_lane(&mut prefix, lane);
-        Bytes::from(prefix)
-    };
-    let lanes = std::collections::BTreeSet::from_iter(group.lanes.iter().map(of_lane));
-    if lanes.is_empty() { vec![shared] } else { lanes.into_iter().collect() }
 }
 
 fn records_in<T: serde::de::DeserializeOwned>(ops: &[Op], prefix: &str) -> Vec<T> {

@@ -97,7 +97,7 @@ impl Service {
         let snapshot = self.snapshot(&header).await?;
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
-        let scans = copy.scans(&group).map_err(Status::invalid_argument)?;
+        let scans = copy.scans(&group);
         let (read, first) = (snapshot.clone(), Outbox::first_letter(copy, &group.name));
         let has_letters = !self.read_history(move || read.scan(first)).await?.entries.is_empty();
         Ok(self.spawn_stream(async move |service, sender| {

@@ -1,0 +1,74 @@
+//! What a dump or a load of groups must not leave out, take in or ignore.
+
+use serde_json::json;
+
+use super::Pool;
+use crate::support::{eventually, shardroot};
+
+impl Pool {
+    /// Backs up all that partition 0 has saved, and gives its directory and the backups'.
+    fn back_up(&self) -> (&str, String) {
+        let dir = self.cluster.nodes[0]["dir"].as_str().unwrap();
+        let place = self.dir.path().join("saved").display().to_string();
+        let seq = self.last("status --partition=0")["seq"].as_u64();
+        let backup = || shardroot(["backup", "--dir", dir, "--to", &place]).run().lines().pop();
+        eventually("a backup has that", || backup().filter(|it| it["seq"].as_u64() >= seq));
+        (dir, place)
+    }
+}
+
+#[test]
+fn every_dump_of_a_group_tells_of_its_waiting_letters() {
+    let pool = Pool::start(1);
+    let group_in = |at| (0..).map(|n| format!("g{n}")).find(|it| pool.home_of(it) == at).unwrap();
+    let (sender, receiver) = (group_in(0), group_in(1));
+    let group = format!("--group={sender}");
+    let warnings = || {
+        let (dir, place) = pool.back_up();
+        let dumps = [["--dir", dir], ["--from", &place]].map(|it| shardroot(["dump"]).args(it));
+        let dumps = dumps.into_iter().chain([pool.call("dump")]);
+        let told = dumps.map(|dump| dump.args([&group, "--log=warn"]).run().success().stderr);
+        told.filter(|it| it.contains("letters on their way")).count()
+    };
+    pool.last(&format!("put {group} k v"));
+    assert_eq!(warnings(), 0);
+
+    pool.kill(1);
+    let send = json!([{"group": receiver, "ops": [{"op": "put", "key": "k", "value": "v"}]}]);
+    assert!(pool.apply(&[json!({"group": sender, "ops": [], "send": send})])[0]["seq"].is_u64());
+    assert_eq!(warnings(), 3);
+}
+
+#[test]
+fn a_load_renews_equal_keys_and_takes_no_other_groups() {
+    let pool = Pool::start(1);
+    let load = |line: serde_json::Value| pool.call("load --group=a").input(line.to_string()).run();
+    pool.last("put --group=a k v");
+    let again = load(json!({"group": "a", "key": "k", "value": "v"})).success().last();
+    assert_eq!(again["unchanged"], 1);
+    assert_eq!(pool.last("get --group=a k")["version"], again["seq"]);
+    load(json!({"group": "b", "key": "l", "value": "v"})).fails_with("is of group \"b\"");
+}
+
+#[test]
+fn a_restored_directory_does_not_pass_for_one_with_no_groups() {
+    let pool = Pool::start(1);
+    pool.last("put --group=a k v");
+    let restored = pool.dir.path().join("restored").display().to_string();
+    shardroot(["restore", "--from", &pool.back_up().1, "--dir", &restored]).run().success();
+    let dump = || shardroot(["dump", "--groups", "--dir", &restored]);
+    dump().run().fails_with("--sealed");
+    dump().args(["--sealed"]).run().success();
+}
+
+#[test]
+fn no_lane_is_ignored() {
+    let pool = Pool::start(1);
+    for words in ["dump --groups", "watch --groups", "get --shard=1 k", "delete --shard=1 k"] {
+        let refused = pool.call(words).args(["--lane=x"]).run();
+        assert_eq!(refused.stderr, "error: --lane needs --group\n", "{words}");
+    }
+    let rule = json!({"op": "set_retention", "lane": "x", "keys": "*", "after": "1s"});
+    assert_eq!(pool.apply(&[json!({"group": "a", "ops": [rule]})])[0]["error"], "invalid");
+    assert!(pool.call("retention list --group=a").run().success().lines().is_empty());
+}
