@@ -247,7 +247,7 @@ mod tests {
 
     #[test]
     fn a_superseded_commit_goes_again_unless_a_later_one_may_have_run() {
-        let fates: [(fn(u64) -> Fate<char>, _); 4] = [
+        let fates: [(fn(_) -> _, _); 4] = [
             (Fate::Ran, "a! c2"),
             (|order| Fate::Unanswered(Some(order)), "a! c2"),
             (|_| Fate::Unanswered(None), "a2 c2"),
