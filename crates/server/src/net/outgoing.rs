@@ -6,6 +6,9 @@
 //! cancelled. And what it has encoded and not written is in its one buffer, which is the first
 //! slice of its next write, and empty at a flush. So a reply is written once that slice has been
 //! written and flushed. The large frame that may follow it can take seconds, and must not count.
+//!
+//! No library documents those facts, so `Cargo.toml` pins both that they depend on. In a new release,
+//! check h2's `codec/framed_write.rs`, and that hyper's `SendBuf` hands it a body's bytes uncopied.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

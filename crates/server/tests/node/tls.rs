@@ -451,3 +451,32 @@ fn the_expiry_is_that_of_the_first_intermediate_above_the_certificate() {
         assert_eq!(expiry, Some(upper_ends.unix_timestamp()));
     }
 }
+
+#[test]
+fn a_renewal_prolongs_only_what_its_own_key_has_signed() {
+    let site = Site::new();
+    let files = site.files(Access::Peer);
+    let read = |path| fs::read_to_string(path).unwrap();
+    let key = |path| rcgen::KeyPair::from_pem(&read(path)).unwrap();
+    let (root, now) = (read(files.ca.clone()), time::OffsetDateTime::now_utc());
+    let top = rcgen::Issuer::from_ca_cert_pem(&root, key(files.ca.with_extension("key"))).unwrap();
+    let [upper, renewed, middle] =
+        [("upper", 1), ("upper", 9), ("middle", 5)].map(|(name, hours)| {
+            let mut params = rcgen::CertificateParams::default();
+            params.distinguished_name.push(rcgen::DnType::CommonName, name);
+            params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+            params.not_after = now - Duration::from_hours(2) + Duration::from_hours(hours);
+            params
+        });
+    let [upper_key, other_key, middle_key] = [(); 3].map(|()| rcgen::KeyPair::generate().unwrap());
+    let below = middle.signed_by(&middle_key, &rcgen::Issuer::from_params(&upper, &upper_key));
+    let listed = root + &upper.signed_by(&upper_key, &top).unwrap().pem() + &below.unwrap().pem();
+    let issuer = rcgen::Issuer::from_params(&middle, &middle_key);
+    let own = rcgen::CertificateParams::default().signed_by(&key(files.key.clone()), &issuer);
+    fs::write(&files.cert, own.unwrap().pem()).unwrap();
+    for (its_key, ends) in [(&upper_key, middle.not_after), (&other_key, upper.not_after)] {
+        let renewed = renewed.signed_by(its_key, &top).unwrap();
+        fs::write(&files.ca, listed.clone() + &renewed.pem()).unwrap();
+        assert_eq!(Tls::load(files.clone()).unwrap().expiry(), Some(ends.unix_timestamp()));
+    }
+}

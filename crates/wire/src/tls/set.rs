@@ -237,17 +237,31 @@ pub(super) fn expiries(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = i64
     parsed.map(|(_, it)| it.validity().not_after.timestamp())
 }
 
+/// Which of `listed` have issued `certificate`. As in a handshake, one with the right name and another
+/// key has not. If the right key is not there, the name decides, so that the dates still count.
+fn issuers(certificate: &X509Certificate<'_>, listed: &[CertificateDer<'_>]) -> Vec<usize> {
+    let parsed = listed.iter().enumerate();
+    let parsed = parsed.filter_map(|(at, der)| Some((at, parse_x509_certificate(der).ok()?.1)));
+    let (signers, namesakes): (Vec<_>, Vec<_>) = parsed
+        .filter(|(_, it)| it.subject() == certificate.issuer())
+        .partition(|(_, it)| certificate.verify_signature(Some(it.public_key())).is_ok());
+    let found = if signers.is_empty() { namesakes } else { signers };
+    found.into_iter().map(|(at, _)| at).collect()
+}
+
 /// One that others of `listed` have issued lasts until it expires, or the last of those has ended.
 fn trusted_until(listed: &[CertificateDer<'_>]) -> Vec<i64> {
-    let parsed = Vec::from_iter(listed.iter().map(|der| parse_x509_certificate(der).ok()));
-    let parsed = || parsed.iter().enumerate().filter_map(|(at, it)| Some((at, &it.as_ref()?.1)));
+    let issued = Vec::from_iter(listed.iter().enumerate().filter_map(|(at, der)| {
+        let (_, own) = parse_x509_certificate(der).ok()?;
+        let expires = own.validity().not_after.timestamp();
+        (own.issuer() != own.subject()).then(|| (at, expires, issuers(&own, listed)))
+    }));
     let mut until = vec![i64::MAX; listed.len()];
     // Each round carries the dates at least one step down.
     for _ in listed {
-        for (at, own) in parsed().filter(|(_, it)| it.issuer() != it.subject()) {
-            let issuers = parsed().filter(|(_, it)| it.subject() == own.issuer());
-            if let Some(above) = issuers.map(|(at, _)| until[at]).max() {
-                until[at] = above.min(own.validity().not_after.timestamp());
+        for (at, expires, issuers) in &issued {
+            if let Some(above) = issuers.iter().map(|&issuer| until[issuer]).max() {
+                until[*at] = above.min(*expires);
             }
         }
     }
@@ -260,11 +274,7 @@ fn issuers_end(
     listed: &[CertificateDer<'_>],
     until: &[i64],
 ) -> Vec<i64> {
-    let end = |own: X509Certificate<'_>| {
-        let has_issued =
-            |der| parse_x509_certificate(der).is_ok_and(|it| it.1.subject() == own.issuer());
-        listed.iter().zip(until).filter(|(der, _)| has_issued(der)).map(|(_, &end)| end).max()
-    };
+    let end = |own| issuers(&own, listed).into_iter().map(|issuer| until[issuer]).max();
     chain.iter().filter_map(|der| end(parse_x509_certificate(der).ok()?.1)).collect()
 }
 
