@@ -27,6 +27,8 @@ pub struct NodeArgs {
     #[arg(long, default_value = "8GiB")]
     memory: String,
     /// Have an observer follow each node's directory, on that node's cores
+    // It gains no speed, but completes the customer's load. It is off because observers take the
+    // cores whose cost is being measured. Turn it on to time the whole load: journal/forged-store.md.
     #[arg(long)]
     observers: bool,
     /// Each node's other flags
