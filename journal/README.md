@@ -122,6 +122,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 
 | Entry | Decision |
 |---|---|
+| [harness](harness.md) | What the Python rigs share, why there are still two judges, and whether the ported scripts still catch their bugs |
 | [fault-tests](fault-tests.md) | How the fault tests know the right answer, and what they found |
 | [forged-store](forged-store.md) | Loading a node of 2 TB on a disk of a few gigabytes |
 | [independent-check](independent-check.md) | Checking the promises through the binary alone |

@@ -12,9 +12,9 @@ A row is repaired only where it says so. The later reader checked each repair in
 | Test | What is weaker | Repair |
 |---|---|---|
 | `stuck/hung-leader-stops-reads`, which CI runs, and `stuck/leader-with-hung-reads-keeps-leading` | **Unchanged, they passed emptily.** strace cannot hold a read in io_uring. In the first, the get took 5.2 s and the leader moved on `b93dcec1`; on `6d33d17a` it took 9 ms, with no traced call. `bad-sector-is-never-repaired`, `passing-read-error-ends-all-history` and `read-errors-in-turn-end-all-history` inject errors into gets in the same way | Done in `bcfa1a80`: all five forbid io_uring, and the first requires that the leader moved. The reader wrote that patch, and tried it on `0e4d9678`: the leader gives way in both, and all five hold |
-| The same, after that repair | No script hangs or fails a read inside io_uring | Put the tables on a device that can be suspended |
-| `maintenance/forms.rs` | Bytes merged for each flushed had to be under 1.1, and now under 1.3 | In part: 1.1 holds again after nine of ten steps. In the last, the shard outgrows its first windows, which are merged again, and the limit is still 1.3 |
-| `maintenance/windows.rs` | One merge a byte was required at 800 flushes, and now at 400, since windows doubled. Nothing between 400 and 1,500 is tried | Done: it tries 800, with a limit of 2.1. The old limit of 1.1 there is not back |
+| The same, after that repair | No script hangs or fails a read inside io_uring | Done: `stuck/read-that-hangs-in-io-uring` holds or fails it in a device, and CI runs both. It gives no verdict if a thread made the read that hangs. With `fail` it shows the fault of 0.2.0 |
+| `maintenance/forms.rs` | Bytes merged for each flushed had to be under 1.1, and now under 1.3 | In part: 1.1 holds again after nine of ten steps. In the last, the shard outgrows its first windows, which are merged again, and the limit is still 1.3. Only a change to the merges can bring that back |
+| `maintenance/windows.rs` | One merge a byte was required at 800 flushes, and now at 400, since windows doubled. Nothing between 400 and 1,500 is tried | Done: it tries 800, with a limit of 2.1. The old limit of 1.1 there cannot come back, since the promise got weaker |
 | `differential/trial.rs` | Plain `read` has 3 of 12 reads, from 7. `peek` and rings have the rest, and may decline every one unnoticed | Done, with a low bar: each way must answer one read in 500, and plain `read` has 7 of 16. `peek` had answered one in a hundred, and in one run none, so it is also asked for the last key put. A way that is always `Unavailable` is not counted |
 | `load.rs`, `a_stalled_store_pushes_back_and_then_catches_up` | A stream had to get 64 to 80 MiB in, and now 3 to 20. The upper limit is stricter. A node's 64 MiB is left to `shares/tests.rs` | Done: a new test stalls a real node under twelve callers, bounds what it holds, and requires that every commit is saved |
 | `flushes.rs`, `once_it_has_lost_its_vote…` | Its workload changed: the follower is cut off, since failed flushes no longer demote it. Its assertions stand. The new story beside it checks neither reads nor memory once the leader is lost | Assert both when 493 is fixed |
@@ -70,7 +70,7 @@ The five scripts now forbid io_uring. A backup that cannot be proven to follow a
 for the scrub, `env::Pool`, overload and a full link, and `--groups` has its comment.
 
 Of the seven rows in [closing-losses](closing-losses.md#tests-that-got-weaker), only `traffic.rs` has changed since. It counts both twins again, so it is stricter than it was,
-though its 44 calls and 24 KiB are above 0.3.0's 40 and 16. The other six stand as they are written.
+though its 44 calls and 24 KiB are above 0.3.0's 40 and 16. That page says what has become of the other six.
 
 ## The later reading
 
@@ -89,8 +89,8 @@ It looked for unchanged tests that now pass emptily only among elections, seeded
 | The other storms of `cluster-sim` | They have more kinds of fault. But no quick storm requires that a reset happened, and none asks for a warm-up, as every real `drain` and leader's stop now does | Count the first, and add the second |
 | `a_recovered_catalogue_hears_from_every_store_first` | **It no longer catches the planted `no-census`,** the bug that it is named for. A new scripted race is named in its place | Steer the storm there again |
 | 27 other older planted bugs that name a storm of either simulator | Their seeds give other runs too, CI only checks that they fit, and the journal records no new run of them | Run `shardroot-planted` |
-| `spread.rs`, `the_leader_takes_a_backlog…` | Followers that took 200 and 100 ms had to bring the leader in, and now 1,000 and 400 | Test just above the new limit |
-| `upkeep.rs`, `an_erasure_takes_one_group…` | It is newer than `bcfa1a80`. Its purge had to succeed at once, and is now tried again after any failure | Try again only while `held_by` says `history` |
+| `spread.rs`, `the_leader_takes_a_backlog…` | Followers that took 200 and 100 ms had to bring the leader in, and now 1,000 and 400 | Done: the leader stays out at 50 ms, and comes in 1 µs above |
+| `upkeep.rs`, `an_erasure_takes_one_group…` | It is newer than `bcfa1a80`. Its purge had to succeed at once, and is now tried again after any failure | Done: any failure but `history` in `held_by` fails the test |
 
 ### As strict
 
