@@ -36,3 +36,8 @@ An append's number is its commit's `seq` [unless keys were loaded](append.md). A
 | Look the commit up in history | That may be gone, or in another store |
 | One number for all of a commit's appends | It changes keys that programs work out today |
 | **One exception, or else *unknown*** | Chosen: 16 bytes a receipt in memory, and usually one in the log |
+
+## Speed
+
+[The figures](../docs/performance.md#groups) show one gap. A pair's letters go at about 170 a second, which is no more than one caller sends by waiting for each receipt. With five such callers, the median letter waited 6 to 11 s in a run of 5.
+A courier could send a round's commits together, each on the condition that the mark is the letter's before it, and then deliver one by one what that left. It was not built, since single calls may pass each other on their way.
