@@ -21,6 +21,10 @@ use rayon::prelude::*;
 use crate::consumer::Consumer;
 use crate::storm::{Storm, Weather};
 
+/// A storm spends a fifth of its time in the C library's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the seeds, and requires that each of `expected` happened in some.
 fn blow(weather: Weather, usual_seeds: u64, expected: &[&str]) {
     blow_on(|seed| Storm::new(seed, weather), usual_seeds, expected);

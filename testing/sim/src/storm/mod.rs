@@ -32,6 +32,8 @@ pub struct Tally {
 
 struct Storm {
     watcher: Option<Watcher>,
+    /// Since the observer was last fresh, the store has been compacted or has had small limits.
+    may_give_up_root: bool,
     rig: Rig,
     rng: Rng,
     tally: Arc<Mutex<Tally>>,
@@ -71,8 +73,16 @@ fn run(seed: u64, kind: Kind, verbose: bool) -> Tally {
     let mut rig = Rig::new(rng.u64(..), options(shards, &mut rng));
     rig.load.long_value_bytes = 200 << rng.u8(..7);
     rig.load.keys = 3 << rng.u8(..5);
-    let mut storm =
-        Storm { watcher: None, rig, rng, tally: Arc::default(), sends_born, uses_ring, verbose };
+    let mut storm = Storm {
+        watcher: None,
+        may_give_up_root: false,
+        rig,
+        rng,
+        tally: Arc::default(),
+        sends_born,
+        uses_ring,
+        verbose,
+    };
     for _ in 0..storm.rng.u8(2..8) {
         storm.live_one_life();
     }
@@ -110,6 +120,9 @@ impl Tally {
         let mut hasher = DefaultHasher::new();
         (self.fingerprint, call).hash(&mut hasher);
         self.fingerprint = hasher.finish();
+        if matches!(fault, Fault::Full) {
+            self.count("calls that found no room");
+        }
         self.count(match (fault, call.kind, call.name()) {
             (Fault::Kill, ..) => "crashes inside a job",
             (Fault::Short(_) | Fault::None, CallKind::Remove, Some(name)) => match name {
@@ -208,6 +221,7 @@ impl Storm {
         if self.rng.u8(..3) == 0 {
             self.rig.options = options(self.rig.options.shards.unwrap(), &mut self.rng);
         }
+        self.may_give_up_root |= self.has_small_limits();
         if self.verbose {
             println!("{:?}", self.rig.options);
         }
@@ -250,6 +264,7 @@ impl Storm {
             // Compaction returns the last root with an empty commit, and the ledger must hear of it.
             34 | 35 if self.rig.commit(Commit::new()).is_some_and(|outcome| outcome.is_ok()) => {
                 self.drizzle();
+                self.may_give_up_root = true;
                 self.tolerate(self.rig.store().compact(None));
             }
             36 => self.take_room(),

@@ -45,6 +45,7 @@ impl Storm {
 
     /// It returns the last root with an empty commit, and the ledger must hear of that.
     fn compact(&mut self) -> bool {
+        self.may_give_up_root = true;
         self.rig.commit(Commit::new()).is_some_and(|outcome| outcome.is_ok())
             && self.tolerate(self.rig.store().compact(None)).is_some()
     }

@@ -33,6 +33,10 @@ impl Storm {
         self.rig.ledger().observed(asked, Reads { head, answers });
         if !is_kept {
             self.note("observations of a root that was given up");
+            let has_cause = self.may_give_up_root || self.has_lacked_room();
+            assert!(has_cause, "the last returned root was given up with no cause: {status:?}");
+        } else if status.stale.is_none() {
+            self.may_give_up_root = self.has_small_limits();
         }
 
         match watcher.snapshot.as_ref().map(|snapshot| snapshot.read(&reads)) {
@@ -46,6 +50,16 @@ impl Storm {
                 (self.rng.bool() && is_kept).then(|| watcher.observer.snapshot().expect("a pin"));
         }
         self.watcher = Some(watcher);
+    }
+
+    /// The default limits on history and on pins are far above all that a storm writes.
+    pub(super) fn has_small_limits(&self) -> bool {
+        self.rig.options.history.is_some() || self.rig.options.pin_cap.is_some()
+    }
+
+    fn has_lacked_room(&self) -> bool {
+        let counts = &self.tally.lock().counts;
+        counts.contains_key("tight disks") || counts.contains_key("calls that found no room")
     }
 
     fn new_watcher(&self) -> Option<Watcher> {
