@@ -94,6 +94,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [replication-speed](replication-speed.md) | Making three copies fast |
 | [catching-up](catching-up.md) | The pace of a replay or a fetch, and what it costs commits and reads |
 | [slow-fetch](slow-fetch.md) | A fetch that waited once for each file, or each part of one |
+| [replica-parts](replica-parts.md) | Giving elections, leading, following, members and reads their own state |
 | [disk-health](disk-health.md) | Knowing that a disk is dead, without writing to it |
 | [healing](healing.md) | Repairing a copy with no operator |
 | [garbled-records](garbled-records.md) | Telling a garbled record from a torn one |

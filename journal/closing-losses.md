@@ -44,7 +44,7 @@ A second reader compared every older test with its form in 0.3.0, up to `fced6d4
 | `python/tests/test_order.py` | 2,000 seeded runs became two, on a lone node | Done: `crates/client` has [the same 2,000 runs](harness.md#the-clients-order-on-a-model-again), on a model with elections and stale answers |
 | Six Python tests of garbled, silent, dead and slow connections | Deleted with the logic that they drove | Done, in `test_links.py`. Two failed, which was [bug 850](bugs/850-a-connection-that-garbles-is-kept.md). The slow one opens in 2.5 s, not 10: slow lookups of names are left to two scripts |
 | Four stories in `old_logs.rs` of an old disk that has led | Only a false `confirm` gets there now. One is restored with that. Two now assert only that the true members keep their commits: those no longer take over by themselves, and may need `force-recover`. In the fourth, the old disk leads a term that the members have had, which the simulator rejects | None, while a false `confirm` is a stated limit |
-| `storm/watcher.rs` | It excuses "no longer kept" for any stale observer | Excuse only the causes that the manual gives |
+| `storm/watcher.rs` | It excuses "no longer kept" for any stale observer | In part: it now needs a compaction or small limits since the observer was last fresh, or a lack of room earlier in the run. Most runs have one, so a store that never keeps that root failed only 1 of 600 seeds. `unreturned/storms.rs` is the sharper check |
 | `unreturned.rs` | Logs had to end under 8 MiB of a budget of 16, when commits that nobody awaited were refused. They are now all saved, and that assertion fails: the peak is 12.7 MB | Decide whether the old bound is owed |
 | `traffic.rs` | It counts twins once, so its limits on a checkpoint's bytes double | Done since: it counts both, and allows 44 calls, and 24 KiB plus a byte a shard. Before twins that was 40 and 16 KiB |
 | `upgrade.rs`, `ledger.rs` | A client's retry of a commit of 0.1.0 is now *unknown* (245) | None is known |

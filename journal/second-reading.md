@@ -85,9 +85,9 @@ It looked for unchanged tests that now pass emptily only among elections, seeded
 | `test_lanternpost.py` | **The tests of bugs 30, 136 and 220 were deleted, and CI ran none of their scripts.** A simulated storm of letters does cover restores. Bug 31's test no longer sets an age: it expires at an hour in a cluster that is seconds old. The entries of those four and of 74 named tests that were gone | Done in `c5ec2eee`: CI runs all five scripts, and the entries are corrected |
 | `lose/relay-drops-mail-after-a-move` | **Its trigger was gone:** no message waited when the dumps were taken. The deleted test also required that such a message arrives. The reader stopped the receiver, sent one, and loaded both groups into a new pool. `dump` exited 0 with no warning, and only the sender had that message. Later ones arrived | In part, in `c5ec2eee`, which the reader did not run: `dump --addr` warns, and the script requires that. It then lets the message arrive before it dumps. No dump carries letters, each exits 0, and `--dir` and `--from` do not warn |
 | `test_each_message_is_delivered_once…` | No two relays race in it, which is left to the storm, and it no longer checks that the outbox empties. It kills six leaders, from four, and moves the groups | None is needed |
-| `storms.rs`, seed 494,586 | **Unchanged, it is no longer the storm that found bug 504.** Closes and resets draw from the network's generator, so every seed of `cluster-sim` now gives another run. The store's `image` tests still force that order | Assert the repair and the disk error, or delete the test |
-| The other storms of `cluster-sim` | They have more kinds of fault. But no quick storm requires that a reset happened, and none asks for a warm-up, as every real `drain` and leader's stop now does | Count the first, and add the second |
-| `a_recovered_catalogue_hears_from_every_store_first` | **It no longer catches the planted `no-census`,** the bug that it is named for. A new scripted race is named in its place | Steer the storm there again |
+| `storms.rs`, seed 494,586 | **Unchanged, it is no longer the storm that found bug 504.** Closes and resets draw from the network's generator, so every seed of `cluster-sim` now gives another run. The store's `image` tests still force that order | Done: a story in `healing.rs` takes its place. It forces an older image and an install that fails after its renames, and the planted `damage-under-an-older-image` takes the fix out |
+| The other storms of `cluster-sim` | They have more kinds of fault. But no quick storm requires that a reset happened, and none asks for a warm-up, as every real `drain` and leader's stop now does | Done: over 10 quick storms must have a reset. A new kind, `stop_storm`, drains and stops nodes with a server's requests, so the old seeds are as they were |
+| `a_recovered_catalogue_hears_from_every_store_first` | **It no longer catches the planted `no-census`,** the bug that it is named for. A new scripted race is named in its place | Done beside it, so its seeds are as they were: a new storm restores a partition together with a catalogue that knows of no move |
 | 27 other older planted bugs that name a storm of either simulator | Their seeds give other runs too, CI only checks that they fit, and the journal records no new run of them | Run `shardroot-planted` |
 | `spread.rs`, `the_leader_takes_a_backlog…` | Followers that took 200 and 100 ms had to bring the leader in, and now 1,000 and 400 | Done: the leader stays out at 50 ms, and comes in 1 µs above |
 | `upkeep.rs`, `an_erasure_takes_one_group…` | It is newer than `bcfa1a80`. Its purge had to succeed at once, and is now tried again after any failure | Done: any failure but `history` in `held_by` fails the test |
@@ -96,7 +96,7 @@ It looked for unchanged tests that now pass emptily only among elections, seeded
 
 | Test | Why |
 |---|---|
-| `unreadable.rs`, the log with a bad inode | It now picks a log whose name all copies have, which it had met by chance. Its assertions stand. No story has a bad log whose name the peers lack |
+| `unreadable.rs`, the log with a bad inode | It now picks a log whose name all copies have, which it had met by chance. Its assertions stand. A story of a bad log whose name the peers lack was added since |
 | `interruptions.rs`, `slow.rs` | A backup makes one more call first, so each cuts one later, and asserts the same |
 | `Feed` in `moves.py` | It models the new design, with the same bounds and checks. It fails without any one of its six rules |
 | `governor/background.rs` | It asserts the new shares exactly |

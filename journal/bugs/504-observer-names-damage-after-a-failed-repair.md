@@ -13,7 +13,7 @@ second fetch failed among those renames, which left the logs of seq 7 under the 
 **Fix.** A replica's snapshot that finds a log wrong says *unavailable* if history no longer reaches back to its root. That holds from the moment an install is decided.
 It also holds for a snapshot that has outlived history, whose next try then names any true damage.
 
-**Test.** The two tests named `*older_image*` in the store's `image` suite fail without the fix. The seed passes.
+**Test.** The two tests named `*older_image*` in the store's `image` suite fail without the fix. So does `healing::an_observer_names_no_damage…` in `cluster-sim`, which forces the seed's order.
 
 **What failed.** The first sketch asked whether the newest manifest was behind the snapshot. That stops being true once the replica has caught up, while
 a log that was flushed meanwhile stays short. Keeping the longer log would not help either, since the next open cuts it to its recorded length.

@@ -231,6 +231,24 @@ fn a_log_with_a_bad_inode_is_repaired_once_the_peers_have_flushed_theirs() {
 }
 
 #[test]
+fn a_log_with_a_bad_inode_is_repaired_at_once_if_no_peer_has_its_name() {
+    let (mut cluster, node) = at_rest();
+    cluster.stop(node);
+    let names = |it: &Cluster, node: usize| it.nodes[node].machine.disk().names();
+    let bad = names(&cluster, node).into_iter().find(|it| it.dir() == Dir::Logs).unwrap();
+    for peer in [(node + 1) % 3, (node + 2) % 3] {
+        cluster.nodes[peer].store().unwrap().compact(None).unwrap();
+        cluster.wait_for("the peer's log to go", |it| !names(it, peer).contains(&bad));
+    }
+    cluster.start_with_hook(node, move |call| match call.name() == Some(bad) {
+        true => Fault::Fail,
+        false => Fault::None,
+    });
+    cluster.wait_for("a repair", |it| it.counts.contains_key("images installed"));
+    cluster.finish();
+}
+
+#[test]
 fn a_manifest_with_a_bad_inode_is_read_from_its_twin() {
     let (mut cluster, node) = with_bad_inode(false, |it| matches!(it, Name::Manifest(_)));
     cluster.add_client(ms(10));
