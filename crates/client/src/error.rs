@@ -41,6 +41,11 @@ impl Error {
         )
     }
 
+    /// Whether a group is served elsewhere now. The protocol says so by a message's first word.
+    pub(crate) fn is_moved(&self) -> bool {
+        matches!(self, Error::Failed(why) if why.starts_with("moved"))
+    }
+
     /// Says which node an `Unavailable` came from.
     pub(crate) fn at(self, addr: &str) -> Self {
         match self {
@@ -81,4 +86,12 @@ impl From<shardroot_types::Error> for Error {
     fn from(error: shardroot_types::Error) -> Self {
         shardroot_wire::status_of(error).into()
     }
+}
+
+#[test]
+fn a_move_is_told_from_other_failures_across_the_wire() {
+    assert!(Error::from(shardroot_types::Error::Moved("it is elsewhere".into())).is_moved());
+    assert!(Error::retired().is_moved());
+    assert!(!Error::from(shardroot_types::Error::Unavailable("moved".into())).is_moved());
+    assert!(!Error::from(Status::data_loss("a file was moved")).is_moved());
 }

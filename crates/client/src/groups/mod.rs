@@ -204,7 +204,7 @@ impl GroupReader {
                 true => route.stream(true, call).await,
                 false => client.retry(route.reader(0), call).await,
             };
-            if !answer.as_ref().is_err_and(is_moved) {
+            if !answer.as_ref().is_err_and(Error::is_moved) {
                 return answer.map(|answer| (answer, partition));
             }
         }
@@ -213,8 +213,4 @@ impl GroupReader {
 
 fn rpc(node: &Node) -> GroupsClient<Channel> {
     GroupsClient::new(node.line.channel.clone()).max_decoding_message_size(usize::MAX)
-}
-
-fn is_moved(error: &Error) -> bool {
-    matches!(error, Error::Failed(why) if why.starts_with("moved"))
 }

@@ -9,10 +9,10 @@ use shardroot_groups::Position;
 use shardroot_wire::Right;
 use tokio::time::Instant;
 
+use super::Location;
 use super::restraint::{OVER_SHARE, Restraint};
 use super::routes::{Fate, Out, Routes, Ticket, WayId};
 use super::seeker::{self, Knowledge};
-use super::{Location, is_moved};
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::lane::TOO_FAST;
 use crate::reads::Query;
@@ -193,7 +193,7 @@ impl Router {
             }
             Job::Read { query, .. } => {
                 client.readers().submit(query.under(tenure), true, move |answers| {
-                    if answers.as_ref().is_err_and(is_moved) {
+                    if answers.as_ref().is_err_and(Error::is_moved) {
                         return router.settle(way, false, Fate::Moved(ticket));
                     }
                     if let Err(Error::Unavailable(_)) = answers {
