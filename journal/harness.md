@@ -14,6 +14,7 @@ ephemeral ports, which another process can take while a node restarts.
 | The TCP proxy | `harness/proxy.py` | The same. 25 scripts give it only their fault |
 | Images, and ext4's sudden death | `harness/disks.py`, and `volume` in `reproductions/rig.py` | The promises and the reproductions |
 | A wrong clock | `harness/clock.py` | All three |
+| The lowest `seq` that an answer may have | `harness/floor.py` | The judges that have every request |
 | S3 | `reproductions/bucket.py` | Eight scripts. No other rig has a mock |
 
 That removed about 1,650 lines and added 1,000. Pairs of similar passages among the reproductions fell from 259 to 202.

@@ -7,4 +7,5 @@
 | `proxy` | A TCP proxy, through which a test delays, drops or changes bytes |
 | `disks` | File systems in image files, and their sudden death |
 | `clock` | A wall clock that is wrong |
+| `floor` | What a judge may require of an answer, given those before it |
 """

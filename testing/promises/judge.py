@@ -1,36 +1,21 @@
 """Holds a record against the promises. No check here depends on how fast anything ran."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections import defaultdict
 from functools import cache
 from itertools import accumulate, pairwise
-from math import inf
 
 from model import Model, Roots
 from record import CHAT, IMPOSTOR, PYTHON, SPREAD, TAGS, Call, Json, Record, Sighting, Tally, digest
 
+from harness.floor import Floor
+
 OBSERVERS = {"follow", "observe", "dump", "backup", "verify"}
-MAX_LAG = 1.0
 
 
 def is_change(call: Call) -> bool:
     """The workload's commits that change nothing are the ones with no tag."""
     return call.is_commit and bool(call.tag)
-
-
-class Floor:
-    """The highest `seq` known by each time. Times must be given in order."""
-
-    def __init__(self) -> None:
-        self.times = [-inf]
-        self.seqs = [0]
-
-    def note(self, time: float, seq: int) -> None:
-        self.times.append(time)
-        self.seqs.append(max(seq, self.seqs[-1]))
-
-    def at(self, time: float) -> int:
-        return self.seqs[bisect_left(self.times, time) - 1]
 
 
 class Judge:
@@ -242,7 +227,7 @@ class Judge:
                 if seen.line["stale"]:
                     self.tally.checked["Observed: answers that said stale"] += 1
                 else:
-                    due = self.returned.at(seen.after - MAX_LAG)
+                    due = self.returned.owed_by_an_observer(seen.after)
                     self.check("Observed: fresh within 1 s", seq >= due, due, seen)
             if seen.kind == "follow":
                 self.check("Observed: never backward", seq >= last.get(seen.source, 0), seen)
