@@ -127,7 +127,7 @@ pub fn check_cluster(
     }
     let cluster_of = |(_, node): &(u32, &Description)| node.seed?.cluster;
     let first = founders.iter().find_map(cluster_of);
-    let strangers = founders.iter().filter(|it| overrides.renumber && cluster_of(it) != first);
+    let strangers = founders.iter().filter(|it| cluster_of(it).or(first) != first);
     let merged = Vec::from_iter(strangers.filter_map(|(_, node)| foreign_groups(node)));
     let is_restored = |node: &Description| node.seed.is_some_and(|seed| seed.partition.is_some());
     let restored = founders.iter().find(|(_, node)| is_restored(node));

@@ -131,6 +131,9 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         );
     }
     let lane = Spelled::new("lane", raw.lane, raw.lane_base64)?.take().ok().or(usual_lane.clone());
+    if usual_lane.is_some() && lane != *usual_lane {
+        return Err("this key is of another lane than --lane: give the dump of that lane".into());
+    }
     if lane.is_none() && raw.shard.is_some() {
         return Err("a group has no shards: give this line a `lane`, or all of them --lane".into());
     }

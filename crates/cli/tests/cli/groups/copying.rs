@@ -48,6 +48,8 @@ fn a_load_renews_equal_keys_and_takes_no_other_groups() {
     assert_eq!(again["unchanged"], 1);
     assert_eq!(pool.last("get --group=a k")["version"], again["seq"]);
     load(json!({"group": "b", "key": "l", "value": "v"})).fails_with("is of group \"b\"");
+    let line = json!({"lane": "y", "key": "l", "value": "v"}).to_string();
+    pool.call("load --group=a --lane=x").input(line).run().fails_with("of another lane");
 }
 
 #[test]
