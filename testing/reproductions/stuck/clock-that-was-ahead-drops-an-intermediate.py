@@ -42,6 +42,9 @@ def is_saved() -> bool:
     put = "put", "--addr", addr, "--timeout", "2s", "--shard", 0, "k", "v"
     return call(*put, *flags("write")).returncode == 0
 
+
+def shift(seconds: int) -> None:
+    clock.shift(seconds)
     time.sleep(0.3)  # The files are read at most five times a second.
 
 
@@ -51,8 +54,8 @@ sign("write", "/CN=app/OU=write", "middle", "e")
 ca.write_text(ca.read_text() + (TMP / "middle.pem").read_text())
 _, addr = serve(TMP / "store", "--shards", 8, *flags("peer"), wrap=clock.wrap)
 need(within(30, is_saved), "the client could not commit at first")
-clock.shift(600 if "control" in sys.argv else 7200)
+shift(600 if "control" in sys.argv else 7200)
 is_saved()
-clock.shift(0)
+shift(0)
 saved = within(30, is_saved)
 verdict(saved, f"with the clock right again, a put was {'saved' if saved else 'turned away'}")
