@@ -138,7 +138,8 @@ def backup_from_after_its_time(history):
 
 @caught_by("Letters: each arrives, in order")
 def lost_letter(history):
-    history.orders[GROUP].remove(middle(it for it in history.orders[GROUP] if ">" in it[1]))
+    tag = f"{saved(history, writes_to_group).tag}>{GROUP}"
+    history.orders[GROUP] = [it for it in history.orders[GROUP] if it[1] != tag]
 
 
 @caught_by("Letters: each arrives, in order")
