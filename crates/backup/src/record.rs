@@ -177,7 +177,10 @@ impl Numbers {
     /// An error if `place`, which these are of, has no backup.
     pub fn expect_some(&self, place: &Place) -> Result<()> {
         self.kept.first().map(drop).ok_or_else(|| {
-            Error::Invalid(format!("no complete backup in {place}: check the place, or make one"))
+            Error::Invalid(format!(
+                "no complete backup in {place}: check the place, or make one. If it is a node's \
+                 --backup-to, add /partition-N"
+            ))
         })
     }
 }

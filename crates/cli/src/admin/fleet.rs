@@ -106,7 +106,7 @@ impl Seeds {
                 Some(Ok(answer)) => break answer,
                 Some(Err(why)) => failures.push(why),
                 None => bail!(
-                    "no node gave the cluster's map: check --addr, or add more nodes to it{}",
+                    "no node gave the cluster's map: see why below, or add nodes to --addr{}",
                     list(&failures)
                 ),
             }

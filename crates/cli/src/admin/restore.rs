@@ -47,7 +47,8 @@ impl Restore<'_> {
         let (saved, given) = (self.archive.map.placements.len(), self.topology.partitions.len());
         ensure!(
             saved == given,
-            "the backups are of {saved} partitions, and this topology has {given}: give it as many"
+            "the backups are of {saved} partitions, and this topology has {given}: give it as many, \
+             counting any that was still retiring"
         );
         let (retired, live): (Vec<u32>, Vec<u32>) =
             partitions.iter().partition(|it| self.topology.partitions[**it as usize].is_empty());

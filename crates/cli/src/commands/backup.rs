@@ -85,7 +85,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Where {
-    /// A folder, or s3://BUCKET/PREFIX
+    /// A folder, or s3://BUCKET/PREFIX. Scheduled backups are in partition-N under --backup-to
     #[arg(long, visible_alias = "to", value_name = "PLACE")]
     from: String,
     #[command(flatten)]
@@ -213,7 +213,7 @@ struct Joined {
 fn list(place: &Place, out: Output) -> Result<()> {
     let listed = shardroot_backup::list(place)?;
     if listed.is_empty() {
-        tracing::warn!("{place} has no backups");
+        tracing::warn!("{place} has no backups. If it is a node's --backup-to, add /partition-N");
     }
     if let Err(fork) = expect_no_fork(place) {
         tracing::warn!("{fork}");

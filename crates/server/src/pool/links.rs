@@ -69,7 +69,10 @@ impl Fleet for Links {
         }
         let map = service.replica.cluster_map();
         let Some(placement) = map::placement(&map, partition) else {
-            let way_out = if partition == CATALOGUE { ": run `cluster add-catalogue`" } else { "" };
+            let way_out = match partition {
+                CATALOGUE => ": unless the cluster is being created, run `cluster add-catalogue`",
+                _ => "",
+            };
             return Err(Fault::Unavailable(format!("{name} is not in the map{way_out}")));
         };
         if placement.retired.is_some() {

@@ -50,7 +50,7 @@ pub enum Command {
     Reconcile(reconcile::Args),
     /// Give a serving lone node two more copies
     AddReplicas(add_replicas::Args),
-    /// Give the cluster a catalogue, of voters and of groups
+    /// Give the cluster a catalogue, which replaces machines and balances the pool
     AddCatalogue(add_catalogue::Args),
     /// Let a doubtful election go on, where there is no catalogue to ask
     Confirm(confirm::Args),
