@@ -1,5 +1,14 @@
-//! The store's promises, checked on the simulated disk. `docs/internals/development.md` maps them
-//! to tests.
+//! The store's promises, checked on the simulated disk. By their numbers in
+//! `docs/concepts/guarantees.md`:
+//!
+//! - 1, 2 and 5: `sweeps`, `storms`, `crashes`, `failure_kinds`, `overlapping_syncs`, `lies`,
+//!   `flipped_bits`, `windows` and `full_disk`.
+//! - 3: `storms`, and `../observer`.
+//! - 4: `traffic`.
+//! - 7: `identities`.
+//! - 8: `appends` and `clocks`.
+//! - 9: `shortened`, and `crates/store/tests/directory.rs`.
+//! - 10: `damage`, `damaged_pages`, `garbled` and `decoders`.
 
 mod appends;
 mod bad_input;
