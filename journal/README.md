@@ -124,6 +124,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | Entry | Decision |
 |---|---|
 | [harness](harness.md) | What the Python rigs share, why there are still two judges, and whether the ported scripts still catch their bugs |
+| [newcomer-trial](newcomer-trial.md) | A deployment, a service and a restore by a model that had read only the manual |
 | [fault-tests](fault-tests.md) | How the fault tests know the right answer, and what they found |
 | [forged-store](forged-store.md) | Loading a node of 2 TB on a disk of a few gigabytes |
 | [independent-check](independent-check.md) | Checking the promises through the binary alone |
