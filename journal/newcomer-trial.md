@@ -46,5 +46,5 @@ These remain:
 
 ## The cuts
 
-`docs/` had 26,237 words, and ends under 25,000. What went was said on another page, in `--help`, in a crate's description, or by the refusal itself.
-The list of each promise's tests moved to `testing/sim/tests/store/main.rs`.
+`docs/` had 26,237 words, and ends under 25,000. Most of what went was said on another page, in `--help`, in a crate's description, or by the refusal itself.
+About 160 words only moved: the list of each promise's tests to `testing/sim/tests/store/main.rs`, and the use of the reproductions to `test_reproductions.py`.

@@ -1,4 +1,16 @@
-"""Runs the scripts that `bugs.toml` names. Those of open bugs are expected to show their fault."""
+"""Runs the scripts that `bugs.toml` names. Those of open bugs are expected to show their fault.
+
+Each script here shows one fault on the real programs. It exits 0 if the fault is gone, 1 if it is
+there, and 2 if it cannot tell. `bugs.toml` names the tests of each line of `docs/known-issues.md`,
+which CI expects to fail unless they are listed as races. To close a bug, take it out of both lists,
+and say `Status: fixed` in `journal/bugs`.
+
+A fixed bug has a quick test that forces its order of events, so CI leaves most of their scripts
+out. Add `--every-script` before a release, and `-k NAME` for one. A script that needs a catalogue
+also runs with `no-catalogue`. A few want the binary of 0.1.0 in `SHARDROOT_OLD`, or that of 0.2.0
+in `SHARDROOT_RELEASED`. Build a new script on `rig.py`, and on the launcher, proxy, disks and clock
+in `testing/harness`.
+"""
 
 import os
 import re
