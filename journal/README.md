@@ -96,6 +96,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [slow-fetch](slow-fetch.md) | A fetch that waited once for each file, or each part of one |
 | [replica-parts](replica-parts.md) | Giving elections, leading, following, members and reads their own state |
 | [disk-health](disk-health.md) | Knowing that a disk is dead, without writing to it |
+| [store-layers](store-layers.md) | Letting the store's modules depend one way, and pinning libraries |
 | [healing](healing.md) | Repairing a copy with no operator |
 | [garbled-records](garbled-records.md) | Telling a garbled record from a torn one |
 | [twins](twins.md) | Two copies of what every shard depends on |
