@@ -21,6 +21,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [four-cores](four-cores.md) | What fills up at 60,000 commits a second, and one network thread |
 | [waits](waits.md) | Scheduler slices, the gap between batches, cold keys, and what four cores waste |
 | [small-node-tails](small-node-tails.md) | Stray reads, filling trees during the sync, and bursts of background work |
+| [slowest-hundredth](slowest-hundredth.md) | Counting the slow commits, the last run's inodes, and switches that flip within a run |
 | [build](build.md) | Link-time and profile-guided optimization |
 | [identities](identities.md) | Remembering commits for retries, in bounded space |
 | [append](append.md) | Appending after keys that were put |
@@ -175,6 +176,8 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [four-cores.patch](four-cores.patch) | `b16543e7` | four-cores |
 | [huge-pages.patch](huge-pages.patch) | `2c961ad2` | sieves |
 | [small-node-tails.patch](small-node-tails.patch) | `056eb79e` | small-node-tails |
+| [slowest-hundredth.patch](slowest-hundredth.patch) | `181bacc5` | slowest-hundredth |
+| [shorter-waits.patch](shorter-waits.patch) | `ab1a6149` | slowest-hundredth |
 | [waits.patch](waits.patch) | `ae6f7b61` | waits |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
 
