@@ -5,7 +5,7 @@ import pickle
 from dataclasses import replace
 
 import chat
-from record import Tally
+from record import Tally, digest
 from replay import is_brief, judge
 
 # All lies are about this one. It receives letters, and has a feed but no rule of its own.
@@ -38,6 +38,13 @@ def writes_to_group(call):
 def counts(history):
     count = {"group": GROUP, "get": {"lane": "", "key": "count"}}
     return [it for it in history.calls if it.request == count and "version" in it.result]
+
+
+def last_dump(history, kind):
+    """Gives it out as another kind."""
+    call = [it for it in history.calls if it.request == {"group": GROUP, "dump": "node"}][-1]
+    call.request["dump"] = kind
+    return call
 
 
 def fed(history, word, snapshot=False):
@@ -121,18 +128,17 @@ def scan_skips_a_key(history):
 
 @caught_by("Dumps: node")
 def torn_dump(history):
-    pick(history, lambda it: it.request.get("dump") == "node").result["digest"] = "00"
+    last_dump(history, "node").result["digest"] = "00"
 
 
 @caught_by("Dumps: fresh")
 def old_dump_called_fresh(history):
-    call = pick(history, lambda it: it.request.get("dump") == "fresh")
-    call.sent, call.received = call.sent + 60, call.received + 60
+    last_dump(history, "fresh").result |= {"commits": 0, "digest": digest([])}
 
 
 @caught_by("Dumps: backup at")
 def backup_from_after_its_time(history):
-    call = pick(history, lambda it: it.request.get("dump") == "backup at")
+    call = last_dump(history, "backup at")
     call.sent = call.received = call.sent - 60
 
 
