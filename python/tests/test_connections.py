@@ -278,6 +278,21 @@ def test_a_cancellation_that_was_asked_for_before_a_read_ends_its_task(node):
     asyncio.run(check())
 
 
+def test_it_does_so_also_if_the_answer_comes_before_the_task_waits(node):
+    def answered(core, pending):
+        core.info(pending)
+        while not pending.is_answered():
+            time.sleep(0.001)
+
+    async def check():
+        async with AsyncClient(node.addr) as client:
+            asyncio.current_task().cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await client._run(answered)
+
+    asyncio.run(check())
+
+
 def test_a_balancer_that_moves_to_another_partition_is_passed_over(processes, connect, tmp_path):
     cluster = Cluster(processes, tmp_path, partitions=2)
     cluster.addr = connect(cluster.addrs).info().leader

@@ -80,9 +80,9 @@ class Link:
             self._waiters[tag] = waiter
             with pending:
                 send(pending)
-                # A closed client answers at once, and may have left the loop.
-                if not pending.is_answered():
-                    await waiter
+                # A closed client answers at once, and may have left the loop. The task must yield
+                # all the same, or a cancellation would not reach it.
+                await (asyncio.sleep(0) if pending.is_answered() else waiter)
         finally:
             self._waiters.pop(tag, None)
         return pending.outcome()
