@@ -235,9 +235,23 @@ impl Layout {
     }
 
     fn read_rest(&mut self) -> Result<Remains> {
-        while let Some(next) = self.reader.next_or_mended(&self.last())? {
-            self.take_in(next);
+        loop {
+            while let Some(next) = self.reader.next_or_mended(&self.last())? {
+                self.take_in(next);
+            }
+            match self.check_end() {
+                // After a voiding that failed, the cache may show a blank over a whole record, and
+                // drop it at any time. So what looks like damage may be a record that has just appeared.
+                Err(damage @ Error::Damaged { .. }) => match self.reader.next(&self.last()) {
+                    Ok(Some(next)) => self.take_in(next),
+                    _ => return Err(damage),
+                },
+                checked => return checked,
+            }
         }
+    }
+
+    fn check_end(&mut self) -> Result<Remains> {
         let remains = self.reader.check_end(&self.last(), self.manifest.vouched)?;
         if remains.written && self.manifest.version >= sectors::SINCE {
             self.reader.check_not_garbled(&self.last())?;

@@ -1,5 +1,6 @@
 //! A crashed store's last record is dropped if it is torn, and never if it is garbled.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -224,4 +225,41 @@ fn a_voiding_whose_write_stops_at_any_byte_needs_no_operator() {
         rig.kill();
         rig.recover();
     }
+}
+
+/// The cache shows a blank that the disk never got, until the kernel drops it.
+#[test]
+fn a_record_that_comes_back_during_an_open_is_not_garbled() {
+    let hidden = || {
+        let mut rig = Rig::opened(1, roomy_options(6, 1 << 20));
+        rig.save(2);
+        let has_synced = AtomicBool::new(false);
+        rig.process.set_hook(move |call| match on_commit_log(call, CallKind::Sync) {
+            true if has_synced.swap(true, SeqCst) => Fault::Fail,
+            true => Fault::FailAfter,
+            false => Fault::None,
+        });
+        assert_eq!(rig.commit(put_in([1])), None, "its outcome is unknown");
+        rig.kill();
+        rig
+    };
+    let mut rig = hidden();
+    let (_, calls) = rig.process.clone().trace(|| rig.open().unwrap());
+    let heads = BTreeSet::from_iter(calls.iter().map(|target| {
+        let (mut rig, number) = (hidden(), target.number);
+        let (disk, _context) = (rig.disk(), Context(format!("an eviction before {target}")));
+        rig.process.set_hook(move |call| {
+            if call.number == number {
+                disk.evict();
+            }
+            Fault::None
+        });
+        rig.recover();
+        let head = rig.store().head();
+        rig.power_loss(Survival::Nothing);
+        rig.recover();
+        assert_eq!(rig.store().head(), head);
+        head.seq
+    }));
+    assert_eq!(heads.len(), 2, "it is kept if it comes early, and else voided");
 }
