@@ -73,3 +73,12 @@ Two other tests failed among those starved suites, of which 20 ended.
 - `a_full_disk_refuses_commits_and_all_else_goes_on` failed in three: the delete was refused. The node gives up its reserve as the disk nears its end, and a filler that
   is still running takes that too. With a filler that was slowed on purpose, the delete was refused in 286 of the 290 runs in which it got the reserve, and in none of the other 700.
   The manual states that limit. The test now pauses the node while it fills the disk, and a second reader accepted that.
+
+## The checks at `993a28c4`
+
+**Planted bugs.** Of the 41 that name the store's tests, 40 were caught. `rename-not-synced` was missed: it changed `Files::publish`, which manifests no longer use.
+It now changes their own function, and the same test catches it. So no planted bug covers that sync in `Files::publish`. One was tried against the sweep of an install, and missed,
+since an install syncs that folder again.
+
+**Storms.** `storm` runs three kinds for each seed. Seeds 71210 and 89746 failed, as they do at `181bacc5`. Both were [bug 860](bugs/860-record-comes-back-as-garbled.md), and pass since its fix.
+When this was written, over 40,000 of the 100,000 seeds had passed, and the rest were still running.
