@@ -34,6 +34,7 @@ class Machine:
         self.image = self.disk.with_suffix(".img")
         disks.make_image(self.image, "ext4", "1G", "-J", "size=4")
         self.mount()
+        pool.launcher.callback(disks.unmount, self.disk)
         self.start()
         pool.machines[self.addr] = self
 
