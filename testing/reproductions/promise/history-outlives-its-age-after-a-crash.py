@@ -12,9 +12,10 @@ store = TMP / "store"
 
 
 def holders():
-    return sum(
-        b"secret-" in segment.read_bytes() for segment in (store / "commits").glob("*.commits")
-    )
+    try:
+        return sum(b"secret-" in it.read_bytes() for it in (store / "commits").glob("*.commits"))
+    except FileNotFoundError:  # The node has removed one since it was listed.
+        return holders()
 
 
 node, addr = serve(store, "--shards", 8, "--history", "4s")
