@@ -6,6 +6,9 @@ import subprocess
 import time
 from pathlib import Path
 
+from harness import usage
+from harness.launch import system, topology
+
 ZONES = (1, 2, 3)
 # A zone's processes have this group id plus its number, which tells their packets apart.
 GROUP_ID = 61000
@@ -35,7 +38,7 @@ class Cluster:
         own = range(number * self.cores_each, self.started * self.cores_each)
         cores = ",".join(str(self.cores[at % len(self.cores)]) for at in own)
         mount = ["mount", "--mkdir", "-t", "tmpfs", "-o", f"size={self.disk_bytes}", "none"]
-        subprocess.run([*mount, self.home / addr], check=True)
+        system(*mount, self.home / addr)
         serve = ["serve", "--cluster=pool", "--listen", addr, "--dir", self.home / addr]
         with (self.logs / f"{addr}.log").open("w") as log:
             command = ["taskset", "-c", cores, self.binary, *serve, *self.flags]
@@ -48,13 +51,10 @@ class Cluster:
         """Starts a pool, and gives each partition's nodes."""
         crews = [[self.start(zone) for zone in ZONES[:replicas]] for _ in range(partitions)]
         self.catalogue = [self.start(zone) for zone in ZONES]
-        lines = ["cluster = 'pool'", f"{shards = }", f"{replicas = }"]
-        lines += [f"catalogue = {self.catalogue}", "[zones]"]
-        lines += [f"z{zone} = {[it for it in self.nodes if zone_of(it) == zone]}" for zone in ZONES]
-        lines += [f"[[partition]]\nnodes = {crew}" for crew in crews]
-        (self.home / "topology.toml").write_text("\n".join(lines))
-        init = [self.binary, "cluster", "init", "--groups", self.home / "topology.toml"]
-        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        zones = {f"z{zone}": [it for it in self.nodes if zone_of(it) == zone] for zone in ZONES}
+        settings = dict(cluster="pool", shards=shards, replicas=replicas, catalogue=self.catalogue)
+        (self.home / "topology.toml").write_text(topology(zones, crews, **settings))
+        system(self.binary, "cluster", "init", "--groups", self.home / "topology.toml")
         return crews
 
     def command(self, *words):
@@ -85,14 +85,13 @@ class Cluster:
         """Drops every packet from and to a zone's machines."""
         drops = f"meta skgid {GROUP_ID + zone} drop; ip daddr 127.{zone}.0.0/16 drop;"
         rules = f"table ip cut {{ chain out {{ type filter hook output priority 0; {drops} }}; }}"
-        subprocess.run(["nft", rules], check=True)
+        system("nft", rules)
 
     def heal(self):
-        subprocess.run(["nft", "delete table ip cut"], check=True)
+        system("nft", "delete table ip cut")
 
     def cpu_seconds(self, addrs):
-        stats = (Path(f"/proc/{self.nodes[addr].pid}/stat").read_text().split() for addr in addrs)
-        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+        return sum(usage.cpu_seconds(self.nodes[addr].pid) for addr in addrs)
 
     def threads(self):
         return sum(len([*Path(f"/proc/{it.pid}/task").iterdir()]) for it in self.nodes.values())
