@@ -125,6 +125,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 
 | Entry | Decision |
 |---|---|
+| [every-script](every-script.md) | All reproductions on 0.4.0, in their present and their first form |
 | [harness](harness.md) | What the Python rigs share, why there are still two judges, and whether the ported scripts still catch their bugs |
 | [newcomer-trial](newcomer-trial.md) | A deployment, a service and a restore by a model that had read only the manual |
 | [fault-tests](fault-tests.md) | How the fault tests know the right answer, and what they found |

@@ -49,7 +49,7 @@ A second reader compared every older test with its form in 0.3.0, up to `fced6d4
 | `traffic.rs` | It counts twins once, so its limits on a checkpoint's bytes double | Done since: it counts both, and allows 44 calls, and 24 KiB plus a byte a shard. Before twins that was 40 and 16 KiB |
 | `upgrade.rs`, `ledger.rs` | A client's retry of a commit of 0.1.0 is now *unknown* (245) | None is known |
 
-One reproduction passed emptily, because its node waited for `confirm`. It now confirms. Six other scripts copy a member's directory, and neither confirm nor have a catalogue. Four require that the partition serves again, or that a command succeeds. Two would pass if their old node only waited, and print whether it stopped.
+One reproduction passed emptily, because its node waited for `confirm`. It now confirms. Six other scripts copy a member's directory, and neither confirm nor have a catalogue. Four require that the partition serves again, or that a command succeeds. Two would pass if their old node only waited, but on `993a28c4` it stops in both.
 
 ## Leads that nobody ran
 

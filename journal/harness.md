@@ -10,10 +10,10 @@ ephemeral ports, which another process can take while a node restarts.
 
 | Part | Where | Used by |
 |---|---|---|
-| Processes, addresses, topologies, waiting, memory | `harness/launch.py`, `usage.py` | The promises, the reproductions, the Python client's tests |
-| The TCP proxy | `harness/proxy.py` | The same. 25 scripts give it only their fault |
+| Processes, addresses, topologies, waiting, memory | `harness/launch.py`, `usage.py` | The promises, the reproductions, the Python client's tests and the pool's trials |
+| The TCP proxy | `harness/proxy.py` | The first three. 25 scripts give it only their fault |
 | Images, and ext4's sudden death | `harness/disks.py`, and `volume` in `reproductions/rig.py` | The promises and the reproductions |
-| A wrong clock | `harness/clock.py` | All three |
+| A wrong clock | `harness/clock.py` | The first three |
 | The lowest `seq` that an answer may have | `harness/floor.py` | The judges that have every request |
 | S3 | `reproductions/bucket.py` | Eight scripts. No other rig has a mock |
 
@@ -43,6 +43,7 @@ Three held in both, so that code lacked their bug: `unchanged-commit-frees-an-un
 Not tried: `interrupted-commit-passes-a-later-one`, `client-behind-a-balancer-stays-with-a-follower`, `check-sees-later-commit` and `watch-next-skips-a-bad-batch`.
 
 Two ports were wrong at first, and said that they could not tell. One had lost its image's name, and one read a port where an address was printed.
+A third was weaker and still held: `clock-that-was-ahead-drops-an-intermediate` had lost its pause after each shift. A second reader found that, put it back, and judged the rest as strict.
 
 ## Two scripts that never reached their trigger
 

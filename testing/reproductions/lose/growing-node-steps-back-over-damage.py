@@ -16,6 +16,7 @@ import time
 
 from rig import (
     TMP,
+    await_listening,
     call,
     fill,
     free_addrs,
@@ -53,6 +54,7 @@ if sys.argv[1:] != ["control"]:
         )
         for n, other in enumerate(others)
     ]
+    await_listening(*others)
     growth = spawn(
         "cluster",
         "add-replicas",

@@ -11,6 +11,7 @@ import time
 
 from rig import (
     TMP,
+    await_listening,
     call,
     confirm,
     fill,
@@ -46,6 +47,7 @@ if sys.argv[1:] != ["control"]:
         )
         for n, other in enumerate(others)
     ]
+    await_listening(*others)
     growth = spawn(
         "cluster",
         "add-replicas",

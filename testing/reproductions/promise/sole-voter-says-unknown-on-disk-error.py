@@ -15,6 +15,7 @@ import grpc
 
 from rig import (
     TMP,
+    await_listening,
     call,
     cleanup,
     fill,
@@ -49,6 +50,7 @@ if sys.argv[1:] != ["control"]:
         )
         for n, other in enumerate(others)
     ]
+    await_listening(*others)
     growth = spawn(
         "cluster",
         "add-replicas",
