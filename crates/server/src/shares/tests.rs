@@ -276,6 +276,23 @@ fn mix(hogs: usize, others: u8) -> Vec<u8> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_light_caller_does_not_starve_a_load_that_fits_a_machine_of_uneven_speed() {
+    let store = Store::new(ms(2));
+    let own = store.clone();
+    let _host = spawn(async move {
+        for delay in [5, 30, 20, 40, 25].into_iter().cycle() {
+            *own.delay.lock() = ms(delay);
+            sleep(ms(40)).await;
+        }
+    });
+    let fared = store.offer((1, 0.25), mix(0, 32), true);
+    store.polite_wait().await;
+    store.polite_wait().await;
+    let fared = fared.await;
+    assert!(fared.taken > 0.24 && fared.lag < ms(100), "{fared:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn more_processes_gain_a_group_nothing() {
     let store = Store::new(ms(2));
     let others = store.offer((0, 0.4), mix(0, 64), false);

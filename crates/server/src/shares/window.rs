@@ -17,10 +17,11 @@ const SPELL: Duration = Duration::from_millis(10);
 const FILLING: Duration = Duration::from_millis(1);
 /// Once in so many spells the queue is cut short, since a disk that has got faster shows only then.
 const PROBE_EVERY: u32 = 50;
-/// About 130 commits, which are too few to count as a queue.
-const SMALLEST: u64 = 256 << 10;
+/// About 1,000 commits, which are too few to count as a queue. A busy machine is slow with no queue
+/// too, and a smaller window would then starve a load that fits. See journal/thirty-machines.md.
+///
 /// A window that is not used shrinks to this, so that a flood's first instant cannot fill the store.
-const RESTING: u64 = 2 << 20;
+const SMALLEST: u64 = 2 << 20;
 
 pub(super) struct Window {
     size: u64,
@@ -50,7 +51,7 @@ impl Spell {
 impl Window {
     pub fn new(now: Instant) -> Self {
         Self {
-            size: RESTING,
+            size: SMALLEST,
             bare: Duration::MAX,
             has_queue: false,
             spell: Spell::new(now),
@@ -99,7 +100,7 @@ impl Window {
         };
         let factor = factor.clamp(0.25, 2.0);
         let used = if factor < 1.0 { self.size.min(most) } else { self.size };
-        self.size = ((used as f64 * factor) as u64).clamp(SMALLEST, RESTING.max(2 * most));
+        self.size = ((used as f64 * factor) as u64).clamp(SMALLEST, SMALLEST.max(2 * most));
         tracing::trace!(self.size, most, ?wait, ?self.bare, is_short);
     }
 }
