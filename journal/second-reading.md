@@ -3,7 +3,7 @@
 An author cannot judge whether a changed test is as strict as it was. So a model that wrote none of the code compared every test, simulator, planted bug and
 script of `fced6d4f` with its form in `bcfa1a80`, and the manual's promises of `b93dcec1` likewise. [closing-losses](closing-losses.md) has the reading before.
 It built nothing, and ran only the five scripts of the first row. It planted no bug, and did not review new tests.
-[A later reading](#the-later-reading) goes on from there.
+[A later reading](#the-later-reading) goes on from there, and [the last](#the-last-reading) from that.
 
 ## Tests that got weaker
 
@@ -133,3 +133,51 @@ The new fields of `Commit`, `Receipt` and the `pb` messages have their steps, th
 | `waits` in `CommitBatch` | Has the gain and the occasion, but not why it is off, and no entry. That is [shares](shares.md) |
 | `--backup-key` | Says only what it does. It names a file, so it can have no default, but it names no entry |
 | The large benchmark's `--observers` | Says only what it does |
+
+## The last reading
+
+A third model that wrote none of the product compared every changed test, simulator, planted bug, rig and script of `745f7cc3` with its form in `a3547f46`.
+It also compared the bodies of all Rust tests by name. One of 1,573 names is gone, and that test was renamed and widened. It ran no Rust test, and planted no bug.
+For the ports to one [harness](harness.md), it read their author's runs on code from before each fix. Nobody else has read its own `testing/tenants`, or the repair in the first row.
+
+### Weaker
+
+| Test | What is weaker | Repair |
+|---|---|---|
+| `stuck/clock-that-was-ahead-drops-an-intermediate` | **Its port lost the pause after each shift of the clock,** which was left behind a `return`. So the node need not have read its files while the clock was ahead | Done. It holds |
+| `a_full_disk_refuses_commits_and_all_else_goes_on` | The node is paused while another program fills its disk. Its assertions stand. It no longer tries a filler that takes the reserve, which the manual excepts. But `181bacc5`'s guarantees said that a *delete* gives the reserve up, and here no delete had come | None is needed for today's wording |
+| The fleet rig's roots, in a pool | An observer may show any root while a pool is founded or a group moves, since those commits have no client of the rig's. Plain runs are judged as before | Record the roots that movers get |
+| The fleet rig's target for waits | It allows measured round trips, where the allowance was given by hand and was 0 by default. They are timed in Python, so they include its delay | Quote them beside each verdict |
+| The planted `rename-not-synced` | It now aims at manifests' own sync, since it was no longer caught. So no test is known to catch a missing sync in `Files::publish` | Plant that again, against a test of a file that uses it |
+| `lose/unchanged-commit-frees-an-unknown-one`, `stuck/rust-large-commit-blocks-all`, `stuck/stray-object-blocks-cluster-restore` | No weaker by reading. But both forms of each held on the old code that was tried, so no run shows that the port can fail | Try each on the commit that it was written for |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| The other ports to the shared proxy, bucket, disks and clock | Each keeps its filter, rate, chunk size, way of closing and verdict |
+| `testing/promises` | It has the same scenarios and checks. An observer now also owes a receipt of exactly one second ago |
+| `stuck/bad-sector-leaves-two-copies-for-ten-seconds` | It waits 30 s for its trigger, from 15. Its verdict is still timed from that trigger |
+| `stuck/client-keeps-a-connection-to-the-wrong-node` | It moves the lead by pauses, since drains no longer reached the node that it needs. Its author saw it fail on 0.2.0 |
+| Three scripts of growth, and `promise/history-outlives-its-age-after-a-crash` | They wait for new nodes to listen, or list files again if one has gone |
+| The client's `order.rs` | It has the plans, odds and seeds' count of 0.3.0's Python model, and one exception fewer |
+| `test_links.py` | It brings back the cases of bad connections, as outcomes. It does not count tries or time them, as 0.3.0's did |
+| Bug 504's test | A forced order with assertions, and a planted bug, replace a seed that no longer reached it |
+| The storms of clusters and groups | They add planned stops, a count of resets, and a catalogue that is restored with a partition. Old seeds of groups draw the same |
+| The store's storms | A root that is given up needs a cause. One tight disk is cause enough for the rest of that storm |
+| The planted bugs that followed `Replica`'s split | Each makes the same change, and names the same tests |
+| `spread.rs`, `upkeep.rs`, `routes.rs`, `unreadable.rs`, `manual.rs` | The first two repair rows of the later reading. The next two add cases, and the last looks in every folder of the manual |
+
+### The shorter manual
+
+It compared the manual and the changelog of `6cd107db` with those of `181bacc5`. The ten promises, the assumptions about disks, the losses that no fix can prevent, and the formats all survived. These did not, and are back:
+
+| Kind | What |
+|---|---|
+| Promises that had grown | Order among a pooled partition's commits, which holds only within a group. Any root of the last week, which a purge ends. `skip_unchanged` for range deletes. A silent leader's 250 ms, which can be 500 |
+| Limits that had gone | A `--history` size alone has no limit of time. Deletes are refused too, once half of the reserve is left |
+| Steps from 0.3.0 | What `--allow-fast-commit` now accepts, the scrub's old rate, room on links, a stalled store's 1.1 s, and the example's lost commands |
+| Steps from 0.2.0 and 0.1.0 | `--history` for commands that write, unmounted volumes, `--durable`, stale addresses, `fenced` streams, Python's keys, a system call filter, and `ready()` |
+
+Smaller steps of those two old upgrades, most gRPC calls' descriptions and the table of metrics were left out. The `.proto` files and `/metrics` describe the last two.
+Three promises are narrower than they read before: order and identities hold within one group, and a pool's leader counts as the caller of its own commits.
