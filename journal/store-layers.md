@@ -81,4 +81,4 @@ It now changes their own function, and the same test catches it. So no planted b
 since an install syncs that folder again.
 
 **Storms.** `storm` runs three kinds for each seed. Seeds 71210 and 89746 failed, as they do at `181bacc5`. Both were [bug 860](bugs/860-record-comes-back-as-garbled.md), and pass since its fix.
-When this was written, over 40,000 of the 100,000 seeds had passed, and the rest were still running.
+The other 99,998 of the first 100,000 passed at `993a28c4`, before that fix.

@@ -9,7 +9,7 @@ A fixed bug has a quick test that forces its order of events, so CI leaves most 
 out. Add `--every-script` before a release, and `-k NAME` for one. A script that needs a catalogue
 also runs with `no-catalogue`. A few want the binary of 0.1.0 in `SHARDROOT_OLD`, or that of 0.2.0
 in `SHARDROOT_RELEASED`. Build a new script on `rig.py`, and on the launcher, proxy, disks and clock
-in `testing/harness`.
+in `testing/harness`. CI also leaves out those that need `/dev/fuse`, which it cannot install.
 """
 
 import os
