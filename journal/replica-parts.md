@@ -44,3 +44,17 @@ A scratch patch made the simulator hash, for every poll, the node, the time, the
 
 **What was taken back.** Two first assertions were on what a peer says: that an answer's ticket had been asked, and that an echo's round had been sent. They could have stopped a
 planted bug before the checker of histories saw it, and so hidden whether that still can.
+
+## The long runs
+
+The aim was 100,000 storms of each kind, and **it was missed.** With a profile-guided build, a seed of the seven kinds of `cluster-sim` takes 1.1 core-seconds, and each of the nine kinds of
+`groups-sim` takes 0.9. That is about 250 core-hours in all. No seed failed. The builds checked overflows, and replication's debug assertions.
+
+| Source | First seed | Seeds of each kind of cluster storm | Of each kind of group storm |
+|---|---|---|---|
+| `220c766c` | 5,000,000 | 2,250 | 50 |
+| `a66ef3ef`, whose simulated crates are those of `993a28c4` | 5,100,000 | 16,800 | 325 |
+| `2def158e`, with the fix of bug 860 | 5,200,000 | 2,150 | 150 |
+
+All 91 planted bugs of the two simulators were caught by every test that they name, on the crates of `993a28c4`.
+A first run stopped at `root-found-past-a-hole`, which had not compiled since `3b9bbe6b`. CI checks only that a bug's text is found, so it cannot see that.

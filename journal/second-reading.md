@@ -88,7 +88,7 @@ It looked for unchanged tests that now pass emptily only among elections, seeded
 | `storms.rs`, seed 494,586 | **Unchanged, it is no longer the storm that found bug 504.** Closes and resets draw from the network's generator, so every seed of `cluster-sim` now gives another run. The store's `image` tests still force that order | Done: a story in `healing.rs` takes its place. It forces an older image and an install that fails after its renames, and the planted `damage-under-an-older-image` takes the fix out |
 | The other storms of `cluster-sim` | They have more kinds of fault. But no quick storm requires that a reset happened, and none asks for a warm-up, as every real `drain` and leader's stop now does | Done: over 10 quick storms must have a reset. A new kind, `stop_storm`, drains and stops nodes with a server's requests, so the old seeds are as they were |
 | `a_recovered_catalogue_hears_from_every_store_first` | **It no longer catches the planted `no-census`,** the bug that it is named for. A new scripted race is named in its place | Done beside it, so its seeds are as they were: a new storm restores a partition together with a catalogue that knows of no move |
-| 27 other older planted bugs that name a storm of either simulator | Their seeds give other runs too, CI only checks that they fit, and the journal records no new run of them | Run `shardroot-planted` |
+| 27 other older planted bugs that name a storm of either simulator | Their seeds give other runs too, CI only checks that they fit, and the journal records no new run of them | Done: all 91 bugs of the two simulators were [caught by every test that they name](replica-parts.md#the-long-runs) |
 | `spread.rs`, `the_leader_takes_a_backlog…` | Followers that took 200 and 100 ms had to bring the leader in, and now 1,000 and 400 | Done: the leader stays out at 50 ms, and comes in 1 µs above |
 | `upkeep.rs`, `an_erasure_takes_one_group…` | It is newer than `bcfa1a80`. Its purge had to succeed at once, and is now tried again after any failure | Done: any failure but `history` in `held_by` fails the test |
 
