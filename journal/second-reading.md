@@ -12,7 +12,7 @@ A row is repaired only where it says so. The later reader checked each repair in
 | Test | What is weaker | Repair |
 |---|---|---|
 | `stuck/hung-leader-stops-reads`, which CI runs, and `stuck/leader-with-hung-reads-keeps-leading` | **Unchanged, they passed emptily.** strace cannot hold a read in io_uring. In the first, the get took 5.2 s and the leader moved on `b93dcec1`; on `6d33d17a` it took 9 ms, with no traced call. `bad-sector-is-never-repaired`, `passing-read-error-ends-all-history` and `read-errors-in-turn-end-all-history` inject errors into gets in the same way | Done in `bcfa1a80`: all five forbid io_uring, and the first requires that the leader moved. The reader wrote that patch, and tried it on `0e4d9678`: the leader gives way in both, and all five hold |
-| The same, after that repair | No script hangs or fails a read inside io_uring | Done: `stuck/read-that-hangs-in-io-uring` holds or fails it in a device, and CI runs both. It gives no verdict if a thread made the read that hangs. With `fail` it shows the fault of 0.2.0 |
+| The same, after that repair | No script hangs or fails a read inside io_uring | Done: `stuck/read-that-hangs-in-io-uring` holds or fails it in a device. It needs FUSE, so CI does not run it. It gives no verdict if a thread made the read that hangs. With `fail` it shows the fault of 0.2.0 |
 | `maintenance/forms.rs` | Bytes merged for each flushed had to be under 1.1, and now under 1.3 | In part: 1.1 holds again after nine of ten steps. In the last, the shard outgrows its first windows, which are merged again, and the limit is still 1.3. Only a change to the merges can bring that back |
 | `maintenance/windows.rs` | One merge a byte was required at 800 flushes, and now at 400, since windows doubled. Nothing between 400 and 1,500 is tried | Done: it tries 800, with a limit of 2.1. The old limit of 1.1 there cannot come back, since the promise got weaker |
 | `differential/trial.rs` | Plain `read` has 3 of 12 reads, from 7. `peek` and rings have the rest, and may decline every one unnoticed | Done, with a low bar: each way must answer one read in 500, and plain `read` has 7 of 16. `peek` had answered one in a hundred, and in one run none, so it is also asked for the last key put. A way that is always `Unavailable` is not counted |
