@@ -40,8 +40,10 @@ export type Scan = Where & {
 /** Over 3,000 years. */
 const LONGEST_MS = 1e14;
 
+/** It copies bytes, since their caller may use the array again before they are sent. */
 export function data(it: Data): Data {
-  if (typeof it === "string" ? it.isWellFormed() : isUint8Array(it)) return it;
+  if (typeof it === "string" && it.isWellFormed()) return it;
+  if (isUint8Array(it)) return Buffer.from(it);
   throw new TypeError("keys and values are a Uint8Array, or text with no lone surrogate");
 }
 
@@ -171,8 +173,12 @@ export class Commit {
 
   /** Puts `value` under `prefix` and a number of 20 digits that sorts last there. */
   append(shard: Place, prefix: Data, value: Data): this {
-    place(shard);
-    return this.#op({ kind: "append", shard, prefix: data(prefix), value: data(value) });
+    return this.#op({
+      kind: "append",
+      shard: place(shard),
+      prefix: data(prefix),
+      value: data(value),
+    });
   }
 
   /** Has the store expire keys that begin with `pattern` at that age. `null` stops that. */
@@ -203,14 +209,17 @@ export class Commit {
 
   /** Requires that `key` has a value, last written by commit `version`. */
   ifVersion(shard: Place, key: Data, version: Integer): this {
-    place(shard);
-    return this.#if({ kind: "version", shard, key: data(key), version: u64(version, "version") });
+    return this.#if({
+      kind: "version",
+      shard: place(shard),
+      key: data(key),
+      version: u64(version, "version"),
+    });
   }
 
   /** Requires that `key` has this value. */
   ifValue(shard: Place, key: Data, value: Data): this {
-    place(shard);
-    return this.#if({ kind: "value", shard, key: data(key), value: data(value) });
+    return this.#if({ kind: "value", shard: place(shard), key: data(key), value: data(value) });
   }
 
   /** For `Client`. */

@@ -14,6 +14,14 @@ async function program(addr, code) {
   return (await promisify(execFile)(process.execPath, args, { timeout: 120_000 })).stdout.trim();
 }
 
+test("a commit keeps the bytes that it was given, though their array changes", async (t) => {
+  const client = connect(t, (await serve(t)).addr);
+  const [commit, bytes] = [new Commit(), Buffer.alloc(1)];
+  for (const letter of "abc") commit.put(1, bytes.fill(letter), bytes);
+  await client.commit(commit);
+  assert.deepEqual(texts(await client.scan({ shard: 1 })), ["a", "b", "c"]);
+});
+
 test("each operation, condition and read does its work", async (t) => {
   const client = connect(t, (await serve(t)).addr);
   for (const text of ["a", "b", "c", "żółć 🦀"]) {
