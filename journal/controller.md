@@ -35,6 +35,8 @@ Each is one run. The 90 nodes ran before the catalogue sifted its listings.
 | Errors, and groups with a wrong count | 0 | 0 | Not checked |
 
 The run of 900 ended just before its last check, when the system refused a new thread. The nodes of a later run averaged up to 24 threads, and the machine had 32,768 pids.
+A node at rest has 12, but takes up to 64 more to sync its shards and 64 to flush them, whatever its cores: with 256 shards we counted 110 after a burst. With `--shards 4`, two more runs of 900
+peaked at 16,700 threads and passed every check, the last one too. [Scale](../docs/scale.md#300-partitions) has the second. The first, at `181bacc5`, took 52, 7 and 98 s.
 
 Each store used to read all listings once a second for each copy that lingered, which grows with the square of the pool. Now the catalogue gives only those
 that overlap, a store does not ask before its linger can have passed, and it asks less often as it waits. The three were not timed apart, nor was the old way at 900.

@@ -100,5 +100,7 @@ leader 0.3% more CPU, and the followers 0.9% and 5%. An earlier run of fewer, lo
 
 ## Left as it is
 
+The figures above are from before the window's least size was [raised to 2 MiB](thirty-machines.md#a-light-caller-starved-the-load), which doubled a polite caller's wait.
+
 A stream with its caller's own identities is never refused, since the store ends a stream at the first other name behind a refusal. Reads are not shared by cost. A message is never split, so one of 100,000 small commits holds others up as a large value does.
 A caller that commits less often than every 2 s can meet a queue of 100 ms. Bug 198 is unchanged, since streams are still pushed back.
