@@ -138,6 +138,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [fleet-0.2.0](fleet-0.2.0.md) | The runs on up to 900 machines that 0.3.0 reported |
 | [thirty-machines](thirty-machines.md) | Whether 0.4.0's gains survive a real network |
 | [fleet](fleet.md) | Testing hundreds of machines |
+| [figures-0.4.0](figures-0.4.0.md) | What 0.4.0 measured on one machine, against 0.3.0 and the first version |
 | [figures-0.2.0](figures-0.2.0.md) | What 0.2.0 measured on one machine, and what its gains cost |
 | [figures-0.1.0](figures-0.1.0.md) | The measurements that the first release's manual had |
 

@@ -61,7 +61,7 @@ A burst brings 200,000 commits a second, which is about the peak of the write st
 
 ## Where it ended
 
-[The manual](../docs/performance.md#four-cores-a-copy) has the figures, with that time's changes to reads and to the write stage. 60,000/s holds on the shared machine, but that is mostly the machine:
+[Another entry](figures-0.4.0.md#four-cores-a-copy) has the figures, with that time's changes to reads and to the write stage. 60,000/s holds on the shared machine, but that is mostly the machine:
 there `a93f1730` had a p99 of 9.4 ms and 26 for reads, in one run. Without the busy loops, and beside the compilers, the new build had 49 and 371.
 
 On a quiet machine the leader's network thread is 80% busy even at 30,000/s, so a message costs far more there than its commits do. We suspect the waking of the core that it goes to.

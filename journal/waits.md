@@ -75,7 +75,7 @@ Quiet, from one profile each, on the leader:
 
 ## Where it ended
 
-[The manual](../docs/performance.md) has three runs of 60 s of `2dbc93a8`, with every other change of that time. `b93dcec1` ran in turn with it, but for 30 s, which leaves out most flushes and reads of tables.
+[Another entry](figures-0.4.0.md#three-copies) has three runs of 60 s of `2dbc93a8`, with every other change of that time. `b93dcec1` ran in turn with it, but for 30 s, which leaves out most flushes and reads of tables.
 So these flatter it, and the last row cannot be compared at all:
 
 | `b93dcec1`, 30 s | Median | p99 | CPU |
