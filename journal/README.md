@@ -193,6 +193,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [weaker-promises](weaker-promises.md) | Each place where the manual promised less than the brief or the design |
 | [blunted-tests](blunted-tests.md) | Tests that the fixes kept from failing, as the planted bugs showed |
 | [promises](promises.md) | Each promise against a record of requests under faults |
+| [last-audit](last-audit.md) | The same for 0.4.0, with groups, spares and all three clients |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in speed, taken together |
 | [closing-losses](closing-losses.md) | What format 3 and its fixes cost, their records under faults, and the tests that got weaker |
 | [second-reading](second-reading.md) | The tests and promises that got weaker since then, by a reader who wrote none |

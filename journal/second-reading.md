@@ -136,7 +136,7 @@ The new fields of `Commit`, `Receipt` and the `pb` messages have their steps, th
 
 ## The last reading
 
-A third model that wrote none of the product compared every changed test, simulator, planted bug, rig and script of `745f7cc3` with its form in `a3547f46`.
+A third model that wrote none of the product compared every changed test, simulator, planted bug, rig and script of `b15d5560` with its form in `a3547f46`.
 It also compared the bodies of all Rust tests by name. One of 1,573 names is gone, and that test was renamed and widened. It ran no Rust test, and planted no bug.
 For the ports to one [harness](harness.md), it read their author's runs on code from before each fix. Nobody else has read its own `testing/tenants`, or the repair in the first row.
 
@@ -146,6 +146,7 @@ For the ports to one [harness](harness.md), it read their author's runs on code 
 |---|---|---|
 | `stuck/clock-that-was-ahead-drops-an-intermediate` | **Its port lost the pause after each shift of the clock,** which was left behind a `return`. So the node need not have read its files while the clock was ahead | Done. It holds |
 | `a_full_disk_refuses_commits_and_all_else_goes_on` | The node is paused while another program fills its disk. Its assertions stand. It no longer tries a filler that takes the reserve, which the manual excepts. But `181bacc5`'s guarantees said that a *delete* gives the reserve up, and here no delete had come | None is needed for today's wording |
+| `stuck/read-that-hangs-in-io-uring` | It is new, but CI no longer runs it, since it needs `/dev/fuse` | Run it with `--every-script`, and by hand with `fail` |
 | The fleet rig's roots, in a pool | An observer may show any root while a pool is founded or a group moves, since those commits have no client of the rig's. Plain runs are judged as before | Record the roots that movers get |
 | The fleet rig's target for waits | It allows measured round trips, where the allowance was given by hand and was 0 by default. They are timed in Python, so they include its delay | Quote them beside each verdict |
 | The planted `rename-not-synced` | It now aims at manifests' own sync, since it was no longer caught. So no test is known to catch a missing sync in `Files::publish` | Plant that again, against a test of a file that uses it |
@@ -160,6 +161,7 @@ For the ports to one [harness](harness.md), it read their author's runs on code 
 | `stuck/bad-sector-leaves-two-copies-for-ten-seconds` | It waits 30 s for its trigger, from 15. Its verdict is still timed from that trigger |
 | `stuck/client-keeps-a-connection-to-the-wrong-node` | It moves the lead by pauses, since drains no longer reached the node that it needs. Its author saw it fail on 0.2.0 |
 | Three scripts of growth, and `promise/history-outlives-its-age-after-a-crash` | They wait for new nodes to listen, or list files again if one has gone |
+| The fleet rig's witness | It compares a retry's receipt without the partition that answered, which a move changes. The `seq` and the root must still match |
 | The client's `order.rs` | It has the plans, odds and seeds' count of 0.3.0's Python model, and one exception fewer |
 | `test_links.py` | It brings back the cases of bad connections, as outcomes. It does not count tries or time them, as 0.3.0's did |
 | Bug 504's test | A forced order with assertions, and a planted bug, replace a seed that no longer reached it |
