@@ -1,9 +1,10 @@
 //! Answers, as the classes of `_results.py` and `_errors.py`.
 
+use std::sync::OnceLock;
+
+use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
-use pyo3::{IntoPyObjectExt, intern};
 use shardroot_client::hosted::{Fault, Reply};
 use shardroot_client::{Answer, Change, Event, Head, Identity, Item, Op, Positions, Receipt};
 
@@ -13,16 +14,20 @@ type Built<'py> = PyResult<Bound<'py, PyAny>>;
 macro_rules! new {
     ($py:expr, $class:ident($($field:expr),*)) => {{
         let fields = ($($field,)*);
-        let class = classes($py).and_then(|all| all.get_item(pyo3::intern!($py, stringify!($class))));
+        let class = classes($py).and_then(|all| all.get_item(intern!($py, stringify!($class))));
         class.and_then(|class| class.call1(fields))
     }};
 }
 
 /// The package's names. This is a copy, since an interpreter that is exiting imports nothing.
 pub fn classes(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
-    static CLASSES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    let copy = || py.import("shardroot")?.dict().copy().map(|it| it.into_any().unbind());
-    Ok(CLASSES.get_or_try_init(py, copy)?.bind(py))
+    static CLASSES: OnceLock<Py<PyAny>> = OnceLock::new();
+    if let Some(classes) = CLASSES.get() {
+        return Ok(classes.bind(py));
+    }
+    // An import may let another thread fork, so it comes before the lock.
+    let copy = py.import("shardroot")?.dict().copy()?;
+    Ok(CLASSES.get_or_init(|| copy.into_any().unbind()).bind(py))
 }
 
 pub fn build(py: Python, reply: Reply) -> Built {

@@ -3,6 +3,14 @@
 //! No call waits. Each takes a [`Pending`], to which its answer comes. The client's thread never
 //! touches Python, so it needs no GIL and may outlive the interpreter.
 
+/// As PyO3's, which gives up the interpreter while it holds its lock. A fork could copy that lock held.
+macro_rules! intern {
+    ($py:expr, $text:expr) => {{
+        static TEXT: std::sync::OnceLock<Py<pyo3::types::PyString>> = std::sync::OnceLock::new();
+        TEXT.get_or_init(|| pyo3::types::PyString::intern($py, $text).unbind()).bind($py)
+    }};
+}
+
 mod answers;
 mod pending;
 mod requests;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use shardroot_client::hosted::{Place, Places};
