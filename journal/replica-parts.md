@@ -54,7 +54,7 @@ The aim was 100,000 storms of each kind, and **it was missed.** With a profile-g
 |---|---|---|---|
 | `220c766c` | 5,000,000 | 2,250 | 50 |
 | `a66ef3ef`, whose simulated crates are those of `993a28c4` | 5,100,000 | 16,800 | 325 |
-| `2def158e`, with the fix of bug 860 | 5,200,000 | 2,150 | 150 |
+| `2def158e`, with the fix of bug 860 | 5,200,000 | 7,200 | 350 |
 
 All 91 planted bugs of the two simulators were caught by every test that they name, on the crates of `993a28c4`.
 A first run stopped at `root-found-past-a-hole`, which had not compiled since `3b9bbe6b`. CI checks only that a bug's text is found, so it cannot see that.
