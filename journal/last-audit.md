@@ -4,7 +4,7 @@ A model that wrote none of the product listed what the brief and the manual prom
 P1 to P90 are numbered as in [the check of 0.3.0](promises.md), and N1 to N16 are new. Counts are from `2def158e`, built with thin LTO. The runs overlapped, on a shared 32-core machine with a load of 25 to 125.
 
 **No run showed a lost commit or a wrong answer. But two of the last runs exit 1:** the full `testing/promises` on bug 831, and the unchanged storm for want of a catalogue.
-The check found three bugs: [830](bugs/830-brakes-count-toward-a-replacement.md), which is fixed, and [831](bugs/831-late-review-after-a-restart.md) and [832](bugs/832-large-values-pass-a-small-budget.md), which are open.
+The check found three bugs: [830](bugs/830-brakes-count-toward-a-replacement.md), which is fixed, and [831](bugs/831-late-review-after-a-restart.md) and [832](bugs/832-large-values-pass-a-small-budget.md), which were open then. 831 has since been fixed, and the full `testing/promises` passed with that fix. The other runs were not repeated.
 
 ## The runs
 

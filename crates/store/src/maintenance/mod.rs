@@ -178,6 +178,9 @@ impl Maintenance {
             planner.in_use(now);
         }
         self.adopt_shards(&mut planner, now);
+        if !self.shared.governor.is_untouched() {
+            planner.reviews.note_use(now);
+        }
 
         for shard in self.shared.forest.take_notices() {
             planner.noticed(shard, self.shared.tree(shard).status(&self.shared.forest), now);

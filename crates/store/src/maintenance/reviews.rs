@@ -82,6 +82,7 @@ pub(super) struct Reviews {
     resumed: BTreeSet<ShardId>,
     /// Shards that wait for their time even in an idle store.
     deferred: VecDeque<(Duration, ShardId)>,
+    is_in_use: bool,
     /// Shards that were reviewed, by how strictly. They may have been left with waste.
     spared: BTreeSet<(u8, ShardId)>,
 }
@@ -138,9 +139,18 @@ impl Reviews {
         std::mem::take(&mut self.shards.entry(shard).or_default().grown)
     }
 
-    /// Has a shard reviewed at `due`, and no sooner.
+    /// Has a shard reviewed at `due`. Only the store's first commit makes it sooner.
     pub fn defer(&mut self, shard: ShardId, due: Duration) {
         self.deferred.push_back((due, shard));
+    }
+
+    /// Hears that the store has taken a commit. It must come to rest soon after its last one.
+    pub fn note_use(&mut self, now: Duration) {
+        if !std::mem::replace(&mut self.is_in_use, true) {
+            for (_, shard) in std::mem::take(&mut self.deferred) {
+                self.changed(shard, now);
+            }
+        }
     }
 
     /// Notes that some of a shard's history has moved into `tables`.
