@@ -41,6 +41,8 @@ pub(crate) struct Ledger {
     returned: Seq,
     /// Roots up to here were made by an earlier run or another leader, which may have returned them.
     pub inherited: Seq,
+    /// The last saved batch, while callers are being told of roots that the catalog has yet to take in.
+    pub answering: Option<u64>,
     /// Roots that a leader says were returned, and that this follower has yet to save.
     releases: VecDeque<Seq>,
     /// Files that have left the catalog since the last checkpoint began.
@@ -67,6 +69,7 @@ impl Ledger {
             unreturned: VecDeque::new(),
             arrivals: VecDeque::new(),
             inherited,
+            answering: None,
             releases: VecDeque::new(),
             retired: Vec::new(),
             retired_bytes: 0,

@@ -341,6 +341,7 @@ impl Store {
     /// Checkpoints all that has been returned, and waits for it. The store does this by itself.
     pub fn checkpoint(&self) -> Result<()> {
         may_wait()?;
+        self.core.maintenance.wait_for_answers()?;
         let (sender, receiver) = oneshot::channel();
         self.core.checkpointer.request(Box::new(|result| drop(sender.send(result))));
         self.core.env.wait(receiver).unwrap_or_else(|| Err(Error::closed()))

@@ -152,12 +152,9 @@ fn a_cut_that_takes_only_padding_loses_nothing() {
         let (log, len) = busy.log_with_room();
         cut(&log, len);
         busy.commit().unwrap();
-        fs::metadata(&log).ok().filter(|log| log.len() == len)?;
-        // A checkpoint that is asked for at once may end short of that commit. None may cover it.
-        let has_flushed = || busy.store.storage_stats().flushes > 0;
-        let checkpoint =
-            eventually(|| Some(busy.store.checkpoint()).filter(|it| it.is_err() || has_flushed()));
-        (!has_flushed()).then_some((busy, checkpoint))
+        let is_past_the_end = fs::metadata(&log).is_ok_and(|log| log.len() == len);
+        let checkpoint = busy.store.checkpoint();
+        (is_past_the_end && busy.store.storage_stats().flushes == 0).then_some((busy, checkpoint))
     });
     let why = checkpoint.unwrap_err().to_string();
     assert!(why.contains("was shortened"), "{why}");

@@ -46,6 +46,13 @@ impl Maintenance {
         Ok(())
     }
 
+    /// Lets the catalog take in the roots that have just been returned. A callback that blocks can outlast this.
+    pub fn wait_for_answers(&self) -> Result<()> {
+        let answering = || self.shared.ledger.lock().answering;
+        let Some(batch) = answering() else { return Ok(()) };
+        self.shared.poll(CATALOG_WAIT, CATALOG_POLL, || Ok(answering() != Some(batch))).map(drop)
+    }
+
     /// Each written shard that `only` allows, with the `seq` of its last change and its size.
     pub fn sizes(&self, only: Option<ShardId>) -> Vec<(ShardId, Seq, u64)> {
         let catalog = self.shared.ledger.lock().catalog.clone();

@@ -114,6 +114,7 @@ impl Pipeline {
         if inherits {
             ledger.inherited = ledger.saved().head.seq;
         }
+        ledger.answering = Some(index);
         drop(ledger);
 
         let (releasing, mut unflushed) = (self.releaser.hold(), Unflushed::default());
@@ -136,7 +137,10 @@ impl Pipeline {
         }
         let unanswered = state.replies.front().map_or(u64::MAX, |replies| replies.index);
         drop(state);
-        self.shared.ledger.lock().absorb(now, unanswered);
+        let mut ledger = self.shared.ledger.lock();
+        ledger.absorb(now, unanswered);
+        ledger.answering = None;
+        drop(ledger);
         if count > 0 {
             self.after_batches();
         }
