@@ -149,3 +149,16 @@ These are counts from one run of [`storage-bench`](../docs/internals/development
 
 Windows are now twice as large as in that run, which adds up to one to the first row. Where ids neither rise nor count, a get can find a key only by filters, so runs must be merged until those fit in memory. With data
 far beyond memory, those merges alone write 3.6 to 3.9 bytes for each committed.
+
+## After the fix of bug 840
+
+These are the two small rows again, alternating, with thin LTO and no journal. No request failed.
+
+| Row | `993a28c4` | `2def158e` |
+|---|---|---|
+| Standard, one core: p99 | 7.4, 7.2, 7.0 | 7.4, 8.6, 7.7 |
+| Its p99.9 | 72, 59, 47 | 28, 27, 25 |
+| `customer`, two cores: p99 | 7.7, 7.5, 8.3 | 7.8, 8.7, **146** |
+| Its p99.9 | 32, 21, 33 | 26, 46, 213 |
+
+So the later build missed once. In that run the cores waited 114 s for their host, against under 0.3 in the others, and the generator was 8 ms late.
