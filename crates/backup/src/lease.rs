@@ -98,6 +98,11 @@ impl Covered {
         (self.info == info).then(|| UNIX_EPOCH + Duration::from_micros(self.until))
     }
 
+    /// The last `seq` in that backup, if this speaks of the store and epoch of `info`.
+    pub fn seq(&self, info: Info) -> Option<shardroot_store::Seq> {
+        (self.info == info).then_some(self.head.seq)
+    }
+
     /// Whether `snapshot` has lost commits that came after that backup, and another copy may have
     /// them still. A purge takes them from every copy.
     pub fn is_nearer_to_others(&self, place: &Place, snapshot: &Snapshot) -> Result<bool> {

@@ -71,6 +71,8 @@ pub(crate) struct State {
     /// Commits since then may be in no backup. With none known, it is the time of the first.
     pub since: SystemTime,
     pub holds_lease: bool,
+    /// The newest backup that is known to be of this store's own history.
+    pub newest: Option<Covered>,
 }
 
 /// One copy's part in the schedule.
@@ -111,7 +113,12 @@ impl Backups {
     pub(crate) fn start(self, service: Arc<Service>, cut: CancellationToken) {
         let now = Instant::now();
         let schedule = Schedule {
-            state: State { period: self.period, since: SystemTime::now(), holds_lease: false },
+            state: State {
+                period: self.period,
+                since: SystemTime::now(),
+                holds_lease: false,
+                newest: None,
+            },
             audit: Audit::new(&self),
             damaged: Vec::new(),
             settings: self,
@@ -283,6 +290,9 @@ impl Schedule {
             )));
         }
         let covered = self.news.or(lease.and_then(|lease| lease.covered));
+        // A lone node may be on an old disk, where the `seq`s of an earlier lease name other commits.
+        let newest = if self.has_peers() { covered } else { self.news.or(self.state.newest) };
+        self.state.newest = newest.filter(|_| covered.is_some() && self.fork.is_none());
         let since = covered.and_then(|covered| covered.until(snapshot.info()));
         // A time that is yet to come is from a clock that was ahead, and would hold the age at 0.
         let since = since.filter(|&since| since < SystemTime::now() + self.lapse());

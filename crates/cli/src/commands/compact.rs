@@ -81,12 +81,16 @@ pub async fn group(client: &Client, group: Group, purges: bool, out: Output) -> 
             }
         }
     }
-    let mut is_done = true;
+    let (mut is_done, mut is_missed) = (true, false);
     for (partition, shard) in visits {
         let lines = of_copies(&client.partition(partition), shard, purges).await?;
         is_done &= print(&lines, out.in_partition(Some(partition)))?;
+        is_missed |= lines.iter().flat_map(|it| &it.held_by).any(|it| it.starts_with("copy:"));
     }
-    end(purges, is_done)
+    end(purges, is_done)?;
+    // History and readers let go by themselves, but such a copy may never merge those tables.
+    ensure!(!is_missed, "a copy was not compacted, and keeps the values: bring it back first");
+    Ok(())
 }
 
 /// It says whether nothing is still held.

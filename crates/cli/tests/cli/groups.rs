@@ -1,6 +1,7 @@
 //! A pool of partitions that hold groups.
 
 mod copying;
+mod safety;
 mod upkeep;
 
 use std::io::Write;

@@ -141,7 +141,7 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     gauges.extend(service.tls.as_ref().map(|tls| {
         ("certificates_refused", "1 if it keeps an earlier set", flag(tls.has_refused_files()))
     }));
-    if let Some(backups::State { period, since, holds_lease }) =
+    if let Some(backups::State { period, since, holds_lease, .. }) =
         *service.metrics.backups.state.lock()
     {
         let age = since.elapsed().unwrap_or_default();

@@ -96,15 +96,10 @@ impl Service {
 
     /// A `seq` that is in a scheduled backup, or the highest if there are none.
     fn backed_up(&self, store: &Store) -> Seq {
-        let began = match self.pooling.scheduled.get() {
-            Some(Some(began)) => *began,
-            Some(None) => return Seq::MAX,
-            None => return 0,
-        };
-        // An earlier time may be only that of this node's start. A later one is by another copy's
-        // clock, which the schedule believes up to a period ahead.
-        let state = self.metrics.backups.state.lock().filter(|state| state.since > began);
-        let age = state.and_then(|it| Some(it.since.elapsed().ok()? + it.period));
-        age.map_or(0, |age| store.seq_older_than(age))
+        if self.pooling.is_backed_up.get() == Some(&false) {
+            return Seq::MAX;
+        }
+        let newest = self.metrics.backups.state.lock().and_then(|state| state.newest);
+        newest.and_then(|it| it.seq(store.info())).unwrap_or(0)
     }
 }

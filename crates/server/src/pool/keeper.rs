@@ -3,7 +3,7 @@
 //! Each task waits for different partitions, so none may hold up another.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use shardroot_groups::records::State;
 use shardroot_groups::{Fault, Patience};
@@ -24,7 +24,7 @@ const LIST_EVERY: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(
 
 /// Runs for as long as the node does.
 pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
-    service.pooling.scheduled.get_or_init(|| is_backed_up.then(SystemTime::now));
+    service.pooling.is_backed_up.get_or_init(|| is_backed_up);
     while service.replica.store().is_none_or(|store| !store.info().is_pooled()) {
         sleep(TICK).await;
     }

@@ -26,7 +26,6 @@ mod rpc;
 mod steering;
 
 use std::sync::OnceLock;
-use std::time::SystemTime;
 
 use shardroot_groups::Host;
 use tokio::sync::{SetOnce, watch};
@@ -46,8 +45,8 @@ pub(crate) struct Pooling {
     due: std::sync::Arc<post::Due>,
     lines: links::Lines,
     hints: queries::Hints,
-    /// When its schedule of backups had begun, or `None` if it has none.
-    scheduled: OnceLock<Option<SystemTime>>,
+    /// Whether it has a schedule of backups.
+    is_backed_up: OnceLock<bool>,
     /// Told when this node has changed a copy's state.
     news: watch::Sender<()>,
     /// Set once this node has no deed that its disk's age could have brought back.

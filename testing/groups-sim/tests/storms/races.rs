@@ -116,3 +116,23 @@ fn a_lone_source_that_starts_cancels_its_move() {
     });
     assert!(storm.is_calm());
 }
+
+#[test]
+fn a_digest_sums_every_key_of_its_stretch_whatever_the_sizes() {
+    let world = shardroot_sim::World::new(1);
+    let partition = crate::partition::Partition::new(&world, 0, 8, 1 << 30);
+    let (store, copy) = (&partition.store, keys::Copy { number: 1, first_shard: 1, shards: 7 });
+    for shard in copy.all_shards() {
+        let key = |key| copy.key(format!("{}g/0{shard}/{key}", Position(1)).as_bytes());
+        let commit = Commit::new().put(shard, key("a"), vec![1; 6 << 20]).put(shard, key("b"), "");
+        store.commit(commit).unwrap();
+    }
+    let mebibytes = |budget| {
+        let ask = Ask::Digest { copy, span: copy.span(1, 0..2), budget };
+        match shardroot_groups::Host::default().answer(store, ask).unwrap() {
+            shardroot_groups::fleet::Reply::Digest(digest) => digest.bytes >> 20,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!([Some(1 << 20), None].map(mebibytes), [6, 42]);
+}

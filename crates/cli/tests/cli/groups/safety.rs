@@ -1,0 +1,76 @@
+//! What must wait for every copy, or for a backup.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use super::Pool;
+use crate::support::{Running, eventually, shardroot};
+
+/// Several times what a drop takes once nothing holds it back.
+const DROP: Duration = Duration::from_secs(6);
+
+impl Pool {
+    pub(super) fn some_group_in(&self, partition: usize) -> String {
+        (0..).map(|n| format!("g{n}")).find(|it| self.home_of(it) == partition).unwrap()
+    }
+
+    fn kill_a_follower(&self, partition: usize) -> usize {
+        let status = self.last(&format!("status --partition={partition}"));
+        let mut nodes = status["nodes"].as_array().unwrap().iter();
+        let addr = &nodes.find(|node| node["role"] != "leader").unwrap()["addr"];
+        let index = self.cluster.nodes.iter().position(|node| node["addr"] == *addr).unwrap();
+        self.kill(index);
+        index
+    }
+
+    pub(super) fn restart_with(&self, index: usize, flags: &[&str]) -> Running {
+        self.kill(index);
+        let argv = self.cluster.nodes[index]["argv"].as_array().unwrap();
+        shardroot(argv[1..].iter().map(|arg| arg.as_str().unwrap())).args(flags).spawn()
+    }
+
+    /// Moves a group to partition 1, and requires that its old copy goes only after `mend`.
+    fn keeps_the_old_copy_until<T>(&self, mend: impl FnOnce() -> T) {
+        self.last(&format!("cluster move --group={} --to=1 --linger=0", self.some_group_in(0)));
+        thread::sleep(DROP);
+        assert_eq!(self.states(), ["sealed"]);
+        let _mended = mend();
+        eventually("the old copy is dropped", || self.states().is_empty().then_some(()));
+    }
+}
+
+#[test]
+fn a_moved_copy_stays_until_a_backup_has_the_new_one() {
+    let pool = Pool::start(1);
+    let [place, away] = ["place", "away"].map(|it| pool.dir.path().join(it));
+    fs::create_dir(&place).unwrap();
+    let _node =
+        pool.restart_with(1, &["--backup-every=1s", "--backup-to", place.to_str().unwrap()]);
+    let list = || shardroot(["backup", "list", "--from"]).args([place.join("partition-1")]).run();
+    eventually("there is a backup", || list().stdout.contains("\"seq\"").then_some(()));
+    fs::rename(&place, &away).and_then(|()| fs::write(&place, "")).unwrap();
+    pool.keeps_the_old_copy_until(|| {
+        let link = pool.dir.path().join("link");
+        std::os::unix::fs::symlink(&away, &link).and_then(|()| fs::rename(link, &place)).unwrap();
+    });
+}
+
+#[test]
+fn a_moved_copy_stays_until_every_replica_has_the_new_one() {
+    let pool = Pool::start(3);
+    let follower = pool.kill_a_follower(1);
+    pool.keeps_the_old_copy_until(|| pool.cluster.restart(follower));
+}
+
+#[test]
+fn an_erasure_fails_if_it_misses_a_copy() {
+    let pool = Pool::start(3);
+    pool.last("put --group=a k v");
+    let follower = pool.kill_a_follower(pool.home_of("a"));
+    for command in ["erase --group=a", "compact --group=a"] {
+        pool.call(command).run().fails_with("a copy was not compacted");
+    }
+    let _node = pool.cluster.restart(follower);
+    let compact = || pool.call("compact --group=a").run().status.success();
+    eventually("every copy is compacted", || compact().then_some(()));
+}
