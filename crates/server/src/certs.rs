@@ -26,11 +26,16 @@ const LIFE: Duration = Duration::days(365);
 pub struct Authority {
     dir: PathBuf,
     issuer: Issuer<'static, KeyPair>,
+    /// The directory, locked, since each change reads what it then replaces.
+    _lock: fs::File,
 }
 
 impl Authority {
     /// Opens the authority in `dir`, or makes one if it has none. Its key is never replaced.
+    /// It waits until any other `Authority` of that directory is dropped.
     pub fn open(dir: &Path) -> io::Result<Self> {
+        let opened = fs::create_dir_all(dir).and_then(|()| fs::File::open(dir));
+        let lock = opened.and_then(|it| it.lock().map(|()| it)).map_err(|it| blame(dir, it))?;
         let (cert, key) = (dir.join("ca.pem"), dir.join("ca.key"));
         let exists = |path: &Path| path.try_exists().map_err(|error| blame(path, error));
         if !exists(&cert)? {
@@ -47,7 +52,6 @@ impl Authority {
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
             let signed = params.self_signed(&pair).map_err(io::Error::other)?;
-            fs::create_dir_all(dir).map_err(|error| blame(dir, error))?;
             save(&key, &pair.serialize_pem(), 0o600)?;
             save(&cert, &signed.pem(), 0o644)?;
         }
@@ -61,8 +65,8 @@ impl Authority {
                           accept what it signs: put the matching pair here";
             return Err(blame(&key, advice));
         }
-        let issuer = Issuer::from_ca_cert_pem(&pem, pair);
-        Ok(Self { dir: dir.into(), issuer: issuer.map_err(|error| blame(&cert, error))? })
+        let issuer = Issuer::from_ca_cert_pem(&pem, pair).map_err(|error| blame(&cert, error))?;
+        Ok(Self { dir: dir.into(), issuer, _lock: lock })
     }
 
     /// Writes `ROLE.pem` and `ROLE.key`, replacing any. A node needs the peer role, and `hosts`:
@@ -113,18 +117,28 @@ impl Authority {
     }
 
     /// Adds the first certificate of each file to the list `crl.pem`, which it makes if need be.
+    /// Other authorities' lists in that file stay as they are.
     pub fn revoke(&self, certs: &[PathBuf]) -> io::Result<PathBuf> {
         let (path, now) = (self.dir.join("crl.pem"), OffsetDateTime::now_utc());
-        let mut listed = BTreeMap::new();
-        if path.try_exists().map_err(|error| blame(&path, error))? {
-            let old = first_block(&path)?;
-            let (_, old) = parse_x509_crl(&old.contents).map_err(|error| blame(&path, error))?;
-            for it in old.iter_revoked_certificates() {
-                listed.insert(it.raw_serial().to_vec(), it.revocation_date.to_datetime());
-            }
-        }
         let own = first_block(&self.dir.join("ca.pem"))?;
         let own = own.parse_x509().map_err(io::Error::other)?;
+        let (mut listed, mut others) = (BTreeMap::new(), String::new());
+        if path.try_exists().map_err(|error| blame(&path, error))? {
+            for (text, old) in blocks(&path)? {
+                let (_, old) = parse_x509_crl(&old.contents).map_err(|it| blame(&path, it))?;
+                if old.verify_signature(own.public_key()).is_ok() {
+                    for it in old.iter_revoked_certificates() {
+                        listed.insert(it.raw_serial().to_vec(), it.revocation_date.to_datetime());
+                    }
+                } else if old.issuer() == own.subject() {
+                    // A node takes no file that has two lists of one name.
+                    let why = "it has a list in this authority's name that another key signed";
+                    return Err(blame(&path, why));
+                } else {
+                    others.extend([&text, "\n"]);
+                }
+            }
+        }
         for file in certs {
             let cert = first_block(file)?;
             let cert = cert.parse_x509().map_err(|_| blame(file, "it is not a certificate"))?;
@@ -151,16 +165,26 @@ impl Authority {
             key_identifier_method: KeyIdMethod::Sha256,
         };
         let pem = list.signed_by(&self.issuer).and_then(|signed| signed.pem());
-        save(&path, &pem.map_err(io::Error::other)?, 0o644)?;
+        save(&path, &(pem.map_err(io::Error::other)? + &others), 0o644)?;
         Ok(path)
     }
 }
 
 fn first_block(path: &Path) -> io::Result<Pem> {
+    Ok(blocks(path)?.swap_remove(0).1)
+}
+
+/// Each PEM block of a file, with its text. There is at least one.
+fn blocks(path: &Path) -> io::Result<Vec<(String, Pem)>> {
     let text = fs::read_to_string(path).map_err(|error| blame(path, error))?;
-    // Editors put a byte order mark before it.
-    let start = text.find("-----BEGIN").unwrap_or(0);
-    Ok(parse_x509_pem(&text.as_bytes()[start..]).map_err(|error| blame(path, error))?.1)
+    // A block need not begin its line: editors put a byte order mark before it.
+    let found = text.match_indices("-----BEGIN").map(|(start, _)| {
+        let parsed = parse_x509_pem(&text.as_bytes()[start..]);
+        let (rest, block) = parsed.map_err(|error| blame(path, error))?;
+        Ok((text[start..text.len() - rest.len()].trim_end().to_owned(), block))
+    });
+    let found: Vec<_> = found.collect::<io::Result<_>>()?;
+    if found.is_empty() { Err(blame(path, "it has nothing in PEM form")) } else { Ok(found) }
 }
 
 /// P-256, because with P-384 a handshake costs several times as much CPU.
@@ -185,13 +209,17 @@ fn is_host(host: &str) -> bool {
     rustls_pki_types::ServerName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok()
 }
 
-/// Replaces a file in one step, since a running node may read it at any time.
+/// Replaces a file in one step, since a running node may read it at any time. It is synced,
+/// or a power loss could undo a revocation.
 fn save(path: &Path, pem: &str, mode: u32) -> io::Result<()> {
     let draft = path.with_added_extension("draft");
     let mut options = fs::OpenOptions::new();
     let file = options.write(true).create(true).truncate(true).mode(mode).open(&draft);
-    let written = file.and_then(|mut file| file.write_all(pem.as_bytes()));
-    written.and_then(|()| fs::rename(draft, path)).map_err(|error| blame(path, error))
+    let written =
+        file.and_then(|mut file| file.write_all(pem.as_bytes()).and_then(|()| file.sync_all()));
+    let renamed = written.and_then(|()| fs::rename(draft, path));
+    let dir = path.parent().expect("it is in the authority's directory");
+    renamed.and_then(|()| fs::File::open(dir)?.sync_all()).map_err(|error| blame(path, error))
 }
 
 fn blame(path: &Path, error: impl fmt::Display) -> io::Error {

@@ -139,3 +139,32 @@ fn a_list_that_would_revoke_nothing_in_silence_is_refused() {
         serve.dir(ours.path().join("data")).args(flags(&made, "peer")).run().fails_with(why);
     }
 }
+
+#[test]
+fn a_revocation_keeps_every_other_entry_and_list() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let revoke = |dir: &tempfile::TempDir, name: &str| {
+        let file = dir.path().join(name);
+        shardroot(["certs", "--revoke", file.to_str().unwrap()]).dir(dir).run().success();
+        fs::read_to_string(dir.path().join("crl.pem")).unwrap()
+    };
+    let [own, other] = dirs.each_ref().map(|dir| {
+        shardroot(["certs"]).dir(dir).run().success();
+        revoke(dir, "write.pem")
+    });
+    for both in [format!("{own}{other}"), format!("\u{feff}{other}{own}")] {
+        fs::write(dirs[0].path().join("crl.pem"), both).unwrap();
+        let after = revoke(&dirs[0], "read.pem");
+        assert!(after.contains(&other), "the other authority's list is gone");
+        assert_eq!(after.matches("BEGIN").count(), 2);
+        assert!(after.len() > other.len() + own.len() + 30, "its own list has no second entry");
+    }
+}
+
+#[test]
+fn an_open_authority_keeps_others_out_of_its_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let _authority = shardroot_server::certs::Authority::open(dir.path()).unwrap();
+    let other = fs::File::open(dir.path()).unwrap();
+    assert!(matches!(other.try_lock(), Err(fs::TryLockError::WouldBlock)));
+}

@@ -55,3 +55,9 @@ fn bad_flags_are_named_and_create_nothing() {
     shardroot(["status"]).run().fails_with("--dir");
     assert_eq!(parent.path().read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn a_rate_of_moves_that_has_lost_its_unit_is_refused() {
+    shardroot(["cluster", "auto", "--move-rate", "32"]).run().fails_with("only 32 bytes");
+    shardroot(["cluster", "move", "--move-rate", "32"]).run().fails_with("only 32 bytes");
+}

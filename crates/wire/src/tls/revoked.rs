@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use x509_parser::certificate::X509Certificate;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 #[derive(Default)]
@@ -11,6 +12,16 @@ pub(super) struct Revoked {
     pub lists: Vec<CertificateRevocationListDer<'static>>,
     /// No list is of a known authority, as after that was removed, or in a wrong file.
     pub is_foreign: bool,
+}
+
+impl Revoked {
+    /// Whether the list of its issuer names `certificate`.
+    pub fn names(&self, certificate: &X509Certificate<'_>) -> bool {
+        self.lists.iter().flat_map(|der| parse_x509_crl(der)).any(|(_, list)| {
+            list.issuer() == certificate.issuer()
+                && list.iter_revoked_certificates().any(|it| *it.serial() == certificate.serial)
+        })
+    }
 }
 
 /// The lists in `file`, as PEM or as one DER.

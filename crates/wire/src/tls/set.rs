@@ -22,6 +22,9 @@ use x509_parser::parse_x509_certificate;
 use super::revoked::{self, Revoked};
 use super::{Grants, Paths, Pems, TlsFiles, blame};
 
+/// The end of an intermediate that is revoked, or is beneath one. No clock comes before it.
+const REVOKED: i64 = i64::MIN;
+
 pub(super) struct Set {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
@@ -32,7 +35,7 @@ pub(super) struct Set {
     of_nodes: Arc<WebPkiServerVerifier>,
     /// When it was read.
     parsed_at: UnixTime,
-    /// When each of the authorities stops being trusted.
+    /// When each of the authorities stops being trusted, or [`REVOKED`].
     trusted_until: Vec<i64>,
     /// The same for each issuer of `chain` that is among them, with its renewals.
     issuers_end: Vec<i64>,
@@ -42,20 +45,24 @@ impl Set {
     pub fn parse(paths: &Paths, Pems { ca, cert, key, crl }: &Pems) -> io::Result<Self> {
         let files = &paths.files;
         let (mut roots, listed) = (RootCertStore::empty(), certificates(&files.ca, ca)?);
-        let (now, until) = (UnixTime::now(), trusted_until(&listed));
+        let chain = certificates(&files.cert, cert)?;
+        let issuers = [listed.clone(), chain.clone()].concat();
+        let parse = |path| revoked::parse(crl, &issuers).map_err(|why| blame(path, why));
+        let revoked = paths.crl.as_deref().map_or(Ok(Revoked::default()), parse)?;
+        let (now, until) = (UnixTime::now(), trusted_until(&listed, &revoked));
         for (authority, &until) in listed.iter().zip(&until) {
-            // A trust anchor has no dates, so an intermediate must stop being one.
+            // A trust anchor has no dates and meets no list, so an intermediate must stop being one.
             if !has_passed(until, now) {
                 roots.add(authority.clone()).map_err(|error| blame(&files.ca, error))?;
             }
         }
-        let chain = certificates(&files.cert, cert)?;
+        if roots.is_empty() {
+            return Err(blame(&files.ca, "each of its authorities is revoked or has expired"));
+        }
         let key = PrivateKeyDer::from_pem_slice(key)
             .map_err(|error| blame(&files.key, format!("no private key in PEM form: {error}")))?;
         let issuers_end = issuers_end(&chain, &listed, &until);
-        let issuers = [listed, chain.clone()].concat();
-        let parse = |path| revoked::parse(crl, &issuers).map_err(|why| blame(path, why));
-        let trust = (Arc::new(roots), paths.crl.as_deref().map_or(Ok(Revoked::default()), parse)?);
+        let trust = (Arc::new(roots), revoked);
         Self::new(trust, (now, until, issuers_end), chain, key).map_err(|error| {
             blame(&files.key, format!("not a usable key for {}: {error}", files.cert.display()))
         })
@@ -122,7 +129,12 @@ impl Set {
 
     /// When each of its intermediates ends, in its own file or listed.
     fn intermediates_end(&self) -> impl Iterator<Item = i64> {
-        expiries(&self.chain[1..]).chain(self.trusted_until.iter().copied())
+        expiries(&self.chain[1..]).chain(self.listed_end())
+    }
+
+    /// When each of the authorities that are not revoked expires.
+    fn listed_end(&self) -> impl Iterator<Item = i64> {
+        self.trusted_until.iter().copied().filter(|&end| end != REVOKED)
     }
 
     /// When the first expires of its certificate and the intermediates that it uses.
@@ -133,7 +145,12 @@ impl Set {
 
     /// When a listed intermediate ended that issued its chain, unless its authorities do without that.
     pub fn lost_issuer(&self, now: UnixTime) -> Option<i64> {
-        let lost = self.issuers_end.iter().copied().filter(|&end| has_passed(end, now)).max();
+        let lost = self
+            .issuers_end
+            .iter()
+            .copied()
+            .filter(|&end| end != REVOKED && has_passed(end, now))
+            .max();
         lost.filter(|_| self.verify(&self.chain, None, now).is_err())
     }
 
@@ -142,7 +159,7 @@ impl Set {
         if self.has_foreign_crl {
             tracing::warn!(ca = %files.ca.display(), "no revocation list is of these authorities");
         }
-        if self.trusted_until.iter().any(|&end| has_passed(end, self.parsed_at)) {
+        if self.listed_end().any(|end| has_passed(end, self.parsed_at)) {
             let ca = files.ca.display();
             tracing::warn!(%ca, "an intermediate has expired, so what it signed is not trusted");
         }
@@ -199,6 +216,11 @@ impl Set {
         let verify = |name| match self.verify(&self.chain, name, now) {
             // The list that names this side may name others too.
             Err(rustls::Error::InvalidCertificate(CertificateError::Revoked)) => Ok(()),
+            Err(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer))
+                if self.issuers_end.contains(&REVOKED) =>
+            {
+                Ok(())
+            }
             verdict => verdict.map_err(|error| error.to_string()),
         };
         verify(None)?;
@@ -249,11 +271,13 @@ fn issuers(certificate: &X509Certificate<'_>, listed: &[CertificateDer<'_>]) -> 
     found.into_iter().map(|(at, _)| at).collect()
 }
 
-/// One that others of `listed` have issued lasts until it expires, or the last of those has ended.
-fn trusted_until(listed: &[CertificateDer<'_>]) -> Vec<i64> {
+/// One that others of `listed` have issued lasts until it expires or is revoked, or the last of those
+/// has ended.
+fn trusted_until(listed: &[CertificateDer<'_>], revoked: &Revoked) -> Vec<i64> {
     let issued = Vec::from_iter(listed.iter().enumerate().filter_map(|(at, der)| {
         let (_, own) = parse_x509_certificate(der).ok()?;
-        let expires = own.validity().not_after.timestamp();
+        let expires =
+            if revoked.names(&own) { REVOKED } else { own.validity().not_after.timestamp() };
         (own.issuer() != own.subject()).then(|| (at, expires, issuers(&own, listed)))
     }));
     let mut until = vec![i64::MAX; listed.len()];
@@ -262,6 +286,8 @@ fn trusted_until(listed: &[CertificateDer<'_>]) -> Vec<i64> {
         for (at, expires, issuers) in &issued {
             if let Some(above) = issuers.iter().map(|&issuer| until[issuer]).max() {
                 until[*at] = above.min(*expires);
+            } else if *expires == REVOKED {
+                until[*at] = REVOKED;
             }
         }
     }

@@ -67,7 +67,7 @@ enum End {
 }
 
 pub fn rate(text: &str) -> Result<u64, String> {
-    let Size(bytes) = text.parse()?;
+    let Size(bytes) = Size::large(text)?;
     Some(bytes).filter(|&bytes| bytes > 0).ok_or("give a rate above 0".into())
 }
 
