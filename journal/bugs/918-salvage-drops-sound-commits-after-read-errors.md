@@ -1,20 +1,15 @@
-# 918. Salvage drops sound commits after read errors
+# 918. `salvage` drops sound commits after read errors
 
-Status: open
+Status: fixed
 Found by: the tester of the store
 
-**Promise:** P269, arguably. P73 counts unreadable files as damage, and K4 allows chosen losses. But here no byte is damaged.
+**How it showed.** A commit segment gave EIO during `salvage --accept-data-loss`, and later read well. The command exited 0, and kept 0 of 20 saved commits.
 
-**Trigger:** a killed lone store's commit segment gives EIO throughout `salvage --accept-data-loss`, after its first reads, and later reads well. It is rare, and needs the operator's flag.
+**Cause.** It took every kind of damage for the log's end, even a read error, which may pass.
 
-**Seen:** `salvage` exits 0 at seq 0. With reads working again, the node serves 0 of 20 saved commits: 10 of 10 cases, in two runs. A single failed read loses nothing (10 of 10).
+**Fix.** Each of its reads of the commit log now refuses on a read error. A segment that stays unreadable needs a way out, so `--drop-unreadable` accepts that risk by name.
+Advising a copy of the directory was the first idea, but that needs a second disk of the same size.
 
-**Control:** "needs no salvage", and all 20 stay (10 of 10).
+**Test.** `unreadable::a_salvage_drops_nothing_for_read_errors_wherever_they_start`, and `lose/salvage-drops-sound-commits-after-read-errors`.
 
-**Cause, from reading:** `unless_damaged` in `crates/store/src/image/salvage.rs` takes every `Error::Damaged` for the log's end, even `Flaw::Unreadable`, which "may pass". `check_is_needed` and `Salvage::begin` both use it.
-
-**The finder's proposal:** drop only on `Flaw::Corrupt`. Refuse on `Unreadable`, and advise a retry or a copy of the directory.
-
-**Elsewhere, untested:** `Salvage::begin` silently skips an unreadable covered record's copies, and unreadable headers lower `highest_seen`, so the explanation may understate the loss.
-
-Expected to fail: lose/salvage-drops-sound-commits-after-read-errors
+**Cost.** Salvaging past a bad sector or inode takes one more flag.

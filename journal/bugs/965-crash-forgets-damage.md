@@ -1,20 +1,15 @@
-# 965. Crash forgets damage
+# 965. A crash forgets damage that `status` has shown
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P271.
+**How it showed.** A node with slow writes showed a damaged table, and was killed. After its restart it showed nothing.
 
-**Trigger:** a node crashes after `status` has shown damage, and before it is noted. The script delays writes by a second. Rare.
+**Cause.** A later job wrote the list of suspects. A write of it that failed was also never tried again.
 
-**Seen:** 3 of 3. After the restart `status` shows nothing, and the table is still damaged.
+**Fix.** `status` waits until the list is durable, off the network threads. It shows the damage anyway if that fails or takes 3 s, and a crash can then still forget it.
+A read that may wait for the disk writes the list itself. A write that fails is tried again each second.
 
-**Control:** holds if the crash comes 5 s later.
+**Test.** The two `damage::a_restart_forgets_damage…` tests, `damage::a_note_of_damage_that_fails_holds_nobody_up_and_is_tried_again`, and `promise/crash-forgets-damage`.
 
-**Cause:** in crates/store/src/shared/damage.rs, `known_damage` shows findings before `note_suspects` has run.
-
-**The finder's proposal:** let `status` wait briefly for the note, off the network threads, and show the damage anyway if the disk hangs.
-
-**Elsewhere:** by reading, `note_suspects` adds a file to its set before it writes. So a note that fails, as on a full disk, is never tried again.
-
-Expected to fail: promise/crash-forgets-damage
+**Cost.** Up to 3 s for `status` just after a find, and two syncs for the read that made it. Not measured.

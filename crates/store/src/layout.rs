@@ -255,6 +255,8 @@ impl Layout {
         let remains = self.reader.check_end(&self.last(), self.manifest.vouched)?;
         if remains.written && self.manifest.version >= sectors::SINCE {
             self.reader.check_not_garbled(&self.last())?;
+        } else if remains.written && !self.manifest.overview.replicated {
+            self.reader.check_none_begun(&self.last())?;
         }
         Ok(remains)
     }

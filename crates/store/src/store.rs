@@ -246,7 +246,13 @@ impl Store {
             // A read writes nothing that all cores share, so a close cannot wait for it. One that a
             // close overtook may have read another writer's files, and may have left them open.
             self.check_open().inspect_err(|_| core.files.forget_all())?;
-            match found.inspect_err(|error| core.report(error))? {
+            let report = |error: &Error| {
+                core.report(error);
+                if reach == Reach::Disk {
+                    core.note_suspects_unless_busy();
+                }
+            };
+            match found.inspect_err(report)? {
                 Lookup::Found(mut answers) => {
                     self.deed.iter().for_each(|deed| deed.trim(&mut answers));
                     return self.check_epoch().map(|()| Some(answers));

@@ -19,10 +19,17 @@ pub struct Args {
     // than it would keep: journal/garbled-records.md.
     #[arg(long)]
     accept_data_loss: bool,
+    /// Count what cannot be read as damage, though a read error may pass and the commits be sound
+    // It gains no speed. Off, because sound commits may go. Turn it on when the error has lasted:
+    // journal/bugs/918-salvage-drops-sound-commits-after-read-errors.md.
+    #[arg(long)]
+    drop_unreadable: bool,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let salvage = Salvage::begin(&Env::os(&args.dir))?;
+    let begin =
+        if args.drop_unreadable { Salvage::begin_without_unreadable } else { Salvage::begin };
+    let salvage = begin(&Env::os(&args.dir))?;
     let (head, seen) = (salvage.head(), salvage.highest_seen());
     let reach = match seen > head.seq {
         true => format!("They reach at least seq {seen}"),

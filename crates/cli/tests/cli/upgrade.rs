@@ -254,3 +254,47 @@ fn a_lone_store_goes_on_with_its_data_receipts_ages_history_and_backups() {
         assert_restores(&released);
     }
 }
+
+/// Gives two wrong bits to the byte so far `into` the last record in `dir`.
+fn garble_last_record(dir: &std::path::Path, into: usize) {
+    let mut records = Vec::new();
+    for segment in fs::read_dir(dir.join("commits")).unwrap().map(|it| it.unwrap().path()) {
+        for (block, bytes) in fs::read(&segment).unwrap().chunks(4096).enumerate() {
+            let index = u64::from_le_bytes(bytes.as_chunks().0[2]);
+            records.extend((index < 1000).then(|| (index, segment.clone(), block * 4096)));
+        }
+    }
+    let (_, segment, start) = records.into_iter().max().unwrap();
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[start + into] ^= 3;
+    fs::write(segment, bytes).unwrap();
+}
+
+#[test]
+fn a_garbled_last_record_with_no_stamps_is_dropped_only_by_a_salvage() {
+    // In the header's checksums and index, and in the body.
+    for (release, into) in [("0.3.0", 60), ("0.3.0", 0), ("0.2.0", 12), ("0.1.0", 16)] {
+        let released = Released::unpack(&format!("{release}-lone"));
+        let (dir, results) = (released.path("crashed"), released.lines("results.jsonl"));
+        garble_last_record(&dir, into);
+        let open = || shardroot(["apply"]).dir(&dir).input(r#"{"ops":[]}"#).run();
+        let opened = open();
+        assert!(!opened.status.success(), "it stepped back to {:?}", opened.lines());
+        shardroot(["salvage", "--accept-data-loss"]).dir(&dir).run().success();
+        assert_eq!(open().success().last()["root"], results[results.len() - 2]["root"]);
+        shardroot(["verify"]).dir(&dir).run().success();
+    }
+}
+
+#[test]
+fn an_only_voter_keeps_a_garbled_last_record_with_no_stamps() {
+    use shardroot_store::env::Env;
+    use shardroot_store::{Error, Options, Store};
+
+    let released = Released::unpack("0.3.0");
+    let dir = released.path(0);
+    garble_last_record(&dir, 60);
+    let open = |alone| Store::open_voter(Env::os(&dir), Options::default(), |_| (), &|_| alone);
+    assert!(matches!(open(true), Err(Error::Damaged { .. })), "it stepped back");
+    open(false).unwrap();
+}

@@ -1,5 +1,7 @@
 //! What a node says about itself.
 
+use std::time::Duration;
+
 use procfs::WithCurrentSystemInfo;
 use procfs::process::Process;
 use shardroot_store::{ShardStats, Store};
@@ -41,6 +43,10 @@ impl Service {
             let mut stats = pb::Stats { connections, ..of_store(&store) };
             if let Err(error) = add_process(&mut stats) {
                 tracing::debug!(%error, "cannot read the process's counters");
+            }
+            // A crash must not forget damage that this has shown.
+            while !stats.damage.is_empty() && store.is_noting_damage() {
+                std::thread::sleep(Duration::from_millis(5));
             }
             Ok(stats)
         };

@@ -7,6 +7,7 @@ use super::install::{Destination, epoch_after, next_table};
 use crate::catalog::Catalog;
 use crate::disk::{Files, Mode};
 use crate::env::Env;
+use crate::error::Flaw;
 use crate::format::manifest::Manifest;
 use crate::format::record::{ALIGN, Place};
 use crate::format::{Dir, Name, sectors};
@@ -25,15 +26,31 @@ pub struct Salvage {
     highest_seen: Seq,
 }
 
+/// What to do about bytes that cannot be read now, and may yet be sound.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unreadable {
+    Refuse,
+    Drop,
+}
+
 impl Salvage {
-    /// Reads what is left of the commit log. It fails if that is sound, or is a replica's.
+    /// Reads what is left of the commit log. It fails if that is sound, cannot be read, or is a replica's.
     pub fn begin(env: &Env) -> Result<Self> {
+        Self::read(env, Unreadable::Refuse)
+    }
+
+    /// As [`begin`](Self::begin), but what cannot be read counts as lost, though it may be sound.
+    pub fn begin_without_unreadable(env: &Env) -> Result<Self> {
+        Self::read(env, Unreadable::Drop)
+    }
+
+    fn read(env: &Env, unreadable: Unreadable) -> Result<Self> {
         Layout::newest_generation(&Files::new(env.disk.clone(), 0))?;
         let destination = Destination::lock(env)?;
         let files = &destination.files;
         let manifest = Manifest::read(files, Layout::newest_generation(files)?)?;
         let checkpointed = manifest.catalog(files, None)?;
-        check_is_needed(files, &manifest)?;
+        check_is_needed(files, &manifest, unreadable)?;
 
         let mut reader = Reader::new(files.clone(), &manifest.overview);
         reader.is_salvaging = true;
@@ -41,15 +58,17 @@ impl Salvage {
         let (mut copies, mut kept) = (Copies::default(), checkpointed.clone());
         let covered = places_from(files, manifest.synced().end)?;
         for place in covered.take_while(|&place| place < checkpointed.position().end) {
-            unless_damaged(reader.at(place))?.inspect(|(record, _)| copies.add(record));
+            unreadable.unless_damaged(reader.at(place))?.inspect(|(record, _)| copies.add(record));
         }
-        while let Some((record, _)) = unless_damaged(reader.next_or_mended(kept.position()))? {
+        while let Some((record, _)) =
+            unreadable.unless_damaged(reader.next_or_mended(kept.position()))?
+        {
             kept.apply(&record);
             copies.add(&record);
         }
         let mut highest_seen = kept.position().head.seq;
         for place in places_from(files, kept.position().end)? {
-            let header = unless_damaged(reader.header(place))?;
+            let header = unreadable.unless_damaged(reader.header(place))?;
             highest_seen = highest_seen.max(header.map_or(0, |header| header.seq));
         }
         kept.overview.info.epoch = epoch_after(env, kept.overview.info.epoch);
@@ -91,7 +110,7 @@ impl Salvage {
     }
 }
 
-fn check_is_needed(files: &Arc<Files>, manifest: &Manifest) -> Result<()> {
+fn check_is_needed(files: &Arc<Files>, manifest: &Manifest, unreadable: Unreadable) -> Result<()> {
     let dir = files.disk().location().display();
     if manifest.overview.replicated {
         return Err(Error::Invalid(format!(
@@ -99,7 +118,7 @@ fn check_is_needed(files: &Arc<Files>, manifest: &Manifest) -> Result<()> {
         )));
     }
     let read = Layout::open(files).and_then(|mut layout| layout.read_to_end());
-    match unless_damaged(read.map(Some))? {
+    match unreadable.unless_damaged(read.map(Some))? {
         Some(_) => Err(Error::Invalid(format!("{dir} needs no salvage: its commit log is sound"))),
         None => Ok(()),
     }
@@ -114,9 +133,21 @@ fn places_from(files: &Files, start: Place) -> Result<impl Iterator<Item = Place
     Ok(list_segments(files)?.into_iter().flat_map(places_in).skip_while(move |&it| it < start))
 }
 
-fn unless_damaged<T>(read: Result<Option<T>>) -> Result<Option<T>> {
-    match read {
-        Err(Error::Damaged { .. }) => Ok(None),
-        read => read,
+impl Unreadable {
+    /// Takes damage for the end of the log, if it may be given up.
+    fn unless_damaged<T>(self, read: Result<Option<T>>) -> Result<Option<T>> {
+        match read {
+            Err(Error::Damaged { file, shard, detail: Flaw::Unreadable(why) })
+                if self == Self::Refuse =>
+            {
+                let detail = Flaw::Unreadable(format!(
+                    "{why}; a read error may pass, so nothing was dropped: try again, or give up \
+                     what cannot be read with --drop-unreadable"
+                ));
+                Err(Error::Damaged { file, shard, detail })
+            }
+            Err(Error::Damaged { .. }) => Ok(None),
+            read => read,
+        }
     }
 }

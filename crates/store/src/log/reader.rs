@@ -212,6 +212,24 @@ impl Reader {
         Ok(())
     }
 
+    /// Fails if a record was begun after `last`, given that none is whole there. It is for a log
+    /// with no stamps, in which nothing tells a torn record from a garbled one.
+    pub fn check_none_begun(&mut self, last: &Position) -> Result<()> {
+        let index = last.index + 1;
+        for place in places_after(last.end) {
+            let (file, mut bytes) = (self.segment(place.segment)?, [0; Header::SIZE]);
+            file.read_some(&mut bytes, place.offset)?;
+            if Header::may_follow(&bytes, last) {
+                let offset = place.offset;
+                return Err(file.name().damaged(format!(
+                    "record {index} at byte {offset}, which an earlier release wrote, is torn or \
+                     garbled, and may have been saved; that release would drop it"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Lists the segments again, and closes the one that is open.
     pub fn relist(&mut self) -> Result<()> {
         self.open = None;

@@ -52,6 +52,9 @@ pub(super) fn repair(
     votes_alone: Option<VotesAlone>,
 ) -> Result<Repaired> {
     let mut remains = layout.read_to_end()?;
+    if remains.written && votes_alone.is_some_and(|it| ends_alone_with_no_stamps(layout, it)) {
+        layout.reader.check_none_begun(&layout.last())?;
+    }
     put_back(files)?;
     let mut may_be_unsaved = votes_alone.is_some();
     if let Some(votes_alone) = votes_alone
@@ -147,6 +150,13 @@ fn count_written_alone(layout: &Layout, votes_alone: VotesAlone) -> usize {
         }
     }
     count
+}
+
+/// Whether a record after the last would have no stamps, and might be saved on this disk only.
+fn ends_alone_with_no_stamps(layout: &Layout, votes_alone: VotesAlone) -> bool {
+    let later = layout.unreturned.iter().filter_map(|(record, _)| record.note.as_ref());
+    let mut notes = layout.catalog.overview.note.iter().map(|(_, note)| note).chain(later);
+    layout.manifest.version < sectors::SINCE && notes.next_back().is_some_and(|it| votes_alone(it))
 }
 
 fn logs_of(catalog: &Catalog) -> impl Iterator<Item = Cut> {

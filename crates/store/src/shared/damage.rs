@@ -24,6 +24,12 @@ use crate::{Error, Result, ShardId};
 /// How often a list of suspects that cannot be read, or checked, is tried again.
 const RETRY: Duration = Duration::from_secs(60);
 
+/// How often suspects that could not be added to that list are tried again.
+const NOTE_RETRY: Duration = Duration::from_secs(1);
+
+/// Damage is shown after this long even if the disk has yet to take its note.
+const NOTE_WAIT: Duration = Duration::from_secs(3);
+
 /// A file, by its shard. The files that all share have none.
 type Key = (Option<ShardId>, PathBuf);
 
@@ -39,8 +45,11 @@ pub(crate) struct KnownDamage {
     rereads: Mutex<Rereads>,
     /// The paths in [`Name::Suspects`]. Held while that file changes, and locked before `found`.
     suspects: Mutex<BTreeSet<PathBuf>>,
-    /// Paths for a job to add to that file. Any thread may find damage, and must not wait for the disk.
-    unnoted: Mutex<BTreeSet<PathBuf>>,
+    /// Paths for a job to add to that file, each with when it was found. They stay until that is
+    /// durable. Any thread may find damage, and must not wait for the disk.
+    unnoted: Mutex<BTreeMap<PathBuf, Duration>>,
+    /// When adding them last failed.
+    note_failed: Mutex<Option<Duration>>,
     /// That job has been started, and has not ended.
     is_noting: AtomicBool,
     /// The suspects of earlier runs that this one has yet to check.
@@ -72,7 +81,7 @@ impl Shared {
             self.emit(Event::Damaged(shard));
         }
         if suspect(file).is_some() || file == Dir::Commits.path() {
-            self.damage.unnoted.lock().insert(file.clone());
+            self.damage.unnoted.lock().entry(file.clone()).or_insert(now);
         }
     }
 
@@ -114,18 +123,55 @@ impl Shared {
         }
     }
 
-    /// Adds the new suspects to their file, durably. If that fails, the next run knows of them only
-    /// once it comes across them.
+    /// Adds the new suspects to their file, durably. If that fails, it is tried again.
     pub fn note_suspects(&self) -> Result<()> {
-        let mut suspects = self.damage.suspects.lock();
-        let unnoted = std::mem::take(&mut *self.damage.unnoted.lock());
-        let new = unnoted.into_iter().filter(|file| suspects.insert(file.clone()));
-        let lines = String::from_iter(new.map(|file| format!("{}\n", file.display())));
-        if lines.is_empty() {
-            return Ok(());
+        self.add_suspects(&mut self.damage.suspects.lock())
+    }
+
+    /// The same for a reader that may wait for the disk. A write that hangs holds up only one.
+    pub fn note_suspects_unless_busy(&self) {
+        if self.is_note_due()
+            && let Some(mut suspects) = self.damage.suspects.try_lock()
+            // A close takes that lock before it lets go of the directory.
+            && !self.is_closing()
+        {
+            drop(self.add_suspects(&mut suspects));
         }
+    }
+
+    /// Whether a crash would forget some damage, and a moment's wait should change that.
+    pub fn is_noting_damage(&self) -> bool {
+        let (now, failed) = (self.now(), *self.damage.note_failed.lock());
+        let is_awaited = |&found: &Duration| failed < Some(found) && now < found + NOTE_WAIT;
+        self.damage.unnoted.lock().values().min().is_some_and(is_awaited)
+    }
+
+    fn is_note_due(&self) -> bool {
+        let failed = *self.damage.note_failed.lock();
+        !self.damage.unnoted.lock().is_empty()
+            && failed.is_none_or(|at| self.now() >= at + NOTE_RETRY)
+    }
+
+    fn add_suspects(&self, suspects: &mut BTreeSet<PathBuf>) -> Result<()> {
+        let mut new = Vec::from_iter(self.damage.unnoted.lock().keys().cloned());
+        new.retain(|file| !suspects.contains(file));
+        if !new.is_empty() {
+            let written = self.append_suspects(&new);
+            *self.damage.note_failed.lock() = written.is_err().then(|| self.now());
+            written?;
+        }
+        suspects.extend(new);
+        self.damage.unnoted.lock().retain(|file, _| !suspects.contains(file));
+        Ok(())
+    }
+
+    fn append_suspects(&self, new: &[PathBuf]) -> Result<()> {
         let list = self.files.open(Name::Suspects, Mode::Create)?;
-        list.write(lines.as_bytes(), list.size()?)?;
+        let end = list.size()?;
+        // A write that failed may have left half a line.
+        let mut lines = String::from(if end > 0 { "\n" } else { "" });
+        lines.extend(new.iter().map(|file| format!("{}\n", file.display())));
+        list.write(lines.as_bytes(), end)?;
         list.sync()?;
         self.files.sync_dir(Dir::Top)
     }
@@ -185,8 +231,7 @@ impl Shared {
 
     /// Has new suspects made durable.
     pub fn sync_suspects_if_due(self: &Arc<Self>) {
-        let is_due = !self.damage.unnoted.lock().is_empty();
-        if is_due && !self.damage.is_noting.swap(true, Ordering::SeqCst) {
+        if self.is_note_due() && !self.damage.is_noting.swap(true, Ordering::SeqCst) {
             self.spawn(Pool::Wait, |it| {
                 drop(it.note_suspects());
                 it.damage.is_noting.store(false, Ordering::SeqCst);

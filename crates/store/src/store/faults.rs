@@ -39,6 +39,12 @@ impl Store {
         self.core.known_damage()
     }
 
+    /// Whether some of that [damage](Self::damage) is still on its way to the disk. Show it once
+    /// this is false, and no crash forgets it. A disk that fails or hangs is not waited for.
+    pub fn is_noting_damage(&self) -> bool {
+        self.core.is_noting_damage()
+    }
+
     /// Takes note of an error from another reader of the store's files, if it is damage.
     pub fn report_damage(&self, error: &Error) {
         self.core.report(error);

@@ -148,6 +148,14 @@ impl Header {
         bytes
     }
 
+    /// Whether `bytes` are what is left of the header that follows `last`: they have its index, or
+    /// repeat the checksum before it.
+    pub fn may_follow(bytes: &[u8; Self::SIZE], last: &Position) -> bool {
+        let previous = u32::from_le_bytes(bytes.as_chunks().0[3]);
+        let index = u64::from_le_bytes(bytes.as_chunks().0[2]);
+        index == last.index + 1 || (previous == last.checksum && previous != 0)
+    }
+
     /// The header at the start of `bytes`, if this store wrote one at `place`.
     pub fn decode(bytes: &[u8], salt: u64, place: Place) -> Option<Header> {
         let bytes: &[u8; Self::SIZE] = bytes.first_chunk()?;

@@ -249,7 +249,6 @@ fn a_restart_forgets_damage_only_once_the_file_is_whole_again() {
     rig.disk().flip_bit(table.path(), 20, 0);
     rig.open().unwrap();
     rig.store().scan(Scan::all(table.shard().unwrap())).unwrap_err();
-    rig.settle();
     let mut damage_after_a_restart = || {
         rig.kill();
         rig.open().unwrap();
@@ -297,7 +296,7 @@ fn a_restart_forgets_damage_to_history_only_once_it_is_whole_again() {
         let observer = Observer::open_in(rig.process.env(), Default::default()).unwrap();
         let mut feed = observer.feed(Cursor::after(0), &[]).unwrap();
         rig.store().report_damage(&(0..20).find_map(|_| feed.next(1).err()).unwrap());
-        rig.settle();
+        wait_as_status_does(&rig);
         let mut damage_after_a_restart = || {
             rig.kill();
             rig.open().unwrap();
@@ -344,4 +343,31 @@ fn whoever_reports_damage_waits_for_no_file_and_a_close_still_notes_it() {
     rig.close().unwrap();
     rig.power_loss(Survival::Nothing);
     assert!(rig.disk().size(Name::Suspects.path()) > Some(0), "the note is lost");
+}
+
+fn wait_as_status_does(rig: &Rig) {
+    while rig.store().is_noting_damage() {
+        rig.world.run_for(std::time::Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn a_note_of_damage_that_fails_holds_nobody_up_and_is_tried_again() {
+    for kind in [CallKind::Write, CallKind::Sync] {
+        let mut rig = lived_in(150);
+        let table = rig.disk().names().into_iter().find(|it| it.dir() == Dir::Tables).unwrap();
+        rig.process.set_hook(move |call| {
+            let fails = call.kind == kind && call.name() == Some(Name::Suspects);
+            if fails { Fault::Fail } else { Fault::None }
+        });
+        rig.store().report_damage(&table.damaged("it is wrong"));
+        wait_as_status_does(&rig);
+        rig.world.run_for(std::time::Duration::from_secs(3));
+        rig.process.clear_hook();
+        rig.world.run_for(std::time::Duration::from_secs(3));
+        rig.power_loss(Survival::Nothing);
+        let list = rig.disk().read(Name::Suspects.path()).unwrap_or_default();
+        let list = String::from_utf8_lossy(&list);
+        assert!(list.lines().any(|line| table.path().as_os_str() == line), "{list:?}");
+    }
 }

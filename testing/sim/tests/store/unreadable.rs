@@ -1,6 +1,7 @@
 //! A read error may pass, so nothing is given up for it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use shardroot_sim::{CallKind, Fault, Process, Survival, World};
 use shardroot_store::disk::{Files, Mode};
@@ -10,7 +11,7 @@ use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Error, Op, Options, Scan, audit};
 
 use super::node::{MINUTE, Node};
-use super::{Context, put_in, roomy_options};
+use super::{Context, on_commit_log, put_in, roomy_options};
 
 fn fail_reads_of(process: &Process, file: Name) {
     process.set_hook(move |call| match call.kind {
@@ -318,7 +319,7 @@ fn a_store_is_salvaged_though_any_segment_has_a_bad_inode() {
         node.store.close().unwrap();
         let segment = Name::Segment { number, size: first_in(&node, Dir::Commits).segment_size() };
         fail_inode_of(&node.process, segment);
-        Salvage::begin(&node.process.env()).unwrap().accept_loss().unwrap();
+        Salvage::begin_without_unreadable(&node.process.env()).unwrap().accept_loss().unwrap();
         crash_with_a_bad_inode(&mut node, segment, roomy_options(1, 0));
         assert_eq!(node.store.commit(put_in([0])).unwrap().seq, 2);
         node.world.run_for(MINUTE);
@@ -385,5 +386,23 @@ fn a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard() {
         node.reopen();
         let entries = node.store.scan(Scan::all(0)).unwrap().entries;
         assert_eq!(Vec::from_iter(entries.into_iter().map(|it| it.key)), ["key", "later"]);
+    }
+}
+
+#[test]
+fn a_salvage_drops_nothing_for_read_errors_wherever_they_start() {
+    for sound_reads in 0..20 {
+        let mut node = Node::new(roomy_options(6, 0));
+        (0..5).for_each(|_| _ = node.store.commit(put_in([0])).unwrap());
+        node.process.kill();
+        node.process = node.machine.process();
+        let reads = AtomicU32::new(0);
+        node.process.set_hook(move |call| {
+            let fails = on_commit_log(call, CallKind::Read)
+                && reads.fetch_add(1, Ordering::SeqCst) >= sound_reads;
+            if fails { Fault::Fail } else { Fault::None }
+        });
+        let kept = Salvage::begin(&node.process.env()).map(|salvage| salvage.head().seq);
+        assert!(kept.is_err(), "after {sound_reads} sound reads it would keep {kept:?} of 5");
     }
 }
