@@ -1,9 +1,9 @@
 //! Requests about a whole store or its nodes.
 
-use std::sync::Arc;
+mod map;
+
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use shardroot_types::Selection;
 use shardroot_wire::{Malformed, parse_head, pb};
@@ -148,33 +148,6 @@ impl Client {
     pub async fn shards(&self) -> Result<u32> {
         let count = |node: Node| std::future::ready(Ok(node.info.shards));
         self.retry(self.route().reader(0), count).await
-    }
-
-    /// Fetches the map of partitions. A lone node's is empty.
-    pub async fn map(&self) -> Result<pb::PartitionMap> {
-        let fleet = &self.route().fleet;
-        let fetch = |node: Node| async move {
-            // A node that was rebuilt has none at first.
-            for addr in [&node.addr].into_iter().chain(&node.info.members) {
-                let is_whole = |map: &Arc<pb::PartitionMap>| {
-                    !map.partitions.is_empty() || node.info.members.is_empty()
-                };
-                let fetch = fleet.locate(addr).and_then(|_| fleet.fetch_map(addr));
-                if let Some(map) = fetch.await.ok().filter(is_whole) {
-                    return Ok(map);
-                }
-            }
-            Err(Error::Unavailable("no member has given a map".into()).into())
-        };
-        // The map is the whole cluster's, so it needs no partition to be named.
-        let mut asked = self.clone();
-        loop {
-            let found = asked.route().retry(Want::Seated, true, fetch).await;
-            match fleet.known.map().partitions.first() {
-                Some(first) if found == Err(Error::retired()) => asked = self.partition(first.id),
-                _ => return Ok(found?.as_ref().clone()),
-            }
-        }
     }
 
     /// The `seq` that the store had reached at a time, in microseconds since 1970.

@@ -110,6 +110,11 @@ impl Known {
         cluster.map.clone()
     }
 
+    /// What tells the cluster from others, or 0 if no node has said.
+    pub fn nonce(&self) -> u64 {
+        self.0.lock().nonce
+    }
+
     pub fn map(&self) -> Arc<pb::PartitionMap> {
         self.0.lock().map.clone()
     }

@@ -17,7 +17,7 @@ use crate::route::{Node, Route, replaced};
 use crate::{Error, Result};
 
 /// How long one address may keep the search waiting before it asks the next too.
-const WIDEN_AFTER: Duration = Duration::from_millis(10);
+pub(crate) const WIDEN_AFTER: Duration = Duration::from_millis(10);
 /// How long to hold out for the preferred replica when another will do.
 const PREFER_FOR: Duration = Duration::from_millis(50);
 /// How long to wait for a member to answer at its own address, when one has at another.
@@ -44,8 +44,6 @@ pub(crate) enum Want {
     },
     /// Any node of the partition, in any state.
     Member,
-    /// The same, but not a blank one, which says that it is of partition 0.
-    Seated,
 }
 
 impl Want {
@@ -66,7 +64,7 @@ impl Want {
             Want::Replica { turn } => {
                 info.members.is_empty() || info.members[turn % info.members.len()] == info.addr
             }
-            Want::Member | Want::Seated => true,
+            Want::Member => true,
         }
     }
 }
@@ -262,10 +260,7 @@ impl<'a> Search<'a> {
                 self.route
                     .note_trouble(format!("{} is {role} {detail}", node.addr).trim_end().into());
             }
-            return Ok(match self.want {
-                Want::Seated => !node.info.members.is_empty(),
-                want => matches!(want, Want::Member),
-            });
+            return Ok(matches!(self.want, Want::Member));
         }
         self.lost_at = None;
         self.route.learn(node)?;

@@ -1,7 +1,9 @@
 //! A feed of the pool or of one group. [`shardroot_groups::feed`] has the rules, and this asks the nodes.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
@@ -12,11 +14,12 @@ use shardroot_groups::records::Site;
 use shardroot_wire::pb::feeds_client::FeedsClient;
 use shardroot_wire::pb::sight::Outcome;
 use shardroot_wire::{Malformed, parse_all, parse_site, pb, repeated};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Channel;
 
+use crate::fleet::ASK_TIMEOUT;
 use crate::route::{Backoff, Node, Route};
 use crate::{Client, Cursor, Error, Group, Result, Seq, Watch};
 
@@ -24,17 +27,24 @@ use crate::{Client, Cursor, Error, Group, Result, Seq, Watch};
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// The pause before all partitions are asked again for positions that none had.
 const SEARCH_PAUSE: Duration = Duration::from_millis(250);
+/// The most dumps at once. Each pins files until the consumer has read it.
+const DUMPS: usize = 4;
 
 /// The commits of every group, or of one. It never ends, and goes on through moves and failovers.
 pub struct GroupWatch {
     feed: Feed<Nodes>,
-    timeout: Duration,
+    nodes: Nodes,
+    /// It began with no cursor, so all that it follows is of its client's cluster.
+    is_new: bool,
 }
 
 #[derive(Clone)]
 struct Nodes {
     client: Client,
     group: Option<Group>,
+    /// See [`PoolCursor::cluster`].
+    cluster: Arc<AtomicU64>,
+    dumps: Arc<Semaphore>,
 }
 
 type Answers = BoxStream<'static, Result<Answer>>;
@@ -49,22 +59,33 @@ impl Client {
         after: Option<PoolCursor>,
         snapshot: bool,
     ) -> Result<GroupWatch> {
+        let is_new = after.is_none();
         let cursor = PoolCursor::new(group.as_ref(), after, snapshot)?;
-        let feed = Feed::new(Nodes { client: self.clone(), group }, cursor);
-        Ok(GroupWatch { feed, timeout: self.route().fleet.config.timeout })
+        let (cluster, dumps) = (Arc::new(cursor.cluster().into()), Semaphore::new(DUMPS).into());
+        let nodes = Nodes { client: self.clone(), group, cluster, dumps };
+        Ok(GroupWatch { feed: Feed::new(nodes.clone(), cursor), nodes, is_new })
     }
 }
 
 impl GroupWatch {
     /// The next events. While there are none, it gives an empty list a few times a second. After an
     /// error or a cancellation, calling again goes on from the same place. A partition that is down
-    /// gives an error at each timeout, and holds up no other once the feed has started.
+    /// gives an error at each timeout, and holds up no other once the feed has started. It gives
+    /// none during another's dump, which a consumer that resumed from the cursor would never finish.
     pub async fn next(&mut self) -> Result<Vec<Event>> {
         let (called, had_caught_up) = (Instant::now(), self.has_caught_up());
         let mut due = called + HEARTBEAT;
         loop {
             if let Ok(events) = timeout_at(due, poll_fn(|it| self.feed.poll_next(it))).await {
-                let events = events?;
+                if self.is_new || self.has_caught_up() {
+                    let cluster = self.nodes.client.route().fleet.known.nonce();
+                    self.feed.set_cluster(cluster);
+                    self.nodes.cluster.store(cluster, Relaxed);
+                }
+                let events = match events {
+                    Err(Error::Unavailable(_)) if self.feed.is_dumping() => Vec::new(),
+                    events => events?,
+                };
                 if !events.is_empty() || self.has_caught_up() != had_caught_up {
                     return Ok(events);
                 }
@@ -75,8 +96,9 @@ impl GroupWatch {
             if self.cursor().has_begun() {
                 return Ok(Vec::new());
             }
-            if called.elapsed() >= self.timeout {
-                let (positions, timeout) = (self.cursor().unplaced(), self.timeout);
+            let timeout = self.nodes.client.route().fleet.config.timeout;
+            if called.elapsed() >= timeout {
+                let positions = self.cursor().unplaced();
                 return Err(Error::Unavailable(format!(
                     "no partition served {positions} in {timeout:?}: see `shardroot ranges`"
                 )));
@@ -132,7 +154,7 @@ impl Nodes {
                     found => found?,
                 };
                 if dumps && !sight.deeds.is_empty() {
-                    return self.dump(&route, &positions).await;
+                    return self.dump_in_turn(&route, &positions).await;
                 }
                 deeds(partition, sight)?
             }
@@ -145,6 +167,8 @@ impl Nodes {
     async fn partitions(&self, again: bool) -> Result<Vec<u32>> {
         if again {
             sleep(SEARCH_PAUSE).await;
+            // The positions may only be waiting for their turn.
+            drop(self.turn().await);
         } else if let Some(group) = &self.group {
             match self.client.group(group.clone()).locate().await {
                 // A feed outlives a recovery, as the rest of a client does not.
@@ -157,6 +181,27 @@ impl Nodes {
             found.err().filter(|it| matches!(it, Error::Invalid(_))).map_or(Ok(()), Err)?;
         }
         Ok(self.client.map().await?.partitions.iter().map(|it| it.id).collect())
+    }
+
+    async fn turn(&self) -> OwnedSemaphorePermit {
+        self.dumps.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    /// A partition that has fallen silent while it waited gives its turn to the next.
+    async fn dump_in_turn(&self, route: &Arc<Route>, positions: &Positions) -> Result<Answers> {
+        let (turn, mut opening) = (self.turn().await, pin!(self.dump(route, positions)));
+        let (answers, turn) = match timeout(ASK_TIMEOUT, &mut opening).await {
+            Ok(answers) => (answers?, turn),
+            Err(_) => {
+                drop(turn);
+                (opening.await?, self.turn().await)
+            }
+        };
+        Ok(answers
+            .inspect(move |_| {
+                let _held = &turn;
+            })
+            .boxed())
     }
 
     async fn dump(&self, route: &Arc<Route>, positions: &Positions) -> Result<Answers> {
@@ -229,7 +274,10 @@ impl Nodes {
             found => found?,
         };
         let found = parse_site(site.partition, &sight.cursor)?.0;
-        if found.origin.id != site.origin.id {
+        // In the cursor's own cluster, another store is a partition that was recreated empty.
+        let cluster = self.cluster.load(Relaxed);
+        let is_home = cluster != 0 && cluster == route.fleet.known.nonce();
+        if found.origin.id != site.origin.id && !is_home {
             return Err(Error::Invalid(format!(
                 "the cursor is of another store than partition {} has: check the address, or start \
                  again with a snapshot",

@@ -20,6 +20,9 @@ pub struct PoolCursor {
     is_of_group: bool,
     /// Each of its positions is in exactly one. No two have the same leg.
     legs: Vec<(Leg, Positions)>,
+    /// It stands behind the record, where the cursors of 0.4.0 have nothing.
+    #[serde(skip)]
+    pub(super) cluster: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +57,7 @@ impl PoolCursor {
         let own = group.map_or_else(Positions::all, |it| Position::of(&it.name).into());
         let Some(after) = after else {
             let legs = vec![(Leg::New, own)];
-            return Ok(Self { dumps: snapshot, is_of_group: group.is_some(), legs });
+            return Ok(Self { dumps: snapshot, is_of_group: group.is_some(), legs, cluster: 0 });
         };
         if Positions::from_iter(after.legs.iter().map(|it| &it.1)) != own {
             let whose = match (after.is_of_group, group) {
@@ -65,6 +68,11 @@ impl PoolCursor {
             return Err(Error::Invalid(format!("that cursor is from a feed of {whose}")));
         }
         Ok(Self { dumps: after.dumps || snapshot, ..after })
+    }
+
+    /// The nonce of the cluster that it is of, or 0 if that is not known.
+    pub fn cluster(&self) -> u64 {
+        self.cluster
     }
 
     /// Whether every commit that is saved from now on comes after it.
@@ -137,7 +145,7 @@ fn checksum(record: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for PoolCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let record = records::encode(self);
+        let record = records::encode(&(self, self.cluster));
         formatter
             .write_str(&BASE64_URL_SAFE_NO_PAD.encode([&record, &checksum(&record)[..]].concat()))
     }
@@ -149,7 +157,9 @@ impl FromStr for PoolCursor {
     fn from_str(text: &str) -> Result<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
         match bytes.split_last_chunk() {
-            Some((record, sum)) if checksum(record) == *sum => records::decode(record),
+            Some((record, sum)) if checksum(record) == *sum => records::decode(record)
+                .map(|(cursor, cluster)| Self { cluster, ..cursor })
+                .or_else(|_| records::decode(record)),
             _ => Err(Error::Invalid(
                 "that is no cursor of a feed of groups: give one as it came, or none".into(),
             )),

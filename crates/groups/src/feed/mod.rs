@@ -183,6 +183,16 @@ impl<S: Source> Feed<S> {
         self.has_caught_up
     }
 
+    /// Whether a dump has begun and not ended. A feed that resumes from the cursor starts it again.
+    pub fn is_dumping(&self) -> bool {
+        self.search.is_dumping()
+    }
+
+    /// Records in the cursor that its stores are those of `cluster`.
+    pub fn set_cluster(&mut self, cluster: u64) {
+        self.cursor.cluster = cluster;
+    }
+
     /// The next events, or none if only the cursor may have moved. After an error it tries again.
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Vec<Event>, S::Error>> {
         let (mut events, mut has_heard) = (Vec::new(), false);

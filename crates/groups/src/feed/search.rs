@@ -6,9 +6,6 @@ use super::cursor::{Leg, Place, PoolCursor};
 use super::{Answer, Deed, Event, Question};
 use crate::{Position, Positions};
 
-/// The most dumps at once. Each pins files until the consumer has read it.
-const DUMPS: usize = 4;
-
 #[derive(Default)]
 pub(super) struct Search {
     /// It waits to hear which partitions there are.
@@ -41,9 +38,7 @@ impl Search {
             questions.push(Question::Partitions { again });
         }
         let dumps = cursor.dumps;
-        while (!dumps || self.finds.len() < DUMPS)
-            && let Some(partition) = self.unasked.pop_front()
-        {
+        while let Some(partition) = self.unasked.pop_front() {
             self.finds.entry(partition).or_insert_with(|| {
                 questions.push(Question::Find { partition, positions: wanted.clone(), dumps });
                 Find { wanted: wanted.clone(), found: Vec::new() }
@@ -60,6 +55,10 @@ impl Search {
 
     pub fn is_asking(&self, partition: u32) -> bool {
         self.finds.contains_key(&partition)
+    }
+
+    pub fn is_dumping(&self) -> bool {
+        self.finds.values().any(|it| !it.found.is_empty())
     }
 
     pub fn end(&mut self, partition: u32) {
