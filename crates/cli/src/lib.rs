@@ -23,6 +23,7 @@ use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::Command;
+use crate::commands::serve::LeftOver;
 pub use crate::local_cluster::Cores;
 use crate::output::{Output, ReaderGone};
 
@@ -49,7 +50,10 @@ pub fn main() -> ExitCode {
         Ok(()) => (ExitCode::SUCCESS, String::new()),
         // What a shell reports for SIGPIPE: `shardroot dump | head` needs no message.
         Err(error) if error.is::<ReaderGone>() => (ExitCode::from(141), String::new()),
-        Err(error) => (ExitCode::FAILURE, format!("error: {}\n", output::explain(&error))),
+        Err(error) => {
+            let status = if error.is::<LeftOver>() { LeftOver::STATUS } else { 1 };
+            (ExitCode::from(status), format!("error: {}\n", output::explain(&error)))
+        }
     };
     logging::finish(&last_words);
     code

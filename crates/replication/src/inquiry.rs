@@ -23,6 +23,8 @@ pub(crate) struct Inquiry {
     /// On a leader: its latest list, and the generation of the catalogue that it was made for.
     offer: Option<VoterList>,
     catalogue: Option<u64>,
+    /// The nodes that a list which that catalogue took has named, and every offer since.
+    listed: BTreeSet<NodeId>,
     answer: Option<Listing>,
     /// The peers whose present start was met after the last asking.
     met: BTreeSet<NodeId>,
@@ -111,6 +113,13 @@ impl Inquiry {
             return true;
         }
         let promotes = next.is_some_and(|next| next.voters().any(|id| !node.members.votes(id)));
+        // A voter that answers makes room only for one that can take it without the catalogue.
+        let is_demoted = |seat: &&Seat| seat.was_voter && !seat.voter;
+        let mut demoted = next.iter().flat_map(|next| &next.seats).filter(is_demoted);
+        let promotes = promotes || demoted.any(|seat| health(node, seat.id()) != Health::Away);
+        if self.is_listed(node) {
+            self.listed.extend(self.offer.iter().flat_map(|it| &it.voters).map(|it| it.id));
+        }
         let last = self.offer.as_ref();
         // A growth lists both of its learners at once, so that it cannot be held at two voters.
         let may_vote = |seat: &&Seat| {
@@ -131,11 +140,14 @@ impl Inquiry {
                 removed: node.members.removed.clone(),
             };
             assert_eq!(offer.saved.term, node.raft.term, "its first entry is saved");
+            let mut listed = std::mem::take(&mut self.listed);
+            listed.retain(|&id| offer.names(id) && self.catalogue == catalogue);
             self.end();
-            (self.offer, self.catalogue) = (Some(offer), catalogue);
+            (self.offer, self.catalogue, self.listed) = (Some(offer), catalogue, listed);
         }
         self.ask_if_due(node);
-        !promotes || self.is_listed(node)
+        let mut offered = self.offer.iter().flat_map(|offer| &offer.voters);
+        !promotes || offered.all(|voter| self.listed.contains(&voter.id))
     }
 
     /// On a leader: why the catalogue is not known to have its list.

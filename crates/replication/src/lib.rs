@@ -47,6 +47,7 @@ pub use leader::{FIRST_GEAR, TOP_GEAR};
 pub use membership::{Member, NodeId};
 pub use message::{Message, Traffic};
 pub use node::MESSAGE_BYTES;
+pub use node::epoch::era;
 pub use process::Process;
 pub use promise::CLUSTER_NAME_BYTES;
 pub use replica::Replica;

@@ -99,6 +99,10 @@ impl Seat {
     pub fn votes(&self) -> bool {
         self.voter || self.was_voter
     }
+
+    fn has_voted(&self) -> bool {
+        self.votes() || self.demoted_at != Position::default()
+    }
 }
 
 impl Membership {
@@ -257,13 +261,14 @@ impl Membership {
 
     /// A voter that has long been away, or whose replacement is ready, if two healthy ones remain.
     fn to_demote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
-        // Seats are in the order that they were added, so the last to stay are the replacements.
+        // Seats are in the order that they were added, so the last to stay are replacements. So is
+        // any that has never voted, which a later swap may have overtaken.
         let leaving = self.seats.iter().filter(|seat| seat.leaving).count();
-        let staying = self.seats.iter().filter(|seat| !seat.leaving).map(|seat| health(seat.id()));
-        let replaced = staying
-            .rev()
-            .enumerate()
-            .all(|(at, health)| health.keeps_pace() || (at >= leaving && health == Health::Away));
+        let staying = self.seats.iter().filter(|seat| !seat.leaving);
+        let replaced = staying.rev().enumerate().all(|(at, seat)| match health(seat.id()) {
+            Health::Away => at >= leaving && seat.has_voted(),
+            health => health.keeps_pace(),
+        });
         let due = |seat: &&Seat| health(seat.id()) == Health::Away || (seat.leaving && replaced);
         let voters = self.seats.iter().filter(|seat| seat.voter);
         voters.filter(due).map(Seat::id).find(|&id| self.can_spare(id, health))

@@ -21,6 +21,7 @@ pub struct Process {
     name: u64,
     is_sole: Arc<AtomicBool>,
     catalogue: Arc<AtomicU64>,
+    era: Arc<AtomicU64>,
     /// The term and the end of the log, when a trusted replica last closed to fetch an image.
     left: Arc<Mutex<Option<(u64, Position)>>>,
     /// Since when every opening has met a file that it could not read.
@@ -30,8 +31,8 @@ pub struct Process {
 impl Process {
     /// A process that has just begun, with a `random` name.
     pub fn new(random: u64) -> Self {
-        let (is_sole, catalogue, left, unreadable_since) = Default::default();
-        Self { name: name_in(random), is_sole, catalogue, left, unreadable_since }
+        let (is_sole, catalogue, era, left, unreadable_since) = Default::default();
+        Self { name: name_in(random), is_sole, catalogue, era, left, unreadable_since }
     }
 
     /// A new incarnation.
@@ -47,6 +48,15 @@ impl Process {
     /// The generation of the latest catalogue that it knows of.
     pub(crate) fn catalogue(&self) -> Option<u64> {
         self.catalogue.load(Ordering::Relaxed).checked_sub(1)
+    }
+
+    /// Tells its replica that a leader of its partition has served in this [era](crate::era).
+    pub fn note_era(&self, era: u64) {
+        self.era.fetch_max(era, Ordering::Relaxed);
+    }
+
+    pub(crate) fn era(&self) -> u64 {
+        self.era.load(Ordering::Relaxed)
     }
 
     /// Whether it has served as the only voter, and has proposed no other since.

@@ -28,7 +28,7 @@ struct Owner {
     node: NodeId,
 }
 
-/// What the file says. Neither part ever falls, so of two the greater is the later.
+/// What the file says. No part ever falls, so of two the greater is the later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Pledge {
     /// The highest term that the node has promised.
@@ -36,6 +36,9 @@ pub(crate) struct Pledge {
     /// What a leader had committed when the node last began to catch up. A fetch or a lost disk may
     /// drop entries that the node has acknowledged, and this covers all of those that counted.
     pub witnessed: Position,
+    /// The latest era whose log is known to have all of this node's saved commits. A file of 0.4.0
+    /// has its padding here, which reads as 0.
+    pub era: u64,
 }
 
 pub(crate) struct Promise {
@@ -144,6 +147,11 @@ impl Promise {
     /// Has the next [`raise`](Self::raise) record that `committed` is committed.
     pub fn witness(&mut self, committed: Position) {
         self.wanted.witnessed = self.wanted.witnessed.max(committed);
+    }
+
+    /// Has the next [`raise`](Self::raise) record the [era](Pledge::era).
+    pub fn enter_era(&mut self, era: u64) {
+        self.wanted.era = self.wanted.era.max(era);
     }
 
     /// Starts to write `term` and what was witnessed, unless they are written or a write is under

@@ -16,6 +16,7 @@ use crate::{
 };
 
 const FORCE: &str = "`cluster force-recover` goes on without them, and may lose saved commits";
+const RESCUE: &str = "copy out what you need, then empty its directory";
 
 /// A look at the parts of a replica, which changes none.
 pub(crate) struct Standing<'a> {
@@ -75,7 +76,7 @@ impl Standing<'_> {
         let in_step = |beat: Beat| matches!(beat.verdict, Verdict::Pending | Verdict::Follow);
         let following = self.follower.beat().is_none_or(in_step) && self.node.is_in_epoch();
         match self.leader {
-            _ if self.node.removed => Role::Removed,
+            _ if self.node.is_removed() => Role::Removed,
             Some(leader) if leader.is_serving() => Role::Leader,
             None if self.node.trusted && following && self.known_leader().is_some() => {
                 Role::Follower
@@ -139,6 +140,10 @@ impl Standing<'_> {
     fn waiting(&self) -> Option<String> {
         let reason = match (self.role(), &self.node.failure, self.leading_member()) {
             (Role::Leader | Role::Follower, ..) => return None,
+            (Role::Removed, ..) if self.node.may_hold_lost_commits() => format!(
+                "this node has been replaced after a forced recovery, and may hold saved commits \
+                 that its partition lacks: {RESCUE}"
+            ),
             (Role::Removed, ..) => {
                 "this node has been replaced: stop it and delete its directory".into()
             }
@@ -182,8 +187,17 @@ impl Standing<'_> {
         match self.follower.beat() {
             Some(Beat { verdict: Verdict::Diverged, .. }) => format!(
                 "this node holds saved commits that {leader} lacks, as after a forced recovery: \
-                 copy out what you need, then empty its directory"
+                 {RESCUE}"
             ),
+            _ if let Some(stand_in) = &self.node.damage.stand_in
+                && self.node.may_hold_lost_commits() =>
+            {
+                format!(
+                    "{}. It is not repaired, since it may hold saved commits that a forced recovery \
+                     went on without: {RESCUE}",
+                    stand_in.why
+                )
+            }
             Some(Beat { verdict: Verdict::Behind | Verdict::Repair, .. }) => {
                 format!("fetching an image from {leader}")
             }
@@ -218,8 +232,8 @@ impl Standing<'_> {
                 .into()
         } else if node.is_left_behind() {
             format!(
-                "a forced recovery has begun without this node's log. Start its survivors; if there \
-                 are none, {FORCE}"
+                "a forced recovery has begun without this node's log, which may hold saved commits \
+                 that its survivors lack. Start those; if there are none, {FORCE}"
             )
         } else if is_sole_no_more(node) {
             format!(

@@ -11,11 +11,14 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, CreateRequest, Description, Expected, Host, Placement, Seat};
+use shardroot_wire::pb::{
+    ClusterMap, CreateRequest, Description, Expected, Host, Placement, Seat, StoreId,
+};
 use tonic::Code;
 
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
 use super::number::Number;
+use super::seeding;
 use super::succession::seq_of;
 use super::topology::Machine;
 
@@ -238,8 +241,12 @@ pub fn founder<'a>(placement: &Placement, nodes: &'a [Description]) -> Result<&'
 
 /// The shard count of the store that `node` serves or holds.
 pub fn shards_of(node: &Description) -> Option<u32> {
+    store_of(node).map(|store| store.shards)
+}
+
+fn store_of(node: &Description) -> Option<StoreId> {
     let seated = node.seat.as_ref().and_then(|seat| seat.store);
-    seated.or(node.seed.and_then(|seed| seed.store)).map(|store| store.shards)
+    seated.or(node.seed.and_then(|seed| seed.store))
 }
 
 /// How many shards partitions get.
@@ -251,6 +258,33 @@ pub struct Shards {
     pub usual: Option<u32>,
     /// They are for groups.
     pub are_pooled: bool,
+}
+
+impl Shards {
+    /// Refuses what a founder among `nodes` would, before any partition is created or reserved.
+    pub fn check(self, nodes: &[Description]) -> Result<()> {
+        for node in nodes {
+            let (store, addr) = (store_of(node), &node.addr);
+            let count = store.map(|store| store.shards).or(node.shards);
+            if let Some((count, asked)) = count.zip(self.asked.or(node.shards)) {
+                ensure!(
+                    count == asked,
+                    "nothing was changed: {addr} has a store, or a --shards, of {count} shards, \
+                     and not {asked}"
+                );
+            }
+            ensure!(
+                !self.are_pooled || store.is_none_or(seeding::is_pooled),
+                "nothing was changed: {addr} holds a plain store, which cannot take groups: empty \
+                 its directory, or leave --groups out"
+            );
+            ensure!(
+                !self.are_pooled || count.or(self.asked) != Some(1),
+                "nothing was changed: groups need a store of at least 2 shards"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// Creates each listed partition from what its founder said that it holds, waits until all its
@@ -330,12 +364,17 @@ pub async fn settled(
     done: impl Fn(&[Report]) -> bool,
 ) -> Result<Placement> {
     let check = async |reports: &[Report]| {
-        let Some((leader, _)) = fleet::leader(reports).filter(|_| done(reports)) else {
+        let Some((leader, node)) = fleet::leader(reports).filter(|_| done(reports)) else {
             return Ok(Err("not all of its nodes are ready".to_owned()));
         };
         let current = |it: &&Placement| {
             let listed = |report: &Report| it.hosts.contains(&report.host);
-            it.version > 0 && it.hosts.len() == reports.len() && reports.iter().all(listed)
+            // An earlier release writes no era.
+            let is_of_era = it.era >= node.era;
+            is_of_era
+                && it.version > 0
+                && it.hosts.len() == reports.len()
+                && reports.iter().all(listed)
         };
         Ok(fleet.map_of(&leader.addr).await.and_then(|map| {
             let found = map::placement(&map, placement.partition).filter(current);

@@ -69,15 +69,16 @@ pub async fn init_as(
     }
     losses.extend(seeding::check_cluster(&founders, overrides)?);
     seeding::accept(&losses, overrides.accept_data_loss)?;
-    // The next run must know what this one has seen, even if no more founders take their seats.
-    if earlier.is_some_and(|earlier| earlier != map) {
-        fleet.spread(&map).await;
-    }
     let shards = Shards {
         asked: topology.shards,
         usual: nodes.iter().find_map(create::shards_of),
         are_pooled: topology.groups,
     };
+    shards.check(nodes)?;
+    // The next run must know what this one has seen, even if no more founders take their seats.
+    if earlier.is_some_and(|earlier| earlier != map) {
+        fleet.spread(&map).await;
+    }
     create::create(fleet, &mut map, &founders, shards, overrides.renumber, patience).await?;
     if !topology.catalogue.is_empty() {
         catalogue::add(fleet, &mut map, &topology.catalogue, false, patience).await?;

@@ -52,11 +52,15 @@ pub fn keep_to(plan: &mut Placement, founder: &Description) -> Option<String> {
     })
 }
 
+/// Whether a store holds groups.
+pub fn is_pooled(StoreId { id_high, id_low, epoch, shards }: StoreId) -> bool {
+    Info { id: u128::from(id_high) << 64 | u128::from(id_low), epoch, shards }.is_pooled()
+}
+
 /// The loss if `founder` brings groups into a pool that they are not of. All positions have owners there,
 /// and of two copies of one only the later is kept.
 pub fn foreign_groups(founder: &Description) -> Option<String> {
-    let StoreId { id_high, id_low, epoch, shards } = founder.seed.filter(|it| it.seq > 0)?.store?;
-    Info { id: u128::from(id_high) << 64 | u128::from(id_low), epoch, shards }.is_pooled().then(|| {
+    is_pooled(founder.seed.filter(|it| it.seq > 0)?.store?).then(|| {
         format!(
             "{} holds groups, and where its ranges meet those of other partitions, one side's are \
              deleted: to merge pools, `dump` and `load` each group",

@@ -19,7 +19,7 @@ mod ranges;
 mod restore;
 mod retention;
 mod salvage;
-mod serve;
+pub mod serve;
 mod status;
 mod top;
 mod verify;

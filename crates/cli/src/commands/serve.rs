@@ -49,6 +49,23 @@ pub struct Args {
     backups: BackupArgs,
 }
 
+/// Why a node has stopped that no supervisor should start again.
+#[derive(Debug)]
+pub struct LeftOver(String);
+
+impl LeftOver {
+    /// `EX_CONFIG`. `deploy/shardroot.service` names it.
+    pub const STATUS: u8 = 78;
+}
+
+impl std::fmt::Display for LeftOver {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl std::error::Error for LeftOver {}
+
 #[derive(Serialize)]
 struct Ready {
     addr: String,
@@ -146,5 +163,8 @@ async fn serve(
         ended = member.run(stop) => ended,
     };
     OptionFuture::from(node.map(Node::shutdown)).await;
-    Ok(ended?)
+    ended.map_err(|error| match member.is_left_over() {
+        true => LeftOver(error.to_string()).into(),
+        false => error.into(),
+    })
 }

@@ -161,6 +161,14 @@ impl Ran {
         self
     }
 
+    /// Requires the failure of a node that no supervisor should start again.
+    #[track_caller]
+    pub fn left_over_with(self, words: &str) -> Self {
+        assert_eq!(self.status.code(), Some(78), "{self:#?}");
+        assert!(self.stderr.contains(words), "no `{words}` in {self:#?}");
+        self
+    }
+
     /// Its results.
     pub fn lines(&self) -> Vec<Value> {
         self.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()

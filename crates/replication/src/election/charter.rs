@@ -43,7 +43,7 @@ pub(crate) fn founding(node: &Node, members: &[Member]) -> Result<Charter, Refus
 
 /// The charter of a recovery by the nodes that answer, once they have had the time to.
 pub(crate) fn forced(node: &Node, inquiry: &Inquiry) -> Result<Option<Charter>, Refusal> {
-    if node.removed || node.members.is_empty() || node.members.removed.contains(&node.me()) {
+    if node.is_removed() || node.members.is_empty() || node.members.removed.contains(&node.me()) {
         let advice = "run this on a member that holds it, or restore a backup";
         return Err(Refusal::Invalid(format!("this node does not hold the partition: {advice}")));
     } else if node.now < node.started + node.config.timing.election
@@ -68,9 +68,10 @@ pub(crate) fn forced(node: &Node, inquiry: &Inquiry) -> Result<Option<Charter>, 
             rival.member
         )));
     }
-    // A node with commits that this log lacks would vote, and never take an entry.
+    // A node with entries that this log lacks would vote, and never take an entry. So might a stand-in.
     let members = node.members.seats.iter().filter_map(|seat| node.reachable(seat.id()));
-    let others = members.filter(|it| !node.lacks(it.report.committed)).map(|it| it.member.id);
+    let members = members.filter(|it| it.report.store.id == node.store.info().id);
+    let others = members.filter(|it| !node.lacks(it.report.last)).map(|it| it.member.id);
     let survivors: BTreeSet<NodeId> = [node.me()].into_iter().chain(others).take(VOTERS).collect();
     Ok(Some(recovery(node, inquiry, &survivors)))
 }

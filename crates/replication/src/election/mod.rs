@@ -188,7 +188,7 @@ impl Election {
     }
 
     pub fn may_bid(&self, node: &Node, doubt: &Doubt<'_>) -> bool {
-        let is_barred = node.removed || node.is_left_behind() || is_sole_no_more(node);
+        let is_barred = node.is_removed() || node.is_left_behind() || is_sole_no_more(node);
         // A sole voter wins by bidding, so it is judged now.
         let is_premature = doubt.objection(false).is_some()
             || (node.votes_alone() && witness_against(node, node.last()).is_some());

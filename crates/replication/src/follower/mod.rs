@@ -14,6 +14,7 @@ use crate::ages::Ages;
 use crate::log::Position;
 use crate::message::{Beat, Body, Echo, EntryHead, Verdict};
 use crate::node::Node;
+use crate::node::epoch::era;
 use crate::reads::Reads;
 use crate::{NodeId, Output};
 
@@ -217,6 +218,12 @@ impl Follower {
             node.trusted = true;
             // An earlier start may have voted in this term.
             node.raft.vote = leader;
+        }
+        if node.damage.is_stand_in() && node.may_hold_lost_commits() {
+            // The leader has compared only the stand-in's log.
+            return Ok(());
+        } else if matches!(beat.verdict, Verdict::Follow | Verdict::Behind) {
+            node.promise.enter_era(era(node.raft.term));
         }
         match beat.verdict {
             Verdict::Pending | Verdict::Diverged => {}

@@ -18,8 +18,14 @@ const ELECTION_BITS: u32 = 28;
 /// A recovery skips up to this many eras, so that two recoveries from one log differ.
 const MOST_SKIPPED: u64 = 1 << 24;
 
-pub(crate) fn era(term: u64) -> u64 {
+/// The era of `term`. It is 0 until a recovery is forced, and rises with each.
+pub fn era(term: u64) -> u64 {
     term >> ELECTION_BITS
+}
+
+/// The lowest term of `era`. Nobody leads it.
+pub(crate) fn dawn(era: u64) -> u64 {
+    era << ELECTION_BITS
 }
 
 /// Whether a bid for `term`, from a log that ends at `last`, is a forced recovery's. No other
@@ -38,7 +44,7 @@ impl Node {
     /// era than this node's term, and than the term `listed`.
     pub fn draw_epoch(&self, listed: u64) -> (u64, Position) {
         let next = era(self.raft.term.max(listed)) + 1 + (self.env.random)() % MOST_SKIPPED;
-        let first = Position { term: (next << ELECTION_BITS) + 1, index: self.last().index + 1 };
+        let first = Position { term: dawn(next) + 1, index: self.last().index + 1 };
         (self.log_epoch() + next - era(self.last().term), first)
     }
 
@@ -46,6 +52,21 @@ impl Node {
     pub fn is_left_behind(&self) -> bool {
         let charter = self.members.charter().map(|charter| charter.term);
         era(self.raft.term) > era(charter.unwrap_or(self.last().term))
+    }
+
+    /// Whether it is no longer a member. A forced recovery may have gone on from before its removal.
+    pub fn is_removed(&self) -> bool {
+        self.removed_in >= Some(era(self.raft.term))
+    }
+
+    /// Whether the directory may hold saved commits that a forced recovery went on without, as far
+    /// as this node can tell with no leader to compare its log.
+    pub fn may_hold_lost_commits(&self) -> bool {
+        let latest = era(self.raft.term).max(self.removed_in.unwrap_or(0));
+        match &self.damage.stand_in {
+            Some(stand_in) => !stand_in.is_dismantled && self.promise.durable().era < latest,
+            None => self.last().index > 0 && era(self.last().term) < latest,
+        }
     }
 
     /// Whether the store is in the latest epoch, so that clients may be told of it.

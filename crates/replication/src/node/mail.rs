@@ -4,6 +4,7 @@ use raft::eraftpb::{Message as RaftMessage, MessageType};
 use shardroot_store::Bytes;
 
 use super::Node;
+use super::epoch::era;
 use crate::driver::News;
 use crate::log::Position;
 use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round};
@@ -25,8 +26,8 @@ impl Node {
             return None;
         }
         let met = self.peers.meet(envelope, hello, &*self.env.random);
-        if self.peers.hear(envelope, self.now) {
-            self.removed |= hello.removed;
+        if self.peers.hear(envelope, self.now) && hello.removed {
+            self.removed_in = self.removed_in.max(Some(era(hello.report.last.term)));
         }
         Some(met)
     }
@@ -132,6 +133,7 @@ impl Node {
         self.send_raft_messages();
         if may_promise {
             let inbox = self.inbox.clone();
+            self.promise.enter_era(era(self.last().term));
             self.promise.raise(self.raft.term, &self.env, move |it| inbox.post(News::Promised(it)));
         }
         self.outbox.let_out(self.promise.durable().term);

@@ -57,7 +57,8 @@ pub(crate) struct Node {
     // How this node stands.
     /// Whether it has caught up since this start, and has not failed.
     pub trusted: bool,
-    pub removed: bool,
+    /// The latest era in which a peer has said that this node is no longer a member.
+    removed_in: Option<u64>,
     pub damage: Damage,
     pub disk: Disk,
     pub warmth: Warmth,
@@ -103,7 +104,7 @@ impl Node {
             promise,
             members,
             trusted: false,
-            removed: false,
+            removed_in: None,
             damage: Damage::new(stand_in),
             disk: Disk::default(),
             warmth: Warmth::default(),

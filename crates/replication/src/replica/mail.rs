@@ -9,6 +9,7 @@ use super::Replica;
 use crate::election::{Bid, Grant, is_voided_by_restart};
 use crate::follower::Append;
 use crate::message::{Body, Envelope, Hello, Round};
+use crate::node::epoch::era;
 use crate::peers::Met;
 use crate::{Listing, Message, NodeId};
 
@@ -140,6 +141,10 @@ impl Replica {
             }
             self.inquiry.read_list_after(&self.node, from);
         }
+        // One that this history has removed may have had a recovery that nobody went on from.
+        if met != Met::Unproven && !self.node.members.removed.contains(&from) {
+            self.yield_to_era(era(hello.report.committed.term));
+        }
         if hello.wants_reply || met == Met::Unproven {
             self.node.send_hello(from, Some(hello.challenge), met == Met::Unproven);
         }
@@ -182,7 +187,7 @@ impl Replica {
         let members = node.members.electorate().seats.iter().map(|seat| seat.id());
         let members = members.chain(doubt.canvassed().map(|peer| peer.member.id));
         let due: Vec<NodeId> = members.filter(|&id| id != node.me()).filter(silent).collect();
-        if !node.removed {
+        if !node.is_removed() {
             due.into_iter().for_each(|id| self.node.greet(id));
         }
     }

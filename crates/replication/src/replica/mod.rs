@@ -179,6 +179,7 @@ impl Replica {
         if let Some(reason) = self.node.failure.clone() {
             self.restart_if_possible(reason);
         } else {
+            self.yield_to_era(self.node.config.process.era());
             self.follow_the_disk();
             self.advance_requests();
             self.campaign_if_due();
@@ -304,7 +305,7 @@ impl Replica {
     }
 
     fn read(&mut self, reply: Reply<()>) {
-        if !self.node.trusted || self.node.removed || self.node.failure.is_some() {
+        if !self.node.trusted || self.node.is_removed() || self.node.failure.is_some() {
             return reply(Err(self.standing().unavailable()));
         }
         self.reads.add(&self.node, reply);

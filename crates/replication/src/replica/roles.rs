@@ -9,7 +9,7 @@ use super::Replica;
 use crate::election::is_poll;
 use crate::leader::Leader;
 use crate::node::Charter;
-use crate::node::epoch::era;
+use crate::node::epoch::{dawn, era};
 use crate::{NodeId, Output, Refusal};
 
 /// The wait before a replica that has failed is opened again.
@@ -97,6 +97,13 @@ impl Replica {
             self.follower.enter_term();
         }
         node.raft.become_follower(term, raft::INVALID_ID);
+    }
+
+    /// A recovery has been forced in `later`. If this node had not heard of it, its own era is over.
+    pub(super) fn yield_to_era(&mut self, later: u64) {
+        if dawn(later) > self.node.raft.term {
+            self.stand_down(dawn(later));
+        }
     }
 
     /// Stands down if no heir has taken over in time, its entries reach nobody, or no quorum answers.

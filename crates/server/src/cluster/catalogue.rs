@@ -30,17 +30,6 @@ pub fn find<'a>(map: &'a ClusterMap, seat: &Seat) -> Option<&'a pb::Placement> {
         .filter(|_| seat.partition != CATALOGUE && map.cluster == seat.cluster)
 }
 
-impl Shared {
-    /// Tells the replica if the map names a catalogue for it.
-    pub(super) fn look_for_catalogue(&self) {
-        if let Some(seat) = self.seat.get()
-            && let Some(catalogue) = find(&self.map.load(), seat)
-        {
-            self.process.note_catalogue(catalogue.generation);
-        }
-    }
-}
-
 /// Offers the catalogue in `map` a list for the partition of `seat`, and gives what it then has.
 /// Any of its nodes can read and only its leader can write, so all are asked at once.
 pub async fn ask(

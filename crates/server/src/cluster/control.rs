@@ -223,6 +223,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         seat,
         role: standing.role.into(),
         term: standing.term,
+        era: replication::era(standing.term),
+        shards: shared.options.shards,
         detail,
         head: head.map(Into::into),
         last_index,

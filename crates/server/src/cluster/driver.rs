@@ -104,7 +104,7 @@ impl Driver {
         // Only a founder's seat has its zone.
         let map = shared.load_map().await;
         let zone = map::host(&map, seat).map_or(&seat.zone, |host| &host.zone).clone();
-        shared.look_for_catalogue();
+        shared.brief_replica();
         let me = Member { id: seat.id, address: seat.addr.clone(), zone };
         let (timing, replay_rate) = (Default::default(), shared.settings.fetch_rate / REPLAY_COST);
         let (partition, process, message_bytes) =

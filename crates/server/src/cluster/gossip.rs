@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
+use shardroot_replication::era;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
@@ -16,14 +16,17 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 use tonic::transport::Channel;
 
-use super::{Shared, blocking, lone, map, seat};
+use super::{Shared, blocking, catalogue, lone, map, seat};
 
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many of the nodes that have left a partition its placement names.
 const FORMER_NODES: usize = 3;
-/// How many nodes one that returns asks for news, and how long it waits for them.
+/// What a forced recovery adds to a placement's version. Clients know of no era, and may have heard
+/// of changes that its survivors missed.
+const ERA_LEAP: u64 = 1 << 10;
+/// How many nodes one that returns asks for news at a time, and how long it waits for them.
 const WITNESSES: usize = 3;
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,7 +38,7 @@ pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
     let hosts = others.filter(|it| it.partition != seat.partition).flat_map(|it| it.hosts);
     let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
     addrs.sort_by_cached_key(|_| (shared.env.random)());
-    let calls = addrs.iter().take(WITNESSES).map(|addr| exchange(shared, seat, addr));
+    let calls = addrs.iter().map(|addr| exchange(shared, seat, addr));
     timeout(WITNESS_TIMEOUT, successes(calls, WITNESSES - 1)).await.ok();
     check_generation(seat, map::placement(&shared.load_map().await, seat.partition))
 }
@@ -77,12 +80,12 @@ pub async fn map_of(shared: &Shared, seat: &Seat, addr: &str) -> Option<ClusterM
     timeout(WITNESS_TIMEOUT, call(&client, seat, 0, Vec::new())).await.ok()?.ok()?
 }
 
-/// Runs `calls` until `enough` of them have succeeded, or all have ended.
+/// Runs `calls`, a few at a time, until `enough` of them have succeeded, or all have ended.
 async fn successes<F>(calls: impl Iterator<Item = F>, enough: usize) -> usize
 where
     F: Future<Output = Result<(), Status>>,
 {
-    let ended: FuturesUnordered<F> = calls.collect();
+    let ended = stream::iter(Vec::from_iter(calls)).buffer_unordered(WITNESSES);
     ended.filter(|result| std::future::ready(result.is_ok())).take(enough).count().await
 }
 
@@ -119,10 +122,13 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> ! {
     }
 }
 
-/// Any other node. The partition's own are among them even if the map was lost.
+/// Any other node. The partition's own are among them even if the map was lost. After a forced
+/// recovery so are those that have left it, which may know of no node that could tell them.
 async fn pick(shared: &Arc<Shared>, seat: &Seat) -> Option<String> {
-    let hosts = shared.load_map().await.placements.into_iter().flat_map(|it| it.hosts);
-    let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
+    let map = shared.load_map().await;
+    let recovered = map::placement(&map, seat.partition).filter(|own| own.era > 0);
+    let mut addrs = recovered.map(|own| own.former.clone()).unwrap_or_default();
+    addrs.extend(map.placements.into_iter().flat_map(|it| it.hosts).map(|host| host.addr));
     addrs.extend_from_slice(&shared.view.borrow().standing.members);
     addrs.retain(|addr| *addr != seat.addr);
     let index = (shared.env.random)().checked_rem(addrs.len() as u64)?;
@@ -144,8 +150,11 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
         {
             return outgrown;
         }
-        let leading = views.borrow_and_update().leads.clone();
-        if let Some(placement) = leading.and_then(|hosts| correction(seat, hosts, held)) {
+        let (leading, term) = {
+            let view = views.borrow_and_update();
+            (view.leads.clone(), view.standing.term)
+        };
+        if let Some(placement) = leading.and_then(|it| correction(seat, era(term), it, held)) {
             announce(shared, seat, placement).await;
         }
         tokio::select! {
@@ -155,16 +164,24 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
     }
 }
 
-/// The placement that should follow `held`, if that is not what the leader knows to be true.
-fn correction(seat: &Seat, hosts: Vec<pb::Host>, held: Option<Placement>) -> Option<Placement> {
+/// The placement that should follow `held`, if that is not what a leader of `era` knows to be true.
+/// One whose era has ended knows nothing.
+fn correction(
+    seat: &Seat,
+    era: u64,
+    hosts: Vec<pb::Host>,
+    held: Option<Placement>,
+) -> Option<Placement> {
     let held = held.filter(|held| held.generation == seat.generation).unwrap_or_default();
     let same = hosts.len() == held.hosts.len() && hosts.iter().all(|it| held.hosts.contains(it));
     let gone = held.hosts.iter().filter(|it| !hosts.contains(it)).map(|it| it.addr.clone());
     let former = gone.chain(held.former.iter().cloned()).take(FORMER_NODES).collect();
-    (held.version == 0 || !same).then(|| Placement {
+    let is_due = era > held.era || (era == held.era && (held.version == 0 || !same));
+    is_due.then(|| Placement {
         partition: seat.partition,
         generation: seat.generation,
-        version: held.version + 1,
+        era,
+        version: held.version + if era > held.era { ERA_LEAP } else { 1 },
         hosts,
         former,
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
@@ -185,7 +202,7 @@ pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
             shared.show_closed("it is new, and waits to tell a node of partition 0 so".into());
             sleep(WITNESS_TIMEOUT / 4).await;
         }
-        let news = &Vec::from_iter(correction(seat, vec![host.clone()], Some(plan.clone())));
+        let news = &Vec::from_iter(correction(seat, 0, vec![host.clone()], Some(plan.clone())));
         // It counts once it comes back, as it does from a node that could not write it.
         let tell = async |addr: &str| {
             call(&PeerClient::new(shared.dial(addr)?), seat, 0, news.clone()).await.ok();
@@ -259,6 +276,19 @@ pub async fn answer(
 }
 
 impl Shared {
+    /// Tells the replica of any catalogue, and of any forced recovery, that the map shows.
+    pub(super) fn brief_replica(&self) {
+        let map = self.map.load();
+        let Some(seat) = self.seat.get().filter(|seat| seat.cluster == map.cluster) else { return };
+        if let Some(catalogue) = catalogue::find(&map, seat) {
+            self.process.note_catalogue(catalogue.generation);
+        }
+        let own = map::placement(&map, seat.partition);
+        if let Some(own) = own.filter(|own| own.generation == seat.generation) {
+            self.process.note_era(own.era);
+        }
+    }
+
     pub(super) async fn load_map(self: &Arc<Self>) -> ClusterMap {
         let shared = self.clone();
         blocking(move || shared.map.load()).await
@@ -270,7 +300,7 @@ impl Shared {
     ) -> Result<ClusterMap, Status> {
         let shared = self.clone();
         let merged = blocking(move || shared.map.absorb(map)).await;
-        self.look_for_catalogue();
+        self.brief_replica();
         merged.map_err(|error| Status::internal(format!("cannot write the map: {error}")))
     }
 }

@@ -21,7 +21,7 @@ const REQUEST_BYTES: u64 = 512 << 10;
 
 pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     if let Some(seat) = shared.seat.get() {
-        gossip::check_in(shared, seat).await.map_err(Error::Invalid)?;
+        gossip::check_in(shared, seat).await.map_err(|why| shared.give_up(why))?;
     }
     let seat = tokio::select! {
         biased;
@@ -36,7 +36,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
         Err(why) = seat::read_again(shared) => return Err(Error::Invalid(why)),
     };
     if let Some(regained) = shared.until_stopped(gossip::regain_map(shared, seat)).await {
-        regained.map_err(Error::Invalid)?;
+        regained.map_err(|why| shared.give_up(why))?;
     } else {
         return lone::close(shared, lone::STOPPING).await;
     }
@@ -45,7 +45,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
         biased;
         superseded = gossip::publish(shared, seat) => {
             let _ = shared.stopping.set(());
-            store.await.and(Err(Error::Invalid(superseded)))
+            store.await.and(Err(shared.give_up(superseded)))
         }
         ended = &mut store => ended,
         never = gossip::run(shared, seat) => match never {},

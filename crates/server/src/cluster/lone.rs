@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use shardroot_replication::{Replica, Request};
-use shardroot_store::{Error, Head, Result, Store};
+use shardroot_store::{Head, Result, Store};
 use shardroot_wire::pb::{self, ClusterMap, Placement, Role, Seat};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
@@ -22,7 +22,8 @@ pub const STOPPING: &str = "it is stopping";
 
 /// Serves the store until the node stops, or gives it, still open, once it is enrolled.
 pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
-    check_map(seat, map::placement(&shared.map.load(), seat.partition)).map_err(Error::Invalid)?;
+    check_map(seat, map::placement(&shared.map.load(), seat.partition))
+        .map_err(|why| shared.give_up(why))?;
     let (env, options) = (shared.env.clone(), shared.options.clone());
     let store = match shared.lone_store() {
         Some(store) => store,
@@ -32,7 +33,7 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
                 lone_listing::await_leave(shared, seat).await
             };
             let Some(cleared) = shared.until_stopped(cleared).await else { return Ok(None) };
-            cleared.map_err(Error::Invalid)?;
+            cleared.map_err(|why| shared.give_up(why))?;
             // It was made before the seat was taken.
             blocking(move || Store::open_in(env, options)).await?
         }
@@ -54,7 +55,7 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
     };
     match shared.until_stopped(enrolled).await {
         Some(Ok(())) => Ok(Some(store)),
-        Some(Err(outgrown)) => close(shared, &outgrown).await.and(Err(Error::Invalid(outgrown))),
+        Some(Err(outgrown)) => close(shared, &outgrown).await.and(Err(shared.give_up(outgrown))),
         None => {
             close(shared, STOPPING).await?;
             note_stop(shared, store.head()).await;

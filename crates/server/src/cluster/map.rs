@@ -75,9 +75,9 @@ pub(super) fn host<'a>(map: &'a ClusterMap, seat: &pb::Seat) -> Option<&'a pb::H
 
 /// Orders one partition's placements. Plans tie, so a node keeps the first that it hears of: that
 /// is how two operators who want one number find out.
-fn rank(placement: &Placement) -> (u64, u64, Vec<u64>) {
+fn rank(placement: &Placement) -> (u64, u64, u64, Vec<u64>) {
     let ids = placement.hosts.iter().map(|host| host.id).filter(|_| placement.version > 0);
-    (placement.generation, placement.version, ids.collect())
+    (placement.generation, placement.era, placement.version, ids.collect())
 }
 
 /// Orders the copies of one placement. A later run of its command may have seen a store with more
@@ -91,8 +91,10 @@ fn progress(placement: &Placement) -> u64 {
 pub(super) fn digest(map: &ClusterMap) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for placement in &map.placements {
-        let (generation, version, ids) = rank(placement);
-        for word in [placement.partition.into(), generation, version].into_iter().chain(ids) {
+        let (generation, era, version, mut rest) = rank(placement);
+        // With no forced recovery, it is the digest that release 0.4.0 makes.
+        rest.extend((era > 0).then_some(era));
+        for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
         }
     }

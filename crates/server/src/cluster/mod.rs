@@ -101,6 +101,8 @@ struct Shared {
     /// Why a store in no cluster is no longer served. The process stays, since a supervisor would
     /// start it again, and it would serve until the next call.
     outgrown: SetOnce<String>,
+    /// Set when the node stops because its directory must never serve again.
+    left_over: SetOnce<()>,
     restoring: restore::Restoring,
     claims: claims::Claims,
     map: MapFile,
@@ -146,6 +148,7 @@ impl Member {
             enrolled: SetOnce::new(),
             lone_listing: lone_listing::LoneListing::default(),
             outgrown: SetOnce::new(),
+            left_over: SetOnce::new(),
             process: Process::new((env.random)()),
             restoring: restore::Restoring::default(),
             claims: claims::Claims::default(),
@@ -202,6 +205,12 @@ impl Member {
         };
         let _ = self.0.closed.set(());
         ended
+    }
+
+    /// Whether [`run`](Self::run) has failed because the partition was retired, or went on without
+    /// this directory. No restart can mend that.
+    pub fn is_left_over(&self) -> bool {
+        self.0.left_over.initialized()
     }
 
     /// Waits until the node can serve, and gives its root.
@@ -342,6 +351,12 @@ impl Shared {
                 self.damage.lock().insert(shard, error);
             }
         }
+    }
+
+    /// The error that ends a node which [is left over](Member::is_left_over).
+    fn give_up(&self, why: String) -> Error {
+        let _ = self.left_over.set(());
+        Error::Invalid(why)
     }
 
     /// Runs `work` unless, or until, the node is told to stop.

@@ -64,7 +64,8 @@ impl Fleet for Links {
         let (service, standing) = (&self.0, self.0.standing());
         let name = map::name(partition);
         if (standing.partition, standing.role) == (partition, pb::Role::Leader) {
-            let answer = service.answer_call(&pb::Header::default(), call).await;
+            let header = pb::Header { partition: Some(partition), ..<_>::default() };
+            let answer = service.answer_call(&header, call).await;
             return answer.map_err(|it| Fault::Unavailable(format!("{name}: {}", it.message())))?;
         }
         let map = service.replica.cluster_map();

@@ -42,7 +42,8 @@ impl Service {
     /// Fails unless this node has lately shown that it can answer reads. A role does not show that:
     /// a node keeps its own while its disk hangs, or while it lags.
     pub async fn keeps_up(&self) -> Result<(), Status> {
-        let (header, asked) = (pb::Header::default(), Instant::now());
+        let partition = Some(self.replica.standing().partition);
+        let (header, asked) = (pb::Header { partition, ..pb::Header::default() }, Instant::now());
         self.serving(&header)?;
         if self.kept_up.lock().is_none_or(|at| asked > at + KEPT_UP_FOR) {
             self.for_reads(&header).await?;
@@ -104,6 +105,12 @@ impl Service {
     /// The store, once it shows everything that was saved before this call.
     pub(crate) async fn for_reads(&self, header: &pb::Header) -> Result<Store, Status> {
         self.serving(header)?;
+        if header.partition.is_none() && self.replica.standing().partition == CATALOGUE {
+            return Err(Status::failed_precondition(
+                "this node is part of the catalogue, which holds no caller's keys: look up the \
+                 partition's nodes in the map",
+            ));
+        }
         let barrier = self.replica.read_barrier().await;
         barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
         // The store may have been replaced meanwhile.

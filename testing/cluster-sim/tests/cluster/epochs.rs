@@ -6,8 +6,12 @@ use rayon::prelude::*;
 use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::{Input, Request, Role};
 use shardroot_sim::Survival;
+use shardroot_store::disk::Files;
+use shardroot_store::format::Dir;
 use shardroot_store::observer::{Cursor, Observer, Stale};
 use shardroot_store::{Commit, Head, Store};
+
+use crate::id;
 
 /// A partition with no clients, whose history the checker would rightly call broken.
 fn quiet(seed: u64, history: Option<u64>) -> (Cluster, [usize; 3]) {
@@ -240,4 +244,85 @@ fn force_at_will(seed: u64) -> usize {
         assert!(is_in_order, "seed {seed}, step {step}: an old epoch leads on: {reigns:?}");
     }
     BTreeSet::from_iter(roots.keys().map(|(epoch, _)| epoch)).len()
+}
+
+/// Two nodes save commits that the third lacks, and crash before the follower hears that they did.
+/// The third is forced on, and saves more. Gives the two, and then the survivor.
+fn lose_a_tail(seed: u64) -> (Cluster, [usize; 3]) {
+    let (mut cluster, [leader, follower, survivor]) = quiet(seed, None);
+    cluster.kill(survivor);
+    store(&cluster, leader).submit(Commit::new().put(0, "k", "lost"), drop);
+    cluster.wait_for("the commit", |it| store(it, leader).head().seq == 6);
+    [leader, follower].into_iter().for_each(|node| cluster.kill(node));
+    cluster.start(survivor);
+    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    put(&mut cluster, survivor, 5, "new");
+    (cluster, [leader, follower, survivor])
+}
+
+#[test]
+fn a_lost_node_keeps_commits_that_it_never_knew_were_saved() {
+    let (mut cluster, [leader, follower, _]) = lose_a_tail(7);
+    for node in [follower, leader] {
+        cluster.start(node);
+        cluster.run_for(ms(3000));
+        assert_eq!(cluster.nodes[node].status().unwrap().last_head.seq, 6);
+        assert!(cluster.nodes[node].waiting().contains("holds saved commits"));
+    }
+}
+
+#[test]
+fn a_lost_node_that_was_replaced_does_not_ask_to_be_deleted() {
+    let (mut cluster, [_, follower, survivor]) = lose_a_tail(8);
+    let new = cluster.add_node();
+    let replace = Request::Replace { old: id(follower), new: cluster.nodes[new].config.me.clone() };
+    assert_eq!(cluster.request(survivor, replace), Ok(()));
+    cluster.run_for(ms(1000));
+    cluster.start(follower);
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.nodes[follower].status().unwrap().role, Role::Removed);
+    let advice = cluster.nodes[follower].waiting();
+    assert!(advice.contains("saved commits") && !advice.contains("delete"), "{advice}");
+}
+
+#[test]
+fn a_removal_of_an_ended_epoch_removes_nobody() {
+    let (mut cluster, [leader, follower, survivor]) = quiet(9, None);
+    cluster.kill(survivor);
+    let new = cluster.replace(survivor);
+    put(&mut cluster, leader, 5, "lost");
+    [leader, follower, new].into_iter().for_each(|node| cluster.stop(node));
+    cluster.start(survivor);
+    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    cluster.start(leader);
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.leader(), Some(survivor));
+    put(&mut cluster, survivor, 1, "new");
+}
+
+#[test]
+fn a_store_that_does_not_open_is_replaced_only_if_it_was_of_this_epoch() {
+    let (mut cluster, [emptied, lost, survivor]) = lose_a_tail(10);
+    let damage = |cluster: &mut Cluster, node: usize| {
+        let env = cluster.nodes[node].machine.process().read_only_env();
+        for name in Files::new(env.disk, 1).list(Dir::Manifests).unwrap() {
+            cluster.damage_file(node, name);
+        }
+    };
+    cluster.empty_disk(emptied);
+    cluster.start(emptied);
+    damage(&mut cluster, lost);
+    // The second start has heard of the new epoch before.
+    for _ in 0..2 {
+        cluster.start(lost);
+        cluster.run_for(ms(5000));
+        assert!(cluster.nodes[lost].waiting().contains("saved commits"));
+        cluster.kill(lost);
+    }
+    cluster.replace(lost);
+    cluster.stop(emptied);
+    damage(&mut cluster, emptied);
+    cluster.start(emptied);
+    cluster.await_health();
+    assert_eq!(store(&cluster, emptied).head(), store(&cluster, survivor).head());
 }

@@ -154,6 +154,14 @@ fn two_damaged_copies_are_two_lost_disks_and_are_left_as_they_are() {
     assert!(why.contains("empty or damaged") && why.contains("force-recover"), "{why}");
 
     assert_eq!(cluster.request(whole, Request::ForceRecover), Ok(()));
+    // They may have the only copies of saved commits, so only an operator gives them up.
+    cluster.run_for(ms(5000));
+    assert_eq!(names(&cluster), before);
+    for node in damaged {
+        assert!(cluster.nodes[node].waiting().contains("may hold saved commits"));
+        cluster.empty_disk(node);
+        cluster.start(node);
+    }
     cluster.await_health();
 }
 

@@ -4,7 +4,7 @@ use shardroot_cluster_sim::{Cluster, ms};
 use shardroot_replication::{Member, Request};
 use shardroot_store::Commit;
 
-use crate::id;
+use crate::{await_commit, id, loaded, votes};
 
 #[test]
 fn a_second_replacement_shares_neither_an_address_nor_a_zone() {
@@ -94,4 +94,48 @@ fn a_recovery_goes_on_from_a_replacement_that_is_half_way_through_its_replay() {
         cluster.replace(0);
         assert_eq!(head(&cluster, behind), head(&cluster, new));
     }
+}
+
+/// Records that a new machine, which is not started, is to take the place of `old`.
+fn begin_to_replace(cluster: &mut Cluster, old: usize) -> usize {
+    let new = cluster.add_node();
+    let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+    assert_eq!(cluster.request(cluster.leader().unwrap(), request), Ok(()));
+    new
+}
+
+#[test]
+fn a_healthy_node_does_not_leave_for_the_replacement_of_another() {
+    let (mut cluster, [_, healthy, dead]) = loaded(30);
+    let late = begin_to_replace(&mut cluster, healthy);
+    cluster.kill(dead);
+    cluster.run_for(cluster.timing.demotion * 2);
+    let second = begin_to_replace(&mut cluster, dead);
+    cluster.start(second);
+    cluster.run_for(cluster.timing.demotion * 2);
+    assert!(votes(&cluster, healthy) && votes(&cluster, second));
+    cluster.start(late);
+    cluster.wait_for("the first swap", |it| !it.member_nodes().contains(&healthy));
+    cluster.finish();
+}
+
+#[test]
+fn a_replacement_that_waits_for_the_catalogue_takes_no_vote_away() {
+    let (mut cluster, [_, old, dead]) = loaded(31);
+    cluster.catalogue.as_mut().unwrap().is_down = true;
+    let new = begin_to_replace(&mut cluster, old);
+    cluster.start(new);
+    cluster.run_for(cluster.timing.demotion * 2);
+    assert!(votes(&cluster, old) && !votes(&cluster, new));
+    cluster.kill(dead);
+    await_commit(&mut cluster);
+    cluster.start(dead);
+    cluster.catalogue.as_mut().unwrap().is_down = false;
+
+    // Once the new node is listed, the swap needs the catalogue no more.
+    cluster.wait_for("the demotion", |it| !votes(it, old));
+    cluster.catalogue.as_mut().unwrap().is_down = true;
+    cluster.wait_for("the promotion", |it| votes(it, new));
+    cluster.catalogue.as_mut().unwrap().is_down = false;
+    cluster.finish();
 }

@@ -121,6 +121,7 @@ async fn add_before(
         usual: usual.map(|store| store.shards),
         are_pooled: args.groups,
     };
+    shards.check(&nodes)?;
 
     map::merge(&mut map, [plan.clone()]);
     // A recreation's plan stops the old nodes, so only a founder that is ready may spread it.

@@ -1,6 +1,7 @@
 //! `shardroot cluster force-recover`
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use serde_json::json;
 use shardroot_server::cluster::map;
 use shardroot_wire::pb::{Description, ForceRecoverRequest, Placement};
@@ -71,6 +72,8 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
          can still be read, start that node instead. Otherwise make sure that the missing nodes \
          are off, and run this again with --accept-data-loss"
     );
+    // The map may show them an earlier recovery, which this one must outrank.
+    join_all(holders.iter().map(|node| fleet.share(&node.addr, &map))).await;
     force(&fleet, &holders).await?;
     let placement =
         Placement { hosts: reports.into_iter().map(|it| it.host).collect(), ..placement };

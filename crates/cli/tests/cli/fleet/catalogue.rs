@@ -162,7 +162,7 @@ fn a_lone_node_asks_the_catalogue_whether_it_has_grown() {
 
     add_replicas(&rig, 0, [1, 2]).run().success();
     (0..3).for_each(|machine| rig.kill(machine));
-    rig.serve(0).dir(rig.path("old")).args(["--cluster", "test"]).run().fails_with("has grown");
+    rig.serve(0).dir(rig.path("old")).args(["--cluster", "test"]).run().left_over_with("has grown");
 
     // A new catalogue cannot know that.
     CATALOGUE.into_iter().for_each(|machine| rig.destroy(machine));

@@ -200,7 +200,7 @@ fn a_lost_partition_gets_new_nodes_and_its_old_ones_never_serve_again() {
     for copy in (0..5).map(|number| rig.path(format!("copy-{number}"))) {
         copy_dir(&rig.path(1), &copy);
         let old = rig.serve(1).dir(copy).args(["--cluster", "test"]).run();
-        assert_eq!(old.fails_with("created again").stdout, "", "it said that it can serve");
+        assert_eq!(old.left_over_with("created again").stdout, "", "it said that it can serve");
     }
     assert_eq!(rig.get(0, 1), "new");
 }

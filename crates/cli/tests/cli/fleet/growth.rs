@@ -161,7 +161,7 @@ fn a_copy_from_before_the_growth_stops_once_a_peer_calls() {
     rig.put(0, 0, "new").run().success();
     rig.destroy(0);
     let serve = rig.serve(0).dir(rig.path("old")).args(["--cluster", "test"]);
-    serve.run().fails_with("has grown");
+    serve.run().left_over_with("has grown");
     fs::remove_dir_all(rig.path("old")).unwrap();
     rig.start(0);
     rig.healthy();

@@ -19,6 +19,7 @@ use super::allowance::Allowance;
 use crate::driver::News;
 use crate::log::{self, Position};
 use crate::message::{Body, Echo, Verdict};
+use crate::node::epoch::is_forced;
 use crate::node::{MESSAGES_IN_FLIGHT, Node, hold};
 use crate::{MESSAGE_BYTES, NodeId, TOP_GEAR};
 
@@ -122,12 +123,16 @@ impl Feed {
     }
 
     /// Raft takes a follower's committed entries on faith. After a forced recovery they may not be
-    /// the leader's, so they are compared first.
+    /// the leader's, so they are compared first. A node cannot tell whether its last entries were
+    /// saved, so all that are from before a recovery count as committed.
     fn start(&mut self, node: &mut Node, echo: &Echo) {
         let holds = |position: Position| node.position(position.index) == Some(position);
-        let start = if holds(echo.last) { echo.last } else { echo.committed };
+        let is_whole = holds(echo.last) || is_forced(node.raft.term, echo.last);
+        let start = if is_whole { echo.last } else { echo.committed };
         let oldest = node.members.seed_index.max(node.raft.raft_log.first_index() - 1);
-        let forgotten = start.index < oldest && node.position(start.index).is_none();
+        let may_be_lost = start.index > 0 && is_forced(node.raft.term, start);
+        let forgotten =
+            start.index < oldest && node.position(start.index).is_none() && !may_be_lost;
         if echo.store.id != node.store.info().id || forgotten {
             return self.set_verdict(node, Verdict::Behind);
         } else if !holds(start) || echo.store.epoch > node.log_epoch() {
