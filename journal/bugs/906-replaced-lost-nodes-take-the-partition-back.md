@@ -1,20 +1,14 @@
 # 906. Replaced lost nodes take the partition back
 
-Status: open
+Status: fixed
 Found by: the tester of replication
 
-**P71, P1.** This is not K5: nothing is cut off.
+**How it showed.** Two lost nodes booted after a forced recovery and their replacement, elected a leader, and drew new clients. Its commits were lost.
 
-**Trigger.** A forced recovery, and both lost nodes are replaced. Later both boot while the survivor is down. The cluster has no catalogue, or that is down.
+**Cause.** A placement had no era, any leader overruled it, and a map never told a replica of a recovery.
 
-**Seen** in 7 of 8 runs. They fetch a map that no longer names them, and still elect a leader. It publishes its old placement under a higher version, so other partitions send new clients there. Up to 146 of 148 confirmed commits were lost, 72 from clients given only another partition's node. The script's last form failed 4 of 4.
+**Fix.** Placements rank by era, and a leader of an ended era publishes nothing. A replica enters any later era that its map or a peer's hello shows, and then cannot lead. A start asks further witnesses when one fails. Lost nodes that reach no informed node still serve (911).
 
-**Control.** With the survivor up, none is lost.
+**Test.** Its script, also with `catalogue`. Only the script has been seen to fail without the fix, by its finder.
 
-**Cause.** In crates/server/src/cluster/gossip.rs, `check_in` and `publish` compare only generations, and `correction` overrules any placement. A placement has no epoch or term.
-
-**The finder's proposal.** Give placements their leader's term, and rank by it. A node whose map has a later era must not lead or serve.
-
-**Elsewhere.** A recovered catalogue's own lost nodes have no catalogue to stop them.
-
-Expected to fail: lose/replaced-lost-nodes-take-the-partition-back
+**Cost.** Not measured.

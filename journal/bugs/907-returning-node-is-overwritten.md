@@ -1,20 +1,14 @@
 # 907. Returning node is overwritten
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P174, P76.
+**How it showed.** A lost node returned after a forced recovery, and its only copy of a saved commit was overwritten.
 
-**Trigger:** two nodes crash just after a commit, as under any load. After a forced recovery the follower returns, with a sound disk. With `damaged`, its manifests have four wrong bytes instead.
+**Cause.** The leader compared only what the follower knew to be committed, and a store that did not open was always fetched again.
 
-**Seen:** 3 of 3, and 2 of 2. None of its files keeps the confirmed commit, and `cluster status` does not mention it.
+**Fix.** Across eras the whole log is compared. The `replica` file records the last era in which it was, and a store that does not open is replaced only in that era. Operators must now empty some directories that held nothing saved.
 
-**Control:** holds if it crashes 4 s later and is sound.
+**Test.** `epochs::a_lost_node_keeps_commits_that_it_never_knew_were_saved` and `epochs::a_store_that_does_not_open_is_replaced_only_if_it_was_of_this_epoch`. `healing::two_damaged_copies_are_two_lost_disks_and_are_left_as_they_are` failed with the fix, since it required the overwriting, and now forbids it. Only the script has been seen to fail without the fix, by its finder.
 
-**Cause:** `start` in crates/replication/src/leader/followers/feed.rs falls back to `echo.committed`, and so cuts the tail. A follower never knows that its last entries were saved.
-
-**The finder's proposal:** across a forced recovery, any entry that the leader lacks makes a node `Diverged`. A store that does not open is replaced only if it is known to be of this epoch. Operators then empty some directories that held nothing saved.
-
-**Elsewhere:** the lost leader's own last batch.
-
-Expected to fail: lose/returning-node-is-overwritten
+**Cost.** Not measured.

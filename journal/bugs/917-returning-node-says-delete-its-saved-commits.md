@@ -1,20 +1,14 @@
 # 917. Returning node says delete its saved commits
 
-Status: open
+Status: fixed
 Found by: the tester of replication
 
-**P174, P69.** A lost node that returns should say that it `holds saved commits`.
+**How it showed.** A lost node that had been replaced told the operator to delete the last copy of saved commits.
 
-**Trigger.** The manual's own steps: force a recovery, "then `replace` each". A lost machine returns afterward. With spares, the replacement comes unasked after ten minutes.
+**Cause.** Every removed node gave the same advice.
 
-**Seen** in 3 of 3 runs. The node has a confirmed commit that the partition lacks. Its log and `Describe` say only: "this node has been replaced: stop it and delete its directory". An operator who obeys destroys the last copies. The node overwrites nothing by itself.
+**Fix.** A removal carries its reporter's era. A node whose log is of an earlier one says that it may hold saved commits.
 
-**Control.** Before the `replace`, it says "holds saved commits ... copy out what you need".
+**Test.** `epochs::a_lost_node_that_was_replaced_does_not_ask_to_be_deleted`. Only the script has been seen to fail without the fix, by its finder.
 
-**Cause.** `Node::meet` (crates/replication/src/node/mail.rs) takes `hello.removed` from a peer of any epoch. `Standing::waiting` (standing.rs) then has one text for `Role::Removed`. Only a seated node gets `Verdict::Diverged`.
-
-**The finder's proposal.** When the peer that reports the removal is in another epoch, compare the logs, or say that this node may hold saved commits that the partition lacks.
-
-**Elsewhere.** `cluster status` no longer lists such a node.
-
-Expected to fail: lose/returning-node-says-delete-its-saved-commits
+**Cost.** Not measured.

@@ -1,20 +1,14 @@
-# 958. Lost node removes the recoverys survivor
+# 958. Lost node removes the recovery's survivor
 
-Status: open
+Status: fixed
 Found by: the tester of replication
 
-**P71, P173, P69.**
+**How it showed.** A lost node's hello stopped the new epoch's only node.
 
-**Trigger.** A node is down, and its replacement begins, which removes it at once. The other machines are then lost, perhaps during the copy. The old node is repaired, and `force-recover` accepts it. Later one lost machine boots. This takes a disaster, and then only the manual's steps.
+**Cause.** A removal was believed from any epoch.
 
-**Seen** in 3 of 3 runs, with one partition and no catalogue. The lost node's first hello stops the new epoch's leader. It stays down after the lost node is gone again. `cluster status` says of it: "this node has been replaced: stop it and delete its directory". That directory has the only copy of every commit confirmed since the recovery.
+**Fix.** A removal counts only while the node's term is in no later era than its reporter's log.
 
-**Control.** With no replacement begun, the survivor goes on.
+**Test.** `epochs::a_removal_of_an_ended_epoch_removes_nobody`. Only the script has been seen to fail without the fix, by its finder.
 
-**Cause.** `Node::meet` (crates/replication/src/node/mail.rs) does `self.removed |= hello.removed`, though the peer's membership is of an epoch that the recovery has ended.
-
-**The finder's proposal.** Ignore `removed` from a peer whose `report.store.epoch` is below `log_epoch()`.
-
-**Elsewhere.** `admission::has_left` believes a map of the old epoch too.
-
-Expected to fail: stuck/lost-node-removes-the-recoverys-survivor
+**Cost.** Not measured.

@@ -1,20 +1,14 @@
 # 962. Retired node restarts for ever
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P139, P90.
+**How it showed.** A retired node exited with 1 at every start, so the shipped unit would restart it for ever.
 
-**Trigger:** `cluster retire` under the shipped unit. Plain use.
+**Cause.** It had no exit status of its own.
 
-**Seen:** 3 of 3. The node exits 1, and again at each of five restarts. The unit would repeat that each second, with no limit. The script applies the unit's rule; systemd was not run.
+**Fix.** A retired, superseded or outgrown node exits with 78, which the unit exempts.
 
-**Control:** a stopped node exits 0.
+**Test.** The fleet tests that call `left_over_with`. Only the script has been seen to fail without the fix, by its finder.
 
-**Cause:** `check_generation` in crates/server/src/cluster/gossip.rs gives an ordinary error.
-
-**The finder's proposal:** exit with a status of its own, and name it in the unit's `RestartPreventExitStatus`.
-
-**Elsewhere:** an old node of a recreated partition.
-
-Expected to fail: stuck/retired-node-restarts-for-ever
+**Cost.** Not measured.
