@@ -16,4 +16,6 @@ current member is called, by its peers at once or by gossip.
 **What failed.** Nothing was tried. A file that says "superseded" was thought of, but a node that was off during the recreation would have none.
 
 **Cost.** Such a lone node waits for gossip, which calls it about every 10 s. The only node of a cluster waits until both files are removed, and says so.
-A directory of 0.2.0 has no spare until this release has run in it, and its damaged map counts as empty, as it does under that release. The manual says so.
+
+**Second fix.** A directory of 0.2.0 has no spare, and its damaged map still counted as empty. It now waits too. `a_node_that_has_lost_its_map_gives_out_no_live_number`
+required that it serve, and now forbids it.

@@ -17,6 +17,7 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use super::{Shared, blocking, catalogue, lone, map, seat};
+use crate::Standing;
 
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
@@ -189,6 +190,18 @@ fn correction(
     })
 }
 
+/// A leader of release 0.4.0 writes no era, so all that it wrote would rank below what an earlier leader
+/// of its own era did. Its followers, which have the same members, know the era.
+fn supply_era(placement: &mut Placement, own: &Standing) {
+    if own.role == pb::Role::Follower
+        && (placement.partition, placement.generation) == (own.partition, own.generation)
+        && placement.era == 0
+        && placement.hosts.iter().map(|host| &host.addr).eq(own.members.iter())
+    {
+        placement.era = era(own.term);
+    }
+}
+
 /// Waits until a node of partition 0 knows that the new partition of `host` alone exists. If that
 /// saved commits first, and lost its disk, a rerun of its command would find only the plan.
 pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
@@ -296,8 +309,10 @@ impl Shared {
 
     pub(super) async fn absorb_map(
         self: &Arc<Self>,
-        map: ClusterMap,
+        mut map: ClusterMap,
     ) -> Result<ClusterMap, Status> {
+        let standing = self.view.borrow().standing.clone();
+        map.placements.iter_mut().for_each(|placement| supply_era(placement, &standing));
         let shared = self.clone();
         let merged = blocking(move || shared.map.absorb(map)).await;
         self.brief_replica();
@@ -318,7 +333,7 @@ mod tests {
 
     use super::super::{Member, Settings};
     use super::*;
-    use crate::{Config, Listener, Replica, Standing};
+    use crate::{Config, Listener, Replica};
 
     type Answers<T> = Result<Response<BoxStream<'static, Result<T, Status>>>, Status>;
 
@@ -394,6 +409,40 @@ mod tests {
 
         shared.join(&leader.addr().to_string(), seat.clone(), true).await.unwrap();
         assert!(map::host(&shared.load_map().await, &seat).is_some());
+    }
+
+    fn hosts(ids: [u64; 3]) -> Vec<pb::Host> {
+        ids.map(|id| pb::Host { id, addr: id.to_string(), ..<_>::default() }).into()
+    }
+
+    #[test]
+    fn a_leader_of_an_ended_era_neither_corrects_nor_outranks_a_recovery() {
+        let seat = Seat::default();
+        let recovered = correction(&seat, 7, hosts([1, 4, 5]), None).unwrap();
+        assert_eq!(correction(&seat, 0, hosts([1, 2, 3]), Some(recovered.clone())), None);
+        let lost = Placement { version: 9999, hosts: hosts([1, 2, 3]), ..<_>::default() };
+        let mut map = ClusterMap::default();
+        map::merge(&mut map, [recovered.clone(), lost]);
+        assert_eq!(map.placements, [recovered]);
+    }
+
+    #[tokio::test]
+    async fn a_follower_takes_a_placement_with_no_era_only_if_that_names_its_members() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = Settings { cluster: None, advertise: "1".into(), tls: None, fetch_rate: 1 };
+        let env = shardroot_store::env::Env::os(dir.path());
+        let shared = Member::open(env, Default::default(), settings).unwrap().0;
+        shared.view.send_modify(|view| {
+            (view.standing.role, view.standing.term) = (pb::Role::Follower, u64::MAX);
+            view.standing.members = hosts([1, 4, 6]).into_iter().map(|it| it.addr).collect();
+        });
+        for (era, version, ids) in
+            [(era(u64::MAX), 1, [1, 4, 5]), (0, 2, [1, 4, 6]), (0, 3, [1, 2, 3])]
+        {
+            let placements = vec![Placement { era, version, hosts: hosts(ids), ..<_>::default() }];
+            shared.absorb_map(ClusterMap { cluster: None, placements }).await.unwrap();
+        }
+        assert_eq!(shared.map.load().placements[0].hosts, hosts([1, 4, 6]));
     }
 
     #[test]

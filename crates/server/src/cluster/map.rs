@@ -127,7 +127,7 @@ pub(super) struct MapFile {
     held: Mutex<ClusterMap>,
     /// The digest of that.
     pub digest: watch::Sender<u64>,
-    /// At the start the spare was damaged, and no copy was whole. They may have said anything.
+    /// At the start a copy was damaged, and none was whole. They may have said anything.
     pub was_lost: bool,
 }
 
@@ -139,14 +139,14 @@ impl MapFile {
             file: disk.location().join(name),
             source: error.into(),
         };
-        let mut is_spare_damaged = false;
+        let mut is_damaged = false;
         let mut read = |name: &str| match files::read::<ClusterMap>(&*disk, Path::new(name)) {
             Err(error)
                 if error.kind() == io::ErrorKind::InvalidData && !files::is_unreadable(&error) =>
             {
                 let file = disk.location().join(name);
                 tracing::warn!("{} is damaged, so it is written or fetched again", file.display());
-                is_spare_damaged |= name == SPARE;
+                is_damaged = true;
                 Ok(None)
             }
             read => read,
@@ -164,7 +164,7 @@ impl MapFile {
             (Err(error), _) => return Err(failed(FILE, error)),
             (_, Err(error)) => return Err(failed(SPARE, error)),
         };
-        let was_lost = is_spare_damaged && map.placements.is_empty();
+        let was_lost = is_damaged && map.placements.is_empty();
         let map = without_runaways(map);
         let is_behind = Mutex::new(!is_whole && !map.placements.is_empty());
         let digest = watch::Sender::new(digest(&map));
@@ -285,6 +285,7 @@ mod tests {
         fs::write(dir.path().join(FILE), [0; 40]).unwrap();
         let file = open(dir.path()).unwrap();
         assert_eq!(file.load(), ClusterMap::default());
+        assert!(file.is_lost(), "it has no spare, and may have said that this node must not serve");
         assert_ne!(*file.digest.borrow(), digest(&map));
         file.absorb(map.clone()).unwrap();
         assert_eq!(open(dir.path()).unwrap().load(), map);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use shardroot_cluster_sim::{Cluster, ms};
-use shardroot_replication::{Input, Request, Role};
+use shardroot_replication::{Input, Request, Role, era};
 use shardroot_sim::Survival;
 use shardroot_store::disk::Files;
 use shardroot_store::format::Dir;
@@ -325,4 +325,18 @@ fn a_store_that_does_not_open_is_replaced_only_if_it_was_of_this_epoch() {
     cluster.start(emptied);
     cluster.await_health();
     assert_eq!(store(&cluster, emptied).head(), store(&cluster, survivor).head());
+}
+
+#[test]
+fn lost_nodes_whose_map_shows_the_recovery_elect_nobody() {
+    let (mut cluster, [leader, follower, survivor]) = lose_a_tail(11);
+    let recovered = era(cluster.nodes[survivor].status().unwrap().term);
+    cluster.kill(survivor);
+    for node in [leader, follower] {
+        cluster.start(node);
+        cluster.nodes[node].config.process.note_era(recovered);
+    }
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.leader(), None);
+    assert!(cluster.nodes[leader].waiting().contains("a forced recovery has begun"));
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 use shardroot_server::cluster::seat_of;
+use shardroot_wire::pb;
 
 use super::backups::{put_and_back_up, scheduled};
 use super::growth::add_replicas;
@@ -240,4 +241,21 @@ fn cluster_up_runs_a_catalogue_apart_and_brings_it_back() {
             again.call(["cluster", "status"]).run().success().last()["catalogue"][2].is_object()
         );
     }
+}
+
+#[test]
+fn the_catalogue_answers_no_read_that_names_no_partition() {
+    let mut rig = Rig::blank(1, &[]);
+    rig.init(1, 1).run().success();
+    rig.add_catalogue();
+    let header = Some(pb::Header { version: 1, ..pb::Header::default() });
+    let read = |machine| {
+        shardroot_server::runtime().unwrap().block_on(async {
+            let channel = shardroot_wire::dial(&rig.addr(machine), None).unwrap();
+            let request = pb::ReadRequest { header: header.clone(), reads: Vec::new() };
+            pb::store_client::StoreClient::new(channel).read(request).await
+        })
+    };
+    read(0).unwrap();
+    assert!(read(CATALOGUE[0]).unwrap_err().message().contains("no caller's keys"));
 }

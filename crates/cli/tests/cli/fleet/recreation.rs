@@ -181,7 +181,16 @@ fn a_node_that_has_lost_its_map_gives_out_no_live_number() {
     for machine in [1, 0] {
         fs::write(rig.path(machine).join("map"), "damaged").unwrap();
         rig.start(machine);
-        rig.put(machine, machine as u32, "it serves").run().success();
+        let put = || rig.put(machine, machine as u32, "it serves");
+        if machine == 0 {
+            put().run().success();
+        } else {
+            eventually("it waits, since it may have been superseded", || {
+                let put = put().args(["--timeout=300ms"]).run();
+                assert!(!put.status.success(), "it has saved a commit");
+                (put.stderr + &put.stdout).contains("its map are damaged").then_some(())
+            });
+        }
         let add = ["cluster", "add-partition", &format!("z={}", rig.addr(3)), "--timeout=5s"];
         let added = rig.call_at(machine, &add).run().lines();
         assert!(added.iter().all(|it| it["partition"] == 3), "{added:?}");
@@ -230,7 +239,8 @@ fn a_recreation_that_creates_nothing_leaves_the_old_node_able_to_serve() {
     let mut rig = two_of(4);
     seed(&rig, 2, &rig.path(1));
     rig.kill(1);
-    recreate(&rig, &[2]).args(["--shards=16"]).run().fails_with("could not create");
+    recreate(&rig, &[2]).args(["--shards=16"]).run().fails_with("nothing was changed");
+    rig.fail_to_found(2, recreate(&rig, &[2]), 1);
     assert_eq!(map_of(&rig, 0).placements[1].generation, 0);
     rig.start(1);
     assert_eq!(rig.get(0, 1), "one");

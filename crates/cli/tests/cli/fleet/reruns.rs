@@ -13,25 +13,16 @@ use super::rig::Rig;
 use super::slips::{ask, map_of};
 use crate::support::{Call, Signal, eventually, shardroot};
 
-/// Blank nodes, of which the second refuses to create a store of 8 shards.
-fn with_the_second_failing() -> Rig {
-    let mut rig = Rig::blank(1, &[]);
-    rig.flags.push("--shards=16".into());
-    rig.start(1);
-    rig.flags.clear();
-    rig
-}
-
 /// Runs `command` until it has created only partition 0, and gives the second node an empty disk.
 fn fail_half_way(rig: &mut Rig, command: Call) {
-    command.run().fails_with("could not create partition 1");
+    rig.fail_to_found(1, command, 1);
     rig.destroy(1);
     rig.start(1);
 }
 
 #[test]
 fn init_does_not_start_a_partition_empty_that_was_planned_with_a_store() {
-    let (old, mut new) = (two_of(2), with_the_second_failing());
+    let (old, mut new) = (two_of(2), Rig::blank(2, &[]));
     (0..2).for_each(|machine| seed(&new, machine, &old.path(machine)));
     let first = new.init(2, 1);
     fail_half_way(&mut new, first);
@@ -43,7 +34,7 @@ fn init_does_not_start_a_partition_empty_that_was_planned_with_a_store() {
 
 #[test]
 fn a_lone_partition_saves_nothing_that_a_later_init_could_not_know_of() {
-    let mut rig = with_the_second_failing();
+    let mut rig = Rig::blank(2, &[]);
     shardroot(["apply", "--create", "--shards=8"]).dir(rig.path(1)).input("").run().success();
     let first = rig.init(2, 1);
     fail_half_way(&mut rig, first);
@@ -76,7 +67,12 @@ fn a_restore_is_not_finished_to_another_time_than_it_began_with() {
     drop(old);
     let at = format!("--at={}", humantime::format_rfc3339_micros(time));
     for (first, second) in [(None, Some(&at)), (Some(&at), None)] {
-        let mut new = with_the_second_failing();
+        // A restore needs an empty directory, so the obstacle must come after it.
+        let mut new = Rig::blank(2, &["--shards=16"]);
+        restore(&new, 2, 1, all.path()).args(first).run().fails_with("shards");
+        (0..2).for_each(|machine| new.kill(machine));
+        new.flags.clear();
+        new.start_all(0..2);
         let command = restore(&new, 2, 1, all.path()).args(first);
         fail_half_way(&mut new, command);
         restore(&new, 2, 1, all.path()).args(second).run().fails_with("an earlier run");
@@ -119,7 +115,7 @@ fn a_node_with_an_unfinished_restore_is_not_taken_for_blank() {
 
 #[test]
 fn a_plan_that_is_moved_to_other_machines_still_needs_its_store() {
-    let (old, mut new) = (two_of(2), with_the_second_failing());
+    let (old, mut new) = (two_of(2), Rig::blank(2, &[]));
     (0..2).for_each(|machine| seed(&new, machine, &old.path(machine)));
     let first = new.init(2, 1);
     fail_half_way(&mut new, first);
@@ -148,12 +144,20 @@ fn a_restore_can_be_run_again_before_its_partitions_have_backed_up() {
 
 #[test]
 fn a_rerun_that_plans_from_more_raises_what_the_next_must_have() {
-    let (old, mut new) = (two_of(2), with_the_second_failing());
+    let (old, mut new) = (two_of(2), Rig::blank(2, &[]));
     [(0, 0), (1, 1), (9, 1)].into_iter().for_each(|(to, from)| seed(&new, to, &old.path(from)));
-    new.init(2, 1).run().fails_with("could not create partition 1");
+    new.fail_to_found(1, new.init(2, 1), 1);
     shardroot(["put", "--shard=1", "k", "later"]).dir(new.path(1)).run().success();
     let second = new.init(2, 1);
     fail_half_way(&mut new, second);
     std::fs::rename(new.path(9), new.path(1)).unwrap();
     new.init(2, 1).run().fails_with("planned it from a store at seq 2");
+}
+
+#[test]
+fn an_init_that_a_later_node_would_refuse_creates_nothing() {
+    let rig = Rig::blank(2, &["--shards=16"]);
+    shardroot(["apply", "--create", "--shards=8"]).dir(rig.path(1)).input("").run().success();
+    rig.init(2, 1).run().fails_with("shards");
+    assert_eq!(seat_of(&rig.path(0)), None);
 }

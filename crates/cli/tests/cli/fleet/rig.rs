@@ -148,6 +148,14 @@ impl Rig {
         shardroot(["cluster", "init"]).args([self.path("topology.toml")])
     }
 
+    /// Runs `command` while `machine` cannot write a map, which no check before its founding shows.
+    pub fn fail_to_found(&self, machine: usize, command: Call, partition: u32) {
+        let obstacle = self.path(machine).join("map.draft");
+        fs::create_dir_all(&obstacle).unwrap();
+        command.run().fails_with(&format!("could not create partition {partition}"));
+        fs::remove_dir(obstacle).unwrap();
+    }
+
     /// `cluster add-catalogue`.
     pub fn catalogue_on(&self, machines: [usize; 3]) -> Call {
         let nodes = machines.map(|machine| format!("z{}={}", machine % 3, self.addr(machine)));

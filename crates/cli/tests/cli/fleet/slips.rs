@@ -80,11 +80,7 @@ fn an_init_that_does_not_get_its_first_node_leaves_the_others_blank() {
     shardroot(["apply", "--create", "--shards=16"]).dir(rig.path(0)).input("").run().success();
     rig.flags.clear();
     rig.start(1);
-    drop(rig.init(2, 1));
-    let file = rig.path("topology.toml");
-    std::fs::write(&file, format!("shards = 8\n{}", std::fs::read_to_string(&file).unwrap()))
-        .unwrap();
-    shardroot(["cluster", "init"]).args([file]).run().fails_with("could not create partition 0");
+    rig.fail_to_found(0, rig.init(2, 1), 0);
     assert!(!rig.path(1).exists());
 }
 
