@@ -9,6 +9,6 @@ Found by: the tester of replication
 
 **Fix.** A removal carries its reporter's era. A node whose log is of an earlier one says that it may hold saved commits.
 
-**Test.** `epochs::a_lost_node_that_was_replaced_does_not_ask_to_be_deleted`. Only the script has been seen to fail without the fix, by its finder.
+**Test.** `epochs::a_lost_node_that_was_replaced_does_not_ask_to_be_deleted`.
 
-**Cost.** Not measured.
+**Cost.** None.

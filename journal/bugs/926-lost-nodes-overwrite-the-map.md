@@ -9,6 +9,6 @@ Found by: the tester of replication
 
 **Fix.** As 906.
 
-**Test.** Its script, which is a race. Only the script has been seen to fail without the fix, by its finder.
+**Test.** `a_leader_of_an_ended_era_neither_corrects_nor_outranks_a_recovery`, and its script, which is a race.
 
-**Cost.** Not measured.
+**Cost.** As 906.

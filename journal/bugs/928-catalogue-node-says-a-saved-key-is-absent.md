@@ -9,6 +9,6 @@ Found by: the tester of stress
 
 **Fix.** A catalogue node refuses every read that does not name the catalogue.
 
-**Test.** Its script. Only the script has been seen to fail without the fix, by its finder.
+**Test.** `fleet::catalogue::the_catalogue_answers_no_read_that_names_no_partition`.
 
-**Cost.** Not measured.
+**Cost.** None.

@@ -9,6 +9,6 @@ Found by: the tester of replication
 
 **Fix.** A voter that answers is demoted only once the catalogue lists the ready learners. A node that has stayed listed is promoted with no further answer.
 
-**Test.** `replacements::a_replacement_that_waits_for_the_catalogue_takes_no_vote_away`. Only the script has been seen to fail without the fix, by its finder.
+**Test.** `replacements::a_replacement_that_waits_for_the_catalogue_takes_no_vote_away`.
 
-**Cost.** Not measured.
+**Cost.** A live node's swap waits for the catalogue before it begins.

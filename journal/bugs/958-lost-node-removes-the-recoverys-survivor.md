@@ -9,6 +9,6 @@ Found by: the tester of replication
 
 **Fix.** A removal counts only while the node's term is in no later era than its reporter's log.
 
-**Test.** `epochs::a_removal_of_an_ended_epoch_removes_nobody`. Only the script has been seen to fail without the fix, by its finder.
+**Test.** `epochs::a_removal_of_an_ended_epoch_removes_nobody`.
 
-**Cost.** Not measured.
+**Cost.** None.

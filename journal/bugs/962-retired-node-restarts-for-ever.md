@@ -9,6 +9,6 @@ Found by: the tester of stated limits
 
 **Fix.** A retired, superseded or outgrown node exits with 78, which the unit exempts.
 
-**Test.** The fleet tests that call `left_over_with`. Only the script has been seen to fail without the fix, by its finder.
+**Test.** The fleet tests that call `left_over_with`.
 
-**Cost.** Not measured.
+**Cost.** An operator's own unit needs `RestartPreventExitStatus=78`.

@@ -9,6 +9,6 @@ Found by: the tester of upgrades
 
 **Fix.** `init` and `add-partition` first check every node's store and `--shards` against the count and `--groups`.
 
-**Test.** Its script, also with `shards`. Only the script has been seen to fail without the fix, by its finder.
+**Test.** `fleet::reruns::an_init_that_a_later_node_would_refuse_creates_nothing`. Seven tests had used this very fault to stop a command half way. They now use a map that cannot be written.
 
-**Cost.** Not measured.
+**Cost.** None.

@@ -9,6 +9,6 @@ Found by: the tester of replication
 
 **Fix.** A learner that has never voted is no longer excused as a voter that is away. To record whom a seat replaces needs a new format, since 0.4.0 reads further bytes as a reservation.
 
-**Test.** `replacements::a_healthy_node_does_not_leave_for_the_replacement_of_another`. Only the script has been seen to fail without the fix, by its finder.
+**Test.** `replacements::a_healthy_node_does_not_leave_for_the_replacement_of_another`.
 
-**Cost.** Not measured.
+**Cost.** A healthy node's swap waits for every learner that has never voted.
