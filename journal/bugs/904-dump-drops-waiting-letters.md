@@ -1,20 +1,15 @@
-# 904. Dump drops waiting letters
+# 904. A dump drops waiting letters
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P31, P109.
+**How it showed.** Groups were moved with `dump` and `load` while a letter waited. Every command exited with 0, and 30 of 200 coins vanished.
 
-**Trigger:** groups are moved with `dump` and `load` while a letter waits, as for a receiver that is down or a backlog.
+**Cause.** A dump has no letters, and only warned of them. `dump --dir --groups` did not even warn.
 
-**Seen:** 3 of 3 from backups; 2 of 2 each with `dir` and `addr`. Every command exits 0, and 30 of 200 coins vanish. All three forms do log a warning.
+**Fix.** Each form gives letters a moment to arrive, and then fails, unless `--without-letters` accepts the loss. From backups it also requires that the receiver's backup has them.
+To carry letters in the dump would apply one twice, since a dump has no marks.
 
-**Control:** holds if the letter arrives first.
+**Test.** `every_dump_of_a_group_is_refused_while_its_letters_wait`.
 
-**Cause:** `of_cluster` and `look_for_letters` in crates/cli/src/groups/dump.rs only warn.
-
-**The finder's proposal:** fail unless `--without-letters` is given, and mark such a dump's first line. Carrying letters is unsound by itself: one that was delivered and not yet deleted would apply twice, since dumps have no marks.
-
-**Elsewhere:** by reading, `dump --dir --groups` does not even warn. lose/relay-drops-mail-after-a-move looks for the warning's text.
-
-Expected to fail: lose/dump-drops-waiting-letters
+**Cost.** A sender with a backlog needs the flag.

@@ -1,20 +1,14 @@
-# 905. Restore loses a letter that its backup has
+# 905. A restore loses a letter that its backup has
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P109, P117.
+**How it showed.** After `cluster restore`, with the receiver's backup older than the sender's, the sender kept its debit and the receiver never got the 30 coins.
 
-**Trigger:** `cluster restore`, where the receiver's backup is older than the sender's. That is so in nearly every restore of a pool with letters.
+**Cause.** A letter was deleted as soon as it had arrived.
 
-**Seen:** 3 of 3. The restore exits 0 without `--accept-data-loss`. The sender keeps its debit, and the receiver never gets the 30 coins.
+**Fix.** The sender keeps it until the receiver's replicas and scheduled backup have it. Each round checks the receiver's mark, and a revival anywhere starts a round for every outbox. See [the design](../kept-letters.md).
 
-**Control:** holds if the receiver is backed up last.
+**Test.** `a_receiver_that_goes_back_gets_its_letters_again`, `a_purge_takes_no_letter_that_a_copy_of_its_receiver_lacks`, and the storm of letters, which no longer excuses a restored receiver.
 
-**Cause:** `Courier::deliver` in crates/groups/src/post.rs deletes a letter once it is delivered.
-
-**The finder's proposal:** keep it until the receiver's scheduled backup has its mark, as `secured` does for moves. Deliver kept letters again after a revival of either side. Marks stop repeats. It costs a period's letters in space, and an erasure must drop them too. For `--at`, put back letters from the sender's backed-up history.
-
-**Elsewhere:** `--recreate`, and a forced recovery.
-
-Expected to fail: lose/restore-loses-a-letter-that-its-backup-has
+**Cost.** A backup period's letters stay on the sender's disk, and a purge may wait for that period.

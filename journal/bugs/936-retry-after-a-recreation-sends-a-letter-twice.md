@@ -1,20 +1,14 @@
-# 936. Retry after a recreation sends a letter twice
+# 936. A retry after a recreation sends a letter twice
 
-Status: open
+Status: fixed
 Found by: the tester of backups
 
-**Promise:** P117 ("never comes twice"), P19 (a retry applies once, through restores).
+**How it showed.** A commit's letter arrived, its sender was recreated from an earlier backup, and the caller retried under the same identity. The receiver's counter was 2.
 
-**Trigger:** a commit with the caller's own identity sends a letter, which arrives. The sender's partition is lost, and recreated from an earlier backup. The caller retries under the same identity, as the manual advises for an *unknown* commit, or replays its recent commits.
+**Cause.** A letter was known only by its commit's `seq` and the sender's `revived`, and a revival changes both.
 
-**Seen:** 3 of 3 runs. The retry is saved, and the receiver's counter is 2.
+**Fix.** A letter of a commit with the caller's own identity has a hash of that, and leaves a stub at its receiver. One whose stub is from another revival only moves the mark. See [the design](../kept-letters.md).
 
-**Control:** with the commit in the backup, it stays 1.
+**Test.** `a_retry_after_its_sender_went_back_sends_no_second_letter`.
 
-**Cause:** `crates/groups/src/post.rs`. A letter is known only by its commit's `seq` and the sender's `revived`. A revival changes both, so `Courier::hand_over` looks at a fresh mark.
-
-**The finder's proposal:** put the commit's own identity in the `Envelope`, and save the delivery under one made from it and the sender, so that the receiver's receipts catch the repeat. Otherwise narrow the promise.
-
-**Elsewhere:** `cluster restore` to different moments, and a forced recovery.
-
-Expected to fail: wrong/retry-after-a-recreation-sends-a-letter-twice
+**Cost.** A key of about 90 bytes for each such letter, for a week and until that pair's next letter.

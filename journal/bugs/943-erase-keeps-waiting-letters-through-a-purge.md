@@ -1,20 +1,14 @@
-# 943. Erase keeps waiting letters through a purge
+# 943. `erase` keeps waiting letters through a purge
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P79, P216; P115 states the limit.
+**How it showed.** About 1,990 of 2,000 messages that were sent before `erase` and a purge then appeared in the erased group.
 
-**Trigger:** a group is erased and purged while a backlog of letters waits for it. No fault is needed.
+**Cause.** Neither command looked at any outbox.
 
-**Seen:** 3 of 3. Both commands exit 0. About 1,990 of 2,000 messages that were sent before them then appear in the erased group.
+**Fix.** Both ask every partition until the replies cover every position with no earlier letter from or to the group. Kept letters are then deleted, and their shards compacted. See [the design](../kept-letters.md).
 
-**Control:** holds if they arrive first.
+**Test.** `an_erasure_and_a_purge_fail_while_letters_wait`, `a_purge_takes_a_deleted_value_from_the_letter_that_brought_it`.
 
-**Cause:** `run` in crates/cli/src/commands/erase.rs, and `group` in compact.rs, look at no outbox.
-
-**The finder's proposal:** `erase` first waits until no earlier letter to or from the group is left, or fails and names them. A purge reports them in `held_by`. It then needs every partition to answer.
-
-**Elsewhere:** the erased group's own outbox keeps its values while a receiver is down.
-
-Expected to fail: secure/erase-keeps-waiting-letters-through-a-purge
+**Cost.** `erase` exits with 1 while any pooled partition is down, though it deletes the keys.

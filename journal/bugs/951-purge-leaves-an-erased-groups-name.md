@@ -1,20 +1,16 @@
-# 951. Purge leaves an erased groups name
+# 951. A purge leaves an erased group's name
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P79, P217.
+**How it showed.** A group that had once sent a letter was erased and purged. Its name stayed in the receiver's files.
 
-**Trigger:** a group that once sent a letter is erased and purged. It matters where names are people's.
+**Cause.** A mark's key had both names, and no mark may ever be deleted.
 
-**Seen:** 3 of 3. The purge exits 0. The name stays in the receiver's table and manifest pages. Deleted keys and lane names did not stay, after `delete`, `delete_range`, `expire` or `erase`.
+**Fix.** A mark has a hash of the pair, and lies at the receiver's position under no name. An erasure converts the marks of 0.4.0 that name the group. See [the design](../kept-letters.md).
 
-**Control:** holds with no letter.
+**Test.** `a_purge_leaves_the_name_of_no_erased_sender_or_receiver`, `an_old_letter_applies_once_before_and_after_its_mark_loses_the_names`.
 
-**Cause:** `own_key` in crates/groups/src/post.rs puts the sender's name in the receiver's mark, for ever.
+**Cost.** Letters have a new format, which a leader of 0.4.0 leaves waiting.
 
-**The finder's proposal:** key marks by a hash of the name. It changes the format, and a guessed name can still be tested. Deleting a mark is unsafe while a late courier may run.
-
-**Elsewhere:** `undelivered/` texts, the group's rules, and client names.
-
-Expected to fail: secure/purge-leaves-an-erased-groups-name
+**What is left.** A guessed name can be tested against the hash. The group's rules and others' `undelivered/` texts are live data, and have the name until they are deleted.

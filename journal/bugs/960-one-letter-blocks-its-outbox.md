@@ -1,20 +1,14 @@
 # 960. One letter blocks its outbox
 
-Status: open
+Status: fixed
 Found by: the tester of stress
 
-**Promise:** P113, P112.
+**How it showed.** With the key `undelivered/99999999999999999999` at the receiver, a letter that could not apply held up all later ones.
 
-**Trigger:** unusual data, with no fault. The receiver has the key `undelivered/99999999999999999999`. A letter's `add` meets a value that is no number. A sound letter follows it.
+**Cause.** It was set aside with an append, for which no number was left.
 
-**Seen:** the sound letter had not come after 15 s, in 3 of 3 runs. `cluster status --check` exits 0.
+**Fix.** If the append fails, it is put under `undelivered/from-`, its sender's position and its id.
 
-**Control:** with a low number in that key, it comes, 1 of 1.
+**Test.** `a_letter_is_set_aside_though_no_number_is_left`.
 
-**Cause, by reading:** `Courier::hand_over` (`groups/src/post.rs`) sets a letter aside with an `append`, which fails too if no higher number is left. The mark never moves, so it tries the same letter for as long as that key stays.
-
-**The finder's proposal:** set letters aside with an operation that cannot fail, such as a put under the sender and id. Report an outbox that makes no progress.
-
-**Elsewhere:** any lasting `Fault::Refused` in `hand_over` would block an outbox too.
-
-Expected to fail: stuck/one-letter-blocks-its-outbox
+**Cost.** None.

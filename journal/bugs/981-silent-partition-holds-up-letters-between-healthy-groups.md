@@ -1,18 +1,14 @@
-# 981. Silent partition holds up letters between healthy groups
+# 981. A silent partition holds up letters between healthy groups
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**P112, P72:** a letter waits for a partition that has neither its sender nor its receiver.
+**How it showed.** With 600 outboxes for a paused partition, a letter within the healthy one took 23 s.
 
-**Trigger:** one partition goes silent, as when paused or cut off, while over 256 pairs of groups have letters for it. That is ordinary in a busy pool.
+**Cause.** One queue and 256 couriers served all receivers, and each call to the silent partition held one for 15 s.
 
-**Seen (3 of 3):** with 600 such pairs, a letter between two groups of the healthy partition took 23 s. It did arrive. **Control** (that partition is killed, so calls fail at once): 0.03 s, 2 of 2.
+**Fix.** Each receiving partition has a line, and gets a courier only while it holds fewer than are free. After a failure one call at a time probes it. The letter now takes 0.03 s.
 
-**Cause:** `deliver` (`server/src/pool/post.rs`) has one queue and 256 couriers for all receivers. Each call to a silent partition holds one for 3 × 5 s (`Links::call`). `Courier::deliver` (`groups/src/post.rs`) starts no pause when `hand_over` fails, so a second wave waits in `find`.
+**Test.** `partitions_that_give_nothing_back_leave_some_for_the_next`, and promise/silent-partition-holds-up-letters-between-healthy-groups.
 
-**The finder's proposal:** bound the couriers for each receiving partition. Pause a partition at its first failure, and probe it with one call.
-
-**Elsewhere, by reading:** a receiver that answers reads but hangs on commits is never paused. `Pool::thaw` asks its targets in turn.
-
-Expected to fail: promise/silent-partition-holds-up-letters-between-healthy-groups
+**Cost.** Each silent partition halves the couriers that are left, until its calls have failed.

@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 
 use futures_util::future::join_all;
-use shardroot_wire::pb;
+use shardroot_wire::pb::{self, groups_client::GroupsClient};
 
 use crate::fleet::check_name;
+use crate::route::Node;
 use crate::search::{Want, serves};
-use crate::{Client, Error, Result, ShardId};
+use crate::{Client, Error, Group, Result, ShardId};
 
 /// How many times a purge goes round the copies that have changed, before it reports them.
 const PURGE_ROUNDS: usize = 4;
@@ -31,7 +32,9 @@ impl Client {
             let info = self.route().fleet.locate(&addr).await;
             info.iter().try_for_each(|info| check_name(&addr, info))?;
             let report = match info.and_then(|info| check_serves(&addr, &info)) {
-                Ok(()) => self.compact_copy(&addr, shard, false).await?,
+                Ok(()) => {
+                    self.compact_copy(&addr, pb::CompactRequest { shard, ..<_>::default() }).await?
+                }
                 Err(Error::Unavailable(why)) => {
                     let held_by = vec![format!("copy: it was not compacted: {why}")];
                     pb::CompactResponse { held_by, ..Default::default() }
@@ -48,6 +51,42 @@ impl Client {
     /// fails does not stop the others. One that is added or reopened meanwhile is purged afterward,
     /// since it may have been filled from one that still had the values.
     pub async fn purge(&self, shard: Option<ShardId>) -> Result<Vec<(String, Report)>> {
+        self.purge_copies(shard, false).await
+    }
+
+    /// A [`purge`](Self::purge) of all shards for the sake of one group, after a
+    /// [`release`](Self::release) of its letters. Other groups keep theirs.
+    pub async fn purge_drained(&self) -> Result<Vec<(String, Report)>> {
+        self.purge_copies(None, true).await
+    }
+
+    /// Waits a moment for the letters that this partition has from or to `group`, and says which are
+    /// left. `up_to` is from the first reply.
+    pub async fn drain(&self, group: &Group, up_to: Option<u64>) -> Result<pb::LettersLeft> {
+        let route = self.route();
+        let call = |node: Node| async move {
+            let request =
+                pb::LettersRequest { header: route.header(), group: group.name.clone(), up_to };
+            Ok(GroupsClient::new(node.line.channel.clone()).letters(request).await?.into_inner())
+        };
+        self.retry(Want::LEADER, call).await
+    }
+
+    /// Deletes the letters from or to `group` that this partition keeps though they have arrived, or only
+    /// those to it if it `is_erased`. It has no time limit, since it may wait for a backup.
+    pub async fn release(&self, group: &Group, is_erased: bool) -> Result<pb::Released> {
+        let (route, node) = (self.route(), self.retry(Want::LEADER, |it| async { Ok(it) }).await?);
+        let request =
+            pb::ReleaseRequest { header: route.header(), group: group.name.clone(), is_erased };
+        let response = GroupsClient::new(node.line.channel.clone()).release(request).await;
+        Ok(response.map_err(|status| route.failure(status).at(&node.addr))?.into_inner())
+    }
+
+    async fn purge_copies(
+        &self,
+        shard: Option<ShardId>,
+        spares_letters: bool,
+    ) -> Result<Vec<(String, Report)>> {
         // Each copy's report, and the fence that it had before its purge began.
         let mut purged: HashMap<String, (u64, Report)> = HashMap::new();
         let (mut members, mut rounds) = (self.members().await?, 0);
@@ -72,7 +111,9 @@ impl Client {
                 return Ok(reports);
             }
             let calls = due.into_iter().map(|(addr, fence)| async move {
-                let report = self.compact_copy(&addr, shard, true).await;
+                let request =
+                    pb::CompactRequest { header: None, shard, purge: true, spares_letters };
+                let report = self.compact_copy(&addr, request).await;
                 (addr, (fence, report))
             });
             purged.extend(join_all(calls).await);
@@ -92,9 +133,9 @@ impl Client {
         Ok(self.retry(Want::LEADER, |node| async { Ok(node) }).await?.members())
     }
 
-    async fn compact_copy(&self, addr: &str, shard: Option<ShardId>, purge: bool) -> Report {
+    async fn compact_copy(&self, addr: &str, request: pb::CompactRequest) -> Report {
         let route = self.route();
-        let request = pb::CompactRequest { header: route.header(), shard, purge };
+        let request = pb::CompactRequest { header: route.header(), ..request };
         let response = route.fleet.rpc(addr)?.compact(request).await;
         Ok(response.map_err(|status| route.failure(status).at(addr))?.into_inner())
     }

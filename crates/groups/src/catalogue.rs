@@ -230,6 +230,11 @@ impl<F: Fleet> Pool<F> {
         self.commit(target.catalogue, commit.record(key, &listing), Carry::Nothing).await.map(drop)
     }
 
+    /// Differs from the last time if any group may have been revived since, or is about to be.
+    pub async fn last_revival(&self) -> Result<(Site, Option<Saved<Seq>>)> {
+        self.record(CATALOGUE, REVIVED.into()).await
+    }
+
     /// A `seq` far above `seen`, and above any that an earlier revival can have reached. A catalogue that
     /// was recovered may have forgotten one, and then only chance keeps their `seq`s apart.
     pub(crate) async fn leap(&self, catalogue: &Catalogue, seen: Seq) -> Result<Seq> {

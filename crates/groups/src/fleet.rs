@@ -246,7 +246,20 @@ impl<F: Fleet> Pool<F> {
         Ok(reply!(self.ask(site, Ask::Room(shards)).await?, Reply::Room(room) => room))
     }
 
-    pub(crate) async fn commit(&self, site: Site, commit: Commit, carry: Carry) -> Result<Seq> {
+    /// See [`Ask::Secured`].
+    pub async fn secured(&self, site: Site, age: Duration) -> Result<Seq> {
+        Ok(reply!(self.ask(site, Ask::Secured(age)).await?, Reply::Secured(seq) => seq))
+    }
+
+    /// Those of the versions in `copy`.
+    pub(crate) async fn ages(&self, site: Site, copy: Copy) -> Result<Ages> {
+        let (_, came) = self.record(site.partition, records::ages_key(copy)).await?;
+        let own = reply!(self.ask(site, Ask::Ages).await?, Reply::Ages(ages) => ages);
+        Ok(own.of_copy(came.as_ref()))
+    }
+
+    /// Has the leader of `site` save `commit`.
+    pub async fn commit(&self, site: Site, commit: Commit, carry: Carry) -> Result<Seq> {
         let ask = Ask::Commit { conditions: commit.conditions, ops: commit.ops, carry };
         Ok(reply!(self.ask(site, ask).await?, Reply::Commit(seq) => seq))
     }

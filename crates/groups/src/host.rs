@@ -1,13 +1,10 @@
 //! Answers [`Ask`]s from a store.
 
-use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use shardroot_store::catalog::Handover;
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
-use shardroot_store::{
-    Cause, Commit, CommitError, Condition, DEEDS_SHARD, Item, Op, Scan, Seq, Store,
-};
+use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Seq, Store};
 
 use crate::catalogue::{Catalogue, Sieve};
 use crate::digest::digest;
@@ -15,7 +12,7 @@ use crate::fleet::{Ask, Carry, Reply, Room};
 use crate::keys::{self, Copy};
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
-use crate::{Ages, Fault, Outbox, Positions, Result, records};
+use crate::{Ages, Fault, Letters, Outbox, Positions, Result, records};
 
 /// About the most that one reply has of a feed.
 const CHANGES_BYTES: usize = 512 << 10;
@@ -99,36 +96,40 @@ impl Host {
         Ok(Ages::sample(|age| store.seq_older_than(age)).of_copy(came.as_ref()))
     }
 
-    /// The outboxes in `part` that have letters. It seeks twice for each group in the copy's first shard.
-    pub fn outboxes(store: &Store, part: &records::Part) -> shardroot_store::Result<Vec<Outbox>> {
-        let (all, mut found) =
-            (Scan::prefix(part.copy.first_shard, part.copy.key(b"")), Vec::new());
-        let mut start = all.start.clone();
-        while let Some(Item { key, .. }) =
-            store.scan(Scan { start, limit: 1, ..all.clone() })?.entries.pop()
-        {
-            let (group, outbox) = (&key[..keys::group_len(&key)], Outbox::of(&key));
-            let first = [group, &[b'!', crate::post::OUTBOX]].concat();
-            start = Bytes::from(match outbox {
-                Some(_) => {
-                    [&key[..key.len() - shardroot_types::commit::NUMBER_DIGITS], b"~"].concat()
+    /// The outboxes in `part` that have letters from or to `group`, or of any.
+    pub fn outboxes(
+        store: &Store,
+        part: &records::Part,
+        group: Option<&[u8]>,
+    ) -> shardroot_store::Result<Vec<Outbox>> {
+        let letters = Letters::new(part.copy, |scan| store.scan(scan));
+        let is_wanted = |it: &Outbox| group.is_none_or(|name| it.from == name || it.to == name);
+        letters.outboxes(&part.positions).filter(|it| it.as_ref().map_or(true, is_wanted)).collect()
+    }
+
+    /// Whether `store` keeps any letter that has arrived.
+    pub fn keeps_letters(store: &Store) -> shardroot_store::Result<bool> {
+        for part in Self::survey(store)?.iter().flat_map(|it| &it.parts) {
+            let letters = Letters::new(part.value.copy, |it| store.scan(it));
+            for outbox in letters.outboxes(&part.value.positions) {
+                if letters.kept(&outbox?)?.is_some() {
+                    return Ok(true);
                 }
-                None if key < first => first,
-                // Both `!` and `/` lie below this, and no byte of a name does.
-                None => [group, b"0"].concat(),
-            });
-            found.extend(outbox.filter(|_| part.copy.holds(&key, &part.positions).is_some()));
+            }
         }
-        Ok(found)
+        Ok(false)
+    }
+
+    /// A plain store has none.
+    fn survey(store: &Store) -> shardroot_store::Result<Option<Survey>> {
+        let site = Site { partition: 0, origin: store.info().into() };
+        let read = || Survey::new(site, 0, &store.scan(Survey::scan())?.entries);
+        store.info().is_pooled().then(read).transpose()
     }
 
     /// What keeps values in `store` that their groups may have deleted elsewhere. Ask before a purge.
     pub fn holders(store: &Store) -> shardroot_store::Result<Vec<String>> {
-        if !store.info().is_pooled() {
-            return Ok(Vec::new());
-        }
-        let site = Site { partition: 0, origin: store.info().into() };
-        let survey = Survey::new(site, 0, &store.scan(Survey::scan())?.entries)?;
+        let Some(survey) = Self::survey(store)? else { return Ok(Vec::new()) };
         let idle = survey.parts.iter().map(|it| &it.value).filter(|part| !survey.serves(part));
         Ok(idle
             .map(|it| format!("move: it has a copy of {} that does not serve", it.positions))

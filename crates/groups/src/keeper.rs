@@ -172,7 +172,7 @@ impl<F: Fleet> Pool<F> {
             if deeds.is_empty() {
                 continue;
             }
-            let safe = reply!(self.ask(other.site, Ask::Secured(linger)).await?, Reply::Secured(seq) => seq);
+            let safe = self.secured(other.site, linger).await?;
             for deed in deeds {
                 alive.add(&deed.value.positions);
                 if deed.version <= safe {

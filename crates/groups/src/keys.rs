@@ -219,7 +219,7 @@ fn put_hex(out: &mut Vec<u8>, number: u64, digits: usize) {
     out.extend((0..digits).rev().map(|at| b"0123456789abcdef"[(number >> (4 * at)) as usize % 16]));
 }
 
-fn hex(digits: &[u8]) -> Option<u64> {
+pub(crate) fn hex(digits: &[u8]) -> Option<u64> {
     u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
 }
 

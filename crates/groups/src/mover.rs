@@ -16,7 +16,7 @@ use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Digest, Reply, reply};
 use crate::keys::{self, Copy};
 use crate::records::{
-    self, Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
+    Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
 use crate::{Ages, Fault, Fleet, Pool, Result};
 
@@ -169,7 +169,8 @@ impl<F: Fleet> Mover<'_, F> {
             (self.progress.value.feed, self.fetched) = (source.seq, source.seq);
         }
         self.pages().await?;
-        let ages = self.ages().await?;
+        // They only rise, so they may be read before the seal.
+        let ages = self.pool.ages(self.booked.source, self.booked.from).await?;
         let (seal, sealed_at) = self.seal().await?;
         self.take(&seal, &ages, sealed_at).await
     }
@@ -312,14 +313,6 @@ impl<F: Fleet> Mover<'_, F> {
         let commit = Commit::new()
             .record(Stage::key(self.booked.id), &Stage::Taken(Taken { report, ..taken }));
         self.pool.commit(self.target.site, commit, Carry::Nothing).await.map(drop)
-    }
-
-    /// Those of the source's copy. They only rise, so they may be read before the seal.
-    async fn ages(&self) -> Result<Ages> {
-        let Move { source, from, .. } = self.booked;
-        let (_, came) = self.pool.record(source.partition, records::ages_key(*from)).await?;
-        let own = reply!(self.pool.ask(*source, Ask::Ages).await?, Reply::Ages(ages) => ages);
-        Ok(own.of_copy(came.as_ref()))
     }
 
     /// Saves what is new of the copy's clients, but for the last piece, which the next commit must carry.

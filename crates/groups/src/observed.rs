@@ -6,7 +6,7 @@ use shardroot_store::{Answer, Error, Group, Item, Read, Result, Scan, Seq};
 
 use crate::keys;
 use crate::records::{Part, Saved, Site, State, Survey};
-use crate::{Position, Translator};
+use crate::{Letters, Outbox, Position, Translator};
 
 /// The groups of one store at one root.
 pub struct Observed {
@@ -94,6 +94,29 @@ impl Observed {
             }
         }
         Ok(scans.into_iter().flat_map(|(part, scans)| entries(&self.snapshot, part, scans)))
+    }
+
+    /// The outboxes of `group`, or of every one, that have letters, waiting or kept.
+    pub fn outboxes(&self, group: Option<&Group>) -> Result<Vec<Outbox>> {
+        let letters =
+            |part: &Saved<Part>| Letters::new(part.value.copy, |it| self.snapshot.scan(it));
+        if let Some(group) = group {
+            return letters(self.part(group)?).outboxes_of(&group.name);
+        }
+        let mut all = Vec::new();
+        for part in self.shown() {
+            all.extend(letters(part).outboxes(&part.value.positions).collect::<Result<Vec<_>>>()?);
+        }
+        Ok(all)
+    }
+
+    /// Whether it shows that the letters of `outbox` up to the id `last` have arrived. A restored store
+    /// cannot, since their receiver may have gone further back.
+    pub fn has_delivered(&self, outbox: &Outbox, last: Seq) -> Result<bool> {
+        let part = self.part_at(Position::of(&outbox.from)).map(|it| &it.value);
+        let Some(part) = part.filter(|it| !self.survey.is_stale(it)) else { return Ok(false) };
+        let first = Letters::new(part.copy, |it| self.snapshot.scan(it)).first_waiting(outbox)?;
+        Ok(first.is_none_or(|id| id > last))
     }
 
     fn awaits_reconcile(&self) -> bool {

@@ -2,43 +2,55 @@
 //!
 //! A commit appends each letter to an *outbox* among its group's own keys, so its id is that commit's
 //! `seq`. A delivery is an ordinary commit of the receiver, which also moves its *mark* for that sender
-//! to the id, if the mark is as it was read. Only then is the letter deleted. So any number of couriers
-//! may run, and stop anywhere.
+//! to the id, if the mark is as it was read. So any number of couriers may run, and stop anywhere.
 //!
-//! | Own key | Value |
-//! |---|---|
-//! | `oRECEIVER-ID` | An [`Envelope`] |
-//! | `mSENDER-REVIVED` | The last id that was delivered. A revival may lower ids, so each has its mark |
+//! The sender *keeps* a letter that has arrived, until the receiver's replicas and any scheduled backup
+//! have it. Each round first checks the mark, so a receiver that has gone back gets those again, in order.
+//!
+//! A sender that has gone back may save a retried commit anew, under another id. So a letter of a commit
+//! with its caller's own identity has a *stamp*, and leaves a *stub* at its receiver.
+//!
+//! | Own key | Of | Value |
+//! |---|---|---|
+//! | `oRECEIVER-ID` | The sender | An [`Envelope`] |
+//! | `pRECEIVER-` | The sender | What has been [`Delivered`]. With none, every letter waits |
+//! | `hPOSITION-PAIR-REVIVED` | Nobody | The last id that came from the sender at that position. A revival may lower ids, so each has its mark |
+//! | `nPAIR-STAMP` | Nobody | A stub: the sender's `revived` |
+//! | `mSENDER-REVIVED` | The receiver | A *named* mark, for the letters that release 0.4.0 posted and may deliver |
+//!
+//! Marks and stubs outlast an erasure, so they have only a hash of the two names, `PAIR`. They lie at the
+//! receiver's position under the empty name, which no group has.
 
-use std::collections::HashMap;
-use std::fmt::Write;
-use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+mod book;
+mod courier;
+mod search;
+
+use std::fmt;
 
 use bytes::Bytes;
-use rangemap::RangeMap;
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use shardroot_types::{
-    Answer, Commit, Expect, Group, Item, Letter, Op, Read, Scan, Seq, Versioned, limits,
-};
+use shardroot_types::commit::NUMBER_DIGITS;
+use shardroot_types::{Commit, Identity, Letter, Op, Scan, Seq, limits};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::fleet::{Carry, reply};
+pub use self::courier::{Courier, ROUND_BYTES, Round};
+pub use self::search::{Kept, Letters};
 use crate::keys::{self, Copy};
-use crate::records::{self, Site, State, Survey};
-use crate::{Fault, Fleet, Pool, Position, Positions, Result, Seat, Translator};
+use crate::records::{self, Site};
+use crate::{Position, Result, Seat, Translator};
 
-/// What the rest of an outbox's keys begins with, and of a mark's.
-pub(crate) const OUTBOX: u8 = b'o';
-const MARK: u8 = b'm';
-/// In the receiver's lane with no name, the letters that could not apply.
-const UNDELIVERED: &str = "undelivered/";
+/// What the rest of each kind of key begins with. A search needs the last two to be neighbours.
+const MARK: u8 = b'h';
+const NAMED_MARK: u8 = b'm';
+const STUB: u8 = b'n';
+const OUTBOX: u8 = b'o';
+const DELIVERED: u8 = b'p';
 
-/// Of stored keys and values in a letter. Its [text](describe) is under five times that, and must fit a value.
+/// The first byte of an envelope. Release 0.4.0 refuses it, as it must: it would look for a named mark.
+const FORMAT: u8 = 2;
+/// Of stored keys and values in a letter. Its text is under five times that, and must fit a value.
 const LETTER_BYTES: usize = limits::VALUE_BYTES / 8;
-/// The most letters, and about the most bytes, that one round delivers.
-const ROUND: (usize, usize) = (64, 256 << 10);
-/// A partition that has failed is asked only this often, and so is every partition for a lost receiver.
-const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 /// One group's letters to one other.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,43 +68,115 @@ struct Envelope {
     revived: Seq,
     lanes: Vec<Bytes>,
     ops: Vec<Op>,
+    /// The same in each retry of its commit.
+    stamp: Option<u128>,
+    /// Release 0.4.0 posted it.
+    #[serde(skip)]
+    is_named: bool,
 }
 
-/// Delivers letters, and remembers where their receivers were.
-pub struct Courier<F> {
-    pool: Pool<F>,
-    book: Mutex<Book>,
+/// How far an outbox has been delivered.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Delivered {
+    /// That of the last letter.
+    revived: Seq,
+    /// Where the receiver was.
+    site: Site,
+    /// An earlier `last`, so that a busy outbox lets letters go too.
+    first: Arrival,
+    last: Arrival,
+    has_stubs: bool,
 }
 
-#[derive(Default)]
-struct Book {
-    /// Whom to ask first.
-    hints: RangeMap<u64, u32>,
-    surveys: HashMap<u32, Survey>,
-    /// When each partition that failed may be asked again, and under `None` when all may.
-    pauses: HashMap<Option<u32>, Duration>,
+/// The receiver had the letters up to `id` by its store's `seq`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Arrival {
+    id: Seq,
+    seq: Seq,
+}
+
+impl Envelope {
+    fn encode(&self) -> Bytes {
+        postcard::to_extend(self, vec![FORMAT]).expect("an envelope always serializes").into()
+    }
+
+    fn decode(bytes: &[u8]) -> shardroot_types::Result<Self> {
+        if let Some(Ok(envelope)) = bytes.strip_prefix(&[FORMAT]).map(postcard::from_bytes) {
+            return Ok(envelope);
+        }
+        let (revived, lanes, ops) = records::decode(bytes)?;
+        Ok(Self { revived, lanes, ops, stamp: None, is_named: true })
+    }
 }
 
 impl Outbox {
-    /// The one that a stored key is in, if any.
-    pub fn of(key: &Bytes) -> Option<Self> {
-        let (_, stored) = keys::split(key)?;
-        let rest = stored.portable[stored.stem.len()..].strip_prefix(&[OUTBOX])?;
-        let to = key.slice_ref(rest.split(|byte| *byte == b'-').next()?);
-        let (_, from) = keys::group_in(&key.slice_ref(stored.stem.strip_suffix(b"!")?))?;
-        Some(Self::new(&from, &keys::name_in(&to)?))
-    }
-
-    /// The first letter that `sender` has in any outbox of `copy`.
-    pub fn first_letter(copy: Copy, sender: &[u8]) -> Scan {
-        let all = copy.own_key(Position::of(sender), sender, &[OUTBOX]);
-        Scan { limit: 1, ..Scan::prefix(copy.first_shard, all) }
-    }
-
     /// It copies the names, which may be slices of large buffers.
     pub fn new(from: &[u8], to: &[u8]) -> Self {
         Self { from: Bytes::copy_from_slice(from), to: Bytes::copy_from_slice(to) }
     }
+
+    /// Its letters after `id`, in the sender's `copy`.
+    fn after(&self, copy: Copy, id: Seq) -> Scan {
+        let key = |tail: &str| own_key(copy, &self.from, OUTBOX, &self.to, tail);
+        Scan {
+            start: key(&format!("{:0NUMBER_DIGITS$}", id + 1)),
+            ..Scan::prefix(copy.first_shard, key(""))
+        }
+    }
+
+    /// Deletes the others.
+    fn release(&self, copy: Copy, id: Seq) -> Op {
+        let [start, end] = [0, id].map(|it| self.after(copy, it).start);
+        Op::DeleteRange { shard: copy.first_shard, start, end: Some(end), before_seq: None }
+    }
+
+    /// The key of its [`Delivered`].
+    fn record(&self, copy: Copy) -> Bytes {
+        own_key(copy, &self.from, DELIVERED, &self.to, "")
+    }
+
+    /// In the receiver's `copy`, as all that follow are.
+    fn mark(&self, copy: Copy, revived: Seq) -> Bytes {
+        let from = Position::of(&self.from);
+        self.nameless(copy, MARK, &format!("{from}-{:032x}-{revived:x}", self.pair()))
+    }
+
+    fn named_mark(&self, copy: Copy, revived: Seq) -> Bytes {
+        own_key(copy, &self.to, NAMED_MARK, &self.from, &format!("{revived:x}"))
+    }
+
+    fn stubs(&self, copy: Copy) -> Bytes {
+        self.nameless(copy, STUB, &format!("{:032x}-", self.pair()))
+    }
+
+    fn stub(&self, copy: Copy, stamp: u128) -> Bytes {
+        [&self.stubs(copy), format!("{stamp:032x}").as_bytes()].concat().into()
+    }
+
+    fn nameless(&self, copy: Copy, kind: u8, rest: &str) -> Bytes {
+        copy.own_key(Position::of(&self.to), b"", &[&[kind], rest.as_bytes()].concat())
+    }
+
+    /// Stored keys depend on it, so it may never change.
+    fn pair(&self) -> u128 {
+        let hash = digest(&SHA256, &[&[self.to.len() as u8], &self.to[..], &self.from].concat());
+        u128::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"))
+    }
+}
+
+impl fmt::Display for Outbox {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "from \"{}\" to \"{}\"", self.from.escape_ascii(), self.to.escape_ascii())
+    }
+}
+
+/// The kind, the owner and the other group of an [`own_key`].
+fn names_in(key: &Bytes) -> Option<(u8, Bytes, Bytes)> {
+    let (_, stored) = keys::split(key)?;
+    let (_, owner) = keys::group_in(&key.slice_ref(stored.stem.strip_suffix(b"!")?))?;
+    let (kind, rest) = stored.portable[stored.stem.len()..].split_first()?;
+    let other = key.slice_ref(rest.split(|byte| *byte == b'-').next()?);
+    Some((*kind, owner, keys::name_in(&other)?))
 }
 
 /// An own key of `owner` that is about `other`.
@@ -105,7 +189,7 @@ fn own_key(copy: Copy, owner: &[u8], kind: u8, other: &[u8], tail: &str) -> Byte
 /// The operation that puts `letter` in an outbox of `sender`, and its digest. It fails if no receiver
 /// could take it.
 pub(crate) fn post(
-    sender: &[u8],
+    (sender, id): (&[u8], Option<&Identity>),
     copy: Copy,
     revived: Seq,
     letter: Letter,
@@ -125,188 +209,10 @@ pub(crate) fn post(
         return Err(format!("letter too large: {bytes} bytes, and the limit is {LETTER_BYTES}"));
     }
     let prefix = own_key(copy, sender, OUTBOX, &to.name, "");
-    let value = records::encode(&Envelope { revived, lanes: to.lanes, ops });
+    // An identity with `born` never runs after a recovery.
+    let stamp = id
+        .filter(|id| id.born.is_none())
+        .map(|id| xxh3_128(&[&scope.digest[..], &id.number.to_le_bytes(), &id.client].concat()));
+    let value = Envelope { revived, lanes: to.lanes, ops, stamp, is_named: false }.encode();
     Ok((Op::Append { shard: copy.first_shard, prefix, value }, scope.digest))
-}
-
-impl<F: Fleet> Courier<F> {
-    /// One that knows of no receiver.
-    pub fn new(pool: Pool<F>) -> Self {
-        Self { pool, book: Mutex::default() }
-    }
-
-    /// Says that `partition` may serve `positions`.
-    pub fn hint(&self, partition: u32, positions: &Positions) {
-        self.book().hint(partition, positions);
-    }
-
-    /// Delivers the first letters in `outbox`, whose sender `site` serves at `seat`. It says whether more
-    /// may be there. After a failure, call it again.
-    pub async fn deliver(&self, site: Site, seat: &Seat, outbox: &Outbox) -> Result<bool> {
-        let shard = seat.copy.first_shard;
-        let scan = Scan::prefix(shard, own_key(seat.copy, &outbox.from, OUTBOX, &outbox.to, ""));
-        let read = vec![Read::Scan(Scan { limit: ROUND.0, max_bytes: ROUND.1, ..scan })];
-        let (_, mut reads) = self.pool.read(site.partition, Some(site.origin), read).await?;
-        let page = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
-        if page.entries.is_empty() {
-            return Ok(false);
-        }
-        let address = self.find(Position::of(&outbox.to)).await?;
-        let handed = self.hand_over(&address, outbox, &page.entries).await;
-        handed.inspect_err(|_| drop(self.book().surveys.remove(&address.0.partition)))?;
-        let commit = Commit::new().under(seat.deed.clone(), seat.tenure);
-        let commit = page.entries.into_iter().fold(commit, |all, it| all.delete(shard, it.key));
-        self.pool.commit(site, commit, Carry::Nothing).await.map(|_| page.cursor.is_some())
-    }
-
-    /// Applies those of `letters` that are above their mark.
-    async fn hand_over(
-        &self,
-        (site, seat): &(Site, Seat),
-        outbox: &Outbox,
-        letters: &[Item],
-    ) -> Result<()> {
-        let (shard, mut known) = (seat.copy.first_shard, None);
-        for Item { value, version: id, .. } in letters {
-            let Envelope { revived, lanes, ops } = records::decode(value)?;
-            let key = own_key(seat.copy, &outbox.to, MARK, &outbox.from, &format!("{revived:x}"));
-            let mark = match known.take().filter(|(of, _)| *of == revived) {
-                Some((_, mark)) => mark,
-                None => self.mark(*site, seat, key.clone()).await?,
-            };
-            known = Some((revived, mark.max(Some(*id))));
-            if mark >= Some(*id) {
-                continue;
-            }
-            let group = Group { lanes, ..Group::new(outbox.to.clone()) };
-            let delivery = |mut commit: Commit| {
-                let to = (&group, Position::of(&group.name));
-                Translator::default()
-                    .commit(to, Some(seat), &mut commit)
-                    .map_err(Fault::Refused)?;
-                let as_read = mark.map_or(Expect::Absent, |it| Expect::Value(records::encode(&it)));
-                let commit = commit.when(shard, key.clone(), as_read);
-                Ok::<_, Fault>(commit.put(shard, key.clone(), records::encode(id)))
-            };
-            let commit = delivery(Commit { ops: ops.clone(), ..Commit::new() })?;
-            let mut saved = self.pool.commit(*site, commit, Carry::Nothing).await;
-            // If the fault is not the letter's, this fails too.
-            if let Err(Fault::Changed(why)) = &saved {
-                let aside =
-                    Commit::new().append(0, UNDELIVERED, describe(outbox, why, &group, &ops));
-                saved = self.pool.commit(*site, delivery(aside)?, Carry::Nothing).await;
-            }
-            saved?;
-        }
-        Ok(())
-    }
-
-    /// A copy that has stopped serving may have a mark that a recovery has since undone.
-    async fn mark(&self, site: Site, seat: &Seat, key: Bytes) -> Result<Option<Seq>> {
-        let deed = Read::Get { shard: shardroot_types::DEEDS_SHARD, key: seat.deed.clone() };
-        let reads = vec![deed, Read::Get { shard: seat.copy.first_shard, key }];
-        match &self.pool.read(site.partition, Some(site.origin), reads).await?.1.answers[..] {
-            [Answer::Value(Some(deed)), Answer::Value(mark)] if deed.version == seat.tenure => {
-                Ok(mark
-                    .as_ref()
-                    .map(|Versioned { value, .. }| records::decode(value))
-                    .transpose()?)
-            }
-            _ => Err(Fault::Changed("its receiver has moved".into())),
-        }
-    }
-
-    /// Follows the hint and any seals, and then asks every partition.
-    async fn find(&self, position: Position) -> Result<(Site, Seat)> {
-        let mut fault = Fault::Changed(format!("no partition serves {position} now"));
-        let (mut asked, mut all) = (Vec::new(), None);
-        loop {
-            let next = {
-                let (mut book, now) = (self.book(), self.pool.0.now());
-                let hint = book.hints.get(&position.0).copied();
-                if let Some(survey) = hint.and_then(|it| book.surveys.get(&it))
-                    && let Some(deed) =
-                        survey.deeds().find(|it| it.value.positions.contains(position))
-                {
-                    return Ok((survey.site, deed.seat()));
-                }
-                let next = hint.filter(|it| !asked.contains(it)).or_else(|| {
-                    let everyone = || book.may_ask(None, now).then(|| self.pool.0.partitions());
-                    all.get_or_insert_with(everyone)
-                        .iter()
-                        .flatten()
-                        .copied()
-                        .find(|it| !asked.contains(it))
-                });
-                let Some(next) = next else { return Err(fault) };
-                asked.push(next);
-                if book.pauses.contains_key(&Some(next)) && !book.may_ask(Some(next), now) {
-                    continue;
-                }
-                next
-            };
-            match self.pool.survey(next).await {
-                Ok(survey) => self.book().learn(survey, position),
-                Err(Fault::Plain(_)) => {}
-                Err(silence) => {
-                    self.book().may_ask(Some(next), self.pool.0.now());
-                    fault = silence;
-                }
-            }
-        }
-    }
-
-    fn book(&self) -> MutexGuard<'_, Book> {
-        self.book.lock().expect("nothing panics with it")
-    }
-}
-
-impl Book {
-    fn hint(&mut self, partition: u32, positions: &Positions) {
-        self.hints.extend(positions.intervals().map(|it| (it, partition)));
-    }
-
-    /// If so, it starts a pause.
-    fn may_ask(&mut self, whom: Option<u32>, now: Duration) -> bool {
-        let until = self.pauses.entry(whom).or_default();
-        (*until <= now).then(|| *until = now + ASK_AGAIN).is_some()
-    }
-
-    /// Takes in a `survey` that was made to find `position`.
-    fn learn(&mut self, survey: Survey, position: Position) {
-        let partition = survey.site.partition;
-        let copies = survey.parts.iter().filter(|it| it.value.positions.contains(position));
-        if let Some(State::Sealed(by)) =
-            copies.max_by_key(|it| it.tenure()).map(|it| &it.value.state)
-        {
-            self.hint(by.target.partition, &by.positions);
-        }
-        survey.deeds().for_each(|deed| self.hint(partition, &deed.value.positions));
-        self.pauses.remove(&Some(partition));
-        self.surveys.insert(partition, survey);
-    }
-}
-
-/// A letter as text: its sender, why it failed, and a line for each operation.
-fn describe(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> String {
-    let quote = |bytes: &Bytes| format!("\"{}\"", bytes.escape_ascii());
-    let mut text = format!("from {}: {why}", quote(&outbox.from));
-    for op in ops {
-        let (name, rest) = match op {
-            Op::Put { value, .. } => ("put", quote(value)),
-            Op::Append { value, .. } => ("append", quote(value)),
-            Op::Add { by, .. } => ("add", by.to_string()),
-            Op::Delete { .. } => ("delete", String::new()),
-            Op::Expire { before_seq, .. } => ("expire", before_seq.to_string()),
-            Op::DeleteRange { end, before_seq, .. } => {
-                let before = before_seq.map(|seq| format!(" {seq}")).unwrap_or_default();
-                ("delete_range", end.as_ref().map_or("null".into(), quote) + &before)
-            }
-            _ => unreachable!("`post` takes no other"),
-        };
-        let (lane, key) = keys::of_op(op).expect("it changes keys");
-        let lane = to.lane_name(lane).expect("`post` checked it");
-        write!(text, "\n{name} {} {} {rest}", quote(lane), quote(key)).expect("a string has room");
-    }
-    text
 }

@@ -106,7 +106,8 @@ impl Translator {
                 return Err(blame("a commit may have one for each group; join them".into()));
             }
             let revived = seat.map_or(0, |seat| seat.revived);
-            let (op, own) = post::post(&group.name, copy, revived, letter).map_err(blame)?;
+            let (op, own) = post::post((&group.name, commit.id.as_ref()), copy, revived, letter)
+                .map_err(blame)?;
             digest.add(14, self.lane(0)?, 0, &name, &own);
             commit.ops.push(op);
         }

@@ -1,5 +1,5 @@
 """The example must deliver each saved message, also after its groups were moved to another cluster
-with `dump` and `load`. No dump has a letter that still waits, so `dump` must warn of one.
+with `dump` and `load`. No dump has a letter that still waits, so `dump` must refuse.
 """
 
 import sys
@@ -33,15 +33,16 @@ old.kill(1)
 need(Lanternpost(Client(old.at[1])).send(Message("ada+max", "ada", "w", "waits")), "not saved")
 
 
-def warns():
-    return "letters on their way" in call("dump", *old.at, "--group", "ada", "--log=warn").stderr
+def refuses():
+    dump = call("dump", *old.at, "--group", "ada")
+    return dump.returncode != 0 and "letters on their way" in dump.stderr
 
 
-warned = warns()
+refused = refuses()
 old.start(1)
-need(within(30, lambda: not warns()), "the letter still waits")
+need(within(30, lambda: not refuses()), "the letter still waits")
 for group in "ada", "max":
     run("load", *new.at, "--group", group, stdin=call("dump", *old.at, "--group", group).stdout)
 deliver(new, "new", 10)
 got = Lanternpost(Client(new.at[1])).unread("max", "ada+max")
-verdict(warned and got == 61, f"of 61 messages {got} arrived, and the dump warned: {warned}")
+verdict(refused and got == 61, f"of 61 messages {got} arrived, and the dump refused: {refused}")

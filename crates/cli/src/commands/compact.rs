@@ -1,16 +1,18 @@
 //! `shardroot compact`
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
+use shardroot_client::Client;
 use shardroot_client::pb::CompactResponse;
-use shardroot_client::{Client, Location};
-use shardroot_groups::{Host, Positions};
+use shardroot_groups::{Host, Position, Positions};
 use shardroot_store::{Commit, Compacted, Group, Seq, ShardId, Store};
 
+use crate::groups::letters::{drain, release};
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
@@ -51,39 +53,51 @@ struct Line {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(name) = args.group {
-        let client = runtime::block_on(args.writer.target.remote.connect())?;
-        return runtime::block_on(group(&client, Group::new(name.into_vec()), args.purge, out));
+        let remote = &args.writer.target.remote;
+        let client = runtime::block_on(remote.connect())?;
+        let named = Group::new(name.into_vec());
+        return runtime::block_on(async {
+            client.group(named.clone()).locate().await?;
+            drain(&client, &named, remote).await?;
+            let senders = release(&client, &named, false).await?;
+            group(&client, (&named, &senders), args.purge, out).await
+        });
     }
     let lines = args.writer.with(|writer| match writer {
         Writer::Store(store, _) => Ok(vec![of_store(store, args.shard, args.purge)?]),
         Writer::Client { client, .. } => {
-            runtime::block_on(of_copies(client, args.shard, args.purge))
+            runtime::block_on(of_copies(client, args.shard, args.purge, false))
         }
     })?;
     end(args.purge, print(&lines, out.in_partition(args.writer.target.partition()))?)
 }
 
-/// Compacts the shards that serve `group`. A purge takes the whole pool, since nothing records which
-/// partitions once had a copy.
-pub async fn group(client: &Client, group: Group, purges: bool, out: Output) -> Result<()> {
-    let Location { position, partition, .. } = client.group(group).locate().await?;
-    let mut visits = Vec::new();
-    if purges {
-        for partition in client.map().await?.partitions.iter().map(|it| it.id) {
-            let is_pooled = !client.partition(partition).ranges(false).await?.plain;
-            visits.extend(is_pooled.then_some((partition, None)));
+/// Compacts the shards that serve `group`, and those of its `senders`' outboxes. A purge takes the whole
+/// pool, since nothing records which partitions once had a copy.
+pub async fn group(
+    client: &Client,
+    (group, senders): (&Group, &Positions),
+    purges: bool,
+    out: Output,
+) -> Result<()> {
+    let (position, mut visits) = (Position::of(&group.name), BTreeSet::new());
+    for partition in client.map().await?.partitions.iter().map(|it| it.id) {
+        let list = client.partition(partition).ranges(false).await?;
+        if purges {
+            visits.extend((!list.plain).then_some((partition, None)));
+            continue;
         }
-    } else {
-        for range in client.partition(partition).ranges(false).await?.ranges {
-            if range.positions.parse().is_ok_and(|it: Positions| it.contains(position)) {
-                visits
-                    .extend((0..range.shards).map(|it| (partition, Some(range.first_shard + it))));
-            }
+        for range in list.ranges {
+            let positions: Positions = range.positions.parse().map_err(anyhow::Error::msg)?;
+            // Outboxes lie in a copy's first shard.
+            let first = u32::from(positions.overlaps(senders));
+            let shards = if positions.contains(position) { range.shards } else { first };
+            visits.extend((0..shards).map(|it| (partition, Some(range.first_shard + it))));
         }
     }
     let (mut is_done, mut is_missed) = (true, false);
     for (partition, shard) in visits {
-        let lines = of_copies(&client.partition(partition), shard, purges).await?;
+        let lines = of_copies(&client.partition(partition), shard, purges, true).await?;
         is_done &= print(&lines, out.in_partition(Some(partition)))?;
         is_missed |= lines.iter().flat_map(|it| &it.held_by).any(|it| it.starts_with("copy:"));
     }
@@ -116,10 +130,18 @@ fn of_store(store: &Store, shard: Option<ShardId>, purges: bool) -> Result<Line>
         (if purges { Store::purge } else { Store::compact }, Host::holders(store)?);
     let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } = compact(store, shard)?;
     held_by.extend(copies);
+    if Host::keeps_letters(store)? {
+        held_by.push("letters: it keeps some for their receivers: purge it with --addr".into());
+    }
     Ok(Line { addr: None, seq, root, shards, bytes_before, bytes_after, held_by })
 }
 
-async fn of_copies(client: &Client, shard: Option<ShardId>, purges: bool) -> Result<Vec<Line>> {
+async fn of_copies(
+    client: &Client,
+    shard: Option<ShardId>,
+    purges: bool,
+    is_drained: bool,
+) -> Result<Vec<Line>> {
     let _spinner = progress::spinner("compacting");
     let receipt = client.commit(Commit::new()).await?;
     let line = |(addr, CompactResponse { shards, bytes_before, bytes_after, held_by })| {
@@ -133,7 +155,9 @@ async fn of_copies(client: &Client, shard: Option<ShardId>, purges: bool) -> Res
         held_by: vec![format!("copy: it was not purged: {error}")],
         ..CompactResponse::default()
     };
-    let reports = client.purge(shard).await?.into_iter();
+    let reports =
+        if is_drained { client.purge_drained().await } else { client.purge(shard).await }?
+            .into_iter();
     Ok(reports.map(|(addr, report)| line((addr, report.unwrap_or_else(unpurged)))).collect())
 }
 

@@ -44,6 +44,11 @@ pub struct Args {
     groups: bool,
     #[command(flatten)]
     sealed: Sealed,
+    /// Dump a group even if letters that it has sent may not have arrived. No dump has those
+    // It gains no speed. Off, because a copy made from such dumps loses those letters. Turn it on
+    // when the cluster goes on and delivers them: journal/kept-letters.md.
+    #[arg(long, conflicts_with_all = ["shard", "cursor"])]
+    without_letters: bool,
     /// Read --group from the backups that its cluster keeps here. Its shards pass through TMPDIR
     #[arg(long, value_name = "PLACE", group = "target", requires = "group")]
     #[arg(conflicts_with_all = ["ages", "shard", "cursor", "partition"])]
@@ -139,7 +144,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let mut group = args.tenant.group();
     group.iter_mut().for_each(|group| group.lanes.extend(args.tenant.lane()));
     let (has_groups, prefixes) = (group.is_some() || args.groups, args.selection().prefixes);
-    let dump = groups::dump::Dump { group, prefixes, out };
+    let dump = groups::dump::Dump { group, prefixes, without_letters: args.without_letters, out };
     match args.target.place() {
         _ if let Some(from) = &args.from => {
             args.key.apply()?;
@@ -151,7 +156,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Place::Remote(remote) if has_groups => end(dump.of_cluster(remote, args.ages), out),
         Place::Dir(_) if has_groups && args.ages => bail!("a group's ages need --addr"),
         Place::Dir(dir) if has_groups => {
-            end(dump.of_directory(observe(dir, &args)?, args.sealed.sealed), out)
+            end(dump.of_directory(|| observe(dir, &args), args.sealed.sealed), out)
         }
         Place::Dir(dir) => dump_dir(&observe(dir, &args)?, &args, out),
         Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),

@@ -8,6 +8,7 @@ use shardroot_store::{Commit, Group};
 
 use super::compact;
 use crate::args::Remote;
+use crate::groups::letters::{drain, release};
 use crate::json::{Failure, ResultLine};
 use crate::output::Output;
 use crate::runtime;
@@ -26,9 +27,18 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let group = Group::new(args.group.into_vec());
     runtime::block_on(async {
         let client = args.remote.connect().await?;
+        client.group(group.clone()).locate().await?;
+        // The keys go in any case, since that may be what makes room for the letters.
+        let drained = drain(&client, &group, &args.remote).await;
         let receipt = client.commit(Commit::erasing(group.clone())).await.map_err(Failure::from)?;
         out.line(&ResultLine::Saved(receipt, <_>::default()))?;
-        let compacted = compact::group(&client, group, false, out).await;
-        compacted.context("its keys are deleted, but not yet gone from disk: run `compact --group`")
+        drained.context("its keys are deleted, but more may arrive: run `erase` again")?;
+        let compacted = async {
+            let senders = release(&client, &group, true).await?;
+            compact::group(&client, (&group, &senders), false, out).await
+        };
+        compacted
+            .await
+            .context("its keys are deleted, but not yet gone from disk: run `compact --group`")
     })
 }

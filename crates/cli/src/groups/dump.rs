@@ -1,23 +1,23 @@
 //! `shardroot dump --group`, of a cluster, a directory or a backup.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::LaneEntries;
-use shardroot_groups::records::{Part, Saved};
-use shardroot_groups::{Entry, Observed, Outbox};
+use shardroot_groups::{Entry, Letters, Observed, Position};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Seq};
 
+use super::saved::Extract;
 use crate::args::Remote;
 use crate::json::{Field, HeadLine};
 use crate::output::Output;
 use crate::{progress, runtime};
 
-const LETTERS_WAIT: &str = "this group has letters on their way, which no dump has: to leave this \
-    cluster, stop its writes, and dump their receivers once this warning has ended";
+/// How long a directory's letters may take to arrive, and how often it looks.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(100)];
 
 /// What to print.
 pub struct Dump {
@@ -25,6 +25,8 @@ pub struct Dump {
     pub group: Option<Group>,
     /// With any, only keys that begin with one.
     pub prefixes: Vec<Bytes>,
+    /// It goes on though letters wait.
+    pub without_letters: bool,
     pub out: Output,
 }
 
@@ -69,8 +71,8 @@ impl Dump {
     pub fn of_cluster(&self, remote: &Remote, has_ages: bool) -> Result<()> {
         let reader = runtime::block_on(remote.connect())?.group(self.named().clone());
         let mut dump = runtime::block_on(reader.dump())?;
-        if dump.has_letters {
-            tracing::warn!("{LETTERS_WAIT}");
+        if dump.has_letters && !self.without_letters {
+            return refuse("from this group");
         }
         let (head, partition) = (HeadLine::new(dump.head), Some(dump.partition));
         let entry = |lane: &Bytes, (item, age): (_, Duration)| {
@@ -87,11 +89,28 @@ impl Dump {
         self.print(&head, partition, entries)
     }
 
-    pub fn of_directory(&self, snapshot: Snapshot, shows_sealed: bool) -> Result<()> {
+    pub fn of_directory(
+        &self,
+        observe: impl Fn() -> Result<Snapshot>,
+        shows_sealed: bool,
+    ) -> Result<()> {
+        let snapshot = observe()?;
         let (head, groups) =
             (snapshot.status().into(), Observed::new(snapshot.clone(), shows_sealed)?);
-        if let Some(group) = &self.group {
-            self.look_for_letters(&snapshot, groups.part(group)?)?;
+        if !self.without_letters {
+            let (last, began) = (snapshot.head().seq, Instant::now());
+            let mut now = Observed::new(snapshot, shows_sealed)?;
+            let mut is_late = false;
+            for outbox in groups.outboxes(self.group.as_ref())? {
+                while !now.has_delivered(&outbox, last)? {
+                    if is_late {
+                        return refuse(outbox);
+                    }
+                    is_late = began.elapsed() >= PATIENCE[0];
+                    std::thread::sleep(PATIENCE[1]);
+                    now = Observed::new(observe()?, shows_sealed)?;
+                }
+            }
         }
         let entries = groups.entries(self.group.as_ref())?.map(|entry| {
             let entry = entry?;
@@ -104,17 +123,36 @@ impl Dump {
     pub fn of_backups(&self, from: &str, at: Option<Moment>) -> Result<()> {
         let spinner = progress::spinner("reading the backups");
         let found = super::saved::find(from, at, self.named())?;
+        if !self.without_letters {
+            self.check_letters(&found, |receiver| super::saved::find(from, at, receiver))?;
+        }
         drop(spinner);
-        self.look_for_letters(&found.snapshot, &found.part)?;
         let entries = Entry::all_of(&found.snapshot, &found.part, self.named())?;
         let entries = entries.map(|entry| Ok((entry?, Extra::default())));
         self.print(&HeadLine::new(found.head), found.partition, entries)
     }
 
-    fn look_for_letters(&self, snapshot: &Snapshot, part: &Saved<Part>) -> Result<()> {
-        let first = Outbox::first_letter(part.value.copy, &self.named().name);
-        if !snapshot.scan(first)?.entries.is_empty() {
-            tracing::warn!("{LETTERS_WAIT}");
+    /// Fails unless each letter of the `sender` is in the backup that `find` gives of its receiver.
+    fn check_letters(
+        &self,
+        sender: &Extract,
+        find: impl Fn(&Group) -> Result<Extract>,
+    ) -> Result<()> {
+        let sent = Letters::new(sender.part.value.copy, |it| sender.snapshot.scan(it));
+        let (mut outboxes, mut last) = (sent.outboxes_of(&self.named().name)?, None::<Extract>);
+        outboxes.sort_by_key(|it| Position::of(&it.to).0);
+        for outbox in outboxes {
+            let is_in = |to: &Extract| {
+                sent.are_in(&outbox, &Letters::new(to.part.value.copy, |it| to.snapshot.scan(it)))
+            };
+            if sent.first_waiting(&outbox)?.is_some() {
+                return refuse(outbox);
+            }
+            last.take_if(|it| !it.part.value.positions.contains(Position::of(&outbox.to)));
+            let is_known = last.as_ref().map_or(Ok(false), is_in)?;
+            if !is_known && !is_in(last.insert(find(&Group::new(outbox.to.clone()))?))? {
+                return refuse(outbox);
+            }
         }
         Ok(())
     }
@@ -153,4 +191,11 @@ impl Dump {
         print(previous, true)?;
         lines.flush()
     }
+}
+
+fn refuse(whose: impl std::fmt::Display) -> Result<()> {
+    bail!(
+        "there are letters on their way {whose}, and no dump has those: let them arrive, and dump \
+         their receivers after their senders. To leave them out, add --without-letters"
+    )
 }

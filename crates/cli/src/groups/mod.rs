@@ -1,6 +1,7 @@
 //! What the commands do for a group.
 
 pub mod dump;
+pub mod letters;
 pub mod load;
 mod saved;
 pub mod traffic;

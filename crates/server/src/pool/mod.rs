@@ -9,12 +9,14 @@
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
 //! | `expiry` | Has a leader carry out retention rules |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
-//! | `post` | Has a leader deliver its groups' letters |
+//! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
+//! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
 mod controller;
 mod deeds;
+mod drain;
 mod expiry;
 mod feed;
 mod keeper;
@@ -22,7 +24,9 @@ mod links;
 mod meter;
 mod post;
 mod queries;
+mod release;
 mod rpc;
+mod shares;
 mod steering;
 
 use std::sync::OnceLock;

@@ -1,30 +1,43 @@
 //! Has a leader deliver its groups' letters.
 //!
 //! It hears of an outbox once a commit that posted to it has its outcome. It searches a copy for the
-//! others when it begins to serve that: after an election, a take, a thaw or a reconcile.
+//! others when it begins to serve that: after an election, a take, a thaw or a reconcile. It
+//! searches every copy after any revival in the pool, since a receiver may then lack letters that it had.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shardroot_groups::{Courier, Host, Outbox};
-use shardroot_store::{Commit, Group};
+use shardroot_groups::records::Part;
+use shardroot_groups::{Courier, Letters, Outbox, ROUND_BYTES};
+use shardroot_store::{Bytes, Commit, Group};
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
 
 use super::keeper::{led, note};
 use super::links::Links;
+use super::shares::{Holder, Shares};
 use crate::service::{Service, blocking};
 
 /// The most outboxes that are delivered at once.
-const COURIERS: usize = 256;
+const COURIERS: usize = 512;
+/// About the most bytes of letters that they have read. Each is copied a few times on its way.
+const CARRIED: usize = 24 << 20;
+/// A search slows down while so many outboxes are in line, and finds a sixteenth of that at a time.
+const BACKLOG: usize = 4096;
+/// Beyond so many outboxes that failed, it forgets them, and searches again.
+const MOST_FAILED: usize = 32_768;
+/// How often a leader with letters asks the catalogue about revivals.
+const REVIVALS_EVERY: Duration = Duration::from_secs(2);
 /// How often it looks for new deeds, and tries the outboxes that failed.
 const TICK: Duration = Duration::from_millis(200);
 const HINTS_EVERY: Duration = Duration::from_secs(60);
-/// A commit whose outcome was unknown may be saved later, so every copy is searched this often.
+/// A commit whose outcome was unknown may be saved later, and a kept letter may come to be secured.
+/// So every copy is searched this often.
 const SEARCH_EVERY: Duration = Duration::from_secs(300);
 
 /// The outboxes that may have new letters.
@@ -32,15 +45,22 @@ const SEARCH_EVERY: Duration = Duration::from_secs(300);
 pub(super) struct Due {
     outboxes: Mutex<HashSet<Outbox>>,
     news: Notify,
+    /// When it last had any.
+    added: Mutex<Option<Instant>>,
+    /// How many of them wait for a courier.
+    backlog: AtomicUsize,
+    /// Every copy is to be searched again.
+    is_incomplete: AtomicBool,
 }
 
 /// The outboxes of commits that are under way. Drop it once all those have their outcomes.
 pub(crate) struct Posted(Arc<Due>, Mutex<Vec<Outbox>>);
 
 impl Due {
-    fn add(&self, outboxes: Vec<Outbox>) {
+    pub fn add(&self, outboxes: Vec<Outbox>) {
         if !outboxes.is_empty() {
             self.outboxes.lock().extend(outboxes);
+            *self.added.lock() = Some(Instant::now());
             self.news.notify_one();
         }
     }
@@ -69,7 +89,21 @@ impl Drop for Posted {
 
 /// Runs for as long as the node does.
 pub(super) async fn post(service: &Arc<Service>) {
-    tokio::join!(search(service), deliver(service));
+    tokio::join!(search(service), deliver(service), watch_revivals(service));
+}
+
+async fn watch_revivals(service: &Arc<Service>) {
+    let (due, mut last) = (&service.pooling.due, None);
+    loop {
+        sleep(REVIVALS_EVERY).await;
+        let has_letters = due.added.lock().is_some_and(|at| at.elapsed() < 2 * SEARCH_EVERY);
+        if has_letters
+            && let Ok(revival) = service.pool().last_revival().await
+            && last.replace(revival.clone()) != Some(revival)
+        {
+            due.is_incomplete.store(true, Relaxed);
+        }
+    }
 }
 
 async fn search(service: &Arc<Service>) {
@@ -80,27 +114,49 @@ async fn search(service: &Arc<Service>) {
             searched.clear();
             continue;
         };
-        searched.retain(|_, at| at.elapsed() < SEARCH_EVERY);
+        let is_complete = !service.pooling.due.is_incomplete.swap(false, Relaxed);
+        searched.retain(|_, at| is_complete && at.elapsed() < SEARCH_EVERY);
         for deed in view.survey.deeds() {
             let (key, part) = ((store.fence(), deed.value.copy.number, deed.version), &deed.value);
-            // A new leader may not show all that was saved until it has passed a barrier.
-            if !searched.contains_key(&key)
-                && let (Ok(store), part) = (service.for_reads(&<_>::default()).await, part.clone())
-                && let Ok(found) = blocking(move || Host::outboxes(&store, &part)).await
-            {
-                service.pooling.due.add(found);
+            if !searched.contains_key(&key) && search_part(service, part).await.is_ok() {
                 searched.insert(key, Instant::now());
             }
         }
     }
 }
 
+async fn search_part(service: &Service, part: &Part) -> Result<(), tonic::Status> {
+    let (due, mut start) = (&service.pooling.due, Bytes::new());
+    loop {
+        // A new leader may not show all that was saved until it has passed a barrier.
+        let (store, part) = (service.for_reads(&<_>::default()).await?, part.clone());
+        let page = blocking(move || {
+            let letters = Letters::new(part.copy, |scan| store.scan(scan));
+            let next = || letters.next_outbox(&part.positions, &mut start).transpose();
+            let found =
+                std::iter::from_fn(next).take(BACKLOG / 16).collect::<Result<Vec<_>, _>>()?;
+            Ok((found, start))
+        });
+        let found;
+        (found, start) = page.await?;
+        if found.is_empty() {
+            return Ok(());
+        }
+        due.add(found);
+        if due.backlog.load(Relaxed) > BACKLOG {
+            sleep(TICK).await;
+        }
+    }
+}
+
 async fn deliver(service: &Arc<Service>) {
     let (due, courier) = (&service.pooling.due, Courier::new(service.pool()));
-    // Each outbox that is in any of the three, and whether it has had news since its round began.
+    // Each outbox that is in line, running or failed, and whether it has had news since its round began.
     let mut known = HashMap::<Outbox, bool>::new();
-    let (mut queued, mut running, mut failed) =
-        (VecDeque::new(), FuturesUnordered::new(), Vec::new());
+    let (couriers, carried) = (Shares::new(COURIERS), Shares::new(CARRIED));
+    let (courier, carried) = (&courier, &carried);
+    let mut lines = HashMap::<Holder, VecDeque<Outbox>>::new();
+    let (mut queued, mut running, mut failed) = (Vec::new(), FuturesUnordered::new(), Vec::new());
     let (mut ticks, mut hinted) = (interval(TICK), None::<Instant>);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
@@ -109,11 +165,15 @@ async fn deliver(service: &Arc<Service>) {
                 let news = std::mem::take(&mut *due.outboxes.lock());
                 queued.extend(news.into_iter().filter(|it| known.insert(it.clone(), true).is_none()));
             }
-            _ = ticks.tick(), if !failed.is_empty() => queued.extend(failed.drain(..)),
+            _ = ticks.tick(), if !failed.is_empty() => queued.append(&mut failed),
             Some((outbox, has_more)) = running.next() => match has_more {
-                None => failed.push(outbox),
+                None if failed.len() < MOST_FAILED => failed.push(outbox),
+                None => {
+                    known.remove(&outbox);
+                    due.is_incomplete.store(true, Relaxed);
+                }
                 Some(false) if !known[&outbox] => drop(known.remove(&outbox)),
-                Some(_) => queued.push_back(outbox),
+                Some(_) => queued.push(outbox),
             },
         }
         if running.is_empty() && hinted.is_none_or(|at| at.elapsed() > HINTS_EVERY) {
@@ -122,10 +182,24 @@ async fn deliver(service: &Arc<Service>) {
             }
             hinted = Some(Instant::now());
         }
-        while let Some(outbox) = queued.pop_front_if(|_| running.len() < COURIERS) {
-            known.insert(outbox.clone(), false);
-            running.push(round(service, &courier, outbox));
+        for outbox in queued.drain(..) {
+            lines.entry(courier.guess(&outbox.to)).or_default().push_back(outbox);
         }
+        lines.retain(|partition, line| {
+            while !line.is_empty()
+                && let Some(share) = couriers.try_take(*partition, 1)
+            {
+                let outbox = line.pop_front().expect("it is not empty");
+                known.insert(outbox.clone(), false);
+                running.push(async move {
+                    let (has_more, _share) =
+                        (round(service, courier, carried, &outbox).await, share);
+                    (outbox, has_more)
+                });
+            }
+            !line.is_empty()
+        });
+        due.backlog.store(lines.values().map(VecDeque::len).sum(), Relaxed);
     }
 }
 
@@ -133,15 +207,22 @@ async fn deliver(service: &Arc<Service>) {
 async fn round(
     service: &Service,
     courier: &Courier<Links>,
-    outbox: Outbox,
-) -> (Outbox, Option<bool>) {
+    carried: &Shares,
+    outbox: &Outbox,
+) -> Option<bool> {
     let Some(view) = led(service).await else {
         let is_deposed = service.standing().role == shardroot_wire::pb::Role::Follower;
-        return (outbox, is_deposed.then_some(false));
+        return is_deposed.then_some(false);
     };
     let Ok((_, (seat, ..))) = view.seat(&Group::new(outbox.from.clone())) else {
-        return (outbox, Some(false));
+        return Some(false);
     };
-    let delivered = courier.deliver(view.survey.site, seat, &outbox).await;
-    (outbox, note("letters wait", delivered))
+    let delivered = async {
+        let round = courier.begin(view.survey.site, seat, outbox).await?;
+        let mut share = carried.take(Some(round.partition()), ROUND_BYTES).await;
+        let letters = round.collect().await?;
+        share.shrink_to(letters.entries.iter().map(|it| it.value.len()).sum());
+        round.deliver(letters).await
+    };
+    note("letters wait", delivered.await)
 }

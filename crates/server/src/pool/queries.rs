@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shardroot_groups::keys::{self, Copy};
 use shardroot_groups::records::{Part, State};
-use shardroot_groups::{Ages, Host, Outbox};
+use shardroot_groups::{Ages, Host, Letters};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::{Malformed, pb, status_of};
@@ -95,11 +95,18 @@ impl Service {
         let store = self.for_reads(&header).await?;
         let (copy, store) = self.copy_of(store, &group)?;
         let snapshot = self.snapshot(&header).await?;
+        let live = store.clone();
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
         let scans = copy.scans(&group);
-        let (read, first) = (snapshot.clone(), Outbox::first_letter(copy, &group.name));
-        let has_letters = !self.read_history(move || read.scan(first)).await?.entries.is_empty();
+        let (read, name) = (snapshot.clone(), group.name.clone());
+        let sent =
+            self.read_history(move || Letters::new(copy, |it| read.scan(it)).outboxes_of(&name));
+        let (sent, last) = (sent.await?, snapshot.head().seq);
+        let has_letters = !self
+            .await_letters(&live, copy, sent, last, super::drain::deadline())
+            .await?
+            .is_empty();
         Ok(self.spawn_stream(async move |service, sender| {
             let send = async |chunk| {
                 sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))

@@ -59,6 +59,20 @@ impl Groups for Rpc {
         self.0.dump_group(request.into_inner()).await.map(Response::new)
     }
 
+    async fn letters(
+        &self,
+        request: Request<pb::LettersRequest>,
+    ) -> Result<Response<pb::LettersLeft>> {
+        self.0.drain(request.into_inner()).await.map(Response::new)
+    }
+
+    async fn release(
+        &self,
+        request: Request<pb::ReleaseRequest>,
+    ) -> Result<Response<pb::Released>> {
+        self.0.release(request.into_inner()).await.map(Response::new)
+    }
+
     async fn found(&self, request: Request<pb::FoundRequest>) -> Result<Response<pb::Done>> {
         let pool = self.0.pool();
         let known = pool.0.partitions();

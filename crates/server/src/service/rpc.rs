@@ -141,12 +141,18 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::CompactRequest>,
     ) -> Result<Response<pb::CompactResponse>> {
-        let (_, extensions, pb::CompactRequest { header, shard, purge }) = request.into_parts();
+        let (_, extensions, pb::CompactRequest { header, shard, purge, spares_letters }) =
+            request.into_parts();
         let shards = shard.map_or("all shards".into(), |shard| format!("shard {shard}"));
         if let Some((who, _)) = extensions.get::<(Who, Share)>() {
             who.asks(&format!("{} {shards}", if purge { "purge" } else { "compact" }));
         }
-        let store = self.0.for_reads(&header.unwrap_or_default()).await?;
+        let header = header.unwrap_or_default();
+        let mut letters = None;
+        if purge && !spares_letters {
+            letters = self.0.release_all(&self.0.for_reads(&header).await?).await?;
+        }
+        let store = self.0.for_reads(&header).await?;
         // The fetch could build on none of the new tables, and its pin keeps the old ones anyway.
         if shard.is_none() && self.0.replica.is_source() {
             return Err(Status::unavailable(
@@ -160,7 +166,7 @@ impl store_server::Store for Rpc {
         let compaction = blocking_in_turn(&self.0.compactions, move || compact(&own, shard));
         let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } =
             self.0.unless_disk_hangs(&store, compaction).await?;
-        held_by.extend(copies);
+        held_by.extend(copies.into_iter().chain(letters));
         Ok(Response::new(pb::CompactResponse { shards, bytes_before, bytes_after, held_by }))
     }
 }

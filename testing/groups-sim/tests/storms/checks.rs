@@ -123,6 +123,7 @@ impl Storm {
         let (found, length) = (tenant.read(store, &seat).unwrap(), tenant.history.len());
         let is_revived =
             self.seen.revived.insert(index, revived).is_some_and(|last| last != revived);
+        self.mail.iter_mut().filter(|_| is_revived).for_each(|it| it.note_revival(index));
         let kept = tenant
             .history
             .iter()

@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shardroot_groups::{Courier, Host, Outbox, Pool, Translator};
+use shardroot_groups::{Courier, Host, Letters, Outbox, Pool, Translator};
 use shardroot_store::{Answer, Commit, CommitError, Group, Read, Scan};
 
 use crate::network::Network;
+use crate::partition::Partition;
 use crate::storm::Storm;
 
 pub struct Mail {
@@ -36,10 +37,14 @@ impl Mail {
         }
     }
 
-    /// Any letter so far may be undone, at its sender or at its receiver.
     pub fn note_restore(&mut self) {
         self.has_restores = true;
-        self.sent.values_mut().flat_map(BTreeMap::values_mut).for_each(|must| *must = false);
+    }
+
+    /// Any letter of this `tenant` so far may be undone. Those to it must still arrive.
+    pub fn note_revival(&mut self, tenant: usize) {
+        let own = self.sent.range_mut((tenant, 0)..(tenant + 1, 0));
+        own.flat_map(|it| it.1.values_mut()).for_each(|must| *must = false);
     }
 }
 
@@ -91,17 +96,29 @@ impl Storm {
         let from = self.tenants.iter().position(|it| it.group.name == outbox.from).unwrap();
         let (site, seat) = self.routes[from].last().unwrap().clone();
         let courier = mail.rng.choice(&mail.couriers).unwrap().clone();
-        self.command(async move |_| drop(courier.deliver(site, &seat, &outbox).await));
+        self.command(async move |_| {
+            let round = async {
+                let round = courier.begin(site, &seat, &outbox).await?;
+                let letters = round.collect().await?;
+                round.deliver(letters).await
+            };
+            round.await.ok();
+        });
     }
 
     /// Delivers what is left and checks what came. It gives how many keys that has made.
     pub fn finish_mail(&mut self) -> usize {
         let deadline = self.world.now() + Duration::from_secs(60);
-        while let outboxes @ [_, ..] = &self.outboxes()[..] {
+        while let outboxes @ [_, ..] = &self.undelivered()[..] {
             assert!(self.world.now() < deadline, "letters are stuck: {outboxes:?}");
-            outboxes.iter().for_each(|outbox| self.start_courier(outbox));
-            self.finish(async |_| {});
+            self.run_couriers(outboxes);
         }
+        for _ in 0..5 {
+            self.partitions.iter_mut().for_each(Partition::back_up);
+            self.world.run_for(Duration::from_secs(150));
+            self.run_couriers(&self.outboxes());
+        }
+        assert_eq!(self.outboxes(), [], "letters are kept for ever");
         let (mail, mut keys) = (self.mail.take().unwrap(), 0);
         for (&(from, to), sent) in &mail.sent {
             let [came, set_aside] =
@@ -122,17 +139,37 @@ impl Storm {
         }
         let marks = self.tenants.iter().zip(&self.routes).map(|(tenant, routes)| {
             let (site, seat) = routes.last().unwrap();
-            let prefix = seat.copy.own_key(tenant.position, &tenant.group.name, b"m");
+            let prefix = seat.copy.own_key(tenant.position, b"", b"h");
             let store = &self.partitions[site.partition as usize].store;
             store.scan(Scan::prefix(seat.copy.first_shard, prefix)).unwrap().entries.len()
         });
         keys + marks.sum::<usize>()
     }
 
+    fn run_couriers(&mut self, outboxes: &[Outbox]) {
+        outboxes.iter().for_each(|outbox| self.start_courier(outbox));
+        self.finish(async |_| {});
+    }
+
+    /// The outboxes with letters that their receivers lack, or that their senders count as waiting.
+    fn undelivered(&self) -> Vec<Outbox> {
+        let letters_of = |name| {
+            let at = self.tenants.iter().position(|it| it.group.name == name).unwrap();
+            let (site, seat) = self.routes[at].last().unwrap();
+            Letters::new(seat.copy, |it| self.partitions[site.partition as usize].store.scan(it))
+        };
+        let mut all = self.outboxes();
+        all.retain(|it| {
+            let [from, to] = [it.from.clone(), it.to.clone()].map(letters_of);
+            from.first_waiting(it).unwrap().is_some() || !from.are_in(it, &to).unwrap()
+        });
+        all
+    }
+
     fn outboxes(&self) -> Vec<Outbox> {
         let mut all = Vec::new();
         for partition in &self.partitions {
-            let of_deed = |part| Host::outboxes(&partition.store, part).unwrap();
+            let of_deed = |part| Host::outboxes(&partition.store, part, None).unwrap();
             let survey = partition.survey();
             all.extend(survey.deeds().map(|it| &it.value).flat_map(of_deed));
         }

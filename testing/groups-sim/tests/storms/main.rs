@@ -8,6 +8,7 @@ mod consumer;
 mod history;
 mod mail;
 mod network;
+mod old_letters;
 mod partition;
 mod races;
 mod steering;

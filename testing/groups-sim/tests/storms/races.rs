@@ -9,7 +9,7 @@ use shardroot_store::{Cause, Commit, CommitError, Op};
 
 use crate::storm::{Storm, Weather};
 
-fn founded() -> Storm {
+pub fn founded() -> Storm {
     let mut storm = Storm::new(1, Weather { restores: false, loses_catalogue: false });
     storm.found();
     storm
@@ -135,4 +135,18 @@ fn a_digest_sums_every_key_of_its_stretch_whatever_the_sizes() {
         }
     };
     assert_eq!([Some(1 << 20), None].map(mebibytes), [6, 42]);
+}
+
+#[test]
+fn a_full_disk_takes_a_groups_rule_but_no_key_or_letter() {
+    let (mut storm, tenant) = (founded(), crate::tenant::Tenant::new("a".into()));
+    let (store, site, seat) = storm.home_of(b"a");
+    storm.partitions[site.partition as usize].fill(true);
+    let put = || Commit::new().put(0, "!r", vec![1; 1000]);
+    while tenant.send(&store, &seat, put()).is_ok() {}
+    let letter = Commit::new().send(shardroot_store::Group::new("b"), put().ops);
+    let refusal = tenant.send(&store, &seat, letter);
+    assert!(matches!(refusal, Err(CommitError::Refused(Cause::DiskFull, _))), "{refusal:?}");
+    let rule = Op::SetRetention { pattern: "m/".into(), after: Some(Duration::from_secs(1)) };
+    tenant.send(&store, &seat, Commit::new().op(rule)).unwrap();
 }

@@ -18,25 +18,27 @@ impl Pool {
 }
 
 #[test]
-fn every_dump_of_a_group_tells_of_its_waiting_letters() {
+fn every_dump_of_a_group_is_refused_while_its_letters_wait() {
     let pool = Pool::start(1);
     let group_in = |at| (0..).map(|n| format!("g{n}")).find(|it| pool.home_of(it) == at).unwrap();
     let (sender, receiver) = (group_in(0), group_in(1));
     let group = format!("--group={sender}");
-    let warnings = || {
+    let refusals = |flags: &[&str]| {
         let (dir, place) = pool.back_up();
-        let dumps = [["--dir", dir], ["--from", &place]].map(|it| shardroot(["dump"]).args(it));
-        let dumps = dumps.into_iter().chain([pool.call("dump")]);
-        let told = dumps.map(|dump| dump.args([&group, "--log=warn"]).run().success().stderr);
-        told.filter(|it| it.contains("letters on their way")).count()
+        let forms =
+            [["--dir", dir, &group], ["--dir", dir, "--groups"], ["--from", &place, &group]];
+        let dumps = forms.map(|it| shardroot(["dump"]).args(it));
+        let dumps = dumps.into_iter().chain([pool.call("dump").args([&group])]);
+        let failed = dumps.map(|dump| dump.args(flags).run()).filter(|it| !it.status.success());
+        failed.map(|it| it.fails_with("letters on their way")).collect::<Vec<_>>().len()
     };
     pool.last(&format!("put {group} k v"));
-    assert_eq!(warnings(), 0);
+    assert_eq!(refusals(&[]), 0);
 
     pool.kill(1);
     let send = json!([{"group": receiver, "ops": [{"op": "put", "key": "k", "value": "v"}]}]);
     assert!(pool.apply(&[json!({"group": sender, "ops": [], "send": send})])[0]["seq"].is_u64());
-    assert_eq!(warnings(), 3);
+    assert_eq!([refusals(&[]), refusals(&["--without-letters"])], [4, 0]);
 }
 
 #[test]

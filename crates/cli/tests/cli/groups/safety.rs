@@ -14,7 +14,7 @@ impl Pool {
         (0..).map(|n| format!("g{n}")).find(|it| self.home_of(it) == partition).unwrap()
     }
 
-    fn kill_a_follower(&self, partition: usize) -> usize {
+    pub(super) fn kill_a_follower(&self, partition: usize) -> usize {
         let status = self.last(&format!("status --partition={partition}"));
         let mut nodes = status["nodes"].as_array().unwrap().iter();
         let addr = &nodes.find(|node| node["role"] != "leader").unwrap()["addr"];

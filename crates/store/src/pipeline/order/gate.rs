@@ -136,8 +136,9 @@ impl Gate {
         commit: &Encoded,
         is_expiry: bool,
     ) -> Result<(), Stop> {
-        // A range can leave a full disk only if that takes its seal.
-        let adds_data = commit.has_puts && !(shared.info.is_pooled() && puts_only_deeds(commit));
+        // A range can leave a full disk only if that takes its seal, and a group can make room only
+        // if it takes its rule.
+        let adds_data = commit.has_puts && !(shared.info.is_pooled() && puts_only_records(commit));
         let purpose = match (is_expiry, adds_data) {
             (true, _) => Purpose::Expiry,
             (false, true) => Purpose::Put,
@@ -193,11 +194,20 @@ impl Gate {
     }
 }
 
-/// Whether `commit` changes the deeds' shard, and puts nothing in any other.
-fn puts_only_deeds(commit: &Encoded) -> bool {
-    let is_put = |op| matches!(op, Asked::Logged(LoggedOp::Put { .. }));
-    commit.shards().next() == Some(DEEDS_SHARD)
-        && commit.ops().all(|(shard, op)| shard == DEEDS_SHARD || !is_put(op))
+/// Whether all that `commit` puts is in the deeds' shard, or among groups' own keys. Those have one
+/// `/`, and a lane's have more. But a letter, which lies under `!o`, is data, and so is a mover's put.
+fn puts_only_records(commit: &Encoded) -> bool {
+    commit.ops().all(|(shard, op)| match op {
+        _ if shard == DEEDS_SHARD => true,
+        Asked::Logged(LoggedOp::Put { key, version, .. }) => {
+            let kind = key.split(|it| *it == b'!').nth(1).and_then(<[u8]>::first);
+            version.is_none()
+                && kind.is_some_and(|it| *it != b'o')
+                && key.split(|it| *it == b'/').count() == 2
+        }
+        Asked::Logged(_) => true,
+        Asked::Add { .. } | Asked::Append { .. } => false,
+    })
 }
 
 /// A record is padded to whole blocks.

@@ -1,0 +1,173 @@
+//! Letters through restores, erasures and outages.
+
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use super::Pool;
+use crate::support::{Running, eventually, program, shardroot};
+
+impl Pool {
+    /// A commit of `from` that adds 1 to the `key` of `to`.
+    fn letter(from: &str, to: &str, key: &str) -> Value {
+        let ops = [json!({"op": "add", "key": key, "by": 1})];
+        json!({"group": from, "ops": [], "send": [{"group": to, "ops": ops}]})
+    }
+
+    fn send(&self, commit: &Value) {
+        let result = self.apply(std::slice::from_ref(commit)).remove(0);
+        assert!(result["seq"].is_u64(), "{result}");
+    }
+
+    fn counts(&self, group: &str, key: &str, count: &str) {
+        let get = || self.call(&format!("get --group={group} {key}")).run().lines().pop();
+        eventually("the letters arrive", || get().filter(|it| it["value"] == count));
+    }
+
+    pub(super) fn files_with(&self, text: &str) -> String {
+        program("grep").args(["-rla", text]).args([self.dir.path()]).run().stdout
+    }
+
+    /// Backs a partition up, and gives what returns it to that backup.
+    fn save(&self, at: usize) -> impl FnOnce() -> Running {
+        let (node, place) =
+            (&self.cluster.nodes[at], self.dir.path().join(format!("b/partition-{at}")));
+        let dir = Path::new(node["dir"].as_str().unwrap());
+        let seq = self.last(&format!("status --partition={at}"))["seq"].as_u64();
+        std::fs::create_dir_all(self.dir.path().join("b")).unwrap();
+        let backup = || shardroot(["backup", "--to"]).args([&place]).dir(dir).run().lines().pop();
+        eventually("a backup has that", || backup().filter(|it| it["seq"].as_u64() >= seq));
+        move || {
+            self.kill(at);
+            eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
+            shardroot(["restore", "--from"]).args([&place]).dir(dir).run().success();
+            let (running, addr) = (self.cluster.restart(at), node["addr"].as_str().unwrap());
+            self.last(&format!(
+                "cluster add-partition --recreate={at} --accept-data-loss z={addr}"
+            ));
+            running
+        }
+    }
+}
+
+fn two_groups() -> (Pool, String, String) {
+    let pool = Pool::start(1);
+    let [from, to] = [0, 1].map(|it| pool.some_group_in(it));
+    (pool, from, to)
+}
+
+#[test]
+fn a_receiver_that_goes_back_gets_its_letters_again() {
+    let (pool, from, to) = two_groups();
+    let letter = Pool::letter(&from, &to, "n");
+    pool.send(&letter);
+    pool.counts(&to, "n", "1");
+    let go_back = pool.save(1);
+    pool.apply(&vec![letter; 100]);
+    pool.counts(&to, "n", "101");
+
+    let dump = || pool.call(&format!("dump --group={from}")).run().status.success();
+    eventually("the sender knows that they came", || dump().then_some(()));
+    drop(pool.save(0));
+    let dump = shardroot(["dump", "--group", &from, "--from"]).args([pool.dir.path().join("b")]);
+    let dumped = dump.run();
+
+    let _node = go_back();
+    pool.counts(&to, "n", "101");
+    dumped.fails_with("--without-letters");
+}
+
+#[test]
+fn a_letter_is_set_aside_though_no_number_is_left() {
+    let (pool, from, to) = two_groups();
+    pool.last(&format!("put --group={to} text x"));
+    pool.last(&format!("put --group={to} undelivered/{} x", "9".repeat(20)));
+    ["text", "n"].iter().for_each(|key| pool.send(&Pool::letter(&from, &to, key)));
+    pool.counts(&to, "n", "1");
+    let kept = pool.last(&format!("scan --group={to} --prefix=undelivered/from"));
+    assert!(
+        kept["entries"][0]["value"].as_str().unwrap().contains("add \"\" \"text\" 1"),
+        "{kept}"
+    );
+}
+
+#[test]
+fn an_erasure_and_a_purge_fail_while_letters_wait() {
+    let (pool, from, to) = two_groups();
+    pool.kill(1);
+    pool.apply(&vec![Pool::letter(&from, &to, "n"); 300]);
+    pool.kill(0);
+    let _receiver = pool.cluster.restart(1);
+    pool.last(&format!("put --group={to} k v"));
+    for command in ["erase", "compact --purge"] {
+        pool.call(&format!("{command} --group={to} --timeout=5s")).run().fails_with("letters");
+    }
+    let _sender = pool.cluster.restart(0);
+    pool.last(&format!("erase --group={to}"));
+    pool.send(&Pool::letter(&from, &to, "later"));
+    pool.counts(&to, "later", "1");
+    assert_eq!(pool.last(&format!("scan --group={to}"))["entries"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_purge_takes_a_deleted_value_from_the_letter_that_brought_it() {
+    let (pool, from, to) = two_groups();
+    let [group, sender, receiver] = [&format!("--group={to}"), "--partition=0", "--partition=1"];
+    for (secret, targets) in [("q7Xw2Kp9Zr4", vec![group]), ("h3Vb8Nd1Ty6", vec![sender, receiver])]
+    {
+        let ops = [json!({"op": "put", "key": "k", "value": secret})];
+        pool.send(&json!({"group": from, "ops": [], "send": [{"group": to, "ops": ops}]}));
+        let dump = || pool.call(&format!("dump --group={from}")).run().status.success();
+        eventually("it arrives", || dump().then_some(()));
+        pool.last(&format!("delete {group} k"));
+        targets.iter().for_each(|target| drop(pool.last(&format!("compact --purge {target}"))));
+        assert_eq!(pool.files_with(secret), "");
+    }
+}
+
+#[test]
+fn a_retry_after_its_sender_went_back_sends_no_second_letter() {
+    let (pool, from, to) = two_groups();
+    pool.last(&format!("put --group={from} k v"));
+    let (go_back, mut letter) = (pool.save(0), Pool::letter(&from, &to, "n"));
+    letter["id"] = json!({"client": "api", "n": 1});
+    pool.send(&letter);
+    pool.counts(&to, "n", "1");
+    let _node = go_back();
+    pool.counts(&from, "k", "v");
+    pool.send(&letter);
+    pool.send(&Pool::letter(&from, &to, "later"));
+    pool.counts(&to, "later", "1");
+    assert_eq!(pool.last(&format!("get --group={to} n"))["value"], "1");
+}
+
+#[test]
+fn a_purge_leaves_the_name_of_no_erased_sender_or_receiver() {
+    let pool = Pool::start(1);
+    let [sender, between, receiver] = ["q7Xw2Kp9r4", "other", "h3Vb8Nd1Ty6"];
+    for (from, to) in [(sender, between), (between, receiver)] {
+        pool.send(&Pool::letter(from, to, "n"));
+        pool.counts(to, "n", "1");
+    }
+    for name in [sender, receiver] {
+        assert_ne!(pool.files_with(name), "");
+        pool.last(&format!("erase --group={name}"));
+        pool.last(&format!("compact --purge --group={name}"));
+        assert_eq!(pool.files_with(name), "");
+    }
+}
+
+#[test]
+fn a_purge_takes_no_letter_that_a_copy_of_its_receiver_lacks() {
+    let pool = Pool::start(3);
+    let [from, to] = [0, 1].map(|it| pool.some_group_in(it));
+    let follower = pool.kill_a_follower(1);
+    pool.send(&Pool::letter(&from, &to, "n"));
+    let dump = || pool.call(&format!("dump --group={from}")).run().status.success();
+    eventually("it arrives", || dump().then_some(()));
+    let purge = || pool.call("compact --purge --partition=0").run();
+    let held = purge();
+    assert!(!held.status.success() && held.stdout.contains("letters: "), "{}", held.stdout);
+    let _node = pool.cluster.restart(follower);
+    eventually("the purge ends", || purge().status.success().then_some(()));
+}

@@ -1,0 +1,143 @@
+//! What a courier remembers of other partitions.
+
+use std::collections::HashMap;
+use std::sync::MutexGuard;
+use std::time::Duration;
+
+use rangemap::RangeMap;
+use shardroot_types::Seq;
+
+use super::Courier;
+use crate::records::{Site, State, Survey};
+use crate::{Fault, Fleet, Position, Positions, Result, Seat};
+
+/// A partition that has failed is asked only this often, and so is every partition for a lost receiver.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// Only one call at a time asks a partition that has failed, unless that call takes this long.
+const PROBE: Duration = Duration::from_secs(20);
+/// A letter is kept at least this long after it came, since a restore to one time may return its
+/// receiver to a little before its sender.
+const KEPT: Duration = Duration::from_secs(300);
+/// How often a partition is asked what it has secured.
+const SECURED_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Book {
+    /// Whom to ask first.
+    hints: RangeMap<u64, u32>,
+    surveys: HashMap<u32, Survey>,
+    /// When each partition that failed may be asked again, and under `None` when all may.
+    pauses: HashMap<Option<u32>, Duration>,
+    /// When each is to be asked again what it has secured, and its last answer.
+    secured: HashMap<u32, (Duration, Option<(Site, Seq)>)>,
+}
+
+impl<F: Fleet> Courier<F> {
+    /// Says that `partition` may serve `positions`.
+    pub fn hint(&self, partition: u32, positions: &Positions) {
+        self.book().hint(partition, positions);
+    }
+
+    /// The partition that it would ask first for the group `name`.
+    pub fn guess(&self, name: &[u8]) -> Option<u32> {
+        self.book().hints.get(&Position::of(name).0).copied()
+    }
+
+    /// Takes in how a call to `partition` has ended.
+    pub(super) fn heard<T>(&self, partition: u32, result: Result<T>) -> Result<T> {
+        result.inspect_err(|fault| {
+            let mut book = self.book();
+            book.surveys.remove(&partition);
+            if matches!(fault, Fault::Unavailable(_)) {
+                book.pauses.entry(Some(partition)).or_default();
+            }
+        })
+    }
+
+    /// A `seq` that no recovery of `site` will go back behind, as far as that is known.
+    pub(super) async fn secured(&self, site: Site) -> Seq {
+        let (now, partition) = (self.pool.0.now(), site.partition);
+        let next = now + SECURED_EVERY;
+        let (due, mut last) = *self.book().secured.entry(partition).or_insert((next, None));
+        if due <= now {
+            self.book().secured.insert(partition, (next, last));
+            if let Ok(seq) = self.pool.secured(site, KEPT).await {
+                last = Some((site, seq));
+                self.book().secured.insert(partition, (next, last));
+            }
+        }
+        last.filter(|it| it.0 == site).map_or(0, |it| it.1)
+    }
+
+    /// Follows the hint and any seals, and then asks every partition.
+    pub(super) async fn find(&self, position: Position) -> Result<(Site, Seat)> {
+        let mut fault = Fault::Changed(format!("no partition serves {position} now"));
+        let (mut asked, mut all) = (Vec::new(), None);
+        loop {
+            let next = {
+                let (mut book, now) = (self.book(), self.pool.0.now());
+                let hint = book.hints.get(&position.0).copied();
+                if let Some(survey) = hint.and_then(|it| book.surveys.get(&it))
+                    && let Some(deed) =
+                        survey.deeds().find(|it| it.value.positions.contains(position))
+                {
+                    return Ok((survey.site, deed.seat()));
+                }
+                let next = hint.filter(|it| !asked.contains(it)).or_else(|| {
+                    let everyone = || book.may_ask(None, now).then(|| self.pool.0.partitions());
+                    all.get_or_insert_with(everyone)
+                        .iter()
+                        .flatten()
+                        .copied()
+                        .find(|it| !asked.contains(it))
+                });
+                let Some(next) = next else { return Err(fault) };
+                asked.push(next);
+                match book.pauses.get_mut(&Some(next)) {
+                    Some(until) if *until > now => continue,
+                    Some(until) => *until = now + PROBE,
+                    None => {}
+                }
+                next
+            };
+            match self.pool.survey(next).await {
+                Ok(survey) => self.book().learn(survey, position),
+                Err(Fault::Plain(_)) => _ = self.book().pauses.remove(&Some(next)),
+                Err(silence) => {
+                    self.book().pauses.insert(Some(next), self.pool.0.now() + ASK_AGAIN);
+                    fault = silence;
+                }
+            }
+        }
+    }
+
+    fn book(&self) -> MutexGuard<'_, Book> {
+        self.book.lock().expect("nothing panics with it")
+    }
+}
+
+impl Book {
+    fn hint(&mut self, partition: u32, positions: &Positions) {
+        self.hints.extend(positions.intervals().map(|it| (it, partition)));
+    }
+
+    /// If so, it starts a pause.
+    fn may_ask(&mut self, whom: Option<u32>, now: Duration) -> bool {
+        let until = self.pauses.entry(whom).or_default();
+        (*until <= now).then(|| *until = now + ASK_AGAIN).is_some()
+    }
+
+    /// Takes in a `survey` that was made to find `position`.
+    fn learn(&mut self, survey: Survey, position: Position) {
+        let partition = survey.site.partition;
+        let copies = survey.parts.iter().filter(|it| it.value.positions.contains(position));
+        if let Some(State::Sealed(by)) =
+            copies.max_by_key(|it| it.tenure()).map(|it| &it.value.state)
+        {
+            self.hint(by.target.partition, &by.positions);
+        }
+        survey.deeds().for_each(|deed| self.hint(partition, &deed.value.positions));
+        self.pauses.remove(&Some(partition));
+        self.surveys.insert(partition, survey);
+    }
+}

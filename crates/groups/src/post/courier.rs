@@ -1,0 +1,287 @@
+//! Delivers an outbox's letters, and lets go of those that their receiver cannot lose.
+
+use std::collections::HashMap;
+use std::fmt::Write;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardroot_types::{
+    Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Op, Page, Read, Scan, Seq,
+};
+
+use super::book::Book;
+use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox};
+use crate::fleet::{Carry, reply};
+use crate::records::{self, Site};
+use crate::{Fault, Fleet, Pool, Position, Result, Seat, Translator, keys};
+
+/// In the receiver's lane with no name, the letters that could not apply.
+const UNDELIVERED: &str = "undelivered/";
+/// The most letters, and about the most bytes, that one round delivers.
+const ROUND: (usize, usize) = (64, 256 << 10);
+/// About the most that [`Round::collect`] gives.
+pub const ROUND_BYTES: usize = ROUND.1 + LETTER_BYTES;
+/// A stub stays at least this long.
+const STUBS_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Delivers letters, and remembers where their receivers were.
+pub struct Courier<F> {
+    pub(super) pool: Pool<F>,
+    pub(super) book: Mutex<Book>,
+}
+
+/// One turn at an outbox, whose receiver has been found.
+pub struct Round<'a, F> {
+    courier: &'a Courier<F>,
+    outbox: &'a Outbox,
+    from: (Site, &'a Seat),
+    to: (Site, Seat),
+    /// That of the outbox's [`Delivered`].
+    version: Option<Seq>,
+    /// That record, unless the receiver has lost some of what it speaks of.
+    delivered: Option<Delivered>,
+    /// The receiver's marks and stubs, by key, as of its `seq` `seen`.
+    known: HashMap<Bytes, Option<Seq>>,
+    seen: Seq,
+}
+
+impl<F: Fleet> Courier<F> {
+    /// One that knows of no receiver.
+    pub fn new(pool: Pool<F>) -> Self {
+        Self { pool, book: Mutex::default() }
+    }
+
+    /// Begins a round of `outbox`, whose sender `site` serves at `seat`. After any failure, begin another.
+    pub async fn begin<'a>(
+        &'a self,
+        site: Site,
+        seat: &'a Seat,
+        outbox: &'a Outbox,
+    ) -> Result<Round<'a, F>> {
+        let to = self.find(Position::of(&outbox.to)).await?;
+        let get = Read::Get { shard: seat.copy.first_shard, key: outbox.record(seat.copy) };
+        let (_, mut reads) = self.pool.read(site.partition, Some(site.origin), vec![get]).await?;
+        let found = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
+        let (version, (delivered, known, seen)) =
+            (found.as_ref().map(|it| it.version), Default::default());
+        let mut round = Round {
+            courier: self,
+            outbox,
+            from: (site, seat),
+            to,
+            version,
+            delivered,
+            known,
+            seen,
+        };
+        if let Some(found) = found {
+            let record: Delivered = records::decode(&found.value)?;
+            let mark = outbox.mark(round.to.1.copy, record.revived);
+            round.learn(vec![mark.clone()]).await?;
+            round.delivered = (round.known[&mark] >= Some(record.last.id)).then_some(record);
+        }
+        Ok(round)
+    }
+}
+
+impl<F: Fleet> Round<'_, F> {
+    /// The receiver's.
+    pub fn partition(&self) -> u32 {
+        self.to.0.partition
+    }
+
+    /// Reads the first letters that the receiver may lack.
+    pub async fn collect(&self) -> Result<Page> {
+        let ((site, seat), pool) = (self.from, &self.courier.pool);
+        let scan = self.outbox.after(seat.copy, self.delivered.map_or(0, |it| it.last.id));
+        let read = vec![Read::Scan(Scan { limit: ROUND.0, max_bytes: ROUND.1, ..scan })];
+        let (_, mut reads) = pool.read(site.partition, Some(site.origin), read).await?;
+        Ok(reply!(reads.answers.pop(), Some(Answer::Page(page)) => page))
+    }
+
+    /// Delivers what was collected. It says whether more may be there.
+    pub async fn deliver(mut self, letters: Page) -> Result<bool> {
+        let open = |Item { value, version, .. }| Ok((version, Envelope::decode(&value)?));
+        let opened = letters.entries.into_iter().map(open).collect::<Result<Vec<_>>>()?;
+        let last = opened.last().map(|(id, letter)| (letter.revived, *id));
+        self.learn(opened.iter().flat_map(|it| self.keys_of(&it.1)).flatten().collect()).await?;
+        for (id, letter) in opened {
+            self.hand_over(id, letter).await?;
+        }
+        self.settle(last).await.map(|()| letters.cursor.is_some())
+    }
+
+    /// The receiver's mark for `letter`, its named mark and its stub.
+    fn keys_of(&self, letter: &Envelope) -> [Option<Bytes>; 3] {
+        let (outbox, copy) = (self.outbox, self.to.1.copy);
+        [
+            Some(outbox.mark(copy, letter.revived)),
+            letter.is_named.then(|| outbox.named_mark(copy, letter.revived)),
+            letter.stamp.map(|it| outbox.stub(copy, it)),
+        ]
+    }
+
+    /// Applies `letter`, unless the receiver has had it.
+    async fn hand_over(&mut self, id: Seq, letter: Envelope) -> Result<()> {
+        let [mark, named, stub] = self.keys_of(&letter);
+        let Envelope { revived, lanes, ops, .. } = letter;
+        let known = |key: &Option<Bytes>| key.as_ref().and_then(|key| self.known[key]);
+        if known(&mark) >= Some(id) {
+            return Ok(());
+        }
+        let has_come = known(&named) >= Some(id);
+        // Between revivals the sender's receipts decide what is a retry.
+        let is_retry = known(&stub).is_some_and(|it| it != revived);
+        let ops = if has_come || is_retry { Vec::new() } else { ops };
+        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, revived)];
+        let notes = Vec::from_iter(notes.into_iter().filter_map(|(key, it)| Some((key?, it))));
+        let group = Group { lanes, ..Group::new(self.outbox.to.clone()) };
+        let whole = Commit { ops: ops.clone(), ..Commit::new() };
+        let mut saved = self.apply(&group, whole, &notes).await;
+        // If the fault is not the letter's, these fail too.
+        if let Err(Fault::Changed(why)) = &saved {
+            let text = Bytes::from(describe(self.outbox, why, &group, &ops));
+            let aside = Commit::new().append(0, UNDELIVERED, text.clone());
+            saved = self.apply(&group, aside, &notes).await;
+            // The receiver's keys may leave no number for an append.
+            if let Err(Fault::Changed(_)) = saved {
+                let from = Position::of(&self.outbox.from);
+                let key = format!("{UNDELIVERED}from-{from}-{revived:x}-{id:x}");
+                saved = self.apply(&group, Commit::new().put(0, key, text), &notes).await;
+            }
+        }
+        self.seen = self.courier.heard(self.partition(), saved)?;
+        self.known.extend(notes.into_iter().map(|(key, value)| (key, Some(value))));
+        Ok(())
+    }
+
+    /// Saves a commit of the receiver, with `notes` among its own keys if those are as they were read.
+    async fn apply(
+        &self,
+        group: &Group,
+        mut commit: Commit,
+        notes: &[(Bytes, Seq)],
+    ) -> Result<Seq> {
+        let ((site, seat), to) = (&self.to, (group, Position::of(&group.name)));
+        Translator::default().commit(to, Some(seat), &mut commit).map_err(Fault::Refused)?;
+        let shard = seat.copy.first_shard;
+        for (key, value) in notes {
+            let as_read =
+                self.known[key].map_or(Expect::Absent, |it| Expect::Value(records::encode(&it)));
+            commit = commit.when(shard, key.clone(), as_read);
+            commit = commit.put(shard, key.clone(), records::encode(value));
+        }
+        self.courier.pool.commit(*site, commit, Carry::Nothing).await
+    }
+
+    /// Reads those of the receiver's own `keys` that are not known yet.
+    async fn learn(&mut self, mut keys: Vec<Bytes>) -> Result<()> {
+        keys.sort_unstable();
+        keys.dedup();
+        keys.retain(|key| !self.known.contains_key(key));
+        if !keys.is_empty() {
+            let (seen, values) = self.courier.heard(self.partition(), self.read(&keys).await)?;
+            self.known.extend(keys.into_iter().zip(values));
+            self.seen = seen;
+        }
+        Ok(())
+    }
+
+    /// A copy that has stopped serving may have a mark that a recovery has since undone.
+    async fn read(&self, keys: &[Bytes]) -> Result<(Seq, Vec<Option<Seq>>)> {
+        let ((site, seat), pool) = (&self.to, &self.courier.pool);
+        let get = |key: &Bytes| Read::Get { shard: seat.copy.first_shard, key: key.clone() };
+        let mut gets = Vec::from_iter(keys.iter().map(get));
+        gets.push(Read::Get { shard: DEEDS_SHARD, key: seat.deed.clone() });
+        let (_, mut reads) = pool.read(site.partition, Some(site.origin), gets).await?;
+        if !matches!(reads.answers.pop(), Some(Answer::Value(Some(it))) if it.version == seat.tenure)
+        {
+            return Err(Fault::Changed("its receiver has moved".into()));
+        }
+        let value = |answer| {
+            let found = reply!(answer, Answer::Value(found) => found);
+            Ok(found.map(|it| records::decode(&it.value)).transpose()?)
+        };
+        Ok((reads.head.seq, reads.answers.into_iter().map(value).collect::<Result<_>>()?))
+    }
+
+    /// Tells the sender of the `last` letter that has just come, and deletes those that are secured.
+    async fn settle(&self, last: Option<(Seq, Seq)>) -> Result<()> {
+        let ((site, seat), before) = (self.from, self.delivered);
+        // Another store's `seq`s say nothing of this one's backups.
+        let mut after = before.filter(|it| it.site == self.to.0);
+        let moved = before.filter(|_| after.is_none()).map(|it| (it.revived, it.last.id));
+        let mut commit = Commit::new();
+        if let Some(record) = after {
+            let secured = self.courier.secured(self.to.0).await;
+            if let Some(safe) = [record.last, record.first].iter().find(|it| it.seq <= secured) {
+                commit.ops.push(self.outbox.release(seat.copy, safe.id));
+                after =
+                    (*safe != record.last).then_some(Delivered { first: record.last, ..record });
+                if record.has_stubs {
+                    // The next release tries again.
+                    self.drop_old_stubs().await.ok();
+                }
+            }
+        }
+        if let Some((revived, id)) = last.or(moved) {
+            let last = Arrival { id, seq: self.seen };
+            let stubs = self.outbox.stubs(self.to.1.copy);
+            let has_stubs = after.is_some_and(|it| it.has_stubs)
+                || self.known.keys().any(|key| key.starts_with(&stubs));
+            let first = after.map_or(last, |it| it.first);
+            after = Some(Delivered { revived, site: self.to.0, first, last, has_stubs });
+        }
+        if after == before && before.is_some() == self.version.is_some() {
+            return Ok(());
+        }
+        let (shard, key) = (seat.copy.first_shard, self.outbox.record(seat.copy));
+        let commit =
+            commit.when(shard, key.clone(), self.version.map_or(Expect::Absent, Expect::Version));
+        let commit = match after {
+            Some(record) => commit.put(shard, key, records::encode(&record)),
+            None => commit.delete(shard, key),
+        };
+        let commit = commit.under(seat.deed.clone(), seat.tenure);
+        self.courier.pool.commit(site, commit, Carry::Nothing).await.map(drop)
+    }
+
+    async fn drop_old_stubs(&self) -> Result<()> {
+        let ((site, seat), pool) = (&self.to, &self.courier.pool);
+        let old = pool.ages(*site, seat.copy).await?.seq_older_than(STUBS_LAST);
+        if old > 0 {
+            let Scan { shard, start, end, .. } =
+                Scan::prefix(seat.copy.first_shard, self.outbox.stubs(seat.copy));
+            let commit =
+                Commit::new().op(Op::DeleteRange { shard, start, end, before_seq: Some(old) });
+            pool.commit(*site, commit.under(seat.deed.clone(), seat.tenure), Carry::Nothing)
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// A letter as text: its sender, why it failed, and a line for each operation.
+fn describe(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> String {
+    let quote = |bytes: &Bytes| format!("\"{}\"", bytes.escape_ascii());
+    let mut text = format!("from {}: {why}", quote(&outbox.from));
+    for op in ops {
+        let (name, rest) = match op {
+            Op::Put { value, .. } => ("put", quote(value)),
+            Op::Append { value, .. } => ("append", quote(value)),
+            Op::Add { by, .. } => ("add", by.to_string()),
+            Op::Delete { .. } => ("delete", String::new()),
+            Op::Expire { before_seq, .. } => ("expire", before_seq.to_string()),
+            Op::DeleteRange { end, before_seq, .. } => {
+                let before = before_seq.map(|seq| format!(" {seq}")).unwrap_or_default();
+                ("delete_range", end.as_ref().map_or("null".into(), quote) + &before)
+            }
+            _ => unreachable!("`post` takes no other"),
+        };
+        let (lane, key) = keys::of_op(op).expect("it changes keys");
+        let lane = to.lane_name(lane).expect("`post` checked it");
+        write!(text, "\n{name} {} {} {rest}", quote(lane), quote(key)).expect("a string has room");
+    }
+    text
+}

@@ -1,0 +1,179 @@
+//! Finds letters in a store or a snapshot.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use shardroot_types::{Commit, Expect, Item, Op, Page, Result, Scan, Seq};
+
+use super::{DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, names_in};
+use crate::keys::{self, Copy};
+use crate::records::{Saved, Site};
+use crate::{Position, Positions, records};
+
+/// The letters that an outbox keeps though they have arrived.
+pub struct Kept {
+    /// The id of the last.
+    pub last: Seq,
+    /// Where their receiver was.
+    pub site: Site,
+    /// The `seq` by which they had come there.
+    pub seq: Seq,
+    /// What deletes them, and their record unless more have come.
+    pub release: [Op; 2],
+}
+
+/// The letters of one copy, through a function that scans its store.
+pub struct Letters<S> {
+    copy: Copy,
+    scan: S,
+}
+
+impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
+    /// It reads nothing yet.
+    pub fn new(copy: Copy, scan: S) -> Self {
+        Self { copy, scan }
+    }
+
+    /// The outboxes at `positions` that have letters, waiting or kept. One may come twice.
+    pub fn outboxes(&self, positions: &Positions) -> impl Iterator<Item = Result<Outbox>> {
+        let mut start = Bytes::new();
+        std::iter::from_fn(move || self.next_outbox(positions, &mut start).transpose())
+    }
+
+    /// Those of `sender`.
+    pub fn outboxes_of(&self, sender: &[u8]) -> Result<Vec<Outbox>> {
+        let own = Position::of(sender).into();
+        let mut all = self.outboxes(&own).collect::<Result<Vec<_>>>()?;
+        all.retain(|it| it.from == sender);
+        all.sort_unstable();
+        all.dedup();
+        Ok(all)
+    }
+
+    /// The first of those from `start` on, which is empty at first. It seeks twice for each group.
+    pub fn next_outbox(&self, positions: &Positions, start: &mut Bytes) -> Result<Option<Outbox>> {
+        let Some(key) = self.next_key(OUTBOX..=DELIVERED, positions, start)? else {
+            return Ok(None);
+        };
+        *start = past_names(&key);
+        Ok(names_in(&key).map(|(_, from, to)| Outbox::new(&from, &to)))
+    }
+
+    /// What replaces each named mark at `positions` that has the name `group` with a mark.
+    pub fn unname(&self, positions: &Positions, group: &[u8]) -> Result<Vec<Commit>> {
+        let (shard, mut start, mut commits) = (self.copy.first_shard, Bytes::new(), Vec::new());
+        while let Some(named) = self.next_key(NAMED_MARK..=NAMED_MARK, positions, &mut start)? {
+            start = [&named[..], b"\0"].concat().into();
+            let revived = named.rsplit(|byte| *byte == b'-').next().and_then(keys::hex);
+            let Some(((_, to, from), revived)) = names_in(&named).zip(revived) else { continue };
+            if to != group && from != group {
+                continue;
+            }
+            let mark = Outbox::new(&from, &to).mark(self.copy, revived);
+            let (mut commit, mut last) = (Commit::new(), 0);
+            for key in [&named, &mark] {
+                let found = self.get::<Seq>(key.clone())?;
+                last = found.as_ref().map_or(0, |it| it.value).max(last);
+                let as_read = found.map_or(Expect::Absent, |it| Expect::Version(it.version));
+                commit = commit.when(shard, key.clone(), as_read);
+            }
+            commits.push(commit.delete(shard, named).put(shard, mark, records::encode(&last)));
+        }
+        Ok(commits)
+    }
+
+    /// The first own key of one of these `kinds`, from `start` on.
+    fn next_key(
+        &self,
+        kinds: RangeInclusive<u8>,
+        positions: &Positions,
+        start: &mut Bytes,
+    ) -> Result<Option<Bytes>> {
+        for interval in positions.intervals() {
+            let span = self.copy.span(self.copy.first_shard, interval);
+            *start = span.start.clone().max(start.clone());
+            while Some(&*start) < span.end.as_ref()
+                && let Some(Item { key, .. }) =
+                    self.first(Scan { start: start.clone(), ..span.clone() })?
+            {
+                if names_in(&key).is_some_and(|it| kinds.contains(&it.0)) {
+                    return Ok(Some(key));
+                }
+                let group = &key[..keys::group_len(&key)];
+                let first = [group, &[b'!', *kinds.start()]].concat();
+                // Both `!` and `/` lie below `0`, and no byte of a name does.
+                *start = if key < first { first } else { [group, b"0"].concat() }.into();
+            }
+        }
+        Ok(None)
+    }
+
+    /// The id of the first letter in `outbox` that may not have arrived.
+    pub fn first_waiting(&self, outbox: &Outbox) -> Result<Option<Seq>> {
+        let last = self.delivered(outbox)?.map_or(0, |it| it.value.last.id);
+        Ok(self.first(outbox.after(self.copy, last))?.map(|it| it.version))
+    }
+
+    /// Those of `outbox`, if there are any.
+    pub fn kept(&self, outbox: &Outbox) -> Result<Option<Kept>> {
+        Ok(self.delivered(outbox)?.map(|Saved { value: Delivered { site, last, .. }, version }| {
+            let Scan { shard, start, end, .. } =
+                Scan::prefix(self.copy.first_shard, outbox.record(self.copy));
+            let forget = Op::DeleteRange { shard, start, end, before_seq: Some(version + 1) };
+            Kept {
+                last: last.id,
+                site,
+                seq: last.seq,
+                release: [outbox.release(self.copy, last.id), forget],
+            }
+        }))
+    }
+
+    /// Whether a copy of the `receiver` of `outbox` has every letter that this one counts as arrived.
+    pub fn are_in(
+        &self,
+        outbox: &Outbox,
+        receiver: &Letters<impl Fn(Scan) -> Result<Page>>,
+    ) -> Result<bool> {
+        let Some(Saved { value: record, .. }) = self.delivered(outbox)? else { return Ok(true) };
+        let mark = receiver.get::<Seq>(outbox.mark(receiver.copy, record.revived))?;
+        Ok(mark.is_some_and(|it| it.value >= record.last.id))
+    }
+
+    /// The positions of the groups that have a mark at that of `receiver`.
+    pub fn senders(&self, receiver: &[u8]) -> Result<Vec<Position>> {
+        let marks = self.copy.own_key(Position::of(receiver), b"", &[MARK]);
+        let (mut rest, mut all) = (Scan::prefix(self.copy.first_shard, marks.clone()), Vec::new());
+        while let Some(Item { key, .. }) = self.first(rest.clone())? {
+            rest.start = past_names(&key);
+            all.extend(keys::hex(&key[marks.len()..rest.start.len() - 1]).map(Position));
+        }
+        Ok(all)
+    }
+
+    fn delivered(&self, outbox: &Outbox) -> Result<Option<Saved<Delivered>>> {
+        self.get(outbox.record(self.copy))
+    }
+
+    fn get<T: serde::de::DeserializeOwned>(&self, key: Bytes) -> Result<Option<Saved<T>>> {
+        let found = self.first(Scan::prefix(self.copy.first_shard, key.clone()))?;
+        found.filter(|it| it.key == key).map(|it| records::saved(&it.value, it.version)).transpose()
+    }
+
+    fn first(&self, scan: Scan) -> Result<Option<Item>> {
+        let mut rest = Scan { limit: 1, ..scan };
+        loop {
+            let Page { mut entries, cursor, .. } = (self.scan)(rest.clone())?;
+            match (entries.pop(), cursor) {
+                (None, Some(cursor)) => rest = rest.resume(cursor),
+                (found, _) => return Ok(found),
+            }
+        }
+    }
+}
+
+/// The bound above all keys that have the kind and the names of `key`.
+fn past_names(key: &[u8]) -> Bytes {
+    let names = key.split(|byte| *byte == b'-').next().unwrap_or(key);
+    [names, b"."].concat().into()
+}

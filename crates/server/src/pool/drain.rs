@@ -1,0 +1,91 @@
+//! Waits for letters to arrive, before a dump or an erasure.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_groups::keys::Copy;
+use shardroot_groups::records::{Part, Saved};
+use shardroot_groups::{Host, Letters, Outbox, Positions};
+use shardroot_store::{Deed, Seq, Store};
+use shardroot_wire::pb;
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+
+use crate::service::{Service, blocking};
+
+/// How long one request waits for letters to arrive, and how often it looks.
+const PATIENCE: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(10)];
+/// A reply names so many outboxes.
+const NAMED: usize = 4;
+
+impl Service {
+    /// Answers `Groups.Letters`.
+    pub(super) async fn drain(
+        self: &Arc<Self>,
+        request: pb::LettersRequest,
+    ) -> Result<pb::LettersLeft, Status> {
+        let pb::LettersRequest { header, group, up_to } = request;
+        let store = self.for_reads(&header.unwrap_or_default()).await?;
+        let Some(view) = self.deeds.last(&store) else { return Ok(<_>::default()) };
+        let up_to = up_to.unwrap_or(store.head().seq);
+        let (mut reply, mut cleared) =
+            (pb::LettersLeft { up_to, ..<_>::default() }, Positions::default());
+        let deadline = deadline();
+        for deed in view.survey.deeds() {
+            let (Part { copy, positions, .. }, own) = (deed.value.clone(), under(&store, deed));
+            let (reader, part, name) = (own.clone(), deed.value.clone(), group.clone());
+            let found = blocking(move || Host::outboxes(&reader, &part, Some(&name))).await?;
+            // Letters that came with a move are older than its deed.
+            let waiting =
+                self.await_letters(&own, copy, found, up_to.max(deed.version), deadline).await?;
+            if waiting.is_empty() {
+                cleared.add(&positions);
+            }
+            for (outbox, id) in waiting {
+                reply.progress = reply.progress.wrapping_add(id);
+                reply.waiting.extend((reply.waiting.len() < NAMED).then(|| outbox.to_string()));
+            }
+        }
+        Ok(pb::LettersLeft { positions: cleared.to_string(), ..reply })
+    }
+
+    /// Gives the letters of `outboxes` up to the id `last` time to arrive. It returns those that still
+    /// have any, each with its first.
+    pub(super) async fn await_letters(
+        &self,
+        store: &Store,
+        copy: Copy,
+        mut outboxes: Vec<Outbox>,
+        last: Seq,
+        deadline: Instant,
+    ) -> Result<Vec<(Outbox, Seq)>, Status> {
+        loop {
+            let store = store.clone();
+            let look = blocking(move || {
+                let (letters, mut waiting) = (Letters::new(copy, |it| store.scan(it)), Vec::new());
+                for outbox in outboxes {
+                    let first = letters.first_waiting(&outbox)?.filter(|id| *id <= last);
+                    waiting.extend(first.map(|id| (outbox, id)));
+                }
+                Ok(waiting)
+            });
+            let waiting = look.await?;
+            if waiting.is_empty() || Instant::now() >= deadline {
+                return Ok(waiting);
+            }
+            outboxes = waiting.into_iter().map(|it| it.0).collect();
+            self.pooling.due.add(outboxes.clone());
+            sleep(PATIENCE[1]).await;
+        }
+    }
+}
+
+/// For [`Service::await_letters`].
+pub(super) fn deadline() -> Instant {
+    Instant::now() + PATIENCE[0]
+}
+
+/// A copy that has been dropped would seem to have no letters.
+pub(super) fn under(store: &Store, deed: &Saved<Part>) -> Store {
+    store.clone().under_deed(Arc::new(Deed::new(deed.value.key(), deed.version)))
+}

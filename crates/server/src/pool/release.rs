@@ -1,0 +1,162 @@
+//! Deletes kept letters ahead of their time, for an erasure or a purge.
+//!
+//! Even so, none goes while its receiver may still lose it, unless that has been erased.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_groups::fleet::Carry;
+use shardroot_groups::records::{Part, Saved, Site};
+use shardroot_groups::{Host, Kept, Letters, Outbox, Position, Positions};
+use shardroot_store::{Bytes, Commit, Store};
+use shardroot_wire::pb;
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+
+use super::drain::under;
+use crate::service::{Service, blocking};
+
+/// A restore to one time may return two partitions to moments this far apart.
+const SKEW: Duration = Duration::from_secs(2);
+/// It waits for this many of its own backups' periods, and this much more.
+const PATIENCE: (u32, Duration) = (3, Duration::from_secs(15));
+const POLL: Duration = Duration::from_millis(200);
+/// The most outboxes whose letters one commit deletes.
+const BATCH: usize = 256;
+
+impl Service {
+    /// Answers `Groups.Release`.
+    pub(super) async fn release(
+        self: &Arc<Self>,
+        pb::ReleaseRequest { header, group, is_erased }: pb::ReleaseRequest,
+    ) -> Result<pb::Released, Status> {
+        let store = self.for_reads(&header.unwrap_or_default()).await?;
+        let Some(view) = self.deeds.last(&store) else { return Ok(<_>::default()) };
+        let (site, deeds) = (view.survey.site, Vec::from_iter(view.survey.deeds().cloned()));
+        let mut senders = Vec::new();
+        for deed in &deeds {
+            let (own, part, name) = (under(&store, deed), deed.value.clone(), group.clone());
+            let find =
+                move || Letters::new(part.copy, |it| own.scan(it)).unname(&part.positions, &name);
+            for commit in blocking(find).await? {
+                self.commit_under(site, deed, commit).await?;
+            }
+            if deed.value.positions.contains(Position::of(&group)) {
+                let (own, copy, name) = (under(&store, deed), deed.value.copy, group.clone());
+                senders =
+                    blocking(move || Letters::new(copy, |it| own.scan(it)).senders(&name)).await?;
+            }
+        }
+        Ok(pb::Released {
+            held_by: self.release_in(&store, (site, &deeds), Some(group), is_erased).await?,
+            positions: Positions::from_iter(deeds.iter().map(|it| &it.value.positions)).to_string(),
+            senders: senders.into_iter().map(|it| it.0).collect(),
+        })
+    }
+
+    /// Deletes every letter that `store` keeps now, or else says what holds one.
+    pub(crate) async fn release_all(
+        self: &Arc<Self>,
+        store: &Store,
+    ) -> Result<Option<String>, Status> {
+        if !store.info().is_pooled() {
+            return Ok(None);
+        }
+        let view = self.deeds.refresh(store, self.standing().partition).await?;
+        let deeds = Vec::from_iter(view.survey.deeds().cloned());
+        self.release_in(store, (view.survey.site, &deeds), None, false).await
+    }
+
+    /// The same under `deeds`, for those from or to any `group`, or only to it if it `is_erased`.
+    async fn release_in(
+        self: &Arc<Self>,
+        store: &Store,
+        (site, deeds): (Site, &[Saved<Part>]),
+        group: Option<Bytes>,
+        is_erased: bool,
+    ) -> Result<Option<String>, Status> {
+        let period = self.metrics.backups.state.lock().map_or(Duration::ZERO, |it| it.period);
+        let (deadline, mut all) = (Instant::now() + PATIENCE.0 * period + PATIENCE.1, Vec::new());
+        // All are listed first, so that one backup of each receiver will do.
+        for deed in deeds {
+            let (own, part, group) = (under(store, deed), deed.value.clone(), group.clone());
+            let find = blocking(move || {
+                let mut found = BTreeSet::from_iter(Host::outboxes(&own, &part, group.as_deref())?);
+                found.retain(|it| !is_erased || Some(&it.to) == group.as_ref());
+                let letters = Letters::new(part.copy, |it| own.scan(it));
+                let kept = |it: Outbox| Some(letters.kept(&it).transpose()?.map(|kept| (it, kept)));
+                found.into_iter().filter_map(kept).collect::<Result<Vec<_>, _>>()
+            });
+            all.push(find.await?);
+        }
+        let (mut secured, mut held_by) = (Vec::new(), None);
+        for (deed, kept) in deeds.iter().zip(all) {
+            for batch in kept.chunks(BATCH) {
+                let mut commit = Commit::new();
+                for (outbox, kept) in batch {
+                    let at = (store, deed, outbox);
+                    if is_erased || self.await_secured(at, kept, &mut secured, deadline).await? {
+                        commit.ops.extend(kept.release.clone());
+                    } else {
+                        held_by = Some(format!(
+                            "letters: those {outbox} are kept until every copy of partition {} and \
+                             its backups have them",
+                            kept.site.partition
+                        ));
+                    }
+                }
+                if !commit.ops.is_empty() {
+                    self.commit_under(site, deed, commit).await?;
+                }
+            }
+        }
+        Ok(held_by)
+    }
+
+    /// Whether the receiver of `kept` secures those by the `deadline`. `secured` has each one's last word.
+    async fn await_secured(
+        self: &Arc<Self>,
+        (store, deed, outbox): (&Store, &Saved<Part>, &Outbox),
+        kept: &Kept,
+        secured: &mut Vec<(Site, u64)>,
+        deadline: Instant,
+    ) -> Result<bool, Status> {
+        let (mut site, mut seq) = (kept.site, kept.seq);
+        while !secured.iter().any(|it| it.0 == site && it.1 >= seq) {
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            if let Ok(safe) = self.pool().secured(site, SKEW).await {
+                secured.retain(|it| it.0 != site);
+                secured.push((site, safe));
+                if safe >= seq {
+                    break;
+                }
+            } else {
+                // That store may have been recovered or retired. A round records where they are now.
+                self.pooling.due.add(vec![outbox.clone()]);
+                let (own, copy, outbox) = (under(store, deed), deed.value.copy, outbox.clone());
+                match blocking(move || Letters::new(copy, |it| own.scan(it)).kept(&outbox)).await? {
+                    Some(now) if now.site != site && now.last >= kept.last => {
+                        (site, seq) = (now.site, now.seq)
+                    }
+                    Some(_) => {}
+                    None => break,
+                }
+            }
+            sleep(POLL).await;
+        }
+        Ok(true)
+    }
+
+    async fn commit_under(
+        self: &Arc<Self>,
+        site: Site,
+        deed: &Saved<Part>,
+        commit: Commit,
+    ) -> Result<(), Status> {
+        let commit = commit.under(deed.value.key(), deed.version);
+        self.pool().commit(site, commit, Carry::Nothing).await.map(drop).map_err(super::rpc::status)
+    }
+}

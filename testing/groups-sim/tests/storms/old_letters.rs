@@ -1,0 +1,61 @@
+//! Letters and marks as release 0.4.0 wrote them.
+
+use shardroot_groups::records::{Site, encode};
+use shardroot_groups::{Courier, Letters, Outbox, Position, Positions, Seat};
+use shardroot_store::{Bytes, Commit, Scan, Seq, Store};
+
+use crate::races::founded;
+use crate::storm::Storm;
+
+impl Storm {
+    pub fn home_of(&self, name: &[u8]) -> (Store, Site, Seat) {
+        let in_partition = self.partitions.iter().find_map(|partition| {
+            let survey = partition.survey();
+            let deed = survey.deeds().find(|it| it.value.positions.contains(Position::of(name)))?;
+            Some((partition.store.clone(), survey.site, deed.seat()))
+        });
+        in_partition.unwrap()
+    }
+}
+
+#[test]
+fn an_old_letter_applies_once_before_and_after_its_mark_loses_the_names() {
+    let mut storm = founded();
+    let [(sender, site, seat), (receiver, _, Seat { copy, .. })] =
+        [b"a", b"b"].map(|it| storm.home_of(it));
+    let shard = seat.copy.first_shard;
+    let own = |rest: &[u8]| seat.copy.own_key(Position::of(b"a"), b"a", rest);
+    let letter = encode(&(0u64, Vec::<Bytes>::new(), Commit::new().add(0, "n", 1).ops));
+    let post = |()| sender.commit(Commit::new().append(shard, own(b"ob-"), letter.clone()));
+    let ids: [Seq; 2] = [(); 2].map(post).map(|it| it.unwrap().seq);
+    let named = copy.own_key(Position::of(b"b"), b"b", b"ma-0");
+    receiver.commit(Commit::new().put(copy.first_shard, named.clone(), encode(&ids[0]))).unwrap();
+
+    let mut deliver = || {
+        let seat = seat.clone();
+        storm.finish(async move |pool| {
+            let (courier, outbox) = (Courier::new(pool), Outbox::new(b"a", b"b"));
+            let round = courier.begin(site, &seat, &outbox).await.unwrap();
+            let letters = round.collect().await.unwrap();
+            round.deliver(letters).await.unwrap();
+        });
+        let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
+        Vec::from_iter(copy.all_shards().flat_map(keys).map(|it| it.value))
+    };
+    let named = || receiver.get(copy.first_shard, named.clone()).unwrap().map(|it| it.value);
+    assert_eq!(deliver(), ["1"]);
+    assert_eq!(named(), Some(encode(&ids[1])), "a courier of 0.4.0 would deliver it again");
+
+    // As if 0.4.0 had delivered both, and the sender then went back to a backup that has them.
+    let marks = Scan::prefix(copy.first_shard, copy.own_key(Position::of(b"b"), b"", b"h"));
+    let mark = receiver.scan(marks).unwrap().entries.remove(0).key;
+    receiver.commit(Commit::new().delete(copy.first_shard, mark)).unwrap();
+    sender.commit(Commit::new().delete(shard, own(b"pb-"))).unwrap();
+    for commit in
+        Letters::new(copy, |it| receiver.scan(it)).unname(&Positions::all(), b"a").unwrap()
+    {
+        receiver.commit(commit).unwrap();
+    }
+    assert_eq!(deliver(), ["1"]);
+    assert_eq!(named(), None);
+}
