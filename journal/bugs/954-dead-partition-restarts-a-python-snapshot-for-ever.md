@@ -1,20 +1,16 @@
 # 954. Dead partition restarts a python snapshot for ever
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promises:** P198, P41.
+**How it showed.** With one partition down, a Python consumer that needed longer than its timeout for another's dump was reset for ever.
 
-**Trigger:** any one partition is down. A Python consumer of the pool's feed needs longer than its timeout to take in one dump. With the defaults that is 30 s for 256 MB, or for one larger range.
+**Cause.** The dead partition's `Unavailable` ended the iterator, and a feed that resumes from a cursor starts its open dumps again.
 
-**Seen (3 of 3):** with a 3 s timeout and 20 MB, it never got the healthy partition's keys in 40 s, and was reset at each timeout.
+**Fix.** `GroupWatch::next` gives no `Unavailable` while a dump is open. The question is asked again, so the error comes at a later timeout, when resuming loses nothing.
 
-**Control:** with none down, all keys come, with no reset.
+**Test.** Its script, which CI runs.
 
-**Cause:** `GroupWatch::next` gives `Unavailable` at each timeout, and can go on. But `follow` in `_blocking.py` and `_asyncio.py` is a generator, which that exception ends, for all groups. A new feed from the cursor must start its dumps again. Only the command `watch` carries on.
+**Cost.** A consumer hears of a dead partition only after the dumps that are under way.
 
-**The finder's proposal:** in `hosted::Feed::next`, go on after `Unavailable` in a pool's feed, and name the waiting partitions in the batch. Or return iterators that survive errors.
-
-**Elsewhere:** by reading, TypeScript's `#batches`.
-
-Expected to fail: stuck/dead-partition-restarts-a-python-snapshot-for-ever
+**Wrong guesses.** The finder proposed to swallow the error for good, and name the partition in each batch. A program that waits to catch up would then wait for ever, where it now gets an error.

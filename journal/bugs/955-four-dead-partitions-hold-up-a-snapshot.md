@@ -1,20 +1,16 @@
 # 955. Four dead partitions hold up a snapshot
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promise:** P198.
+**How it showed.** With four partitions down, a snapshot never reached a healthy one.
 
-**Trigger:** four partitions are down, as after a rack of lone nodes fails, and a feed of the pool starts with a snapshot.
+**Cause.** Only four questions could be open, and one to a dead partition kept its place for the whole timeout.
 
-**Seen (3 of 3):** with partitions 1 to 4 of six down, Python's `follow(snapshot=True)` never gives partition 5's key, through six resumptions from its cursor. `get` reads it.
+**Fix.** All partitions are asked at once, and only the dumps take turns. A dump that has not opened in 2 s gives its turn to the next.
 
-**Control:** with three down, it comes at once.
+**Test.** Its script, which CI runs.
 
-**Cause:** `Search::plan` in `groups/src/feed/search.rs` allows `DUMPS` (4) open questions, in the partitions' order. A question to a dead partition holds its place for the whole timeout, though it pins nothing. The error then ends a Python or TypeScript iterator, and each resumption starts with the same four.
+**Cost.** A snapshot starts with one short call to every partition.
 
-**The finder's proposal:** ask every partition's `Look` at once, and limit only the dumps.
-
-**Elsewhere:** by reading, the Rust feed and `watch` wait one timeout for each four dead partitions. Dead plain partitions count too.
-
-Expected to fail: stuck/four-dead-partitions-hold-up-a-snapshot
+**Wrong guesses.** The finder proposed only to look first. A long snapshot's looks are hours old when their turns come, so a rack that failed meanwhile would have held it up again.

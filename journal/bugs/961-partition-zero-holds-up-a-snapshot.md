@@ -1,20 +1,16 @@
 # 961. Partition zero holds up a snapshot
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promise:** P198.
+**How it showed.** With partition 0 down, a feed of the pool with a snapshot gave no key of the healthy partitions.
 
-**Trigger:** partition 0 is down, and a feed of the pool starts with a snapshot. One outage is enough.
+**Cause.** `Client::map` asked only the nodes of the client's own partition, which is 0 unless one is named.
 
-**Seen (3 of 3):** `watch --groups --snapshot` gives no key of the two healthy partitions in 40 s, though `get` reads them. Python's `follow` raises `Unavailable`, with no event.
+**Fix.** It asks every known address in turn, until a node that serves has given its map. The map of a node that does not serve is enough only when all have been asked.
 
-**Control:** with partition 1 down, both other groups come at once.
+**Test.** Its script, which CI runs.
 
-**Cause:** `Nodes::partitions` in `client/src/groups/feed.rs` calls `Client::map` (`inspect.rs`). That asks only the nodes of the client's own partition, which is 0, although every node has the map.
+**Cost.** None while the first address answers.
 
-**The finder's proposal:** take the map from any node that answers.
-
-**Elsewhere:** every search after a reset, a snapshot that resumes, and `Seeker`. It also holds if partition 0 is plain, and has no groups at all.
-
-Expected to fail: stuck/partition-zero-holds-up-a-snapshot
+**Elsewhere.** The seeker of groups, `ranges`, `compact` and `partitions()` use the same call.

@@ -1,20 +1,18 @@
 # 968. Feed dies when a partition starts empty
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promises:** P196, P193.
+**How it showed.** After a partition was recreated empty, running feeds and saved cursors failed for good, with no `reset`.
 
-**Trigger:** a pooled partition is lost, and recreated empty as the manual says: `add-partition --recreate --accept-data-loss`, then `reconcile --accept-data-loss`.
+**Cause.** An empty recreation draws a new store id, and the feed took any other id for a wrong address.
 
-**Seen (3 of 3):** running feeds and saved cursors fail for good: "the cursor is of another store than partition 1 has: check the address". No `reset` comes. The healthy partition's commits after the cursor are not given, and no cursor can reach them.
+**Fix.** A pool's cursor records its cluster, once the feed is new or has caught up there. In that cluster, another store means a reset.
 
-**Control:** recreated from a backup, the feed gives `reset`, and goes on.
+**Test.** Its script, which CI runs. `upgrade::pool` resumes from a cursor of 0.4.0.
 
-**Cause:** an empty recreation draws a new store id. `Nodes::look_at` in `client/src/groups/feed.rs` takes any other id for a wrong address.
+**Cost.** Up to 14 more characters in a cursor.
 
-**The finder's proposal:** put the cluster's id and the partition's generation in the cursor. Treat another store in the same cluster as `Recovered`.
+**Wrong guesses.** A generation above 0 would have needed no new field, but would have taken another cluster's cursor for a reset.
 
-**Elsewhere:** `Nodes::outcome`, if a sealed move's target starts empty.
-
-Expected to fail: promise/feed-dies-when-a-partition-starts-empty
+**What is left.** A cursor of 0.4.0 names no cluster, so it is still refused if a partition was recreated empty before its feed next catches up.

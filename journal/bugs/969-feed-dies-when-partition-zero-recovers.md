@@ -1,20 +1,14 @@
 # 969. Feed dies when partition zero recovers
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promise:** P196.
+**How it showed.** A forced recovery of partition 0 ended every feed of groups, with no `reset`.
 
-**Trigger:** partition 0 is forced to recover while a feed runs. Any new epoch of partition 0 should do.
+**Cause.** `Client::map` went by the route to partition 0, which is pinned to the epoch that it first saw.
 
-**Seen (3 of 3):** a feed of the pool and a feed of one group both exit with 1, and give no `reset`. Python's raise `Invalid`: "it was restored or replaced... make a new client". A new client can resume from the cursor.
+**Fix.** That of bug 961: the map is fetched with no route, so no store's epoch matters. A node must still be of the same cluster.
 
-**Control:** when partition 1 recovers, both give `reset`, and go on.
+**Test.** Its script, which CI runs.
 
-**Cause:** `Nodes::look` in `client/src/groups/feed.rs` takes a new route after a recovery, but `Nodes::partitions` calls `Client::map`. That uses the client's route to partition 0, which is pinned to the old epoch, so `Route::learn` fails.
-
-**The finder's proposal:** fetch the map from any node, with no check of its store's epoch.
-
-**Elsewhere:** `Seeker::hear` fails the waiting requests of all positions on that error.
-
-Expected to fail: promise/feed-dies-when-partition-zero-recovers
+**Cost.** None.

@@ -130,13 +130,12 @@ def without_spare_space(member: tarfile.TarInfo) -> tarfile.TarInfo:
     return member
 
 
-def main() -> None:
-    program, version, *kinds = sys.argv[1:]
+def archive(maker: type[Release], program: str, version: str, *kinds: str) -> None:
     path = Path(program).resolve()
     for kind in kinds:
         with tempfile.TemporaryDirectory() as home, chdir(home):
             with ExitStack() as nodes:
-                release = Release(path, version, nodes)
+                release = maker(path, version, nodes)
                 getattr(release, kind)()
             name = version if kind == "partition" else f"{version}-{kind}"
             with tarfile.open(HERE / f"release-{name}.tar.gz", "x:gz") as archive:
@@ -145,4 +144,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    archive(Release, *sys.argv[1:])

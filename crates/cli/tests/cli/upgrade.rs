@@ -14,6 +14,7 @@
 //! That release's `apply` knew no `since`, and was given them without it.
 
 mod interrupted;
+mod pool;
 
 use std::fs::{self, File};
 use std::process::Command;
@@ -27,7 +28,7 @@ use crate::support::{Call, Node, Running, Signal, eventually, shardroot};
 /// The copies' names, which their directories hold.
 const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413"];
 const LAST: usize = 120;
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
 /// Its files, and whether a retry of its requests can be told from another commit.
 struct Released(TempDir, bool);

@@ -1,0 +1,101 @@
+#!/usr/bin/env python3
+"""Makes a release's archive for `upgrade/pool.rs`: archive_pool.py PROGRAM VERSION
+
+Run it where that release's Python client is installed.
+"""
+
+import dataclasses
+import itertools
+import json
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from archive_release import Release, archive
+
+from shardroot import Client, Commit, Unknown
+
+ADDRS = [f"127.0.1.77:{port}" for port in range(7411, 7417)]
+AT = f"--addr {ADDRS[0]}"
+
+
+def await_that(holds: Callable[[], object]) -> None:
+    while not holds():
+        time.sleep(0.1)
+
+
+class PoolRelease(Release):
+    def last(self, command: str, text: str = "") -> Any:
+        return json.loads(self.run(f"{command} {AT}", text).splitlines()[-1])
+
+    def group_in(self, partition: int, stem: str) -> str:
+        names = (f"{stem}{n}" for n in itertools.count())
+        return next(
+            it for it in names if self.last(f"locate --group {it}")["partition"] == partition
+        )
+
+    def form(self) -> list[subprocess.Popen[bytes]]:
+        Path("backups").mkdir()
+        Path("backup.key").write_text("0123456789abcdef" * 4 + "\n")
+        Path("backup.key").chmod(0o600)
+        schedule = f"--backup-every 2s --backup-key backup.key --backup-to {Path.cwd()}/backups"
+        nodes = [
+            self.serve(f"--cluster test --dir {n} --listen {addr} {schedule}")
+            for n, addr in enumerate(ADDRS)
+        ]
+        zones = "".join(f'z{n} = ["{ADDRS[n]}", "{ADDRS[n + 3]}"]\n' for n in range(3))
+        settings = (
+            f'cluster = "test"\nshards = 32\nreplicas = 1\ncatalogue = {json.dumps(ADDRS[3:])}'
+        )
+        Path("topology.toml").write_text(f"{settings}\n[zones]\n{zones}")
+        self.run("cluster init topology.toml --groups")
+        self.last("cluster auto --balance off")
+        return nodes
+
+    def leave_unknown(self, node: subprocess.Popen[bytes], name: str) -> dict[str, Any]:
+        """Saves a commit whose caller has given up, and gives its identity."""
+        group = Client(ADDRS[0], timeout=1).group(name)
+        group.commit(Commit().put("", "first", "v"))
+        node.send_signal(signal.SIGSTOP)
+        try:
+            group.commit(Commit().add("", "unknown", 1))
+        except Unknown as error:
+            node.send_signal(signal.SIGCONT)
+            await_that(lambda: group.get("", "unknown"))
+            return dataclasses.asdict(error.identity)
+        raise AssertionError("a paused node has answered")
+
+    def pool(self) -> None:
+        Path("requests.jsonl").unlink()
+        nodes = self.form()
+        homes = {"mover": 0, "sender": 0, "receiver": 2}
+        facts: dict[str, Any] = {stem: self.group_in(home, stem) for stem, home in homes.items()}
+        mover, sender, receiver = facts.values()
+        facts["cursor"] = self.last("watch --groups --snapshot --no-follow")["cursor"]
+        facts["identity"] = self.leave_unknown(nodes[2], receiver)
+        saved = f"dump --from backups --backup-key backup.key --group {receiver}"
+        await_that(lambda: '"unknown"' in self.run(saved, check=False))
+        # Encrypted, what follows would not compress.
+        Path("backups").rename("encrypted")
+
+        nodes[2].kill()
+        letter = {"group": receiver, "ops": [{"op": "add", "key": "letters", "by": 1}]}
+        self.last("apply", 3 * (json.dumps({"group": sender, "ops": [], "send": [letter]}) + "\n"))
+        for n in range(40):
+            put = {"op": "put", "key": str(n), "value": "v" * 100_000}
+            self.last("apply", json.dumps({"group": mover, "ops": [put]}))
+        move = f"cluster move {AT} --group {mover} --to 1 --move-rate 1MiB"
+        with subprocess.Popen([self.program, *move.split()]) as command:
+            await_that(lambda: "incoming" in self.run(f"ranges {AT} --partition 1"))
+            time.sleep(1.5)
+            for child in [*nodes, command]:
+                child.kill()
+        Path("facts.jsonl").write_text(json.dumps(facts, default=bytes.decode) + "\n")
+
+
+if __name__ == "__main__":
+    archive(PoolRelease, *sys.argv[1:], "pool")

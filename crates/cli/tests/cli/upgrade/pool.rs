@@ -1,0 +1,80 @@
+//! A release's pool goes on with all that it had under way.
+//!
+//! `archive_pool.py` killed three lone partitions and their catalogue. The `mover` was half way to
+//! partition 1, and three letters of the `sender` waited for the `receiver`, whose node was down.
+//! A commit there had been saved, though its caller heard only *unknown*, with an `identity`.
+//! The `cursor` is from before all commits, and `encrypted` has backups from before the letters.
+
+use serde_json::{Value, json};
+use shardroot_client::{Client, Commit, Config, Group, Identity};
+
+use super::{Released, take_turn};
+use crate::support::{Call, eventually, shardroot};
+
+const FIRST: &str = "127.0.1.77:7411";
+
+fn call(words: &str) -> Call {
+    shardroot(words.split(' ')).args(["--addr", FIRST])
+}
+
+fn text(facts: &Value, name: &str) -> String {
+    facts[name].as_str().unwrap().into()
+}
+
+#[test]
+fn a_pool_goes_on_with_its_move_letters_cursor_and_unknown_commit() {
+    let (_turn, released) = (take_turn(), Released::unpack("0.4.0-pool"));
+    let facts = &released.lines("facts.jsonl")[0];
+    let [mover, receiver, cursor] = ["mover", "receiver", "cursor"].map(|it| text(facts, it));
+    let serve = |n: u16| {
+        let flags = format!("serve --cluster test --history 1GiB --listen 127.0.1.77:{}", 7411 + n);
+        shardroot(flags.split(' ')).dir(released.path(n)).spawn()
+    };
+    let source = shardroot(["dump", "--group", &mover, "--allow-stale"]).dir(released.path(0));
+    assert!(source.run().lines().iter().any(|it| it["key"] == "0"), "it has yet to move");
+    let nodes = [0, 1, 2, 3, 4, 5].map(serve);
+    nodes.iter().for_each(|node| drop(node.line()));
+
+    let last = |words: String| call(&words).run().success().last();
+    let count = |key: &str| {
+        let get = json!({"group": receiver, "get": {"key": key}}).to_string();
+        call("apply").input(get).run().success().last()["value"].clone()
+    };
+    eventually("the move ends", || {
+        (last(format!("locate --group {mover}"))["partition"] == 1).then_some(())
+    });
+    let moved = call(&format!("dump --group {mover}")).run().success().lines();
+    assert_eq!(moved.iter().filter(|it| it["value"] == "v".repeat(100_000)).count(), 40);
+    eventually("the letters arrive", || (count("letters") == "3").then_some(()));
+
+    let id = &facts["identity"];
+    let number = |name: &str| id[name].as_u64().unwrap();
+    let (since, born) = (Some(number("since")), Some(number("born")));
+    let id = Identity { since, born, ..Identity::new(text(id, "client"), number("number")) };
+    let again = Commit { id: Some(id), ..Commit::new().add(0, "unknown", 1) };
+    let receipt = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new([FIRST], Config::default()).unwrap();
+        client.commit(again.in_group(Group::new(receiver.clone()))).await.unwrap()
+    });
+    assert_eq!(last(format!("get --group {receiver} unknown"))["version"], receipt.seq);
+    assert_eq!([count("unknown"), count("letters")], ["1", "3"]);
+
+    let feed = call(&format!("watch --groups --no-follow --from {cursor}")).run().success().lines();
+    let commits = |group: &str| feed.iter().filter(|it| it["group"] == group).count();
+    assert_eq!([commits(&mover), commits(&receiver)], [40, 5]);
+    assert_eq!(last("cluster auto".into())["balance"], false);
+}
+
+#[test]
+fn a_pools_encrypted_backups_give_a_group_and_a_store() {
+    let released = Released::unpack("0.4.0-pool");
+    let with_key = |call: Call| call.args(["--backup-key"]).args([released.path("backup.key")]);
+    let receiver = text(&released.lines("facts.jsonl")[0], "receiver");
+    let dump =
+        shardroot(["dump", "--group", &receiver, "--from"]).args([released.path("encrypted")]);
+    let saved = with_key(dump).run().success().lines();
+    assert!(saved.iter().filter_map(|it| it["key"].as_str()).eq(["first", "unknown"]));
+    let restore = shardroot(["restore", "--from"]).args([released.path("encrypted/partition-2")]);
+    with_key(restore).dir(released.path("restored")).run().success();
+    shardroot(["verify"]).dir(released.path("restored")).run().success();
+}
