@@ -1,20 +1,14 @@
-# 903. Resent unknown commit passes a later one
+# 903. Finding out about an unknown commit applies it behind a later one
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P182, P333.
+**How it showed.** A commit with the caller's own identity ended as `Unknown`, and the node restarted. The client saved a later value. `commit(commit, error.identity)` then replaced it.
 
-**Trigger:** a commit with the caller's own identity ends as unknown, and the node restarts. The client commits again, and then finds out about the first, as python.md says.
+**Cause.** The client drops a waiting commit at a new fence. `error.identity` had no `born`, so the repeat was a first attempt.
 
-**Seen:** 3 of 3. Finding out applies the first commit, over the same client's later value.
+**Fix.** Every identity in `Unknown` has `born`: the fence of its last attempt, or 0 if it had none. In a group it is the sum of that fence and the tenure, and travels as `group_born` ([why](../born-in-groups.md)).
 
-**Control:** holds with no restart.
+**Test.** `test_finding_out_under_your_own_identity_passes_no_later_commit` in `python/tests/test_identities.py` fails on 0.4.0. `lose/resent-unknown-commit-passes-a-later-one` and its control hold.
 
-**Cause:** crates/client/src/commits/mod.rs drops the waiting commit at a new fence (`is_fenced_off`). `error.identity` has no `born`, so the repeat is a first attempt.
-
-**The finder's proposal:** put the first attempt's fence in `error.identity`, as for the client's own identities. For a caller that crashes, require `born`, as in 137. Nothing more is written. Such a repeat ends as `superseded`.
-
-**Elsewhere:** groups, and the TypeScript client.
-
-Expected to fail: lose/resent-unknown-commit-passes-a-later-one
+**Cost.** Such a commit that was not saved is now `Refused` after a failover, or if it was never sent, and needs a new number. A caller that repeats its bare identity, as the Rust client's callers do, must still give it `born` itself. Speed was not measured.

@@ -1,20 +1,17 @@
-# 922. Retry of a saved commit is refused as moved
+# 922. The retry of a saved commit is refused as moved
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promises:** P15, P189.
+**How it showed.** A gRPC caller's commit was saved, and its group moved. The retry at the same node was `refused`.
 
-**Trigger:** a gRPC caller's commit, with its own identity and no `born`, is saved. The answer is lost, the group moves, and the caller retries at the same node. That is plain use.
+**Cause.** The receipt had left with the group, and the node refused without it. It also passed the commit to the store with no identity, where a full queue could refuse it as `overloaded`.
 
-**Seen (3 of 3):** the trailers are `shardroot-error: refused` and `shardroot-cause: moved`, though the commit is applied. The protocol defines refused as "not applied and never will be". The table in `api.md` lacks `moved`, and its other refusals with a cause say to use a new number, which would apply it twice. Only a later paragraph says to resend. The project's own clients do resend.
+**Fix.** `Commit` and `CommitStream` answer `unknown`, with the cause `moved`, for any identity whose receipt moves. With no seat, such a commit never reaches the store.
 
-**Control:** with no move it gets its receipt.
+**Test.** `test_a_retry_where_its_group_has_left_is_unknown` in `python/tests/test_identities.py` fails on 0.4.0. `wrong/retry-of-a-saved-commit-is-refused-as-moved` and its control hold.
 
-**Cause:** with no seat, `Translator::commit` in `groups/src/request.rs` drops the identity, so the node refuses without judging it.
+**What failed.** One answer for all callers. By reading, 0.4.0's clients take any `unknown` on a stream for a reason to resend to the same partition until their time runs out.
+So the project's clients, which `user-agent` names, are still told `refused`. They follow the group, and never show that answer.
 
-**The finder's proposal:** answer `unknown`, with the cause `moved`, for such identities. Add that row to the table, and teach `Router::committed`.
-
-**Elsewhere:** `CommitStream`'s verdicts.
-
-Expected to fail: wrong/retry-of-a-saved-commit-is-refused-as-moved
+**Cost.** That answer's status is now `UNAVAILABLE`. Speed was not measured.

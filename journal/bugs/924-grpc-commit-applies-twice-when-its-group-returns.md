@@ -1,20 +1,14 @@
-# 924. Grpc commit applies twice when its group returns
+# 924. A gRPC commit applies twice when its group returns
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promises:** P188, P21, P118.
+**How it showed.** The network held a first attempt. The group moved, the retry was saved there, and the group moved back. The held attempt then ran too.
 
-**Trigger:** a gRPC client follows "Writing a client" in `docs/reference/api.md`. The network holds its first attempt. The group moves. The retry is told `moved`, and is saved at the new place. The group moves back, and the held attempt arrives. It needs a delay across two moves, which take under a second for a small group.
+**Cause.** A tenure of 0 matched any, and the receipt of an identity with `born` does not move.
 
-**Seen (3 of 3):** one commit that adds 100 leaves 200.
+**Fix.** For such an identity, 0 matches only a tenure that had begun by the header's `seen_seq`. With no `seen_seq` either, the commit is invalid. Requiring the tenure was weighed, and would have stopped each client that follows 0.4.0's steps.
 
-**Control:** if the group stays away, 100.
+**Test.** `test_an_attempt_with_no_tenure_does_not_run_once_its_group_has_returned` in `python/tests/test_identities.py` fails on 0.4.0. `wrong/grpc-commit-applies-twice-when-its-group-returns` and its control hold.
 
-**Cause:** the steps never mention `Group.tenure`, and `common.proto` asks for it only to keep order. With 0, `View::find` in `server/src/pool/deeds.rs` takes any tenure. `moved` spends no number (`Round::judge`), and a receipt with `born` does not travel (`Translator::commit`). So nothing stops the old attempt. The project's own clients send the tenure.
-
-**The finder's proposal:** make a group's commit invalid if it has `born` and no tenure. Add the tenure to the steps.
-
-**Elsewhere:** `CommitStream` takes the same path.
-
-Expected to fail: wrong/grpc-commit-applies-twice-when-its-group-returns
+**Cost.** Such a caller is told `moved` once after each change of tenure, until it has seen a later `seq`. Speed was not measured.

@@ -1,20 +1,14 @@
-# 925. Saved commit is called refused after its group left
+# 925. A saved commit is called refused after its group has left
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promises:** P333, P15, P19.
+**How it showed.** A group's commit was `Unknown` and saved. The group moved, and its former partition was recreated from an earlier backup. Finding out gave `Refused`.
 
-**Trigger:** a group's commit ends as `Unknown`, and is saved. The group moves. Its former partition is then recreated from an earlier backup. The group loses nothing. Each step is ordinary; together they are rare.
+**Cause.** The client's own identities stay in their store, and named no epoch. The new epoch's lack of a receipt was taken for proof.
 
-**Seen (3 of 3):** `commit(commit, error.identity)` raises `Refused` ("moved"), though the counter has its 100. The manual then says to send a new commit, which pays twice.
+**Fix.** An identity names its `home` ([why](../born-in-groups.md)). For a group, a refusal by another store or epoch becomes *unknown*. One of 0.4.0 has no home, and is refused only by a partition in its first epoch and generation.
 
-**Control:** with no recreation it gets the receipt.
+**Test.** `wrong/saved-commit-is-called-refused-after-its-group-left` and its control hold.
 
-**Cause:** a client's own identities stay in their store (`Scope::STAYS`, in `groups/src/request.rs`). `pin` and `look_up` in `client/src/groups/router.rs` record a partition and a tenure, but no epoch. The new epoch has no receipt, and `Round::judge` takes that for proof.
-
-**The finder's proposal:** put the store's id and epoch in the pinned name, and answer *unknown* if they differ and no receipt is found. Better, move these receipts with the group.
-
-**Elsewhere:** forced recoveries, and `cluster restore`, whose partitions return to different moments.
-
-Expected to fail: wrong/saved-commit-is-called-refused-after-its-group-left
+**Cost.** After a restore, such a commit stays *unknown* even where it was not saved. Speed was not measured.

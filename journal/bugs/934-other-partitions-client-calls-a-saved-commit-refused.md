@@ -1,20 +1,14 @@
-# 934. Other partitions client calls a saved commit refused
+# 934. Another partition's client calls a saved commit refused
 
-Status: open
+Status: fixed
 Found by: the tester of stress
 
-**Promise:** P333, P15.
+**How it showed.** A commit to plain partition 1 was `Unknown` and saved. A client of partition 0 called it `Refused`.
 
-**Trigger:** a Python commit to plain partition 1 ends as `Unknown` during a pause, and is saved. The caller looks it up on a client of partition 0. The manual says "on any client".
+**Cause.** The identity named no partition, so any store judged it.
 
-**Seen:** `Refused`, as `superseded`, with the advice "send it as a new commit", in 3 of 3 runs. The commit had applied, so a caller that obeys adds twice.
+**Fix.** An identity names its `home` ([why](../born-in-groups.md)), and is sent there. A refusal by another store becomes *unknown*.
 
-**Control:** a new client of partition 1 gives the receipt, 1 of 1.
+**Test.** `test_another_store_does_not_refuse_what_may_be_saved` in `python/tests/test_identities.py` fails on 0.4.0. `wrong/other-partitions-client-calls-a-saved-commit-refused` and its control hold.
 
-**Cause, by reading:** `identity` (`python/native/src/answers.rs`) gives a plain partition's identity with no partition. The other store finds that `born` is not its fence, and refuses as if it could judge.
-
-**The finder's proposal:** put the partition in the identity. Send the retry there, or reject it as invalid.
-
-**Elsewhere:** TypeScript, through `Fault::Unknown` (`client/src/hosted.rs`). It was not tried.
-
-Expected to fail: wrong/other-partitions-client-calls-a-saved-commit-refused
+**Cost.** A program that keeps only an identity's four older fields loses this protection. Speed was not measured.

@@ -16,6 +16,7 @@ import {
   type Scan,
   scanFields,
   u32,
+  u64,
 } from "./requests.js";
 import type { Changes, Events, Info, Page, Reads, Receipt, Versioned } from "./results.js";
 
@@ -107,6 +108,12 @@ export class Client {
   commit(commit: Commit, options: Options & { identity?: Identity } = {}): Promise<Receipt> {
     const { identity, ...rest } = options;
     return this.#send(() => Commit.fields(commit, identity && identityFields(identity)), rest);
+  }
+
+  /** An identity of your own for this group or partition, with `born`. Record it first. */
+  identity(client: Data, number: Integer, options?: Options): Promise<Identity> {
+    const fields = () => ({ client: data(client), number: u64(number, "number") });
+    return this.#send(() => ({ kind: "identity", ...fields() }), options);
   }
 
   /** One key's value, or null if it is absent. */

@@ -19,8 +19,10 @@ export interface Identity {
   number: Integer;
   /** A `seq` that the store had reached before the commit was first sent. */
   since?: Integer;
-  /** The `Info.fence` from before the commit was first sent. It is then safe to repeat at any time. */
+  /** See `Client.identity`. A commit with conditions or `skipUnchanged` needs it. */
   born?: Integer;
+  /** Where the commit was sent, if the client has said. Keep it with the rest. */
+  home?: string;
 }
 
 /** One key, as part of a read at one root. */
@@ -68,7 +70,7 @@ function exact(it: Integer, what: string, fit: (bits: number, it: bigint) => big
   throw new RangeError(`${String(it)} is no exact 64-bit ${what}`);
 }
 
-const u64 = (it: Integer, what: string): bigint => exact(it, what, BigInt.asUintN);
+export const u64 = (it: Integer, what: string): bigint => exact(it, what, BigInt.asUintN);
 
 export function micros(ms: number): bigint {
   if (typeof ms === "number" && ms >= 0 && ms <= LONGEST_MS) return BigInt(Math.round(ms * 1e3));
@@ -84,13 +86,14 @@ export function only(rest: object): void {
   for (const name in rest) throw new TypeError(`there is no field ${name}`);
 }
 
-export function identityFields({ client, number, since, born, ...rest }: Identity): object {
+export function identityFields({ client, number, since, born, home, ...rest }: Identity): object {
   only(rest);
   return {
     client: data(client),
     number: u64(number, "number"),
     since: optional(since, (it) => u64(it, "seq")),
     born: optional(born, (it) => u64(it, "fence")),
+    home,
   };
 }
 

@@ -22,6 +22,7 @@ mod fleet;
 mod groups;
 mod history;
 pub mod hosted;
+mod identity;
 mod inspect;
 mod known;
 mod lane;

@@ -113,14 +113,17 @@ impl Translator {
         }
 
         if let Some(id) = &mut commit.id {
-            // `born` speaks of one store's fence, so such an identity means nothing in another.
-            let copy = if id.born.is_some() { Scope::STAYS } else { copy.number };
+            let copy = if id.follows_group() { copy.number } else { Scope::STAYS };
+            if let Some(seat) = seat.filter(|_| id.is_born_in_group) {
+                // Under one leader the fence and the tenure only rise, so their sum never returns.
+                id.born = id.born.map(|sum| sum.wrapping_sub(seat.tenure));
+            }
             id.scope = Some(Scope { copy, digest: digest.0.to_le_bytes() });
         }
         let (key, tenure) = match seat {
             Some(seat) => (seat.deed.clone(), seat.tenure),
             None => {
-                commit.id.take_if(|id| id.born.is_none());
+                commit.id.take_if(|id| id.follows_group());
                 commit.conditions.clear();
                 commit.ops.clear();
                 (format!("of {position}").into(), group.tenure)

@@ -340,8 +340,12 @@ impl Ledger {
         if !self.would_remember(id) {
             return Err(forgotten(id));
         }
-        let (client, number) = (id.client.escape_ascii(), id.number);
-        let or = id.born.map_or("", |_| ", or `born` is no longer the store's fence");
+        let (client, number) = (Scope::split(&id.client).1.escape_ascii(), id.number);
+        let or = match id.born {
+            Some(_) if id.is_born_in_group => ", or `born` is no longer the group's",
+            Some(_) => ", or `born` is no longer the store's fence",
+            None => "",
+        };
         let message = format!(
             "client \"{client}\" has moved past number {number}{or}; send it as a new commit, under a \
              higher number"
@@ -367,7 +371,7 @@ impl Ledger {
 }
 
 fn reused(id: &Identity) -> CommitError {
-    let (client, number) = (id.client.escape_ascii(), id.number);
+    let (client, number) = (Scope::split(&id.client).1.escape_ascii(), id.number);
     CommitError::Invalid(format!(
         "client \"{client}\" has used number {number} for a different commit, so this one was not \
          applied; send it under a higher number"
@@ -386,7 +390,7 @@ fn undigested(id: &Identity, receipt: Receipt) -> Outcome {
 }
 
 pub(crate) fn forgotten(id: &Identity) -> CommitError {
-    let (client, number) = (id.client.escape_ascii(), id.number);
+    let (client, number) = (Scope::split(&id.client).1.escape_ascii(), id.number);
     let message = format!(
         "the store no longer knows whether client \"{client}\" saved number {number}; read the data to find out, \
          and send `since` with new commits"

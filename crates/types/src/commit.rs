@@ -95,7 +95,13 @@ pub struct Identity {
     /// The only fence under which this commit may run. Under any other it is only looked up: it gets
     /// its receipt, or is refused. So it can be repeated at any time, even if it changed nothing.
     /// Its sender may move this to a newer fence while no attempt has been answered or given up.
+    ///
+    /// In a group it is the wrapping sum of the fence and the tenure, so a move ends it too.
     pub born: Option<u64>,
+    /// Where a client has sent the commit, or will. Only that store can say that it was not saved.
+    pub home: Option<Box<str>>,
+    /// Set by a client, if `born` is a group's. Otherwise an identity with `born` stays in its store.
+    pub is_born_in_group: bool,
     /// Set by the process that has the store, if the commit's keys may move. It does not travel.
     pub scope: Option<Scope>,
 }
@@ -225,6 +231,11 @@ impl Identity {
     /// Commit `number` of `client`.
     pub fn new(client: impl Into<Bytes>, number: u64) -> Self {
         Self { client: client.into(), number, ..Self::default() }
+    }
+
+    /// Whether its receipt moves with the commit's group.
+    pub fn follows_group(&self) -> bool {
+        self.born.is_none() || self.is_born_in_group
     }
 }
 

@@ -14,11 +14,7 @@ use crate::{Malformed, parse_all, repeated, root_bytes};
 impl From<Commit> for pb::Commit {
     fn from(commit: Commit) -> Self {
         Self {
-            id: commit.id.map(
-                |Identity { client, number, settled_below, since, born, fence: _, scope: _ }| {
-                    pb::Identity { client, number, settled_below, since, born }
-                },
-            ),
+            id: commit.id.map(Into::into),
             conditions: repeated(commit.conditions),
             ops: repeated(commit.ops),
             skip_unchanged: commit.skip_unchanged,
@@ -42,9 +38,7 @@ impl pb::Commit {
         fence: Option<u64>,
     ) -> Result<(), Malformed> {
         let Commit { id, conditions, ops, skip_unchanged, group, letters } = commit;
-        *id = self.id.take().map(|pb::Identity { client, number, settled_below, since, born }| {
-            Identity { client, number, settled_below, since, fence, born, scope: None }
-        });
+        *id = self.id.take().map(|id| Identity { fence, ..id.into() });
         *conditions = parse_all(std::mem::take(&mut self.conditions))?;
         *skip_unchanged = self.skip_unchanged;
         *group = self.group.take().map(|group| Box::new(group.into()));
@@ -57,6 +51,23 @@ impl pb::Commit {
             }
             _ => op.try_into().map(|op| ops.push(op)),
         })
+    }
+}
+
+impl From<Identity> for pb::Identity {
+    fn from(id: Identity) -> Self {
+        let Identity { client, number, settled_below, since, .. } = id;
+        let (born, group_born) =
+            if id.is_born_in_group { (None, id.born) } else { (id.born, None) };
+        Self { client, number, settled_below, since, born, group_born }
+    }
+}
+
+impl From<pb::Identity> for Identity {
+    fn from(id: pb::Identity) -> Self {
+        let pb::Identity { client, number, settled_below, since, born, group_born } = id;
+        let (born, is_born_in_group) = (group_born.or(born), group_born.is_some());
+        Self { settled_below, since, born, is_born_in_group, ..Self::new(client, number) }
     }
 }
 
@@ -272,7 +283,7 @@ same_causes! {
 /// so that no later commit overtakes it.
 pub fn is_undecided(error: &CommitError) -> bool {
     match error {
-        CommitError::Unknown(cause, _) => *cause != Cause::Forgotten,
+        CommitError::Unknown(cause, _) => !matches!(cause, Cause::Forgotten | Cause::Moved),
         CommitError::Refused(cause, _) => {
             matches!(cause, Cause::NotLeader | Cause::Fenced | Cause::Closed)
         }

@@ -43,6 +43,17 @@ impl From<Commit> for EncodedCommit {
 }
 
 impl EncodedCommit {
+    /// Whether both have one client's name and number.
+    pub fn shares_identity(&self, other: &Self) -> bool {
+        let ids = self.id.as_ref().zip(other.id.as_ref());
+        ids.is_some_and(|(a, b)| (&a.client, a.number) == (&b.client, b.number))
+    }
+
+    /// Whether both are attempts of one commit.
+    pub fn repeats(&self, other: &Self) -> bool {
+        self.shares_identity(other) && self.rest == other.rest
+    }
+
     /// The same, with its group's `tenure`.
     pub fn under(&self, tenure: Seq) -> Self {
         Self { id: self.id.clone(), rest: self.rest.under(tenure) }

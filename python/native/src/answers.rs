@@ -51,6 +51,7 @@ pub fn build(py: Python, reply: Reply) -> Built {
             let origin = cursor.split_once('@').map(|(_, origin)| origin);
             new!(py, Info(head(py, it.head)?, it.shards, it.addr, origin, it.fence))
         }
+        Reply::Identity(id) => identity(py, &id),
         Reply::Partitions(numbers) => numbers.into_bound_py_any(py),
         Reply::Changes((changes, cursor)) => {
             new!(py, Changes(each(py, &changes, change)?, cursor.to_string()))
@@ -83,7 +84,7 @@ fn identity<'py>(py: Python<'py>, id: &Identity) -> Built<'py> {
         Ok(text) => text.into_bound_py_any(py),
         Err(_) => id.client[..].into_bound_py_any(py),
     };
-    new!(py, Identity(client?, id.number, id.since, id.born))
+    new!(py, Identity(client?, id.number, id.since, id.born, id.home.as_deref()))
 }
 
 fn each<'py, T>(

@@ -144,6 +144,10 @@ impl Core {
         pending.send(&self.hosted, self.places(), Request::Leader);
     }
 
+    fn identity(&self, pending: &Pending, client: requests::Data, number: u64) {
+        pending.send(&self.hosted, self.places(), Request::Identity(client.0, number));
+    }
+
     fn partitions(&self, pending: &Pending) {
         pending.send(&self.hosted, self.places(), Request::Partitions);
     }

@@ -78,8 +78,8 @@ pub fn commit(
 }
 
 fn identity(id: &Bound<PyAny>) -> PyResult<Identity> {
-    let (Data(client), number, since, born) = id.extract()?;
-    Ok(Identity { since, born, ..Identity::new(client, number) })
+    let (Data(client), number, since, born, home): (_, _, _, _, Option<String>) = id.extract()?;
+    Ok(Identity { since, born, home: home.map(Into::into), ..Identity::new(client, number) })
 }
 
 /// Each is a kind, a place or None, a key, and whatever else its kind needs.

@@ -20,6 +20,7 @@ from shardroot._requests import (
     place,
     read_fields,
     time_micros,
+    unsigned,
 )
 from shardroot._results import Changes, Events, Info, Page, Reads, Receipt, Versioned
 
@@ -36,6 +37,10 @@ class AsyncClient(Handle):
     async def commit(self, commit: Commit, identity: Identity | None = None) -> Receipt:
         """See `Client.commit`."""
         return await self._run(Core.commit, commit, identity_fields(identity))
+
+    async def identity(self, client: Data, number: int) -> Identity:
+        """See `Client.identity`."""
+        return await self._run(Core.identity, encode(client), unsigned(number, "number", 64))
 
     async def get(self, shard: Place, key: Data) -> Versioned | None:
         """See `Client.get`."""

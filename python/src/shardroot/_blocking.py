@@ -20,6 +20,7 @@ from shardroot._requests import (
     place,
     read_fields,
     time_micros,
+    unsigned,
 )
 from shardroot._results import Changes, Events, Info, Page, Reads, Receipt, Versioned
 
@@ -38,6 +39,10 @@ class Client(Handle):
     def commit(self, commit: Commit, identity: Identity | None = None) -> Receipt:
         """Saves `commit` exactly once, or raises `Conflict`, `Refused` or `Unknown`."""
         return self._run(Core.commit, commit, identity_fields(identity))
+
+    def identity(self, client: Data, number: int) -> Identity:
+        """An identity of your own for this group or partition, with `born`. Record it first."""
+        return self._run(Core.identity, encode(client), unsigned(number, "number", 64))
 
     def get(self, shard: Place, key: Data) -> Versioned | None:
         """One key's value, or None if it is absent."""

@@ -76,8 +76,10 @@ class Identity:
     """A `seq` that the store had reached before the commit was first sent. Without one, a store
     that has forgotten other clients cannot tell that this one is new."""
     born: int | None = None
-    """The `Info.fence` from before the commit was first sent. After a restart or an election the
-    commit is then only looked up, so it is safe to repeat even if it changed nothing."""
+    """See `Client.identity`. After a restart, an election or a move the commit is only looked up,
+    so it is always safe to repeat. One with conditions or `skip_unchanged` needs it."""
+    home: str | None = None
+    """Where the commit was sent, if the client has said. Keep it with the rest."""
 
 
 class Commit:
@@ -198,7 +200,8 @@ def identity_fields(it: Identity | None) -> tuple[object, ...] | None:
     if it is None:
         return None
     number = unsigned(it.number, "number", 64)
-    return encode(it.client), number, _optional(it.since, "seq"), _optional(it.born, "fence")
+    since, born = _optional(it.since, "seq"), _optional(it.born, "fence")
+    return encode(it.client), number, since, born, it.home
 
 
 def read_fields(read: Get | Scan) -> tuple[object, ...]:

@@ -9,7 +9,7 @@ use crate::data::{Data, Exact};
 use crate::requests::Identity;
 
 type Found = Either3<Versioned, Page, Null>;
-type Value = Either8<Receipt, Found, Reads, Exact, Info, Vec<u32>, Changes, Events>;
+type Value = Either9<Receipt, Found, Reads, Exact, Info, Vec<u32>, Changes, Events, Identity>;
 
 #[napi(object, object_from_js = false)]
 pub struct Letter {
@@ -121,6 +121,12 @@ impl Letter {
     }
 }
 
+fn identity(id: client::Identity) -> Identity {
+    let (client, number) = (Data(id.client), Exact(id.number));
+    let (since, born) = (id.since.map(Exact), id.born.map(Exact));
+    Identity { client, number, since, born, home: id.home.map(Into::into) }
+}
+
 fn value(reply: Reply) -> std::result::Result<Value, Fault> {
     Ok(match reply {
         Reply::Receipt(client::Receipt { seq, root, root_seq, .. }, keys) => {
@@ -145,6 +151,7 @@ fn value(reply: Reply) -> std::result::Result<Value, Fault> {
             cursor: it.cursor.to_string(),
             fence: Exact(it.fence),
         }),
+        Reply::Identity(id) => Value::I(identity(*id)),
         Reply::Partitions(numbers) => Value::F(numbers),
         Reply::Changes((changes, cursor)) => {
             let changes = changes.into_iter().map(change).collect::<Option<_>>();
@@ -255,12 +262,7 @@ impl From<Fault> for Failure {
                 ..plain("Refused", format!("{cause}: {why}"))
             },
             Fault::Unknown(id, why) => {
-                let (client, number) = (Data(id.client), Exact(id.number));
-                let (since, born) = (id.since.map(Exact), id.born.map(Exact));
-                Self {
-                    identity: Some(Identity { client, number, since, born }),
-                    ..plain("Unknown", why)
-                }
+                Self { identity: Some(identity(*id)), ..plain("Unknown", why) }
             }
         }
     }

@@ -36,6 +36,10 @@ pub enum Asked {
     SeqOlderThan {
         micros: Exact,
     },
+    Identity {
+        client: Data,
+        number: Exact,
+    },
     Info,
     Partitions,
 }
@@ -87,6 +91,7 @@ pub struct Identity {
     pub number: Exact,
     pub since: Option<Exact>,
     pub born: Option<Exact>,
+    pub home: Option<String>,
 }
 
 pub fn request(asked: Asked, places: &mut Places) -> Request {
@@ -109,6 +114,7 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
             Request::SeqAt(micros.0, UNIX_EPOCH + span(now_micros))
         }
         Asked::SeqOlderThan { micros } => Request::SeqOlderThan(span(micros)),
+        Asked::Identity { client, number } => Request::Identity(client.0, number.0),
         Asked::Info => Request::Leader,
         Asked::Partitions => Request::Partitions,
     }
@@ -172,8 +178,8 @@ fn scan(range: Range, places: &mut Places) -> Scan {
 }
 
 impl From<Identity> for shardroot_client::Identity {
-    fn from(Identity { client, number, since, born }: Identity) -> Self {
+    fn from(Identity { client, number, since, born, home }: Identity) -> Self {
         let (since, born) = (since.map(|it| it.0), born.map(|it| it.0));
-        Self { since, born, ..Self::new(client.0, number.0) }
+        Self { since, born, home: home.map(Into::into), ..Self::new(client.0, number.0) }
     }
 }

@@ -37,6 +37,8 @@ struct Located<'a> {
     position: String,
     partition: u32,
     tenure: u64,
+    /// Text, since most readers of JSON keep only 53 bits of a number.
+    born: String,
 }
 
 #[derive(Serialize)]
@@ -64,6 +66,7 @@ pub fn locate(args: LocateArgs, out: Output) -> Result<()> {
         position: position.to_string(),
         partition,
         tenure,
+        born: runtime::block_on(reader.born())?.to_string(),
     })
 }
 

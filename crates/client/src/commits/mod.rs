@@ -31,6 +31,8 @@ use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
 use crate::{Bytes, Cause, Commit, CommitError, Error, Identity, Receipt, Result, Seq};
 
+const NAME_BYTES: usize = 12;
+
 const OUTRUN: &str =
     "so many other clients came at once that the store forgot this one; send it anew";
 
@@ -75,10 +77,11 @@ pub(crate) struct Unsaved {
 
 impl Request {
     fn fail(&mut self, error: CommitError, stopped_by: Option<&Error>) {
-        let identity = self.commit.id.clone().map(|id| Identity {
-            since: id.since,
-            born: if self.foreign { id.born } else { Some(self.sent_under.1) },
-            ..Identity::new(id.client, id.number)
+        let identity = self.commit.id.clone().map(Identity::from).map(|id| Identity {
+            settled_below: 0,
+            // Under a later fence nothing keeps its place, so it must not run there.
+            born: id.born.filter(|_| self.foreign).or(Some(self.sent_under.1)),
+            ..id
         });
         let done = std::mem::replace(&mut self.done, Box::new(drop));
         done(Err(Unsaved { error, identity, stopped_by: stopped_by.cloned() }));
@@ -155,7 +158,7 @@ impl Traffic for Commits {
         let oldest = window.oldest().filter(|_| window.in_flight() > 0);
         let others = is_upload.then(|| window.overdue_in_flight());
         let mut ahead = oldest.into_iter().chain(others.into_iter().flatten());
-        if request.foreign && ahead.any(|it| it.request.commit.id == request.commit.id) {
+        if request.foreign && ahead.any(|it| it.request.commit.shares_identity(&request.commit)) {
             return false;
         }
         // Once it has been sent, its caller may have it run by another client, outside this stream.
@@ -305,8 +308,13 @@ impl Traffic for Commits {
     }
 }
 
+/// Whether `name` has the form of a lane's own.
+pub(crate) fn is_lane_name(name: &str) -> bool {
+    hex::decode_to_slice(name, &mut [0; NAME_BYTES]).is_ok()
+}
+
 fn random_name() -> Bytes {
-    let mut random = [0; 12];
+    let mut random = [0; NAME_BYTES];
     getrandom::fill(&mut random).expect("the system gives random bytes");
     hex::encode(random).into()
 }
@@ -315,7 +323,8 @@ fn random_name() -> Bytes {
 fn answer_with_retries(saved: Slot<Request>, receipt: Receipt, window: &mut Window<Request>) {
     let Slot { request: Request { commit, foreign, done, .. }, is_named, .. } = saved;
     done(Ok(receipt));
-    let is_retry = |it: &Slot<Request>| it.is_named == is_named && it.request.commit == commit;
+    let is_retry =
+        |it: &Slot<Request>| (it.is_named || !is_named) && it.request.commit.repeats(&commit);
     while foreign && let Some(retry) = window.take_next_if(is_retry) {
         (retry.request.done)(Ok(receipt));
     }

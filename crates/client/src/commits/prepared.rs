@@ -1,7 +1,7 @@
 //! A commit as its caller's thread leaves it.
 
 use shardroot_types::limits;
-use shardroot_wire::{EncodedCommit, pb};
+use shardroot_wire::EncodedCommit;
 
 use crate::{Commit, CommitError, Identity, Op, Seq};
 
@@ -38,7 +38,6 @@ impl Prepared {
 
     /// The one that its caller gave.
     pub fn identity(self) -> Option<Identity> {
-        let pb::Identity { client, number, settled_below, since, born } = self.commit.id?;
-        Some(Identity { settled_below, since, born, ..Identity::new(client, number) })
+        self.commit.id.map(Identity::from)
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use shardroot_groups::Position;
+use shardroot_types::{Identity, Origin};
 use shardroot_wire::pb::groups_client::GroupsClient;
 use shardroot_wire::{Malformed, pb};
 use tokio::sync::oneshot;
@@ -24,6 +25,7 @@ pub use self::feed::GroupWatch;
 use self::router::Router;
 use crate::client::{contained, scan_in_pages};
 use crate::commits::{Caller, Prepared, Unsaved};
+use crate::identity::Home;
 use crate::route::{Failure, Node};
 use crate::{
     Answer, Bytes, Client, Commit, Error, Group, Outcome, Page, Read, Reads, Receipt, Result, Scan,
@@ -118,8 +120,14 @@ impl Client {
         if commit.group.is_some() {
             return self.router().commit(commit, caller, Box::new(done));
         }
-        match Prepared::new(commit) {
-            Ok(commit) => self.commits().submit(commit, self.is_named, caller, |it| done(it, None)),
+        let home = Home::named_by(commit.id.as_ref());
+        match home.and_then(|home| Ok((Prepared::new(commit)?, home))) {
+            Ok(sent @ (_, None)) => self.send_home(sent, caller, |_| true, |it| done(it, None)),
+            Ok(sent @ (_, Some(Home { partition, origin }))) => {
+                // A plain store that goes back loses a commit together with its receipt.
+                let would_know = move |it: Origin| it.id == origin.id;
+                self.partition(partition).send_home(sent, caller, would_know, |it| done(it, None))
+            }
             Err(error) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
         }
     }
@@ -173,6 +181,20 @@ impl GroupReader {
         };
         self.router.read(self.group.clone(), Vec::new(), Box::new(done));
         found.await.unwrap_or_else(|_| Err(Error::stopped()))
+    }
+
+    /// Commit `number` of `name`, with the [`born`](Identity::born) that the group has now. Record it
+    /// before the first attempt.
+    pub async fn identity(&self, name: impl Into<Bytes>, number: u64) -> Result<Identity> {
+        let id = Identity::new(name, number);
+        Ok(Identity { born: Some(self.born().await?), ..id })
+    }
+
+    /// The [`born`](Identity::born) for the group's commits. It lasts until its tenure ends, or its
+    /// partition has a restart or an election.
+    pub async fn born(&self) -> Result<u64> {
+        let Location { partition, tenure, .. } = self.locate().await?;
+        Ok(self.router.client.partition(partition).leader().await?.fence.wrapping_add(tenure))
     }
 
     /// A `seq` up to which all of the group's versions are at least `age` old, wherever they were

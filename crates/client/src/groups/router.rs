@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use shardroot_groups::Position;
+use shardroot_types::Origin;
 use shardroot_wire::Right;
 use tokio::time::Instant;
 
@@ -13,7 +14,8 @@ use super::Location;
 use super::restraint::{OVER_SHARE, Restraint};
 use super::routes::{Fate, Out, Routes, Ticket, WayId};
 use super::seeker::{self, Knowledge};
-use crate::commits::{Caller, Prepared, Unsaved};
+use crate::commits::{Caller, Prepared, Unsaved, is_lane_name};
+use crate::identity::Home;
 use crate::lane::TOO_FAST;
 use crate::reads::Query;
 use crate::{
@@ -78,18 +80,18 @@ impl Router {
             Err(why) => return done(Err(unsent(commit.id, Cause::Closed, why)), None),
         };
         let name = commit.id.as_ref().map(|id| id.client.clone());
-        let pinned = commit.id.as_mut().filter(|id| id.born.is_some()).map(unpin);
-        match (Prepared::new(commit), pinned) {
+        let pinned = commit.id.as_mut().filter(|id| id.born.is_some()).and_then(|id| {
+            let way = unpin(id);
+            id.is_born_in_group = way.is_none();
+            way
+        });
+        let home = Home::named_by(commit.id.as_ref());
+        match (home.and_then(|home| Ok((Prepared::new(commit)?, home))), pinned) {
             (Err(error), _) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
-            (Ok(commit), None) => self.submit(Job::Commit { commit, caller, done }, position, name),
-            (Ok(commit), Some(Some(way))) => self.look_up(&commit, way, caller, done),
-            (Ok(commit), Some(None)) => {
-                let why = "`born` names one store's fence, and a group may move: leave it out";
-                done(
-                    Err(unsent(commit.identity(), Cause::Closed, Error::Invalid(why.into()))),
-                    None,
-                )
+            (Ok((commit, _)), None) => {
+                self.submit(Job::Commit { commit, caller, done }, position, name)
             }
+            (Ok(sent), Some(way)) => self.look_up(sent, way, caller, done),
         }
     }
 
@@ -138,13 +140,21 @@ impl Router {
     /// Finds out about a commit that ended unknown, in the one place where it can have been saved.
     fn look_up(
         &self,
-        commit: &Prepared,
+        (commit, home): (Prepared, Option<Home>),
         (partition, tenure): (u32, Seq),
         caller: Option<Arc<Caller>>,
         done: Committed,
     ) {
-        let commit = commit.under(tenure);
-        self.client.partition(partition).commits().submit(commit, true, caller, move |outcome| {
+        let client = self.client.partition(partition);
+        let known = client.route().fleet.known.clone();
+        // The group may have taken the commit elsewhere before this store went back. With no home to
+        // compare, only a store that never has can tell.
+        let would_know = move |it: Origin| match home {
+            Some(home) => it == home.origin,
+            None => it.epoch == 1 && known.generation(partition) == 0,
+        };
+        client.send_home((commit.under(tenure), home), caller, would_know, move |outcome| {
+            let outcome = outcome.map_err(|it| it.at(home));
             done(outcome.map_err(|it| pin(it, (partition, tenure))), Some(partition));
         });
     }
@@ -245,7 +255,11 @@ impl Router {
         let Job::Commit { done, .. } = ticket.request.job else {
             unreachable!("it was sent as one")
         };
-        done(outcome.map_err(|unsaved| pin(unsaved, route)), Some(route.0));
+        let hand_out = |unsaved: Unsaved| match ticket.name {
+            Some(_) => bind_to_tenure(unsaved, route.1),
+            None => pin(unsaved, route).at(Home::of(self.client.partition(route.0).route())),
+        };
+        done(outcome.map_err(hand_out), Some(route.0));
     }
 
     fn settle(self: &Arc<Self>, way: WayId, was_commit: bool, fate: Fate<Request>) {
@@ -286,8 +300,17 @@ fn pin(mut unsaved: Unsaved, (partition, tenure): (u32, Seq)) -> Unsaved {
     unsaved
 }
 
+/// A caller's own identity follows its group. If its lane has given it a fence, that becomes a group's `born`.
+fn bind_to_tenure(mut unsaved: Unsaved, tenure: Seq) -> Unsaved {
+    if let Some(id) = unsaved.identity.as_mut().filter(|id| !id.is_born_in_group) {
+        id.born = id.born.map(|fence| fence.wrapping_add(tenure));
+    }
+    unsaved
+}
+
 fn unpin(id: &mut Identity) -> Option<(u32, Seq)> {
-    let (name, way) = str::from_utf8(&id.client).ok()?.rsplit_once('@')?;
+    let (name, way) =
+        str::from_utf8(&id.client).ok()?.rsplit_once('@').filter(|it| is_lane_name(it.0))?;
     let (partition, tenure) = way.split_once('.')?;
     let (length, way) = (name.len(), (partition.parse().ok()?, tenure.parse().ok()?));
     id.client.truncate(length);

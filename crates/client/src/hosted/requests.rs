@@ -8,8 +8,8 @@ use tokio::sync::Mutex;
 
 use super::{Fault, Hosted, Pending, Places, Unforked};
 use crate::{
-    Bytes, Change, Client, Commit, Cursor, Error, Event, Group, GroupWatch, Leader, Page, Read,
-    Reads, Receipt, Result, Scan, Selection, Seq, ShardId, Versioned, Watch,
+    Bytes, Change, Client, Commit, Cursor, Error, Event, Group, GroupWatch, Identity, Leader, Page,
+    Read, Reads, Receipt, Result, Scan, Selection, Seq, ShardId, Versioned, Watch,
 };
 
 /// In a read at one root, a scan ends after this much.
@@ -26,6 +26,7 @@ pub enum Request {
     /// A date in microseconds, and the time by the caller's clock, which a program may have replaced.
     SeqAt(u64, SystemTime),
     SeqOlderThan(Duration),
+    Identity(Bytes, u64),
     Leader,
     Partitions,
     /// The feed's next changes.
@@ -50,6 +51,7 @@ pub enum Reply {
     Page(Page),
     Reads(Reads),
     Seq(Seq),
+    Identity(Box<Identity>),
     Leader(Leader),
     Partitions(Vec<u32>),
     Changes((Vec<Change>, Cursor)),
@@ -98,6 +100,15 @@ impl Hosted {
             (Request::SeqOlderThan(age), Some(group)) => {
                 let group = client.group(group);
                 self.run(async move { group.seq_older_than(age).await.map(Reply::Seq) }, done)
+            }
+            (Request::Identity(name, number), group) => {
+                let identity = async move {
+                    match group {
+                        Some(group) => client.group(group).identity(name, number).await,
+                        None => client.identity(name, number).await,
+                    }
+                };
+                self.run(identity.map_ok(|id| Reply::Identity(id.into())), done)
             }
             (Request::Partitions, _) => {
                 self.run(partitions(client).map_ok(Reply::Partitions), done)

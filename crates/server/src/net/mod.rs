@@ -188,8 +188,11 @@ impl Front {
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
                 let share = caller.share(&self.service.shares, request.headers());
+                let agent = request.headers().get(hyper::header::USER_AGENT);
+                let is_own = agent.is_some_and(|it| it.as_bytes().starts_with(b"shardroot (pid "));
                 let batches = counted(request, |it| Asked::CommitBatch(it));
-                let replies = self.service.commit_stream(batches, caller.who.clone(), share);
+                let replies =
+                    self.service.commit_stream(batches, (caller.who.clone(), is_own), share);
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);

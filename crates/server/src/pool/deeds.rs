@@ -11,7 +11,7 @@ use rangemap::RangeMap;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Position, Seat, Translator, keys};
 use shardroot_store::{
-    Answer, Commit, CommitError, Deed, Error, Group, Read, Reads, Result, Store,
+    Answer, Cause, Commit, CommitError, Deed, Error, Group, Read, Reads, Result, Store,
 };
 use shardroot_wire::status_of;
 use tonic::Status;
@@ -22,6 +22,8 @@ use crate::service::blocking;
 pub(super) const PLAIN: &str = "this partition is plain, and holds no groups: name a shard, or use a \
                      partition that was made with --groups";
 const POOLED: &str = "this partition holds groups, so its shards have no numbers: name a group";
+const UNBOUND: &str =
+    "a group's commit with `born` needs `Group.tenure`, as Groups.Ranges gives it";
 
 thread_local! {
     static TRANSLATOR: RefCell<Translator> = RefCell::default();
@@ -108,12 +110,7 @@ impl View {
     pub fn seat(&self, group: &Group) -> Result<(Position, &(Seat, Arc<Deed>))> {
         group.check().map_err(Error::Invalid)?;
         let position = Position::of(&group.name);
-        let seat = self.find(group, position).ok_or_else(|| {
-            let name = group.name.escape_ascii();
-            Error::Moved(format!(
-                "group \"{name}\" is not here under that tenure: find the new route"
-            ))
-        })?;
+        let seat = self.find(group, position).ok_or_else(|| Error::Moved(not_here(group)))?;
         Ok((position, seat))
     }
 
@@ -124,22 +121,38 @@ impl View {
 }
 
 impl Placer {
-    /// Makes `commit` one that the store can run.
-    pub fn place(&self, commit: &mut Commit) -> Result<(), CommitError> {
+    /// Makes `commit` one that the store can run. Its caller had seen `seen_seq` when it sent it.
+    pub fn place(&self, commit: &mut Commit, seen_seq: u64) -> Result<(), CommitError> {
+        // Its retry may have been saved elsewhere, and no receipt of that comes back with the group.
+        // So it must not run under a tenure that began after it was sent.
+        let stays = commit.id.as_ref().is_some_and(|id| !id.follows_group());
         let placed = match (&self.0, commit.group.take()) {
             (None, None) => Ok(()),
             (Some(_), None) if commit.parts() == 0 => Ok(()),
             (Some(_), None) => Err(POOLED.into()),
             (None, Some(_)) => Err(PLAIN.into()),
+            (Some(_), Some(group)) if stays && group.tenure == 0 && seen_seq == 0 => {
+                Err(UNBOUND.into())
+            }
             (Some(view), Some(group)) => {
                 let position = Position::of(&group.name);
                 let seat = view.find(&group, position).map(|(seat, _)| seat);
+                let seat = seat.filter(|it| !stays || it.tenure <= seen_seq.max(group.tenure));
+                // Its receipt is not here, so the store must not judge it, not even as overloaded.
+                if seat.is_none() && commit.id.is_some() && !stays && group.check().is_ok() {
+                    return Err(CommitError::Refused(Cause::Moved, not_here(&group)));
+                }
                 seat.inspect(|_| view.meter.count(position));
                 TRANSLATOR.with_borrow_mut(|it| it.commit((&group, position), seat, commit))
             }
         };
         placed.map_err(CommitError::Invalid)
     }
+}
+
+fn not_here(group: &Group) -> String {
+    let name = group.name.escape_ascii();
+    format!("group \"{name}\" is not here under that tenure: find the new route")
 }
 
 /// Refuses a request by shard, or about a whole store, if that holds groups. It would show keys that

@@ -4,6 +4,7 @@
 //! [`Label`], and the connection returns the root once it has written that reply.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
@@ -54,6 +55,8 @@ struct Message {
     /// The position of the first.
     first: u64,
     taken: Taken,
+    /// Which of them are *unknown* if their group has left.
+    follow: Vec<AtomicBool>,
 }
 
 impl Recipient for Message {
@@ -62,6 +65,9 @@ impl Recipient for Message {
             && self.sheds(position)
         {
             *why = over_share("this group", PATIENCE);
+        }
+        if self.follow.get((position - self.first) as usize).is_some_and(|it| it.load(Relaxed)) {
+            outcome = outcome.map_err(unknown_if_moved);
         }
         self.outbox.push(position, outcome);
     }
@@ -87,9 +93,11 @@ impl Service {
         let commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
         who.commits(&commit);
         let (label, mut hold_back) = (Label::default(), PATIENCE);
-        let outcome = match self.for_commits(&request.header.unwrap_or_default()).await {
+        let header = request.header.unwrap_or_default();
+        let outcome = match self.for_commits(&header).await {
             Ok(store) => {
-                let outcome = self.submit(&store, commit, share, &mut hold_back).await;
+                let outcome =
+                    self.submit(&store, (commit, header.seen_seq), share, &mut hold_back).await;
                 outcome.inspect(|&Receipt { root_seq, .. }| {
                     label.set(Some(Carried { delivery: store.delivery(), root_seq }));
                 })
@@ -110,7 +118,7 @@ impl Service {
     async fn submit(
         self: &Arc<Self>,
         store: &Store,
-        mut commit: Commit,
+        (mut commit, seen_seq): (Commit, u64),
         share: &Share,
         hold_back: &mut Duration,
     ) -> Outcome {
@@ -128,20 +136,24 @@ impl Service {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
         taken.posted.note(&commit);
-        self.deeds.placer(store).place(&mut commit)?;
+        let follows = receipt_moves(&commit);
+        self.deeds.placer(store).place(&mut commit, seen_seq).map_err(unknown_if_moved)?;
         let (reply, outcome) = oneshot::channel();
         store.forward(commit, move |outcome| {
             reply.send(outcome).ok();
             drop(taken);
         });
         let lost = |_| Err(CommitError::Unknown(Cause::Closed, "the store has closed".into()));
-        outcome.await.unwrap_or_else(lost)
+        let outcome = outcome.await.unwrap_or_else(lost);
+        if follows { outcome.map_err(unknown_if_moved) } else { outcome }
     }
 
+    /// The project's own clients, of every release, follow a group only when they are *refused* as
+    /// moved, and never show that to their callers.
     pub fn commit_stream(
         self: &Arc<Self>,
         batches: Requests<Bytes>,
-        who: Who,
+        (who, is_own_client): (Who, bool),
         share: Share,
     ) -> Replies {
         let (outbox, replies) = Outbox::new(self.clone());
@@ -151,7 +163,7 @@ impl Service {
                 biased;
                 () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
                 () = service.stopping.cancelled() => Err(stopped()),
-                end = service.pump(batches, &who, &share, &outbox) => end,
+                end = service.pump(batches, (&who, is_own_client), &share, &outbox) => end,
             };
             outbox.end(end.map_err(|status| service.redirect(status)));
         });
@@ -162,7 +174,7 @@ impl Service {
     async fn pump(
         self: &Arc<Self>,
         mut batches: Requests<Bytes>,
-        who: &Who,
+        (who, is_own_client): (&Who, bool),
         share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
@@ -180,6 +192,7 @@ impl Service {
             }
             outbox.delivery.get_or_init(|| store.delivery());
             let fence = batch.head.fence.unwrap_or(*first_fence);
+            let seen_seq = batch.head.header.as_ref().map_or(0, |header| header.seen_seq);
             let (count, parts) = (batch.count(), batch.parts);
             let (at, cost) = (Instant::now(), queue::cost(bytes, count, parts - count));
             let room = store.memory().limit(Use::Commits);
@@ -190,16 +203,20 @@ impl Service {
             let taken = self.take(&store, pass, at).await;
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
-            let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken });
+            let follow = (0..if is_own_client { 0 } else { count }).map(|_| false.into()).collect();
+            let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
                 let taken = taken.inspect(|()| who.commits(commit));
                 own.taken.posted.note(commit);
-                let taken = taken.map_err(invalid).and_then(|()| placer.place(commit));
+                if let Some(follows) = own.follow.get((position - first) as usize) {
+                    follows.store(receipt_moves(commit), Relaxed);
+                }
+                let taken = taken.map_err(invalid).and_then(|()| placer.place(commit, seen_seq));
                 let answer = |error| {
-                    outbox.push(position, Err(error));
-                    outbox.flush();
+                    own.take(position, Err(error));
+                    own.flush();
                 };
                 taken.map_err(answer).is_ok()
             });
@@ -234,6 +251,18 @@ fn over_share(who: &str, wait: Duration) -> String {
 fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
     let error = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
     error(cause, why.into())
+}
+
+fn receipt_moves(commit: &Commit) -> bool {
+    commit.group.is_some() && commit.id.as_ref().is_some_and(|id| id.follows_group())
+}
+
+/// A store that a group has left cannot tell what was saved elsewhere.
+fn unknown_if_moved(error: CommitError) -> CommitError {
+    match error {
+        CommitError::Refused(Cause::Moved, why) => CommitError::Unknown(Cause::Moved, why),
+        error => error,
+    }
 }
 
 /// The status for `error`. An overload's says when to retry, in the way that gRPC's libraries obey.

@@ -181,7 +181,11 @@ fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> 
         Verdict::Unchanged => Ok(receipt(head.seq, Ahead::None)),
         Verdict::Failed(error) => Err(error),
     };
-    if let Some(id) = &reply.id {
+    // It uses up no number, and its look-up under the next tenure must not be sent away again.
+    let is_moved = matches!(unsaved, Err(CommitError::Refused(crate::Cause::Moved, _)));
+    if let Some(id) = &reply.id
+        && !(is_moved && id.is_born_in_group)
+    {
         ledger.decide(id, reply.digest, &unsaved);
     }
     unsaved

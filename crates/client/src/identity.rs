@@ -1,0 +1,85 @@
+//! Identities that a caller keeps, and where they can be judged.
+//!
+//! *Refused* needs proof, and the lack of a receipt is proof only in a store that would have it. So an
+//! identity that is handed to a caller names its *home*: the partition, store and epoch it was sent to.
+
+use shardroot_types::Origin;
+
+use crate::commits::{Caller, Prepared, Unsaved};
+use crate::route::Route;
+use crate::{Bytes, Cause, Client, CommitError, Cursor, Identity, Receipt, Result};
+
+/// As text it is `PARTITION@STORE.EPOCH`.
+#[derive(Clone, Copy)]
+pub(crate) struct Home {
+    pub partition: u32,
+    pub origin: Origin,
+}
+
+impl Home {
+    /// That of commits sent by `route`, once a store has answered there.
+    pub fn of(route: &Route) -> Option<Self> {
+        let (id, epoch) = route.seen.origin.get()?;
+        let origin = Origin { id: u128::from_str_radix(id, 16).ok()?, epoch: *epoch };
+        Some(Self { partition: route.partition, origin })
+    }
+
+    /// The one that `id` names.
+    pub fn named_by(id: Option<&Identity>) -> Result<Option<Self>, CommitError> {
+        let Some(text) = id.and_then(|id| id.home.as_deref()) else { return Ok(None) };
+        let parsed = text.parse().ok().and_then(|Cursor { seq, origin }| {
+            Some(Self { partition: seq.try_into().ok()?, origin: origin? })
+        });
+        let why = || format!("{text:?} is no identity's `home`: give it as the client made it");
+        parsed.map(Some).ok_or_else(|| CommitError::Invalid(why()))
+    }
+
+    fn text(self) -> Box<str> {
+        Cursor { seq: self.partition.into(), origin: Some(self.origin) }.to_string().into()
+    }
+}
+
+impl Unsaved {
+    /// Gives its identity that `home`.
+    pub fn at(mut self, home: Option<Home>) -> Self {
+        self.identity.iter_mut().for_each(|id| id.home = home.map(Home::text));
+        self
+    }
+}
+
+impl Client {
+    /// Commit `number` of `name`, with the [`born`](Identity::born) that this plain partition has now.
+    /// Record it before the first attempt. For a group, see [`GroupReader`](crate::GroupReader).
+    pub async fn identity(&self, name: impl Into<Bytes>, number: u64) -> Result<Identity> {
+        let id = Identity::new(name, number);
+        let born = Some(self.leader().await?.fence);
+        Ok(Identity { born, home: Home::of(self.route()).map(Home::text), ..id })
+    }
+
+    /// Queues a commit whose identity stays in one store. Unless `would_know` holds of the store that
+    /// answers, its refusal says nothing of earlier attempts.
+    pub(crate) fn send_home(
+        &self,
+        (commit, home): (Prepared, Option<Home>),
+        caller: Option<std::sync::Arc<Caller>>,
+        would_know: impl FnOnce(Origin) -> bool + Send + 'static,
+        done: impl FnOnce(Result<Receipt, Unsaved>) + Send + 'static,
+    ) {
+        let route = self.route().clone();
+        let weigh = move |mut unsaved: Unsaved| {
+            let here = Home::of(&route);
+            if matches!(unsaved.error, CommitError::Refused(..))
+                && here.is_some_and(|here| !would_know(here.origin))
+            {
+                let why = format!(
+                    "partition {} is not the store that this commit was sent to, or has been restored \
+                     or forced to recover since, and has no receipt; read the data to find out",
+                    route.partition
+                );
+                unsaved.error = CommitError::Unknown(Cause::Forgotten, why);
+            }
+            unsaved.at(home.or(here))
+        };
+        self.commits().submit(commit, self.is_named, caller, |it| done(it.map_err(weigh)));
+    }
+}
