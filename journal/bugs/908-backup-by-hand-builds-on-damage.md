@@ -1,20 +1,16 @@
 # 908. Backup by hand builds on damage
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P81.
+**How it showed.** After bytes of a pack went wrong, a new backup by hand exited 0 and could not be restored.
 
-**Trigger:** four bytes of an earlier backup's pack go wrong, and backups are made by hand.
+**Cause.** It reused chunks that nobody had read.
 
-**Seen:** 3 of 3. A new backup of the sound store exits 0, and cannot be restored.
+**Fix.** `backup` first reads all that it could reuse, and copies damaged packs again, unless given `--skip-read-back`.
 
-**Control:** holds with no damage.
+**Test.** `a_backup_by_hand_copies_again_what_is_damaged` in `crates/cli/tests/cli/groups/upkeep/saved.rs`, and the script `backup-by-hand-builds-on-damage.py`.
 
-**Cause:** crates/backup/src/held.rs (`chunks_of`) offers chunks for reuse whose bytes nobody has read.
+**Cost.** One read of the newest backup. Not measured.
 
-**The finder's proposal:** by default read back the chunks that a backup by hand reuses, and copy bad ones again. It costs a full read, so offer a flag that skips it.
-
-**Elsewhere:** a schedule does the same for up to `--backup-keep`, and never reads back history.
-
-Expected to fail: lose/backup-by-hand-builds-on-damage
+**What failed, and what is left.** A schedule still takes up to `--backup-keep` to notice, and reads no history. The library's `backup` still trusts the bytes, and `backup_checked` does not.

@@ -1,20 +1,16 @@
 # 913. Group restore takes another clusters backup
 
-Status: open
+Status: fixed
 Found by: the tester of backups
 
-**Promise:** P249, P250, P83.
+**How it showed.** `dump --from` gave a group from a partition that an earlier cluster had left.
 
-**Trigger:** a destination is used again after a larger pool, such as a trial. The operator empties the `partition-N` that refuses the new backups. A higher one stays, and nothing complains. `Archive::open` expects just this case.
+**Cause.** It took the highest tenure in any folder.
 
-**Seen:** 3 of 3 runs. `dump --from --group` exits 0 with the other cluster's keys. `erase` and `load` then exit 0, and the group's saved keys are gone from the live pool. By reading, a group that the other cluster never had comes back empty.
+**Fix.** `dump --from` reads only the partitions of the saved map, and refuses backups of two clusters.
 
-**Control:** with the leftover removed, it holds.
+**Test.** `a_dump_refuses_the_backups_of_two_clusters` in `crates/cli/tests/cli/groups/upkeep/saved.rs`, and the script `group-restore-takes-another-clusters-backup.py`.
 
-**Cause:** `find` in `crates/cli/src/groups/saved.rs` takes the highest tenure among all `partition-*` folders. It reads neither the saved map nor the backups' labels.
+**Cost.** It reads each lease. Not measured.
 
-**The finder's proposal:** go through `Archive`, as `cluster restore` does: use only the partitions of the saved map, and check each label's cluster and number.
-
-**Elsewhere:** for the same reason it overlooks a partition that the map has and the destination lacks.
-
-Expected to fail: lose/group-restore-takes-another-clusters-backup
+**What failed, and what is left.** Only the script has a saved map.

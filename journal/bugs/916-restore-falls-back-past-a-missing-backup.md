@@ -1,20 +1,16 @@
 # 916. Restore falls back past a missing backup
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P83.
+**How it showed.** With the newest record by hand gone, `restore` gave an older value.
 
-**Trigger:** the record of the newest backup by hand goes missing, as in an incomplete copy of the destination.
+**Cause.** Only a schedule noted its backups.
 
-**Seen:** 3 of 3. `backup check` and `restore` exit 0, and the older value comes back.
+**Fix.** Each backup after the first writes `leases/newest`, so `restore` and `check` notice that its record is missing.
 
-**Control:** holds with nothing missing.
+**Test.** `the_loss_of_the_newest_backup_by_hand_shows_until_another_is_made` in `crates/cli/tests/cli/groups/upkeep/saved.rs`, and the script `restore-falls-back-past-a-missing-backup.py`.
 
-**Cause:** `Covered::expect_none_after`, called in crates/backup/src/restore.rs, reads notes that only a schedule writes.
+**Cost.** One small write. Not measured.
 
-**The finder's proposal:** write that note after every backup. It costs one small object. A destination that loses both cannot be told.
-
-**Elsewhere:** a missing oldest record looks pruned; a prune should note its boundary.
-
-Expected to fail: lose/restore-falls-back-past-a-missing-backup
+**What failed, and what is left.** A first try had an empty object for each number, and failed the backup if that could not be written. It broke the tests of request counts and of "complete or absent". A note that cannot be written now only warns. A missing oldest record still looks pruned.

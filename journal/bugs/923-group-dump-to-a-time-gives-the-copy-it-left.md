@@ -1,21 +1,16 @@
 # 923. Group dump to a time gives the copy it left
 
-Status: open
+Status: fixed
 Found by: the tester of backups
 
-**Promise:** P249, P82, P248.
+**How it showed.** `dump --from --at` gave the value from before a move.
 
-**Trigger:** a group moves to a new partition, and is written there. Then either:
+**Cause.** It judged a partition by its newest backup, and took any sealed copy.
 
-- the cluster is restored to before that partition existed, and the operator fetches the group's later state (plain use); or
-- the new partition has made no backup yet, as with an unmounted volume (`unmounted`).
+**Fix.** `dump --from` takes a copy that does not serve only if all partitions are accounted for. To get it anyway, name its `partition-N`.
 
-**Seen:** 3 of 3 and 2 of 2 runs. The dump exits 0 with the value from before the move. It only warns that "no backup has a later copy", which in the first case is false. The manual's `&&` recipe would go on to `erase`.
+**Test.** `a_dump_does_not_give_the_copy_that_a_move_left_for_a_partition_with_no_backup` in `crates/cli/tests/cli/groups/upkeep/saved.rs`, and the script `group-dump-to-a-time-gives-the-copy-it-left.py`.
 
-**Control:** holds.
+**Cost.** More refusals. Not measured.
 
-**Cause:** `crates/cli/src/groups/saved.rs`. `look` skips a partition whose *newest* backup is plain or absent, whatever it was at that time. `find` then accepts a sealed copy.
-
-**The finder's proposal:** judge by the backup of that time. With `--at`, accept a sealed copy only if its move's target is covered then, and had not taken it.
-
-Expected to fail: wrong/group-dump-to-a-time-gives-the-copy-it-left
+**What failed, and what is left.** Only the script has a partition whose newest backup is plain.

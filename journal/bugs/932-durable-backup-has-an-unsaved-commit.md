@@ -1,20 +1,16 @@
 # 932. Durable backup has an unsaved commit
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P4, P81.
+**How it showed.** `backup --durable` of a crashed leader had a commit that was never saved.
 
-**Trigger:** a leader crashes with an entry that no follower got. The operator runs `backup --durable`, which the command itself suggests for a crashed node.
+**Cause.** It took the whole log.
 
-**Seen:** 3 of 3. It exits 0. The restore has a value that the partition never saved.
+**Fix.** `backup --durable` refuses a replica whose last commits are not known to be saved. Add `--in-flight keep` for what 0.4.0 did, or `drop`.
 
-**Control:** holds without that commit.
+**Test.** Only the script `durable-backup-has-an-unsaved-commit.py`.
 
-**Cause:** crates/cli/src/commands/backup.rs uses `Snapshot::durable`, which takes a replica's whole log.
+**Cost.** A crashed replica mostly needs the flag, even in the script's control. Not measured.
 
-**The finder's proposal:** refuse a replica whose log runs past what it knows to be saved, unless `--in-flight keep` or `drop` is given. Dropping that tail unasked could leave out saved commits.
-
-**Elsewhere:** seeding a partition from a crashed replica's directory.
-
-Expected to fail: wrong/durable-backup-has-an-unsaved-commit
+**What failed, and what is left.** `--in-flight drop` has no test. Seeding from a crashed replica was not looked at.

@@ -1,18 +1,16 @@
 # 975. One partitions outage blocks every groups dump
 
-Status: open
+Status: fixed
 Found by: the tester of backups
 
-**Promise:** P249, P222.
+**How it showed.** `dump --from --at` failed for a group whose own partition covered that time.
 
-**Trigger:** an ordinary fault. Partition 1 is lost, and recreated. The group has always lived in partition 0, whose backups cover that time.
+**Cause.** Any partition's error ended it.
 
-**Seen:** 3 of 3 runs. For a time in the outage, the dump fails for good: "no backup has the commits of that time: restore --backup 2 ...". It names no partition, and `dump` has no such flag. By reading, any partition that is down, overdue, forked, or has a gap in its history does the same. Among 300 that is usual.
+**Fix.** `dump --from --at` needs only the partition that served the group then, and names one that fails.
 
-**Control:** with no outage it holds.
+**Test.** `a_dump_to_a_time_needs_only_the_partition_that_served_then` in `crates/cli/tests/cli/groups/upkeep/saved.rs`, and the script `one-partitions-outage-blocks-every-groups-dump.py`.
 
-**Cause:** `find` in `crates/cli/src/groups/saved.rs` fails if `look` fails for any partition.
+**Cost.** None known. Not measured.
 
-**The finder's proposal:** a partition that served the group at that time, in its own epoch, settles the question. Let the others' errors count only if there is none, and name the partition.
-
-Expected to fail: promise/one-partitions-outage-blocks-every-groups-dump
+**What failed, and what is left.** A place whose leases cannot be listed still ends it.

@@ -17,7 +17,9 @@ use crate::line::{self, Owner};
 use crate::pack::{self, Needs, PackId, Packer, Stock};
 use crate::record::{self, Contents, History, Numbers, Record, Trailer};
 use crate::work::Meter;
-use crate::{Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, history, inherit};
+use crate::{
+    Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, history, inherit, made,
+};
 
 /// A full backup that has copied nothing for this many microseconds is given up, and prunes take its packs.
 const FULL_PATIENCE: u64 = 86_400_000_000;
@@ -217,7 +219,15 @@ impl Attempt<'_> {
         if scene.contents.is_none() || unless_damaged(stock.meets(&same.needs))?.is_none() {
             return Ok(None);
         }
+        // A later record has gone missing, and only a new backup makes up for that.
+        let noted = made::newest(self.place)?;
+        if noted > same.number {
+            return Ok(None);
+        }
         self.place.sync_records()?;
+        if noted < same.number {
+            made::note(self.place, same.number);
+        }
         self.note_current(same, self.latest.current_at);
         Ok(Some(Made::of(same, &scene.numbers, 0)))
     }
@@ -412,5 +422,9 @@ fn publish(place: &Place, record: &Record) -> Result<Option<u64>> {
     stock.meets(&record.needs)?;
     stock.meets(&of_history)?;
     let len = bytes.len() as u64;
-    Ok(place.put_new(&record::name(record.number), bytes)?.then_some(len))
+    if !place.put_new(&record::name(record.number), bytes)? {
+        return Ok(None);
+    }
+    made::note(place, record.number);
+    Ok(Some(len))
 }

@@ -4,6 +4,7 @@ use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
 use crate::attempt::{Attempt, Ended, Progress};
+use crate::check::damage_to_avoid;
 use crate::fork::{self, Dispute, Forks};
 use crate::latest::{Latest, Look};
 use crate::pack::{PackId, Stock};
@@ -53,7 +54,35 @@ pub struct Made {
 ///
 /// If the commits since the last backup are wanted and gone, the backup is made all the same, and
 /// the result is [`Error::Gap`].
+///
+/// It trusts the bytes that earlier backups left. [`backup_checked`] does not.
 pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> Result<Made> {
+    backup_avoiding(snapshot, place, &[], scope, work)
+}
+
+/// As [`backup`], but it first reads all that it could reuse, and copies again what is damaged.
+pub fn backup_checked(
+    snapshot: Snapshot,
+    place: &Place,
+    scope: Scope,
+    work: &Work,
+) -> Result<Made> {
+    // With a wrong key, all would look damaged.
+    place.prepare_key()?;
+    let damaged = if scope.full { Vec::new() } else { damage_to_avoid(place, work)? };
+    for Damage { object, detail, .. } in &damaged {
+        tracing::warn!("{object} is damaged ({detail}), so earlier roots may not restore");
+    }
+    backup_avoiding(snapshot, place, &damaged, scope, work)
+}
+
+fn backup_avoiding(
+    snapshot: Snapshot,
+    place: &Place,
+    damaged: &[Damage],
+    scope: Scope,
+    work: &Work,
+) -> Result<Made> {
     let (env, may_be_stale) = (snapshot.env().clone(), snapshot.status().stale.is_some());
     if may_be_stale && snapshot.catalog().overview.replicated && !scope.take_over {
         refuse_unsaved(&snapshot, place)?;
@@ -63,7 +92,7 @@ pub fn backup(snapshot: Snapshot, place: &Place, scope: Scope, work: &Work) -> R
         let will_do = may_be_stale || next.status().stale.is_none();
         will_do.then(|| Latest::observed(next)).transpose()
     };
-    backup_latest(Latest::observed(snapshot)?, &look, place, &[], scope, work)
+    backup_latest(Latest::observed(snapshot)?, &look, place, damaged, scope, work)
 }
 
 /// A crashed replica's log may end with commits that its partition will give up. A backup of those

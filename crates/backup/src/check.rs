@@ -184,6 +184,19 @@ pub fn read_back(
     Ok(found)
 }
 
+/// Reads every pack that the next backup could rely on, and gives their damage.
+pub(crate) fn damage_to_avoid(place: &Place, work: &Work) -> Result<Vec<Damage>> {
+    let numbers = Numbers::list(place)?;
+    let needs = newest_readable(place, &numbers)?.map(|it| it.needs).unwrap_or_default();
+    let is_usable = |it: PackId| it.backup == numbers.newest() + 1 || needs.0.contains_key(&it);
+    let (stock, no_uses) = (Stock::list_some(place, is_usable)?, HashMap::new());
+    let found: Vec<Vec<Damage>> = work.run_in_background(|meter| {
+        meter.expect(stock.0.values().sum());
+        stock.0.par_iter().map(|(&pack, _)| check_pack(place, pack, &no_uses, meter)).collect()
+    })?;
+    Ok(found.into_iter().filter_map(|damage| damage.into_iter().next()).collect())
+}
+
 /// Checks the packs that are not known to be `sound`, and adds to those.
 fn check_once(
     place: &Place,

@@ -18,6 +18,7 @@ use hex::FromHex;
 use parking_lot::Mutex;
 use shardroot_store::format::{seal, unseal};
 
+use crate::destination::Destination;
 use crate::lease::if_whole;
 use crate::{Error, Place, Result, fork, pack, record};
 
@@ -140,14 +141,18 @@ impl Place {
     }
 
     /// Comes before a backup. It gives a new place its key, mends a bad copy of that, and keeps any
-    /// place from holding backups both with a key and without.
+    /// place or destination from holding backups both with a key and without.
     pub(crate) fn prepare_key(&self) -> Result<()> {
         let has_key = self.has_key()?;
-        let Some(source) = &self.ring.source else {
-            return if has_key { Err(self.mismatch()) } else { Ok(()) };
-        };
-        let keys = source()?;
-        if !has_key && self.list(record::DIR)?.is_empty() && self.list(pack::DIR)?.is_empty() {
+        let keys = self.ring.source.as_ref().map(|source| source()).transpose()?;
+        if has_key && keys.is_none() {
+            return Err(self.mismatch());
+        }
+        let is_first = || Ok::<_, Error>(self.list(record::DIR)?.is_empty());
+        let destination = Destination::of(self)?;
+        destination.iter().try_for_each(|it| it.admit(keys.as_ref(), is_first()?))?;
+        let Some(keys) = keys else { return Ok(()) };
+        if !has_key && is_first()? && self.list(pack::DIR)?.is_empty() {
             // Of two first backups, one saves its key and both read that.
             self.put_new(COPIES[0], Key(random()).under(&keys))?;
         }
@@ -156,6 +161,10 @@ impl Place {
             if self.read_key(copy)?.is_none() {
                 self.put(copy, seal(&stored).into())?;
             }
+        }
+        // This user may have the right to write only in its own place.
+        if let Some(Err(error)) = destination.map(|it| it.mark()) {
+            tracing::warn!("cannot tell the other partitions that this one is encrypted: {error}");
         }
         *self.ring.own.lock() = Some(key);
         Ok(())
@@ -172,7 +181,13 @@ impl Place {
         })
     }
 
-    fn has_key(&self) -> Result<bool> {
+    /// Whether one of `keys` opens it. `None` if it has no whole copy of its own.
+    pub(crate) fn opens_with(&self, keys: &Keys) -> Result<Option<bool>> {
+        let opens = |stored: Vec<u8>| keys.0.iter().any(|it| it.decrypt(DIR, &stored).is_some());
+        COPIES.iter().try_fold(None, |best, copy| Ok(self.read_key(copy)?.map(opens).max(best)))
+    }
+
+    pub(crate) fn has_key(&self) -> Result<bool> {
         Ok(!self.list_some(DIR, |name| COPIES.contains(&name))?.is_empty())
     }
 

@@ -22,7 +22,7 @@ use crate::backup::newest_readable;
 use crate::latest::OBSERVER_LAG;
 use crate::line::{self, Owner};
 use crate::record::{self, Numbers, Record};
-use crate::{Error, Place, Result, history};
+use crate::{Error, Place, Result, history, made};
 
 pub(crate) const DIR: &str = "leases";
 /// Where a backup that found the store unchanged says so.
@@ -136,37 +136,49 @@ impl Covered {
         Ok(noted.into_iter().chain(leased).filter(fits).map(|it| it.until).max().unwrap_or(0))
     }
 
-    /// Fails if the lease knows of a later backup than `newest`, the last that `place` has.
+    /// Fails if a note or the lease knows of a later backup than `newest`, the last that `place` has.
     /// `listed` is what [`DIR`] holds.
     pub(crate) fn expect_none_after(
         place: &Place,
         listed: &[(String, u64)],
         newest: &Record,
     ) -> Result<()> {
-        let Some(Lease { holder, covered, .. }) = Lease::newest_whole_of(place, listed)? else {
+        let has_note = listed.iter().any(|(name, _)| name == made::NOTE);
+        let noted = if has_note { made::newest(place)? } else { 0 };
+        let later = match Self::leased_after(place, listed, newest)? {
+            Some(later) => format!("a backup of seq {}", later.head.seq),
+            None if noted > newest.number => format!("backup {noted}"),
+            None => return Ok(()),
+        };
+        // It may have been made since the records were listed.
+        if Numbers::list(place)?.newest() != newest.number {
             return Ok(());
+        }
+        let detail = format!(
+            "it is missing, though {later} was made. Backup {} ends at seq {}",
+            newest.number, newest.head.seq
+        );
+        Err(Error::damaged(record::name(newest.number + 1), detail))
+    }
+
+    fn leased_after(
+        place: &Place,
+        listed: &[(String, u64)],
+        newest: &Record,
+    ) -> Result<Option<Self>> {
+        let Some(Lease { holder, covered, .. }) = Lease::newest_whole_of(place, listed)? else {
+            return Ok(None);
         };
         let is_superseded =
             |owner| holder.recency(&Holder::new("", owner, newest.info.epoch)).is_lt();
-        let later = covered.filter(|it| match it.info == newest.info {
+        Ok(covered.filter(|it| match it.info == newest.info {
             true => it.head.seq > newest.head.seq && it.until > newest.current_at,
             // A new holder passes on what the last one covered until it has made a backup itself.
             false => {
                 let is_own = holder.epoch.is_none_or(|epoch| epoch == it.info.epoch);
                 is_own && it.until > newest.time && !newest.owner.is_some_and(is_superseded)
             }
-        });
-        match later {
-            // It may have been made since the records were listed.
-            Some(later) if Numbers::list(place)?.newest() == newest.number => {
-                let detail = format!(
-                    "it is missing, though a backup of seq {} was made. Backup {} ends at seq {}",
-                    later.head.seq, newest.number, newest.head.seq
-                );
-                Err(Error::damaged(record::name(newest.number + 1), detail))
-            }
-            _ => Ok(()),
-        }
+        }))
     }
 }
 

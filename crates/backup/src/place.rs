@@ -102,6 +102,15 @@ impl Place {
         Self::of_partition(all, partition)?.map_or_else(made, Ok)
     }
 
+    /// Its destination and its number there, if it is named as a partition's place.
+    pub(crate) fn as_partition(&self) -> Option<(&str, u32)> {
+        let name = self.name.trim_end_matches('/');
+        let (all, last) = name.rsplit_once('/').unwrap_or((".", name));
+        let number = last.strip_prefix(PARTITION)?.parse().ok()?;
+        let can_be_opened = self.folder.is_some() || self.bucket.is_some();
+        (can_be_opened && Self::check_spelling(all).is_ok()).then_some((all, number))
+    }
+
     /// The place `inner` inside this one, which is made if it is missing, and halts with it.
     pub(crate) fn inside(&self, inner: &str) -> Result<Self> {
         let name = self.name_of(inner);

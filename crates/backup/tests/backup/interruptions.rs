@@ -185,14 +185,20 @@ fn a_backup_that_others_and_a_prune_overtake_does_not_publish() {
         subject.store.compact(None).unwrap();
         subject.snapshot()
     });
+    // Whether its record was there when the others began, if they did.
+    let came_first = Arc::new(parking_lot::Mutex::new(None));
+    let seen = came_first.clone();
     let meddle = move |place: &Place| {
+        *seen.lock() = Some(Target::default().find(place).unwrap().unwrap().head.seq == 20);
         let full = Scope { full: true, skip_history: false, take_over: false };
         later.iter().for_each(|it| _ = backup(it.clone(), place, full, &Work::default()).unwrap());
         prune(place, keep(1), false).unwrap();
     };
     at_each_request(&objects, meddle, |place, after| {
         let published = backup(slow.clone(), place, Scope::default(), &Work::default()).is_ok();
-        assert_sound(&subject, after, if published { 20 } else { 24 });
+        let came_first = came_first.lock().take();
+        assert_eq!(published, came_first != Some(false));
+        assert_sound(&subject, after, if came_first.is_none() { 20 } else { 24 });
     });
 }
 

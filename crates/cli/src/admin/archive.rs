@@ -1,13 +1,20 @@
 //! A cluster's backups: the map that its nodes saved, and a root to restore for each partition.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rayon::prelude::*;
-use shardroot_backup::{Error, Found, Lease, Moment, Place, Target};
+use shardroot_backup::{Error, Found, Lease, Moment, Place, Target, Work, extract};
+use shardroot_groups::Positions;
+use shardroot_groups::records::{Site, Survey};
 use shardroot_server::cluster::map;
+use shardroot_store::format::Label;
+use shardroot_store::observer::Snapshot;
+use shardroot_store::{DEEDS_SHARD, ShardId};
 use shardroot_wire::pb::{ClusterMap, Description, Head, Placement, Seat};
+use tempfile::TempDir;
 
 /// What a cluster's nodes keep under their `--backup-to`.
 pub struct Archive {
@@ -18,19 +25,25 @@ pub struct Archive {
 }
 
 impl Archive {
+    pub fn open(from: &str) -> Result<Self> {
+        Self::open_if_mapped(from)?.with_context(|| {
+            format!(
+                "{from} has no cluster's map: give what the nodes had as --backup-to. For a node \
+                 that was in no cluster, use `shardroot restore --from {from}/partition-0`"
+            )
+        })
+    }
+
+    /// `None` if no schedule has saved a map there.
+    ///
     /// Each partition saves its own copy of the map, which is the latest on its own nodes, and may
     /// be the only one to know of a later partition. So every place is asked.
-    pub fn open(from: &str) -> Result<Self> {
+    pub fn open_if_mapped(from: &str) -> Result<Option<Self>> {
         let numbers = Place::partitions_under(from)?;
         let copies =
             numbers.par_iter().map(|&number| Ok(saved_map(from, number)?.zip(Some(number))));
         let mut copies = copies.collect::<Result<Vec<_>>>()?.into_iter().flatten();
-        let Some((mut map, first)) = copies.next() else {
-            bail!(
-                "{from} has no cluster's map: give what the nodes had as --backup-to. For a node \
-                 that was in no cluster, use `shardroot restore --from {from}/partition-0`"
-            );
-        };
+        let Some((mut map, first)) = copies.next() else { return Ok(None) };
         let (own, foreign): (Vec<_>, Vec<_>) =
             copies.partition(|(it, _)| it.cluster == map.cluster);
         map::merge(&mut map, own.into_iter().flat_map(|(copy, _)| copy.placements));
@@ -55,7 +68,12 @@ impl Archive {
             map.placements.len() == count as usize,
             "the map in {from} lacks some of its {count} partitions"
         );
-        Ok(Self { from: from.into(), map, catalogue })
+        Ok(Some(Self { from: from.into(), map, catalogue }))
+    }
+
+    /// What its backups' labels have for their cluster.
+    pub fn nonce(&self) -> Option<u64> {
+        self.map.cluster.as_ref().map(|cluster| cluster.nonce)
     }
 
     /// The root to restore for each of `partitions`: its newest, or that of a time. One with no
@@ -90,6 +108,28 @@ impl Archive {
             );
         }
         Ok(())
+    }
+
+    /// Whether `roots`, which are of all partitions, lack a complete copy of some of a pool's positions.
+    pub fn lacks_positions(&self, roots: &[(u32, Found)]) -> Result<bool> {
+        let complete = |&(partition, found): &(u32, Found)| {
+            let place = Place::of_partition(&self.from, partition)?;
+            let place = place.with_context(|| format!("{} has changed meanwhile", self.from))?;
+            let (deeds, _dir) = read_shards(&place, &found, DEEDS_SHARD..DEEDS_SHARD + 1)?;
+            let entries = deeds.items(Survey::scan()).collect::<Result<Vec<_>, _>>()?;
+            let site = Site { partition, origin: found.info.into() };
+            let parts = Survey::new(site, found.head.seq, &entries)?.parts;
+            Ok(parts
+                .iter()
+                .filter(|it| it.tenure().is_some())
+                .map(|it| &it.value.positions)
+                .collect())
+        };
+        let pooled = roots.par_iter().filter(|(_, found)| found.info.is_pooled());
+        let held = pooled.map(complete).collect::<Result<Vec<Positions>>>()?;
+        let held: Positions = held.iter().collect();
+        // A pool that was not founded yet has none.
+        Ok(!held.is_empty() && !held.covers(&Positions::all()))
     }
 
     /// The root `head` of partition `number`, if its backups still cover that.
@@ -142,15 +182,8 @@ impl Archive {
         };
         let is_outdated =
             |generation| served.is_some_and(|it| it.generation > generation && !is_restored(it));
-        let nonce = self.map.cluster.as_ref().map(|cluster| cluster.nonce);
+        found.label.map_or(Ok(()), |label| check_label(&place, label, self.nonce(), number))?;
         match found.label {
-            Some(label) if Some(label.cluster) != nonce => {
-                bail!("{place} holds the backups of another cluster: put this one's back")
-            }
-            Some(label) if label.partition != number => bail!(
-                "{place} holds the backups of partition {}: put this one's back",
-                label.partition
-            ),
             Some(label) if at.is_none() && is_outdated(label.generation) => {
                 let why = format!(
                     "was recreated or restored after its newest backup, number {}, and goes back to that",
@@ -165,6 +198,34 @@ impl Archive {
             ),
         }
     }
+}
+
+/// Some `shards` of a root that was `found`, in a private temporary folder.
+pub fn read_shards(
+    place: &Place,
+    found: &Found,
+    shards: Range<ShardId>,
+) -> Result<(Snapshot, TempDir)> {
+    // A backup that ends meanwhile must not change the root.
+    let target = Target { backup: Some(found.backup), seq: Some(found.head.seq) };
+    let mut private = tempfile::Builder::new();
+    private.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
+    let dir = private.tempdir().context("cannot make a temporary folder: set TMPDIR")?;
+    Ok((extract(place, target, shards, dir.path(), &Work::default())?, dir))
+}
+
+/// Fails unless a backup in `place` with that `label` is of partition `number` of `cluster`.
+pub fn check_label(place: &Place, label: Label, cluster: Option<u64>, number: u32) -> Result<()> {
+    ensure!(
+        Some(label.cluster) == cluster,
+        "{place} holds the backups of another cluster: put this one's back"
+    );
+    ensure!(
+        label.partition == number,
+        "{place} holds the backups of partition {}: put this one's back",
+        label.partition
+    );
+    Ok(())
 }
 
 /// A placement with no nodes, if the backups in a place that `map` lacks are of its cluster. The only

@@ -84,9 +84,14 @@ impl Restore<'_> {
         let mut nodes = block_on(self.meet())?;
         let mut roots = self.plan_roots(&nodes)?;
         block_on(self.check_old_nodes_are_gone(&nodes, &roots))?;
+        let mut checked = Vec::new();
         // A restore may take hours, and a node that has finished may lose its disk meanwhile.
         for round in 0.. {
             let restores = self.lacking(&nodes, &mut roots)?;
+            let heads = Vec::from_iter(roots.values().flatten().map(|found| found.head));
+            if std::mem::replace(&mut checked, heads) != checked {
+                self.check_positions(&roots)?;
+            }
             if restores.is_empty() {
                 break;
             }
@@ -207,6 +212,19 @@ impl Restore<'_> {
             }
         }
         Ok(restores)
+    }
+
+    /// Refuses roots between which a range has moved, so that none has it. If some partitions serve
+    /// already, the run that created them has checked.
+    fn check_positions(&self, roots: &Roots) -> Result<()> {
+        let live = self.topology.partitions.iter().filter(|it| !it.is_empty()).count();
+        let found = Vec::from_iter(roots.iter().filter_map(|(&number, it)| Some((number, (*it)?))));
+        if roots.len() < live || !self.archive.lacks_positions(&found)? {
+            return Ok(());
+        }
+        let loss = "no partition would have a copy of some groups, as when they moved between those \
+                    partitions' roots: run this on empty directories, with --at a time that all cover";
+        seeding::accept(&[loss.into()], self.accept_data_loss)
     }
 
     /// Beside a drill the original goes on making backups, so a second run finds later ones.

@@ -51,7 +51,8 @@ pub async fn check(
         let against = if seq > seed { "these nodes only at" } else { "may have other commits than these nodes at" };
         let way = match node.seat {
             Some(_) => "use `cluster force-recover`",
-            None => "stop it, make a `backup --durable` of it in a new place, and restore that",
+            None => "stop it, make a `backup --durable` of it with `--in-flight keep` in a new \
+                     place, and restore that",
         };
         format!("{addr} still has partition {number} at seq {seq}, and {against} {seed}. To go on from it, {way}")
     }));

@@ -1,17 +1,18 @@
 //! `backup`: makes, lists, checks and prunes backups.
 
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
-use shardroot_backup::{Damage, Keep, Listed, Place, Scope, State, Work, expect_no_fork};
+use shardroot_backup::{Damage, InFlight, Keep, Listed, Place, Scope, State, Work, expect_no_fork};
 use shardroot_store::Error;
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, Status};
 
+use super::restore::parse_in_flight;
 use crate::args::{BackupKey, Size, Span, default_memory};
 use crate::json::HeadLine;
 use crate::output::Output;
@@ -33,6 +34,17 @@ pub struct Args {
     // the disk of a node that will not start again: journal/returned.md.
     #[arg(long)]
     durable: bool,
+    /// If a crashed replica's last commits are not known to be saved: keep them, though its partition
+    /// may have given them up, or drop them, though it may have saved them
+    // It gains no speed. Off, because either may be the wrong root. Give it when no other copy is
+    // left: journal/bugs/932-durable-backup-has-an-unsaved-commit.md.
+    #[arg(long, value_name = "keep|drop", requires = "durable", value_parser = parse_in_flight)]
+    in_flight: Option<InFlight>,
+    /// Rely on what earlier backups copied, without reading it back
+    // Spares one read of the newest backup; not measured. Off, because a backup would build on
+    // damage. Turn it on if `backup check` follows: journal/bugs/908-backup-by-hand-builds-on-damage.md.
+    #[arg(long)]
+    skip_read_back: bool,
     /// Go on even if the directory may be behind its partition
     // It gains no speed. Off, because an old root would pass for the present one. Turn it on when
     // any past root will do: journal/observers.md.
@@ -163,12 +175,7 @@ fn make(args: &Args, out: Output) -> Result<()> {
     args.key.apply()?;
     let (dir, to) = args.dir.as_ref().zip(args.to.as_ref()).expect("both are required");
     let snapshot = match args.durable {
-        true => match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {
-            Err(Error::Locked(_)) => {
-                bail!("a node has {} open: leave out --durable", dir.display())
-            }
-            snapshot => snapshot?,
-        },
+        true => of_crashed(dir, args.in_flight)?,
         false => Observer::open(dir)?.snapshot()?,
     };
     let status = snapshot.status();
@@ -186,7 +193,11 @@ fn make(args: &Args, out: Output) -> Result<()> {
     if let Err(error) = place.remember_volume() {
         tracing::debug!("cannot note which volume {place} is on: {error}");
     }
-    let result = shardroot_backup::backup(snapshot, &place, scope, &args.pace.work("backup"));
+    let back_up = match args.skip_read_back {
+        true => shardroot_backup::backup,
+        false => shardroot_backup::backup_checked,
+    };
+    let result = back_up(snapshot, &place, scope, &args.pace.work("backup"));
     let made = match &result {
         Err(shardroot_backup::Error::Gap { made, .. }) => **made,
         Ok(made) => *made,
@@ -200,6 +211,29 @@ fn make(args: &Args, out: Output) -> Result<()> {
     });
     out.line(&Joined { head, rest })?;
     Ok(result.map(drop)?)
+}
+
+/// A lone store goes on from all that its log has. A replica's may end with commits that no other got.
+fn of_crashed(dir: &Path, in_flight: Option<InFlight>) -> Result<Snapshot> {
+    let logged = match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {
+        Err(Error::Locked(_)) => bail!("a node has {} open: leave out --durable", dir.display()),
+        snapshot => snapshot?,
+    };
+    if !logged.catalog().overview.replicated || in_flight == Some(InFlight::Keep) {
+        return Ok(logged);
+    }
+    let known = Observer::open(dir)?.snapshot()?;
+    let (saved, last) = (known.head().seq, logged.head().seq);
+    if saved >= last {
+        return Ok(logged);
+    }
+    ensure!(
+        in_flight.is_some(),
+        "this replica has commits after seq {saved} that its partition may never save: back up a \
+         copy that runs. If none is left, add --in-flight keep for seq {last}, or --in-flight drop \
+         for seq {saved}, which may lack saved commits"
+    );
+    Ok(known)
 }
 
 #[derive(serde::Serialize)]

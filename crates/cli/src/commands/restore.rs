@@ -55,7 +55,7 @@ impl InFlightArg {
     }
 }
 
-fn parse_in_flight(text: &str) -> Result<InFlight, &'static str> {
+pub(super) fn parse_in_flight(text: &str) -> Result<InFlight, &'static str> {
     match text {
         "keep" => Ok(InFlight::Keep),
         "drop" => Ok(InFlight::Drop),

@@ -1,13 +1,13 @@
 //! `shardroot load --group`
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::stdin;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use shardroot_client::Client;
-use shardroot_store::{Answer, Bytes, Commit, Expect, Group, Read, Seq};
+use shardroot_client::{Client, Error};
+use shardroot_store::{Answer, Bytes, Commit, Expect, Group, Read, Seq, ShardId};
 
 use crate::args::Remote;
 use crate::json::{CUT_SHORT, Failure, Input, Spelled, in_plain_words, key_mark};
@@ -24,7 +24,9 @@ struct RawLine {
     group: Option<String>,
     group_base64: Option<String>,
     ends_at: Option<String>,
-    shard: Option<IgnoredAny>,
+    #[serde(default)]
+    groups: bool,
+    shard: Option<ShardId>,
     lane: Option<String>,
     lane_base64: Option<String>,
     key: Option<String>,
@@ -40,14 +42,45 @@ struct RawLine {
 
 /// How a dump's first line says that it will end.
 enum Ending {
+    /// There is no first line, or its dump has ended.
+    Anywhere,
+    /// It does not say. Release 0.4.0 marks the end of `--groups` all the same.
+    Unsaid,
     Marked,
-    /// With the key whose [`key_mark`] this is, in some shard.
+    /// With the key whose [`key_mark`] this is.
     At(String),
 }
 
+/// What an entry's line shows of its place in a dump.
+struct Signs {
+    shard: Option<ShardId>,
+    has_group: bool,
+    is_last: bool,
+}
+
 enum Line {
-    First(Option<Ending>),
-    Entry { lane: Bytes, key: Bytes, value: Bytes, is_last: bool },
+    First(Ending),
+    Entry { lane: Bytes, key: Bytes, value: Bytes, signs: Signs },
+}
+
+impl Ending {
+    /// Takes the line of `key`, and says whether the dump may end there.
+    fn take(&mut self, key: &[u8], Signs { shard, has_group, is_last }: Signs) -> bool {
+        let has_ended = match (&*self, shard) {
+            (Self::Anywhere, _) => true,
+            (Self::Unsaid, _) => is_last || !has_group,
+            (Self::Marked, _) => is_last,
+            (Self::At(mark), Some(shard)) => *mark == key_mark(shard, key),
+            // A lane has taken the shard's place. This may be a namesake, so later lines count too.
+            (Self::At(mark), None) => {
+                return mark.ends_with(key_mark(0, key).trim_start_matches('0'));
+            }
+        };
+        if has_ended {
+            *self = Self::Anywhere;
+        }
+        has_ended
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -57,6 +90,9 @@ struct Summary {
     loaded: usize,
     /// Keys that had their value already, as after a load that was cut short.
     unchanged: usize,
+    /// The `seq`s of its commits. A key with such a version was given before.
+    #[serde(skip)]
+    written: BTreeSet<Seq>,
 }
 
 /// By lane and key.
@@ -73,20 +109,19 @@ pub async fn run(
     client.group(group.clone()).locate().await?;
     let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
     let (mut summary, mut entries, mut bytes) = (Summary::default(), Entries::new(), 0);
-    let (mut ending, mut is_empty) = (None, true);
+    let (mut ending, mut may_end, mut is_empty) = (Ending::Anywhere, true, true);
     while let Some(line) =
         input.read_with(|it| parse(it, &group, &lane)).context("cannot read standard input")?
     {
         is_empty = false;
         match line? {
             Line::First(next) => {
-                ensure!(std::mem::replace(&mut ending, next).is_none(), input.mistake(CUT_SHORT))
+                ensure!(may_end, input.mistake(CUT_SHORT));
+                may_end = matches!(next, Ending::Anywhere | Ending::Unsaid);
+                ending = next;
             }
-            Line::Entry { lane, key, value, is_last } => {
-                ending.take_if(|ending| match ending {
-                    Ending::Marked => is_last,
-                    Ending::At(mark) => mark.ends_with(key_mark(0, &key).trim_start_matches('0')),
-                });
+            Line::Entry { lane, key, value, signs } => {
+                may_end = ending.take(&key, signs);
                 bytes += key.len() + value.len();
                 ensure!(
                     entries.insert((lane, key), value).is_none(),
@@ -101,7 +136,7 @@ pub async fn run(
         }
     }
     ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
-    ensure!(ending.is_none(), CUT_SHORT);
+    ensure!(may_end, CUT_SHORT);
     save(&client, group.clone(), entries, overwrites, &mut summary).await?;
     out.in_partition(Some(client.group(group).locate().await?.partition)).line(&summary)
 }
@@ -117,10 +152,14 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         if !crate::json::is_first_of_a_dump(text) {
             return Err("this is not the first line of a dump: give what `dump` printed".into());
         }
-        let marked =
-            ((raw.store.is_some() || group.is_some()) && !raw.last).then_some(Ending::Marked);
-        return Ok(Line::First(marked.or(raw.ends_at.map(Ending::At))));
+        return Ok(Line::First(match raw.ends_at {
+            _ if raw.last => Ending::Anywhere,
+            _ if raw.store.is_some() || group.is_some() || raw.groups => Ending::Marked,
+            Some(mark) => Ending::At(mark),
+            None => Ending::Unsaid,
+        }));
     }
+    let signs = Signs { shard: raw.shard, has_group: group.is_some(), is_last: raw.last };
     if let Some(other) = group.filter(|it| *it != target.name) {
         let other = other.escape_ascii();
         return Err(format!("this key is of group \"{other}\": give the dump of one --group"));
@@ -141,7 +180,7 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         lane: lane.unwrap_or_default(),
         key: Spelled::new("key", raw.key, raw.key_base64)?.take()?,
         value: Spelled::new("value", raw.value, raw.value_base64)?.take()?,
-        is_last: raw.last,
+        signs,
     })
 }
 
@@ -152,35 +191,54 @@ async fn save(
     overwrites: bool,
     summary: &mut Summary,
 ) -> Result<()> {
-    let gets = entries
-        .keys()
-        .map(|(lane, key)| Read::Get { shard: group.lane(lane.clone()), key: key.clone() });
-    let gets = Vec::from_iter(gets);
-    let found = client.group(group.clone()).read(gets.clone()).await?.answers;
-    let mut commit = Commit::new();
-    for ((((lane, key), value), get), found) in entries.into_iter().zip(gets).zip(found) {
-        let expect = match found {
-            Answer::Value(Some(found)) if found.value == value => Expect::Version(found.version),
-            Answer::Value(None) => Expect::Absent,
-            _ if overwrites => Expect::Present,
-            _ => bail!(
-                "key \"{}\" of lane \"{}\" has another value here: to replace it, add --overwrite",
-                key.escape_ascii(),
-                lane.escape_ascii()
-            ),
+    let entries = entries
+        .into_iter()
+        .map(|((lane, key), value)| (group.lane(lane.clone()), lane, key, value));
+    let entries = Vec::from_iter(entries);
+    let (reader, mut commit) = (client.group(group.clone()), Commit::new());
+    let (mut rest, mut at_once) = (&entries[..], entries.len());
+    while !rest.is_empty() {
+        let (some, others) = rest.split_at(at_once.min(rest.len()));
+        let gets =
+            some.iter().map(|(shard, _, key, _)| Read::Get { shard: *shard, key: key.clone() });
+        let found = match reader.read(Vec::from_iter(gets)).await {
+            // The values that are there may be too large for one answer.
+            Err(Error::Invalid(_)) if some.len() > 1 => {
+                at_once = some.len().div_ceil(2);
+                continue;
+            }
+            reads => reads?.answers,
         };
-        match expect {
-            Expect::Version(_) => summary.unchanged += 1,
-            _ => summary.loaded += 1,
+        for ((shard, lane, key, value), found) in some.iter().zip(found) {
+            let which =
+                || format!("key \"{}\" of lane \"{}\"", key.escape_ascii(), lane.escape_ascii());
+            let expect = match found {
+                Answer::Value(Some(found)) if summary.written.contains(&found.version) => bail!(
+                    "{} was given before, so the load is incomplete: give each shard a `lane`",
+                    which()
+                ),
+                Answer::Value(Some(found)) if found.value == value => {
+                    Expect::Version(found.version)
+                }
+                Answer::Value(None) => Expect::Absent,
+                _ if overwrites => Expect::Present,
+                _ => bail!("{} has another value here: to replace it, add --overwrite", which()),
+            };
+            match expect {
+                Expect::Version(_) => summary.unchanged += 1,
+                _ => summary.loaded += 1,
+            }
+            if !overwrites {
+                commit = commit.when(*shard, key.clone(), expect);
+            }
+            // An equal key is put too: its source may have renewed it, so it must not keep its age.
+            commit = commit.put(*shard, key.clone(), value.clone());
         }
-        if !overwrites {
-            commit = commit.when(get.shard(), key.clone(), expect);
-        }
-        // An equal key is put too: its source may have renewed it, so it must not keep its age.
-        commit = commit.put(get.shard(), key, value);
+        rest = others;
     }
     let saved = client.commit(commit.in_group(group)).await.map_err(Failure::from);
     let receipt = saved.context("the load is incomplete: run it again")?;
+    summary.written.insert(receipt.seq);
     (summary.seq, summary.root) = (receipt.root_seq, receipt.root.to_string());
     Ok(())
 }

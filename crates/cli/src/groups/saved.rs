@@ -1,15 +1,17 @@
 //! Finds a group in its cluster's backups.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use shardroot_backup::{Moment, Place, Target, Work, extract};
+use shardroot_backup::{Found, Moment, Place, Target};
 use shardroot_groups::Observed;
 use shardroot_groups::records::{Part, Saved, State};
 use shardroot_store::observer::Snapshot;
-use shardroot_store::{DEEDS_SHARD, Group, Head, ShardId};
+use shardroot_store::{DEEDS_SHARD, Group, Head};
 use tempfile::TempDir;
+
+use crate::admin::archive::{Archive, check_label, read_shards};
 
 /// A group's shards, as one partition's backup has them.
 pub struct Extract {
@@ -20,55 +22,109 @@ pub struct Extract {
     _dir: TempDir,
 }
 
-/// The latest complete copy of `group` that any partition under `from` had saved by `at`.
+/// What one partition's backups say of a group at a time.
+enum Sight {
+    /// It has none, so it may have had anything.
+    NoBackup,
+    /// It had not begun, was plain, or was retired.
+    NoGroups,
+    /// Its root, and the complete copy that it had, if any.
+    Root(Box<(Found, Option<Saved<Part>>)>),
+}
+
+/// The copy of `group` that counted `at` that time, or in the newest backups, under `from`.
+///
+/// One that served at a given time settles that. Any other may have a successor, so every partition
+/// must then be accounted for.
 pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     group.check().map_err(anyhow::Error::msg)?;
-    let mut partitions = Vec::from_iter(Place::partitions_under(from)?.into_iter().map(Some));
+    let archive = Archive::open_if_mapped(from)?;
+    let numbers = match &archive {
+        Some(archive) => archive.map.placements.iter().map(|it| it.partition).collect(),
+        None => Place::partitions_under(from)?,
+    };
+    let mut partitions = Vec::from_iter(numbers.into_iter().map(Some));
     partitions.extend(partitions.is_empty().then_some(None));
-    let look = |partition| Ok(look(&open(from, partition)?, at, group)?.zip(Some(partition)));
-    let found = partitions.into_par_iter().map(look).collect::<Result<Vec<_>>>()?;
-    let latest = found.into_iter().flatten().max_by_key(|((part, ..), _)| part.tenure());
-    let ((part, target, head), partition) = latest.with_context(|| {
+    let look = |partition| (partition, look(from, partition, at, group));
+    let sights: Vec<_> = partitions.into_par_iter().map(look).collect();
+
+    let (mut roots, mut lacking, mut failure) = (BTreeMap::new(), None, None);
+    for (partition, sight) in sights {
+        match (sight, partition) {
+            (Ok(Sight::Root(root)), _) => drop(roots.insert(partition, *root)),
+            (Ok(Sight::NoGroups), _) => {}
+            (Ok(Sight::NoBackup), _) => lacking = lacking.or(partition),
+            (Err(error), Some(it)) => {
+                failure = failure.or(Some(error.context(format!("partition {it}"))))
+            }
+            (Err(error), None) => return Err(error),
+        }
+    }
+    let place = |it| open(from, it)?.with_context(|| format!("{from} has changed meanwhile"));
+    let mut cluster = archive.and_then(|it| it.nonce());
+    for (number, label) in roots.iter().filter_map(|(it, (found, _))| it.zip(found.label)) {
+        cluster = cluster.or(Some(label.cluster));
+        check_label(&place(Some(number))?, label, cluster, number)?;
+    }
+
+    let copies = roots.iter().filter_map(|(&it, (found, part))| Some((it, found, part.as_ref()?)));
+    let latest = copies.max_by_key(|(.., part)| part.tenure());
+    let serves = latest.is_some_and(|(_, found, Saved { value, .. })| {
+        value.state == State::Owned && value.origin == found.info.into()
+    });
+    if let Some(failure) = failure.filter(|_| !serves || at.is_none()) {
+        return Err(failure);
+    }
+    let (partition, found, part) = latest.with_context(|| {
         format!("no backup under {from} has that group's range: give a pool's --backup-to")
     })?;
-    if part.value.state != State::Owned {
-        tracing::warn!("this is the group as it was when it moved: no backup has a later copy");
+    let target = match &part.value.state {
+        State::Sealed(booked) => Some(booked.target.partition),
+        _ => None,
+    };
+    let unseen = target.filter(|&it| partition.is_none() || !roots.contains_key(&Some(it)));
+    // Whoever names one partition's place, and no time, asks for what that has.
+    if let Some(unseen) = unseen.or(lacking).filter(|_| !serves)
+        && (at.is_some() || partition.is_some())
+    {
+        bail!(
+            "partition {unseen} may have had a later copy of that group, and {from} has no backup \
+             that shows it. For the copy that was left behind, give --from {} and no --at",
+            place(partition)?
+        );
     }
-    let (snapshot, _dir) = read(&open(from, partition)?, target, part.value.copy.all_shards())?;
-    Ok(Extract { snapshot, part, partition, head, _dir })
+    ensure!(
+        at.is_none() || !matches!(part.value.state, State::Left(_)),
+        "no backup under {from} has the copy of that group that served at that time"
+    );
+    if part.value.state != State::Owned {
+        tracing::warn!("this is the group as it was when it moved: {from} has no later copy");
+    }
+    let (snapshot, _dir) = read_shards(&place(partition)?, found, part.value.copy.all_shards())?;
+    Ok(Extract { snapshot, part: part.clone(), partition, head: found.head, _dir })
 }
 
-fn open(from: &str, partition: Option<u32>) -> Result<Place> {
-    let Some(partition) = partition else { return Ok(Place::open(from)?) };
-    Place::of_partition(from, partition)?.with_context(|| format!("{from} has changed meanwhile"))
+fn open(from: &str, partition: Option<u32>) -> Result<Option<Place>> {
+    Ok(partition.map_or_else(|| Place::open(from).map(Some), |it| Place::of_partition(from, it))?)
 }
 
-fn look(
-    place: &Place,
-    at: Option<Moment>,
-    group: &Group,
-) -> Result<Option<(Saved<Part>, Target, Head)>> {
-    let observe = |target| {
-        let (deeds, dir) = read(place, target, DEEDS_SHARD..DEEDS_SHARD + 1)?;
+fn look(from: &str, partition: Option<u32>, at: Option<Moment>, group: &Group) -> Result<Sight> {
+    let Some(place) = open(from, partition)? else { return Ok(Sight::NoBackup) };
+    let observe = |found: &Found| {
+        let (deeds, dir) = read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1)?;
         anyhow::Ok((Observed::new(deeds, true)?, dir))
     };
-    let Some(newest) = Target::default().find(place)?.filter(|it| it.info.is_pooled()) else {
-        return Ok(None);
-    };
+    let Some(newest) = Target::default().find(&place)? else { return Ok(Sight::NoBackup) };
     // A retired partition has made its last backup, and no later time needs one.
-    if at.is_some_and(|at| at.time >= newest.made) && observe(Target::default())?.0.is_retired() {
-        return Ok(None);
+    let is_later = at.is_some_and(|at| at.time >= newest.made);
+    if is_later && newest.info.is_pooled() && observe(&newest)?.0.is_retired() {
+        return Ok(Sight::NoGroups);
     }
-    let wanted = at.map_or(Ok(Some(Target::default())), |at| Target::at_if_begun(place, at))?;
-    let Some(found) = wanted.map_or(Ok(None), |it| it.find(place))? else { return Ok(None) };
-    // A backup that ends meanwhile must not change the root.
-    let target = Target { backup: Some(found.backup), seq: Some(found.head.seq) };
-    Ok(observe(target)?.0.part(group).ok().map(|it| (it.clone(), target, found.head)))
-}
-
-fn read(place: &Place, target: Target, shards: Range<ShardId>) -> Result<(Snapshot, TempDir)> {
-    let mut private = tempfile::Builder::new();
-    private.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
-    let dir = private.tempdir().context("cannot make a temporary folder: set TMPDIR")?;
-    Ok((extract(place, target, shards, dir.path(), &Work::default())?, dir))
+    let found = match at {
+        Some(at) => Target::at_if_begun(&place, at)?.map_or(Ok(None), |it| it.find(&place))?,
+        None => Some(newest),
+    };
+    let Some(found) = found.filter(|it| it.info.is_pooled()) else { return Ok(Sight::NoGroups) };
+    let part = observe(&found)?.0.part(group).ok().cloned();
+    Ok(Sight::Root(Box::new((found, part))))
 }

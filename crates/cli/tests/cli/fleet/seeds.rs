@@ -109,11 +109,8 @@ fn a_crashed_replica_with_no_seat_is_named_at_its_last_commit_and_can_be_gone_on
     rig.kill(survivor);
     fs::remove_dir_all(rig.path(6)).unwrap();
     let place = rig.path("new place");
-    shardroot(["backup", "--durable", "--to"])
-        .args([&place])
-        .dir(rig.path(survivor))
-        .run()
-        .success();
+    let backup = shardroot(["backup", "--durable", "--in-flight=keep", "--to"]);
+    backup.args([&place]).dir(rig.path(survivor)).run().success();
     shardroot(["restore", "--from"]).args([&place]).dir(rig.path(6)).run().success();
     recreate(&rig, &[6, 7, 8]).run().success();
     assert_eq!(rig.get(0, 1), "only in the logs");

@@ -1,5 +1,7 @@
 //! Retention, erasure, observers and restores, by group.
 
+mod saved;
+
 use std::fs;
 
 use serde_json::{Value, json};
