@@ -19,7 +19,7 @@ from archive_release import Release, archive
 
 from shardroot import Client, Commit, Unknown
 
-ADDRS = [f"127.0.1.77:{port}" for port in range(7411, 7417)]
+ADDRS = [f"127.0.1.77:{port}" for port in range(7411, 7423)]
 AT = f"--addr {ADDRS[0]}"
 
 
@@ -47,24 +47,24 @@ class PoolRelease(Release):
             self.serve(f"--cluster test --dir {n} --listen {addr} {schedule}")
             for n, addr in enumerate(ADDRS)
         ]
-        zones = "".join(f'z{n} = ["{ADDRS[n]}", "{ADDRS[n + 3]}"]\n' for n in range(3))
-        settings = (
-            f'cluster = "test"\nshards = 32\nreplicas = 1\ncatalogue = {json.dumps(ADDRS[3:])}'
-        )
+        zones = "".join(f"z{n} = {json.dumps(ADDRS[n::3])}\n" for n in range(3))
+        settings = f'cluster = "test"\nshards = 32\ncatalogue = {json.dumps(ADDRS[9:])}'
         Path("topology.toml").write_text(f"{settings}\n[zones]\n{zones}")
         self.run("cluster init topology.toml --groups")
         self.last("cluster auto --balance off")
         return nodes
 
-    def leave_unknown(self, node: subprocess.Popen[bytes], name: str) -> dict[str, Any]:
+    def leave_unknown(self, crew: list[subprocess.Popen[bytes]], name: str) -> dict[str, Any]:
         """Saves a commit whose caller has given up, and gives its identity."""
         group = Client(ADDRS[0], timeout=1).group(name)
         group.commit(Commit().put("", "first", "v"))
-        node.send_signal(signal.SIGSTOP)
+        for node in crew:
+            node.send_signal(signal.SIGSTOP)
         try:
             group.commit(Commit().add("", "unknown", 1))
         except Unknown as error:
-            node.send_signal(signal.SIGCONT)
+            for node in crew:
+                node.send_signal(signal.SIGCONT)
             await_that(lambda: group.get("", "unknown"))
             return dataclasses.asdict(error.identity)
         raise AssertionError("a paused node has answered")
@@ -76,13 +76,14 @@ class PoolRelease(Release):
         facts: dict[str, Any] = {stem: self.group_in(home, stem) for stem, home in homes.items()}
         mover, sender, receiver = facts.values()
         facts["cursor"] = self.last("watch --groups --snapshot --no-follow")["cursor"]
-        facts["identity"] = self.leave_unknown(nodes[2], receiver)
+        facts["identity"] = self.leave_unknown(nodes[6:9], receiver)
         saved = f"dump --from backups --backup-key backup.key --group {receiver}"
         await_that(lambda: '"unknown"' in self.run(saved, check=False))
         # Encrypted, what follows would not compress.
         Path("backups").rename("encrypted")
 
-        nodes[2].kill()
+        for node in nodes[6:9]:
+            node.kill()
         letter = {"group": receiver, "ops": [{"op": "add", "key": "letters", "by": 1}]}
         self.last("apply", 3 * (json.dumps({"group": sender, "ops": [], "send": [letter]}) + "\n"))
         for n in range(40):

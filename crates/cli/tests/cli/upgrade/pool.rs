@@ -1,6 +1,6 @@
 //! A release's pool goes on with all that it had under way.
 //!
-//! `archive_pool.py` killed three lone partitions and their catalogue. The `mover` was half way to
+//! `archive_pool.py` killed three partitions and their catalogue. The `mover` was half way to
 //! partition 1, and three letters of the `sender` waited for the `receiver`, whose node was down.
 //! A commit there had been saved, though its caller heard only *unknown*, with an `identity`.
 //! The `cursor` is from before all commits, and `encrypted` has backups from before the letters.
@@ -32,7 +32,7 @@ fn a_pool_goes_on_with_its_move_letters_cursor_and_unknown_commit() {
     };
     let source = shardroot(["dump", "--group", &mover, "--allow-stale"]).dir(released.path(0));
     assert!(source.run().lines().iter().any(|it| it["key"] == "0"), "it has yet to move");
-    let nodes = [0, 1, 2, 3, 4, 5].map(serve);
+    let nodes = Vec::from_iter((0..12).map(serve));
     nodes.iter().for_each(|node| drop(node.line()));
 
     let last = |words: String| call(&words).run().success().last();
