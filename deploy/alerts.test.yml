@@ -50,6 +50,34 @@ tests:
           - exp_labels: {job: shardroot, partition: "1", severity: page}
             exp_annotations:
               summary: "Partition 1 takes no commits. `shardroot status` says what it waits for."
+  - name: One partition is retired, and another is lost
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_leader{job="shardroot",instance="a",partition="1"}', values: "1x4 stale"}
+      - {series: 'shardroot_leader{job="shardroot",instance="b",partition="2"}', values: "1x4 stale"}
+      - {series: 'shardroot_retired{job="shardroot",instance="c",partition="catalogue",number="2"}', values: "_x4 1x2 stale"}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: ShardrootNoLeader
+        exp_alerts:
+          - exp_labels: {job: shardroot, partition: "1", severity: page}
+            exp_annotations:
+              summary: "Partition 1 takes no commits. `shardroot status` says what it waits for."
+  - name: Of two blank nodes, one is an enrolled spare
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_ready{job="shardroot",instance="a",partition="none"}', values: "0x20"}
+      - {series: 'shardroot_ready{job="shardroot",instance="b",partition="none"}', values: "0x20"}
+      - {series: 'shardroot_node_info{job="shardroot",instance="a",partition="none",addr="a:7400"}', values: "1x20"}
+      - {series: 'shardroot_node_info{job="shardroot",instance="b",partition="none",addr="b:7400"}', values: "1x20"}
+      - {series: 'shardroot_spare{job="shardroot",instance="c",partition="catalogue",addr="b:7400"}', values: "1x20"}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: ShardrootNodeNotReady
+        exp_alerts:
+          - exp_labels: {job: shardroot, instance: a, partition: none, severity: ticket}
+            exp_annotations:
+              summary: "a is not ready. Its /readyz says why."
   - name: A partition stays empty for days, and another cluster is no longer scraped
     interval: 4m
     input_series:

@@ -5,11 +5,12 @@ groups:
     rules:
       - alert: ShardrootNoLeader
         # Nodes that come back empty name no partition, so it looks for those of the last day, and for
-        # those that it has fired for, as long as their job is scraped.
+        # those that it has fired for, as long as their job is scraped, and until they are retired.
         expr: >-
           (max by (job, partition) (max_over_time(shardroot_leader{partition!="none"}[1d]))
           or max by (job, partition) (max_over_time(ALERTS{alertname="ShardrootNoLeader"}[1d]) and on (job) up))
           unless max by (job, partition) (shardroot_leader) == 1
+          unless on (job, partition) label_replace(max_over_time(shardroot_retired[1d]), "partition", "$1", "number", "(.*)")
         for: 15s
         labels: {severity: page}
         annotations:
@@ -43,7 +44,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Restart it, or replace it."
 
       - alert: ShardrootNodeNotReady
-        expr: shardroot_ready == 0
+        expr: shardroot_ready == 0 unless on (job, instance) (shardroot_node_info and on (job, addr) shardroot_spare)
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -1,20 +1,14 @@
 # 937. Retired partition pages for ever
 
-Status: open
+Status: fixed
 Found by: the tester of replication
 
-**P374, P139.**
+**How it showed.** `ShardrootNoLeader` paged for ever after `cluster retire`.
 
-**Trigger.** Plain use: `cluster retire`, with the shipped alerts.
+**Cause.** The rule remembers every partition that it has seen, and no metric said that one was retired.
 
-**Seen** in 3 of 3 runs, with real metrics under `promtool`. After the retired node exits and leaves the scrape list, `ShardrootNoLeader` pages: "Partition 1 takes no commits". `cluster status --check` passes. It still pages after 30 hours, and never ends, since the rule feeds on its own `ALERTS`. The manual gives no way out.
+**Fix.** The catalogue's nodes export `shardroot_retired`, and the rule leaves those partitions out.
 
-**Control.** With no retirement, nothing pages.
+**Test.** "One partition is retired, and another is lost" in `deploy/alerts.test.yml`, and its script, which CI runs on real metrics.
 
-**Cause.** The rule in deploy/alerts.yml remembers every partition that it has seen (fixes 84 and 461). It is older than retirement, and no metric says that a partition was retired.
-
-**The finder's proposal.** Have the catalogue's nodes export the map's retired partitions, and leave those out of the rule.
-
-**Elsewhere.** `ShardrootNodeNotReady` is older than spares: see spare-raises-a-ticket-for-ever.
-
-Expected to fail: wrong/retired-partition-pages-for-ever
+**Cost.** One series for each retired partition, on three nodes.

@@ -1,20 +1,16 @@
 # 938. Spare raises a ticket for ever
 
-Status: open
+Status: fixed
 Found by: the tester of replication
 
-**P376.**
+**How it showed.** `ShardrootNodeNotReady` fired for every enrolled spare.
 
-**Trigger.** Plain use, as operations.md says: "Now enrol spares, and add the alerts", with every node scraped.
+**Cause.** A blank node is not ready, and does not know that it is a spare.
 
-**Seen** in 3 of 3 runs, with real metrics under `promtool`. `cluster spare list` says `ready`, and `cluster status` has no problem. Yet `ShardrootNodeNotReady` fires for each spare after ten minutes, and for as long as it is a spare. An operator who silences it loses the only alert for a stalled node.
+**Fix.** The controller exports `shardroot_spare` for each ready spare, `shardroot_node_info` has the address, and the rule joins the two. An emptied member still raises the alert.
 
-**Control.** With no spare, nothing fires.
+**Test.** "Of two blank nodes, one is an enrolled spare" in `deploy/alerts.test.yml`, and its script, which CI runs on real metrics.
 
-**Cause.** The rule in deploy/alerts.yml is `shardroot_ready == 0`, and a blank node exports 0 (crates/server/src/monitor/metrics.rs).
+**Cost.** One series for each spare.
 
-**The finder's proposal.** Have the controller export each enrolled spare, or tell a spare that it is one, and leave those out. Leaving out all of `partition="none"` would hide an emptied member that never rejoins.
-
-**Elsewhere.** A spare's `/readyz` is 503 too, so by reading a rollout that waits for readiness never ends.
-
-Expected to fail: wrong/spare-raises-a-ticket-for-ever
+**What is left.** A spare's `/readyz` stays 503, since it can answer no read.

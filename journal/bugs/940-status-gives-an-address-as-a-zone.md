@@ -1,20 +1,14 @@
 # 940. Status gives an address as a zone
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P69, P142.
+**How it showed.** With the manual's topology, `cluster status` gave each catalogue node's address as its zone.
 
-**Trigger:** the manual's topology. Harmless.
+**Cause.** A node with no zone has its address there, so that it shares none.
 
-**Seen:** 3 of 3. All three catalogue nodes have their address as their zone.
+**Fix.** `Host::given_zone` tells the two apart, for all that shows a zone. A replacement of such a node no longer inherits the old address as its zone.
 
-**Control:** holds if they are listed in zones.
+**Test.** Its script, which CI runs.
 
-**Cause:** `take_or_add` in crates/cli/src/admin/topology.rs invents the zone.
-
-**The finder's proposal:** list catalogue nodes in zones, which already works, and refuse a topology that does not. Or show no zone.
-
-**Elsewhere:** by reading, three catalogue nodes in one real zone pass the check, and no spare has their zone.
-
-Expected to fail: wrong/status-gives-an-address-as-a-zone
+**Cost.** None.

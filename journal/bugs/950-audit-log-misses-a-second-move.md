@@ -1,20 +1,16 @@
 # 950. Audit log misses a second move
 
-Status: open
+Status: fixed
 Found by: the tester of retention
 
-**P294.**
+**How it showed.** Three moves on one connection left one entry in the audit log.
 
-**Trigger:** an operator's own gRPC program keeps one connection, and makes the same admin call twice in a row, with other arguments.
+**Cause.** A call was taken for a poll if its path was that of the connection's last call.
 
-**Seen:** three different ranges moved, 1.5 s apart, and only one move had an audit entry, in 2 of 2 runs. The nodes ran without TLS.
+**Fix.** Handlers log their requests, with the arguments. Only a `Move` that asks how a move stands is left out. A call that commands repeat unchanged, and a denied one, is logged each time its count doubles. Any other call of an operator is logged by name, each time.
 
-**Control:** a connection for each move. All three were logged.
+**Test.** Its script, which CI runs.
 
-**Cause, from reading:** `Who::calls` in crates/server/src/net/who.rs. `is_new` compares only the call's path with that connection's last, with no limit of time. So a new request passes for a poll. The entry also names neither the range nor its target.
+**Cost.** More lines in the log.
 
-**The finder's proposal:** log in each handler, with the arguments, as `Retain` and `Compact` do. Leave out only true polls, such as a `Move` with an `id`.
-
-**Elsewhere:** every admin call that `Who::calls` logs. `Who::is_denied` also drops repeats, without summing them up in the log.
-
-Expected to fail: secure/audit-log-misses-a-second-move
+**Wrong guesses.** The first attempt failed every `cluster init`: only two calls were told who their caller is.

@@ -106,6 +106,13 @@ impl From<Head> for pb::Head {
     }
 }
 
+impl pb::Host {
+    /// Its zone, if it was given one. Any other has its address there, and so shares no zone.
+    pub fn given_zone(&self) -> Option<&str> {
+        (self.zone != self.addr).then_some(&self.zone)
+    }
+}
+
 impl pb::Role {
     /// `leader`, `follower`, `recovering` or `down`.
     pub fn name(self) -> &'static str {

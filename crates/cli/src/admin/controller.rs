@@ -77,11 +77,17 @@ pub fn problems(view: &Overview) -> Vec<Problem> {
     let is_due =
         |it: &&MissingNode| settings.replace() && it.micros >= settings.replace_after_micros();
     for MissingNode { partition, host, .. } in view.missing.iter().filter(is_due) {
-        let Host { addr, zone, .. } = host.clone().unwrap_or_default();
-        let mut near = view.spares.iter().filter(|spare| spare.zone == zone);
-        if !near.any(|it| it.state == "ready" || it.replaces() == addr) {
-            let why =
-                format!("no spare of zone \"{zone}\" is ready for {addr}: see `cluster spare add`");
+        let host @ Host { addr, zone, .. } = &host.clone().unwrap_or_default();
+        let mut near = view.spares.iter().filter(|spare| spare.zone == *zone);
+        if !near.any(|it| it.state == "ready" || it.replaces() == *addr) {
+            let why = match host.given_zone() {
+                Some(zone) => format!(
+                    "no spare of zone \"{zone}\" is ready for {addr}: see `cluster spare add`"
+                ),
+                None => format!(
+                    "{addr} is in no zone, so it gets no spare: see `cluster replace --zone`"
+                ),
+            };
             add(Severity::Warning, *partition, why);
         }
     }

@@ -13,6 +13,7 @@ use tonic::{Request, Response, Status};
 
 use super::driver::{host, member};
 use super::{Shared, blocking, founding, lone, lone_listing, map, relay, restore, seat};
+use crate::net::Who;
 
 /// How long a node that has just taken its seat may take to open its store.
 const OPENING: Duration = Duration::from_secs(30);
@@ -106,14 +107,17 @@ impl Cluster for Service {
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Answer {
+        Who::log_polled(&request);
         self.0.claims.ask(request.into_inner()).map(|()| Response::new(Done {}))
     }
 
     async fn restore(&self, request: Request<pb::RestoreRequest>) -> Answer<pb::RestoreProgress> {
+        Who::log_polled(&request);
         restore::ask(&self.0, request.into_inner()).await.map(Response::new)
     }
 
     async fn drain(&self, request: Request<pb::DrainRequest>) -> Answer {
+        Who::log_polled(&request);
         let pb::DrainRequest { id, token, cancel } = request.into_inner();
         if cancel {
             return self.request(replication::Request::CancelReservation(id)).await;
@@ -125,12 +129,14 @@ impl Cluster for Service {
     }
 
     async fn replace(&self, request: Request<pb::ReplaceRequest>) -> Answer {
+        Who::log_polled(&request);
         let pb::ReplaceRequest { old, new } = request.into_inner();
         let new = member(new.ok_or(Malformed("a replacement needs a new node"))?);
         self.request(replication::Request::Replace { old, new }).await
     }
 
     async fn grow(&self, request: Request<pb::GrowRequest>) -> Answer {
+        Who::log(&request);
         to_its_end(lone::grow(self.0.clone(), request.into_inner())).await
     }
 

@@ -109,6 +109,15 @@ fn labels(outcome: &str, cause: String) -> [(&'static str, String); 2] {
     [("outcome", outcome.into()), ("cause", cause)]
 }
 
+/// A gauge that is 1 for each of these sets of labels.
+fn ones<const N: usize>(
+    all: impl IntoIterator<Item = [(&'static str, String); N]>,
+) -> Family<[(&'static str, String); N], Gauge> {
+    let family = Family::<_, Gauge>::default();
+    all.into_iter().for_each(|labels| _ = family.get_or_create(&labels).set(1));
+    family
+}
+
 /// The text of a scrape.
 pub(super) async fn render(service: &Arc<Service>) -> String {
     let info = service.info();
@@ -120,10 +129,23 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     let partition = ("partition".into(), number.map_or("none".into(), Into::into));
     let mut registry = Registry::with_prefix_and_labels("shardroot", [partition].into_iter());
     service.metrics.register(&mut registry);
-    let about = [("version", env!("CARGO_PKG_VERSION").into()), ("store", info.store_id.clone())];
-    let about = about.into_iter().map(|(name, value)| (name.into(), value.into()));
-    let help = "The release, and the store's id";
-    registry.sub_registry_with_labels(about).register("node_info", help, ConstGauge::new(1i64));
+    let about = [
+        ("version", env!("CARGO_PKG_VERSION").into()),
+        ("store", info.store_id.clone()),
+        ("addr", info.addr.clone()),
+    ];
+    registry.register(
+        "node_info",
+        "The release, the store's id and the node's name",
+        ones([about]),
+    );
+    if info.partition == crate::cluster::map::CATALOGUE {
+        let retired =
+            service.replica.map().retired.into_keys().map(|it| [("number", it.to_string())]);
+        registry.register("retired", "1 for each partition that has been retired", ones(retired));
+        let spares = service.ready_spares().into_iter().map(|it| [("addr", it)]);
+        registry.register("spare", "1 for each spare that could be used now", ones(spares));
+    }
 
     let is_ready = matches!(timeout(READY_WAIT, service.ready()).await, Ok(Ok(())));
     let flag = |flag: bool| f64::from(u8::from(flag));

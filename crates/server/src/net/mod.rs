@@ -256,7 +256,7 @@ impl Front {
         let service = is_read.then(|| self.service.clone());
         // Before the request is read, so that a refusal costs as little as it can.
         let is_single = is_read || call == Some("Commit");
-        let names_its_caller = is_single || call == Some("Compact") || path.ends_with("/Retain");
+        let names_its_caller = is_single || Access::needed_for(path) == Access::Admin;
         let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
         let turn =
             turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;

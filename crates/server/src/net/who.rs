@@ -2,6 +2,7 @@
 //!
 //! Callers choose their names, so those are logged escaped, and cannot forge a line.
 
+use std::fmt::Debug;
 use std::hash::Hash;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,11 +10,31 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustls_pki_types::CertificateDer;
 use shardroot_store::{Commit, Op};
+use tonic::Request;
 
 use super::Access;
+use crate::shares::Share;
 
 /// The target of these lines, by which a filter can choose them.
 const AUDIT: &str = "audit";
+/// An operator's calls that change nothing.
+const LOOKS: [&str; 5] = ["Describe", "Letters", "Oversee", "Relay", "Top"];
+/// Those whose handlers log their arguments. Any other is logged by its name.
+const LOGS_ITSELF: [&str; 13] = [
+    "ChangeSpares",
+    "Claim",
+    "Compact",
+    "Configure",
+    "Drain",
+    "Found",
+    "Grow",
+    "Move",
+    "Reconcile",
+    "Replace",
+    "Restore",
+    "Retain",
+    "Retire",
+];
 
 /// The other end of one connection.
 #[derive(Clone)]
@@ -24,8 +45,8 @@ struct Known {
     /// Its certificate's, with TLS.
     subject: Option<String>,
     serial: Option<String>,
-    /// Commands poll and retry, so a call is not logged twice in a row.
-    last_call: Mutex<String>,
+    /// The last call that was polled or denied, and how often in a row.
+    last_call: Mutex<(String, u64)>,
 }
 
 impl Who {
@@ -84,24 +105,42 @@ impl Who {
 
     /// Logs the call at `path` if only an operator may make it, unless it only looks or logs itself.
     pub(super) fn calls(&self, path: &str) {
-        let is_quiet = matches!(
-            path.rsplit('/').next(),
-            Some("Compact" | "Describe" | "Relay" | "Retain" | "Top")
-        );
-        if Access::needed_for(path) == Access::Admin && !is_quiet && self.is_new(path) {
+        let name = path.rsplit('/').next().unwrap_or_default();
+        let is_quiet = LOOKS.contains(&name) || LOGS_ITSELF.contains(&name);
+        if Access::needed_for(path) == Access::Admin && !is_quiet {
             self.asks(path);
         }
     }
 
-    pub(super) fn is_denied(&self, request: &str) {
-        let Known { from, subject, serial, .. } = &*self.0;
-        if self.is_new(request) {
-            tracing::warn!(target: AUDIT, request, subject, serial, %from, "a caller is denied");
+    /// Logs `request` with its arguments.
+    pub fn log(request: &Request<impl Debug>) {
+        Self::of(request).asks(&format!("{:?}", request.get_ref()));
+    }
+
+    /// The same for a call that is repeated, unchanged, for as long as its work lasts.
+    pub fn log_polled(request: &Request<impl Debug>) {
+        let (who, request) = (Self::of(request), format!("{:?}", request.get_ref()));
+        if let Some(times) = who.count(&request) {
+            who.asks(&format!("{request}, time {times}"));
         }
     }
 
-    fn is_new(&self, call: &str) -> bool {
-        std::mem::replace(&mut *self.0.last_call.lock(), call.into()) != call
+    pub fn of<T>(request: &Request<T>) -> &Self {
+        &request.extensions().get::<(Self, Share)>().expect("the connection has named its caller").0
+    }
+
+    pub(super) fn is_denied(&self, request: &str) {
+        let Known { from, subject, serial, .. } = &*self.0;
+        if let Some(times) = self.count(request) {
+            tracing::warn!(target: AUDIT, request, times, subject, serial, %from, "a caller is denied");
+        }
+    }
+
+    /// How often in a row `call` has come, whenever that has doubled.
+    fn count(&self, call: &str) -> Option<u64> {
+        let mut last = self.0.last_call.lock();
+        *last = (call.into(), if last.0 == call { last.1 + 1 } else { 1 });
+        last.1.is_power_of_two().then_some(last.1)
     }
 }
 

@@ -85,6 +85,11 @@ impl Service {
             .then_some(standing.term)
     }
 
+    /// The addresses of the spares that could be used now, if the controller runs here.
+    pub(crate) fn ready_spares(&self) -> Vec<String> {
+        self.pooling.desk.overview.borrow().iter().flat_map(|it| it.1.ready.clone()).collect()
+    }
+
     /// The names, meanings and values of the controller's metrics, if it runs here.
     pub(crate) fn controller_gauges(&self) -> Vec<(&'static str, &'static str, f64)> {
         let Some((_, view)) = self.pooling.desk.overview.borrow().clone() else { return vec![] };

@@ -17,6 +17,7 @@ use tonic::service::RoutesBuilder;
 use tonic::{Request, Response, Result, Status};
 
 use super::steering::Steering;
+use crate::net::Who;
 use crate::service::Service;
 
 /// The largest request about groups. None has keys.
@@ -74,6 +75,7 @@ impl Groups for Rpc {
     }
 
     async fn found(&self, request: Request<pb::FoundRequest>) -> Result<Response<pb::Done>> {
+        Who::log(&request);
         let pool = self.0.pool();
         let known = pool.0.partitions();
         if let Some(unknown) = request.get_ref().partitions.iter().find(|it| !known.contains(it)) {
@@ -85,6 +87,9 @@ impl Groups for Rpc {
     }
 
     async fn r#move(&self, request: Request<pb::MoveRequest>) -> Result<Response<pb::MoveState>> {
+        if request.get_ref().id.is_none() || request.get_ref().cancel {
+            Who::log(&request);
+        }
         let pb::MoveRequest { positions, to, id, cancel, rate, linger_micros } =
             request.into_inner();
         let positions: Positions = positions.parse().map_err(Status::invalid_argument)?;
@@ -122,12 +127,7 @@ impl Groups for Rpc {
     async fn retain(&self, request: Request<pb::SetRetention>) -> Result<Response<pb::Done>> {
         let pb::SetRetention { pattern, after_micros } = request.get_ref();
         let after = after_micros.map(Duration::from_micros);
-        let caller = request.extensions().get::<(crate::net::Who, crate::shares::Share)>();
-        caller.expect("the connection has named its caller").0.changes_rule(
-            "every group",
-            pattern,
-            after,
-        );
+        Who::of(&request).changes_rule("every group", pattern, after);
         self.0
             .pool()
             .retain(pattern, after)
@@ -140,6 +140,7 @@ impl Groups for Rpc {
         &self,
         request: Request<pb::ReconcileRequest>,
     ) -> Result<Response<pb::Rulings>> {
+        Who::log(&request);
         let rulings = self.0.pool().reconcile_all(request.get_ref().accept_data_loss).await;
         let rulings =
             rulings.map_err(status)?.into_iter().map(|Ruling { positions, owner, verdict }| {

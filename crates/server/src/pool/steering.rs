@@ -13,6 +13,7 @@ use tonic::{Request, Response, Result, Status};
 
 use super::rpc::status;
 use crate::cluster::map;
+use crate::net::Who;
 use crate::service::Service;
 
 /// Two rounds take no longer, even if some nodes hang.
@@ -26,6 +27,7 @@ impl Controller for Steering {
         &self,
         request: Request<pb::AutoSettings>,
     ) -> Result<Response<pb::AutoSettings>> {
+        Who::log(&request);
         let new = request.into_inner();
         if [new.replace_after_micros, new.window_micros].iter().flatten().any(|it| *it < 1_000_000)
         {
@@ -51,6 +53,7 @@ impl Controller for Steering {
         &self,
         request: Request<pb::SparesRequest>,
     ) -> Result<Response<pb::Done>> {
+        Who::log(&request);
         let pb::SparesRequest { add, remove } = request.into_inner();
         add.iter().try_for_each(|host| self.0.channel_to(&host.addr).map(drop))?;
         let change = |Roster { spares, .. }: &mut Roster| {
@@ -66,6 +69,7 @@ impl Controller for Steering {
     }
 
     async fn retire(&self, request: Request<pb::RetireRequest>) -> Result<Response<pb::Done>> {
+        Who::log(&request);
         let (pb::RetireRequest { partition, cancel }, pool) = (request.into_inner(), self.0.pool());
         let map = self.0.replica.cluster_map();
         let refusal = match map::partitions(&map).iter().find(|it| it.partition == partition) {

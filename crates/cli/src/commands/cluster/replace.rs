@@ -98,7 +98,7 @@ async fn admit(
     old: &Host,
     args: &Args,
 ) -> Result<(Host, bool)> {
-    let zone = args.zone.clone().unwrap_or_else(|| old.zone.clone());
+    let zone = args.zone.as_deref().or(old.given_zone()).unwrap_or(&args.new).into();
     let new = Machine { addr: args.new.clone(), zone, line: None };
     // With a fourth node another replacement is under way, and the leader rules on that.
     if let [one, other] = hosts.iter().filter(|host| *host != old).collect::<Vec<_>>()[..] {

@@ -123,8 +123,8 @@ impl From<Report> for Node {
         let (role, answer) = (report.role().name(), report.answer.ok());
         let head = answer.as_ref().and_then(|it| shardroot_wire::parse_head(it.head.as_ref()).ok());
         Self {
+            zone: report.host.given_zone().unwrap_or_default().into(),
             addr: report.host.addr,
-            zone: report.host.zone,
             role,
             seq: head.map(|head| head.seq),
             root: head.map(|head| head.root.to_string()),
