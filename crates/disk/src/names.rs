@@ -73,6 +73,13 @@ pub enum Name {
         /// The first `seq` of the batch that began it.
         first_seq: Seq,
     },
+    /// A `seq` that a lone store has saved, in a batch that changed this shard.
+    Mark {
+        /// The shard.
+        shard: ShardId,
+        /// Tells it from a file that failed.
+        id: u64,
+    },
     /// A table of a shard.
     Table {
         /// The shard.
@@ -136,7 +143,7 @@ impl Name {
             Name::Segment { .. } | Name::Gap(_) => Dir::Commits,
             Name::Manifest(_) | Name::Pages(_) => Dir::Manifests,
             Name::ManifestTwin(_) | Name::PagesTwin(_) | Name::DraftTwin => Dir::Manifests,
-            Name::Log { .. } => Dir::Logs,
+            Name::Log { .. } | Name::Mark { .. } => Dir::Logs,
             Name::Table { .. } => Dir::Tables,
             Name::Partial(..) | Name::Staged(..) => Dir::Staging,
             Name::Install | Name::Progress | Name::Dismantled => Dir::Staging,
@@ -146,7 +153,9 @@ impl Name {
     /// The shard that it belongs to, if it belongs to one.
     pub fn shard(self) -> Option<ShardId> {
         match self {
-            Name::Log { shard, .. } | Name::Table { shard, .. } => Some(shard),
+            Name::Log { shard, .. } | Name::Mark { shard, .. } | Name::Table { shard, .. } => {
+                Some(shard)
+            }
             _ => None,
         }
     }
@@ -197,6 +206,7 @@ impl Name {
             Name::PagesTwin(generation) => format!("{generation:010}.pages-twin"),
             Name::DraftTwin => "draft-twin".into(),
             Name::Log { shard, first_seq } => format!("{shard:05}-{first_seq}.log"),
+            Name::Mark { shard, id } => format!("{shard:05}-{id}.mark"),
             Name::Table { shard, id } => format!("{shard:05}-{id}.table"),
             Name::Partial(shard, key) => format!("{shard:05}-{key}.partial"),
             Name::Staged(shard, key) => format!("{shard:05}-{key}.staged"),
@@ -240,6 +250,7 @@ impl Name {
                 match extension {
                     "commits" => Name::Segment { number: first.parse().ok()?, size: second },
                     "log" => Name::Log { shard: first.parse().ok()?, first_seq: second },
+                    "mark" => Name::Mark { shard: first.parse().ok()?, id: second },
                     "table" => Name::Table { shard: first.parse().ok()?, id: second },
                     "aside" => Name::Aside(first.parse().ok()?, second),
                     "partial" => Name::Partial(first.parse().ok()?, second),

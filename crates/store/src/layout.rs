@@ -16,7 +16,7 @@ use crate::format::manifest::Manifest;
 use crate::format::record::{Header, Placed, Position, Record};
 use crate::format::{Dir, Extent, Name, sectors};
 use crate::install_marks::is_installing;
-use crate::log::{Reader, Remains};
+use crate::log::{Found, MarkKey, Reader, Remains};
 use crate::{Error, Head, Map, Result, Seq, ShardId};
 
 /// A manifest, and the records after it that have been read so far.
@@ -38,6 +38,8 @@ pub struct Layout {
     pub copies: Copies,
     /// Commit-log bytes between `checkpointed` and `catalog`.
     pub bytes_read: u64,
+    /// The marks that [`read_to_end`](Self::read_to_end) found.
+    pub(crate) marks: Found,
     /// Reads the commit log.
     pub reader: Reader,
 }
@@ -196,6 +198,7 @@ impl Layout {
             unvouched: VecDeque::new(),
             copies: Copies::default(),
             bytes_read: 0,
+            marks: Found::new(),
         }
     }
 
@@ -235,6 +238,8 @@ impl Layout {
     }
 
     fn read_rest(&mut self) -> Result<Remains> {
+        // First, since a live node writes a mark after its record.
+        self.marks = MarkKey::of(&self.manifest.overview).read_all(&self.reader.files)?;
         loop {
             while let Some(next) = self.reader.next_or_mended(&self.last())? {
                 self.take_in(next);
@@ -258,7 +263,19 @@ impl Layout {
         } else if remains.written && !self.manifest.overview.replicated {
             self.reader.check_none_begun(&self.last())?;
         }
-        Ok(remains)
+        self.check_marks().map(|()| remains)
+    }
+
+    fn check_marks(&mut self) -> Result<()> {
+        let (last, key) = (self.last(), MarkKey::of(&self.manifest.overview));
+        let is_ahead = |seq: &Seq| *seq > last.head.seq;
+        for &(name, _) in self.marks.iter().filter(|(_, seq)| seq.as_ref().is_some_and(is_ahead)) {
+            // A live node may have taken it back, and then its record.
+            if let Some(seq) = key.read(&self.reader.files, name)?.filter(is_ahead) {
+                return self.reader.lost_end(&last, name, seq);
+            }
+        }
+        Ok(())
     }
 
     /// Names the override in an `error` of reading the commit log, if no peer can repair it.

@@ -19,7 +19,7 @@ use crate::env::{Env, Pool};
 use crate::format::manifest::Manifest;
 use crate::governor::Governor;
 use crate::ledger::Ledger;
-use crate::log::{Segments, ShardLogs, Writer};
+use crate::log::{Marks, Segments, ShardLogs, Writer};
 use crate::space::SpaceGuard;
 use crate::stats::Counters;
 use crate::tree::{Expiry, Forest, TableSet, Tree};
@@ -56,6 +56,7 @@ pub(crate) struct Shared {
     pub published: Mutex<Arc<Published>>,
     /// The end of the commit log. It is locked before the ledger.
     pub writer: Mutex<Writer>,
+    pub marks: Mutex<Marks>,
     pub governor: Governor,
 
     /// A replica's listener. A lone store gets one if it becomes a replica.

@@ -12,6 +12,13 @@ const CHANGES: &str =
 const FIRST: &str = r#"{"id":{"client":"c","n":1},"ops":[{"op":"put","shard":3,"key":"k","value":"v"},
     {"op":"put","shard":7,"key":"k","value":"v"},{"op":"put","shard":9,"key":"k","value":"v"}]}"#;
 
+const RECORD_AND_MARK: [&str; 4] = [
+    "pwrite64 commits",
+    "fdatasync commits",
+    "pwrite64 mark in logs/00003",
+    "fdatasync mark in logs/00003",
+];
+
 /// Applies `requests` to a store that has had [`FIRST`]. Gives each system call that changed the
 /// store, as `fdatasync logs/00003` and the like, with `reply` for each write of results.
 fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
@@ -47,6 +54,9 @@ fn traced(requests: &[&str], carry_limit: &str) -> Option<Vec<String>> {
             return Some("reply".to_owned());
         }
         let path = arguments.split_once("/store")?.1.trim_start_matches('/');
+        if let Some((mark, _)) = path.split_once(".mark") {
+            return Some(format!("{call} mark in {}", mark.split_once('-')?.0));
+        }
         let end =
             if path.starts_with("logs/") { path.find('-') } else { path.find(['/', '>', '"']) };
         Some(format!("{call} {}", &path[..end?]))
@@ -74,8 +84,8 @@ fn a_commit_touches_its_shards_and_then_one_record() {
     for (carry_limit, shard_calls) in [("0", [syncs, writes].concat()), ("4KiB", writes.to_vec())] {
         let Some(mut calls) = traced(&[commit], carry_limit) else { return };
         calls.truncate(calls.iter().position(|call| call == "reply").unwrap());
-        let record = calls.split_off(calls.len() - 2);
-        assert_eq!(record, ["pwrite64 commits", "fdatasync commits"]);
+        assert_eq!(calls.pop().unwrap(), "fsync logs", "the mark's file is new");
+        assert_eq!(calls.split_off(calls.len() - 4), RECORD_AND_MARK);
         calls.sort();
         assert_eq!(calls, shard_calls);
     }
@@ -90,9 +100,9 @@ fn a_commit_to_busy_shards_writes_to_their_logs_and_maps_nothing() {
     // A commit can begin before the result of the last is printed, so their syncs tell them apart.
     let mut disk_calls = calls[..calls.iter().rposition(|call| call == "reply").unwrap()].to_vec();
     disk_calls.retain(|call| call != "reply");
-    let commits: Vec<_> = disk_calls.split_inclusive(|call| call == "fdatasync commits").collect();
+    let commits: Vec<_> = disk_calls.split_inclusive(|call| call == RECORD_AND_MARK[3]).collect();
     assert!(commits.len() >= 8, "each has a sync of its own before the last reply: {calls:?}");
-    let writes = ["pwrite64 logs/00003", "pwrite64 logs/00009", "pwrite64 commits"];
-    assert_eq!(commits[commits.len() - 1], [&writes[..], &["fdatasync commits"]].concat());
+    let writes = ["pwrite64 logs/00003", "pwrite64 logs/00009"];
+    assert_eq!(commits[commits.len() - 1], [&writes[..], &RECORD_AND_MARK].concat());
     assert!(!calls.iter().any(|call| call.starts_with("mmap")), "{calls:?}");
 }

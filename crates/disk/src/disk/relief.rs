@@ -16,7 +16,8 @@ const TRIES: usize = 4;
 impl Relief {
     /// Runs `call`, which must be safe to repeat: a sync is not.
     pub fn retry<T>(&self, name: Name, call: impl Fn() -> Result<T>) -> Result<T> {
-        let is_commits = matches!(name, Name::Log { .. } | Name::Segment { .. });
+        let is_commits =
+            matches!(name, Name::Log { .. } | Name::Mark { .. } | Name::Segment { .. });
         let mut result = call();
         let Some(make_room) = self.0.get().filter(|_| is_commits) else { return result };
         for tries in 0..TRIES {

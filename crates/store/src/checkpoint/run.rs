@@ -252,6 +252,12 @@ impl Checkpointer {
             let are_left = aside::remove_flushed(&self.shared.files, &published.catalog);
             self.schedule.lock().has_none_aside = matches!(are_left, Ok(false));
         }
+        if published.manifest.closed || self.shared.space.level().is_low() {
+            let marks =
+                self.shared.marks.lock().take_covered(published.catalog.position().head.seq);
+            // One that stays does no harm.
+            marks.into_iter().for_each(|name| drop(self.shared.files.remove(name)));
+        }
         self.reclaimer.publish(published, retired);
         self.shared.space.grow_reserve();
         self.report_backlog();

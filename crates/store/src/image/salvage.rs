@@ -12,7 +12,7 @@ use crate::format::manifest::Manifest;
 use crate::format::record::{ALIGN, Place};
 use crate::format::{Dir, Name, sectors};
 use crate::layout::{Copies, Layout};
-use crate::log::{Reader, list_segments, write_again};
+use crate::log::{MarkKey, Reader, list_segments, write_again};
 use crate::{Error, Head, Result, Seq};
 
 /// What can be kept of a store that does not open. It holds the writer's lock, and has changed nothing.
@@ -66,7 +66,9 @@ impl Salvage {
             kept.apply(&record);
             copies.add(&record);
         }
-        let mut highest_seen = kept.position().head.seq;
+        let marks = MarkKey::of(&manifest.overview).read_all(files)?;
+        let marked = marks.into_iter().filter_map(|(_, seq)| seq);
+        let mut highest_seen = marked.fold(kept.position().head.seq, Seq::max);
         for place in places_from(files, kept.position().end)? {
             let header = unreadable.unless_damaged(reader.header(place))?;
             highest_seen = highest_seen.max(header.map_or(0, |header| header.seq));

@@ -7,6 +7,7 @@
 mod changes;
 mod flipped_bit;
 mod gaps;
+mod marks;
 mod reader;
 mod segments;
 mod shard;
@@ -14,6 +15,7 @@ mod writer;
 
 pub use changes::changes_of;
 pub(crate) use gaps::{adopt_gap, check_gap, mark_gap};
+pub(crate) use marks::{Found, MarkKey, Marks};
 pub use reader::{Reader, Remains, batch_of};
 pub(crate) use reader::{history_segments, list_segments};
 pub(crate) use segments::Segments;

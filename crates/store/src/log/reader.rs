@@ -15,7 +15,7 @@ use crate::{Result, Seq};
 
 /// Reads a store's records.
 pub struct Reader {
-    files: Arc<Files>,
+    pub(crate) files: Arc<Files>,
     salt: u64,
     shards: u32,
     /// The segments as last listed, in order.
@@ -228,6 +228,15 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// The error for a log that ends at `last`, though `mark` says that `seq` was saved.
+    pub(crate) fn lost_end(&mut self, last: &Position, mark: Name, seq: Seq) -> Result<()> {
+        let (end, mark) = (last.head.seq, mark.path());
+        Err(self.segment(last.end.segment)?.name().damaged(format!(
+            "it ends at seq {end}, and {} says that seq {seq} was saved",
+            mark.display()
+        )))
     }
 
     /// Lists the segments again, and closes the one that is open.

@@ -18,7 +18,7 @@ use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name, sectors};
 use crate::garbage::Garbage;
 use crate::layout::Layout;
-use crate::log::{Remains, Unfinished, batch_of, list_segments, write_again};
+use crate::log::{MarkKey, Marks, Remains, Unfinished, batch_of, list_segments, write_again};
 use crate::{Error, Result};
 
 /// What the shard files have beyond the durable catalog.
@@ -34,6 +34,7 @@ struct Leftovers {
 pub(super) struct Repaired {
     pub recovery: Recovery,
     pub tail: Tail,
+    pub marks: Marks,
     /// Dead files that readers may still need.
     pub orphans: Vec<Garbage>,
     /// No table in the directory has this id or a higher one.
@@ -115,7 +116,8 @@ pub(super) fn repair(
         tracing::warn!(after_seq, records, shard_bytes, "dropped the unsaved tail of the log");
     }
     recovery.damaged.iter().for_each(|error| tracing::error!(%error));
-    Ok(Repaired { recovery, tail, orphans, next_table })
+    let marks = resume_marks(files, layout, &tail, votes_alone.is_none())?;
+    Ok(Repaired { recovery, tail, marks, orphans, next_table })
 }
 
 /// A replica must be able to take back what is not known to be saved, and so to read it. Gives
@@ -190,6 +192,22 @@ fn adopt(files: &Files, layout: &Layout) -> Result<()> {
     write_again(files, layout.manifest.overview.salt, layout.reader.mended.iter().chain(unsure))
 }
 
+/// A lone store is about to report its last record as saved, so that needs a durable mark.
+fn resume_marks(files: &Arc<Files>, layout: &Layout, tail: &Tail, is_lone: bool) -> Result<Marks> {
+    let mut marks =
+        Marks::new(files.clone(), MarkKey::of(&layout.manifest.overview), &layout.marks);
+    let (covered, seq) = (layout.checkpointed.position().head.seq, layout.last().head.seq);
+    if is_lone && seq > covered {
+        let dirty = tail.durable.written().filter(|(_, state)| state.last_seq() > covered);
+        match marks.mark(seq, Vec::from_iter(dirty.map(|(shard, _)| shard)).into_iter()) {
+            // A full disk must still open.
+            Err(error) if error.is_disk_full() => tracing::warn!(%error, "no room for a mark"),
+            marked => marked?,
+        }
+    }
+    Ok(marks)
+}
+
 /// Looks over the shard files once: no record names the shards that a torn commit wrote to.
 fn survey(
     files: &Files,
@@ -199,6 +217,10 @@ fn survey(
 ) -> Result<Leftovers> {
     let mut unnamed: BTreeSet<Name> =
         files.list(Dir::Logs)?.into_iter().chain(files.list(Dir::Tables)?).collect();
+    // A mark that is not whole goes with the rest of a torn commit.
+    for (name, _) in layout.marks.iter().filter(|(_, seq)| *seq != Some(0)) {
+        unnamed.remove(name);
+    }
     let mut cuts = check_named(files, layout, durable, &mut unnamed, recovery)?;
 
     // Only a replica takes images. Elsewhere, an unnamed log past the tables is a refused batch's.

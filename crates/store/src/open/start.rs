@@ -32,7 +32,7 @@ use crate::{Error, Result};
 
 impl Opening {
     pub fn start(self, mut layout: Layout, repaired: Repaired) -> Result<Arc<Core>> {
-        let Repaired { mut recovery, tail, mut orphans, next_table } = repaired;
+        let Repaired { mut recovery, tail, marks, mut orphans, next_table } = repaired;
         let segments = self.segments(&mut orphans)?;
         let first_index = first_index(&segments, &mut layout);
         let (state, hash_tree) = (self.state(&layout, &tail), hash_tree(&layout, &tail)?);
@@ -78,6 +78,7 @@ impl Opening {
             ledger: Mutex::new(ledger),
             published: Mutex::new(Arc::new(published)),
             writer: Mutex::new(writer),
+            marks: Mutex::new(marks),
             governor,
             events: events.map_or_else(OnceLock::new, OnceLock::from),
             counters: Counters::default(),

@@ -7,6 +7,7 @@
 //! | settle | Writes the parts that are too large to carry, of every batch that is waiting, and syncs each log once |
 //! | record | Appends the commit record |
 //! | sync | Syncs every record that is waiting, without waiting for the sync before |
+//! | mark | In a lone store, syncs one mark for the records that are synced |
 //! | show | Meanwhile, puts the parts into their shards' trees, on several cores |
 //! | finish | Makes saved batches readable, answers, and then releases them to observers |
 //!
@@ -193,6 +194,7 @@ impl Pipeline {
                 Task::Record(flight) => self.record(flight),
                 Task::Show(batch) => self.show_batch(batch),
                 Task::Sync(turn) => self.sync(turn),
+                Task::Mark(flights) => self.mark(flights),
                 Task::Finish => self.finish(),
                 Task::Rollback => self.rollback(),
             };

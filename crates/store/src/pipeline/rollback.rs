@@ -35,7 +35,8 @@ impl Pipeline {
             self.sequencer.lock().start_line();
         }
         let undisturbed = self.shared.files.look_for_disturbance();
-        let voided = undisturbed.and_then(|()| self.shared.writer.lock().void_after(last));
+        let unmarked = undisturbed.and_then(|()| self.shared.marks.lock().take_back(last.head.seq));
+        let voided = unmarked.and_then(|()| self.shared.writer.lock().void_after(last));
         if voided.is_ok() {
             let dropped = self.state.lock().take_above(keep);
             self.undo(&dropped, &unsaved, last);
@@ -43,7 +44,7 @@ impl Pipeline {
 
         let mut state = self.state.lock();
         // Also if they could not be voided: a replica must not take them for their replacements.
-        state.durable_index = keep;
+        (state.synced_index, state.durable_index) = (keep, keep);
         match &voided {
             Ok(()) => state.ordered_index = keep,
             Err(error) => state.fail(error, true),

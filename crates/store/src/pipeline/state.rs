@@ -28,6 +28,7 @@ pub(super) enum Stage {
     Settle,
     Record,
     Sync,
+    Mark,
     Finish,
     Rollback,
     Show,
@@ -41,6 +42,7 @@ pub(super) enum Task {
     Record(Flight),
     Show(Arc<Batch>),
     Sync(Turn),
+    Mark(Vec<Flight>),
     Finish,
     Rollback,
 }
@@ -50,7 +52,7 @@ impl Task {
     pub fn pool(&self) -> Option<Pool> {
         match self {
             Self::Finish => None,
-            Self::Sync(_) => Some(Pool::Sync),
+            Self::Sync(_) | Self::Mark(_) => Some(Pool::Sync),
             _ => Some(Pool::Commit),
         }
     }
@@ -102,10 +104,10 @@ pub(crate) struct State {
     pub has_no_peers: bool,
     pub(super) abandoned: bool,
 
-    busy: [bool; 8],
+    busy: [bool; 9],
     pub(super) syncs: Syncs,
     /// The batches in front of each stage.
-    waiting: [VecDeque<Flight>; 6],
+    waiting: [VecDeque<Flight>; 7],
     /// The callers that wait, in order.
     pub(super) replies: VecDeque<Replies>,
     pub(super) failure: Option<Failure>,
@@ -113,6 +115,8 @@ pub(crate) struct State {
     pub truncate_to: Option<u64>,
 
     pub ordered_index: u64,
+    pub(super) synced_index: u64,
+    /// In a lone store, only what has its mark too.
     pub durable_index: u64,
     /// What the partition has committed. A lone store needs nobody's word.
     pub commit_index: u64,
@@ -141,7 +145,7 @@ impl State {
         cores: usize,
     ) -> Self {
         let durable_index = saved_index + unsaved.len() as u64;
-        let mut waiting: [VecDeque<Flight>; 6] = Default::default();
+        let mut waiting: [VecDeque<Flight>; 7] = Default::default();
         waiting[Stage::Finish as usize] = unsaved.into();
         Self {
             role,
@@ -157,13 +161,14 @@ impl State {
             is_winding_down: false,
             has_no_peers: false,
             abandoned: false,
-            busy: [false; 8],
+            busy: [false; 9],
             syncs: Syncs::default(),
             waiting,
             replies: VecDeque::new(),
             failure: None,
             truncate_to: None,
             ordered_index: durable_index,
+            synced_index: durable_index,
             durable_index,
             commit_index: if role == Role::Alone { u64::MAX } else { saved_index },
             saved_index,
@@ -191,6 +196,9 @@ impl State {
         // Also after a failure, since a rollback expects the trees to have all that it keeps.
         if !self.unshown.is_empty() && self.claim(Stage::Show) {
             return Some(Task::Show(self.unshown[0].1.clone()));
+        }
+        if !self.waiting(Stage::Mark).is_empty() && self.claim(Stage::Mark) {
+            return Some(Task::Mark(self.waiting(Stage::Mark).drain(..).collect()));
         }
         if !self.has_log_failed()
             && let Some(turn) = self.syncs.begin(&mut self.waiting[Stage::Sync as usize])

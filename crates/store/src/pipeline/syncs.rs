@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::state::{Stage, Task};
+use super::state::{Role, Stage, State, Task};
 use super::{Flight, Pipeline};
 use crate::event::Event;
 use crate::log::{OpenSegment, SYNC_LANES};
@@ -67,15 +67,46 @@ impl Pipeline {
             state.fail(&error, true);
         }
         let flights = state.syncs.end(lane);
-        if let Some(&Flight { index, term, .. }) = flights.last()
-            && !state.has_log_failed()
-        {
+        if let Some(last) = flights.last().filter(|_| !state.has_log_failed()) {
+            state.synced_index = last.index;
+        }
+        if state.role == Role::Alone {
+            state.waiting(Stage::Mark).extend(flights);
+        } else {
+            self.count_durable(&mut state, &flights);
+            state.waiting(Stage::Finish).extend(flights);
+        }
+        self.proceed(state)
+    }
+
+    /// Those of `flights` whose sync failed only pass through, to keep their order.
+    pub(super) fn mark(self: &Arc<Self>, flights: Vec<Flight>) -> Option<Task> {
+        let synced = self.state.lock().synced(&flights);
+        let seq = synced.last().map_or(0, |flight| flight.batch.summary.head.seq);
+        let shards = synced.iter().flat_map(|flight| &flight.placed).map(|part| part.shard);
+        let marked = self.shared.marks.lock().mark(seq, shards);
+
+        let mut state = self.state.lock();
+        match marked {
+            Ok(()) => self.count_durable(&mut state, &flights),
+            Err(error) => state.fail(&error, false),
+        }
+        state.leave(Stage::Mark, flights, Stage::Finish);
+        self.proceed(state)
+    }
+
+    fn count_durable(&self, state: &mut State, flights: &[Flight]) {
+        if let Some(&Flight { index, term, .. }) = state.synced(flights).last() {
             state.durable_index = index;
             if state.truncate_to.is_none_or(|kept| index <= kept) {
                 self.shared.emit(Event::Durable { index, term });
             }
         }
-        state.waiting(Stage::Finish).extend(flights);
-        self.proceed(state)
+    }
+}
+
+impl State {
+    fn synced<'a>(&self, flights: &'a [Flight]) -> &'a [Flight] {
+        &flights[..flights.partition_point(|flight| flight.index <= self.synced_index)]
     }
 }

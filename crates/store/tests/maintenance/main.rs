@@ -90,7 +90,8 @@ impl Node {
     }
 
     fn files(&self, dirs: &[Dir]) -> Vec<Name> {
-        let names = self.machine.disk().names();
+        let mut names = self.machine.disk().names();
+        names.retain(|name| !matches!(name, Name::Mark { .. }));
         names.into_iter().filter(|name| dirs.contains(&name.dir())).collect()
     }
 

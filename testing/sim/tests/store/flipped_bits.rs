@@ -55,6 +55,7 @@ fn a_torn_record_that_is_one_bit_from_its_checksum_is_dropped() {
     bytes[..Header::SIZE].copy_from_slice(&header.encode(overview.salt, place));
     bytes[5000] ^= 1;
     disk.write(&last.path, &bytes);
+    crate::marks::unmark(&disk);
     assert_eq!(Node::on(disk, roomy_options(6, 0), None).store.head().seq, 0);
 }
 
@@ -84,14 +85,12 @@ fn a_flipped_bit_in_the_last_record_is_mended_for_good() {
     }
 }
 
-/// No reader of the directory can tell this from a record that was never written.
 #[test]
-#[should_panic(expected = "the store stepped back")]
 fn a_last_record_that_the_disk_has_blanked_is_not_lost() {
     let mut rig = Rig::opened(1, roomy_options(6, 0));
     let (_, calls) = rig.process.trace(|| rig.commit(put_in([1])).unwrap().unwrap());
     let last = calls.iter().rfind(|call| on_commit_log(call, CallKind::Write)).unwrap();
     rig.power_loss(Survival::Nothing);
     rig.disk().write(&last.path, &vec![0; rig.disk().size(&last.path).unwrap() as usize]);
-    rig.recover();
+    assert!(rig.open().expect_err("the store stepped back").to_string().contains("was saved"));
 }

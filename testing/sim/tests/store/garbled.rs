@@ -17,7 +17,7 @@ use shardroot_store::{Error, Options, Scan, Store, audit};
 
 use crate::{Context, on_commit_log, put_in, roomy_options};
 
-/// A store that lost power just after a commit was saved.
+/// A store that lost power just after a commit was saved. It has no marks, so its record must tell.
 struct Crashed {
     rig: Rig,
     /// Without that commit.
@@ -46,6 +46,7 @@ impl Crashed {
             let Some(old) = disk.read(&segment).filter(|_| before.head().seq > 2) else { continue };
             if old[record.clone()].iter().any(|&byte| byte != 0) == over_old_records {
                 rig.power_loss(Survival::Nothing);
+                crate::marks::unmark(&rig.disk());
                 let new = rig.disk().read(&segment).unwrap();
                 return Self { rig, before, segment, record, old, new };
             }
@@ -192,7 +193,7 @@ fn a_salvage_keeps_all_before_damage_in_the_middle_of_the_log_and_says_how_far_i
         (0..2).for_each(|bit| garbled.disk().flip_bit(&path, 2 * 4096 + 60, bit));
         cut.disk().truncate(&path, 3 * 4096 + 10);
         removed.disk().remove(&path);
-        for (rig, kept, seen) in [(garbled, 2, 5), (cut, 3, 3), (removed, 0, 0)] {
+        for (rig, kept, seen) in [(garbled, 2, 5), (cut, 3, 5), (removed, 0, 5)] {
             assert_is_refused(&rig);
             let salvage = Salvage::begin(&rig.process.env()).unwrap();
             assert_eq!((salvage.head().seq, salvage.highest_seen()), (kept, seen));

@@ -30,6 +30,7 @@ mod health;
 mod hung_reads;
 mod identities;
 mod lies;
+mod marks;
 mod model;
 mod moves;
 mod node;

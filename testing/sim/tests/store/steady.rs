@@ -57,11 +57,19 @@ fn a_log_that_is_flushed_during_a_checkpoint_is_not_written_again() {
 fn dead_files_go_a_few_at_a_time() {
     let (_, calls) = under_load();
     let mut removals: BTreeMap<u128, usize> = BTreeMap::new();
-    for (at, _) in calls.iter().filter(|(_, call)| on_log(call, CallKind::Remove)) {
-        *removals.entry(at.as_millis() / 50).or_default() += 1;
+    // A log that never left the cache has no blocks to discard, and is meant to go at once.
+    let mut is_cached = BTreeMap::new();
+    for (at, call) in &calls {
+        if on_log(call, CallKind::Write) {
+            is_cached.entry(call.name()).or_insert(true);
+        } else if on_log(call, CallKind::WriteBack) || on_log(call, CallKind::Sync) {
+            is_cached.insert(call.name(), false);
+        } else if on_log(call, CallKind::Remove) && is_cached.get(&call.name()) != Some(&true) {
+            *removals.entry(at.as_millis() / 50).or_default() += 1;
+        }
     }
     assert!(removals.values().sum::<usize>() > 100, "{removals:?}");
-    assert!(removals.values().all(|&count| count <= 8), "{removals:?}");
+    assert!(removals.values().all(|&count| count <= 6), "{removals:?}");
 }
 
 #[test]

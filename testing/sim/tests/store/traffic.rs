@@ -9,10 +9,13 @@ use shardroot_store::{Commit, Expect, Options, Scan, ShardId};
 
 use crate::{on_log, put_in, roomy_options};
 
+const RECORD_AND_MARK: [&str; 4] = ["Write record", "Sync record", "Write mark 3", "Sync mark 3"];
+
 /// The changes to the disk, as `Write shard 3` and the like.
 fn changes(calls: &[Call]) -> Vec<String> {
     let describe = |call: &Call| match call.name() {
         Some(Name::Log { shard, .. }) => format!("{:?} shard {shard}", call.kind),
+        Some(Name::Mark { shard, .. }) => format!("{:?} mark {shard}", call.kind),
         Some(Name::Segment { .. }) => format!("{:?} record", call.kind),
         _ => call.to_string(),
     };
@@ -53,10 +56,10 @@ fn a_commit_that_changes_nothing_writes_nothing() {
 
 #[test]
 fn a_plain_commit_syncs_its_shards_and_then_one_record() {
-    let rig = quiet_store(16, 0, 0..16);
+    let rig = quiet_store(16, 0, 3..16);
     let (_, calls) = rig.process.trace(|| rig.store().commit(put_in([3, 7, 9])).unwrap());
     let mut changes = changes(&calls);
-    assert_eq!(changes.split_off(6), ["Write record", "Sync record"]);
+    assert_eq!(changes.split_off(6), RECORD_AND_MARK);
     changes.sort_by_key(|change| change.split(' ').next_back().map(str::to_owned));
     let expected = [3, 7, 9].map(|at| [format!("Write shard {at}"), format!("Sync shard {at}")]);
     assert_eq!(changes, expected.as_flattened());
@@ -64,12 +67,12 @@ fn a_plain_commit_syncs_its_shards_and_then_one_record() {
 
 #[test]
 fn a_carried_commit_writes_its_shards_and_then_syncs_only_the_record() {
-    let rig = quiet_store(16, CARRY_LIMITS[2], 0..16);
+    let rig = quiet_store(16, CARRY_LIMITS[2], 3..16);
     let (_, calls) = rig.process.trace(|| rig.store().commit(put_in([3, 7, 9])).unwrap());
     let mut changes = changes(&calls);
     changes[..3].sort();
     let shards = ["Write shard 3", "Write shard 7", "Write shard 9"];
-    assert_eq!(changes, [&shards[..], &["Write record", "Sync record"]].concat());
+    assert_eq!(changes, [&shards[..], &RECORD_AND_MARK].concat());
 }
 
 #[test]
@@ -151,7 +154,8 @@ fn work_does_not_grow_with_the_number_of_shards() {
             println!(
                 "limit {carry_limit}, {shards} shards: {commit}, {checkpoint} calls, {bytes} B"
             );
-            assert!(commit <= 3 * 3 + 5, "{commit} calls for a commit with {shards} shards");
+            // For its shards, its record and its mark.
+            assert!(commit <= 3 * 3 + 5 + 3, "{commit} calls for a commit with {shards} shards");
             assert!(checkpoint <= 44, "{checkpoint} calls for a checkpoint with {shards} shards");
             // The manifest itself has a reference for each page of 64 shards, and all has a twin.
             assert!(
