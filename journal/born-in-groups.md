@@ -16,5 +16,7 @@ The options were compared on paper.
 | Bits of the fence | Fewer random bits, and it leads to no partition |
 | A field, `home`, that only clients read | Chosen. A caller must keep it |
 
-Requiring `born` of a commit with conditions or `skip_unchanged` would close 901. That was built, as a check after the look-up so that a saved retry keeps its receipt. It is not in force:
-`testing/promises`, `testing/tenants`, the rig's witness and `python/tests/test_order.py` send such commits with no `born`, and must be ported first.
+Requiring `born` of a commit with conditions or `skip_unchanged` closes 901. The check comes after the look-up, so that a retry of what 0.4.0 saved keeps its receipt.
+
+Such a commit is refused if a change of leader catches it unsaved. The client could move `born` during the first call, as it does for its own identities. But it cannot know that a call is the first:
+another process may have taken the identity from the caller's record, and got a conflict.

@@ -1,20 +1,18 @@
-# 901. Repeated conflict replaces a later value
+# 901. A repeated conflict replaces a later value
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P181, P19, P21.
+**How it showed.** A commit with the caller's own identity conflicted. After an election or a restart its repeat was saved, over another caller's later value.
 
-**Trigger:** a commit with the caller's own identity conflicts. One election or restart follows, and the caller repeats it, as the manual advises after its own crash. Default settings.
+**Cause.** A commit that changes nothing may write nothing, so only `born` tells its repeat from a first attempt (137 has the proof). `born` was optional, and groups took none.
 
-**Seen:** 3 of 3 in a group of three copies; 2 of 2 each with `plain`, `lone` and both. The repeat is saved over another caller's later value.
+**Fix.** Groups take `born`, and each client makes such an identity in one call ([the design](../born-in-groups.md)). A node calls a commit invalid if it has an identity with no `born`,
+something to apply, and conditions or `skip_unchanged`. That uses up no number, and a saved commit's retry still gets its receipt.
 
-**Control:** holds with no kill.
+**Test.** `a_conflict_with_born_does_not_run_after_a_kill_and_a_saved_commit_keeps_its_receipt`. `lose/repeated-conflict-replaces-a-later-value` and its control hold.
 
-**Cause:** the used number is only in memory (crates/store/src/pipeline/order/used.rs). `born` is optional, and crates/client/src/groups/router.rs refuses it for groups.
+**Cost.** Such programs must add `born`. If an election, a restart or a move comes before such a commit is saved, even a planned one, it is refused and needs a new identity.
 
-**The finder's proposal:** require `born` in own identities. For a group it names the tenure too; the router's `unpin` already reads such a form. Give callers a way to get one. It writes nothing. It breaks the API, and a first attempt just after an election needs a new number. Saving conflicts would break promise 4.
-
-**Elsewhere:** `skip_unchanged`, and K15.
-
-Expected to fail: lose/repeated-conflict-replaces-a-later-value
+**What is left.** A commit with no `born` can still change nothing if an `add` fails or it is refused. A store in the caller's own process, as with `apply --dir`, does not require `born`.
+The guarantees state both.

@@ -11,4 +11,7 @@ Found by: the tester of stated limits
 
 **Test.** `test_finding_out_under_your_own_identity_passes_no_later_commit` in `python/tests/test_identities.py` fails on 0.4.0. `lose/resent-unknown-commit-passes-a-later-one` and its control hold.
 
+**What failed.** The first form kept a caller's own `born` even if the commit had timed out in the client's queue. Finding out then ran it, behind later commits.
+`test_order.py` showed that once its exception for own identities was taken out.
+
 **Cost.** Such a commit that was not saved is now `Refused` after a failover, or if it was never sent, and needs a new number. A caller that repeats its bare identity, as the Rust client's callers do, must still give it `born` itself. Speed was not measured.

@@ -61,9 +61,12 @@ class Callers:
         rng, key = self.rng, b"%d" % len(self.made)
         made = self.made[key] = Made(Identity(key, 1) if rng.random() < 0.2 else None, 0)
         made.began, made.is_void = next(self.steps), rng.random() < 0.3
-        commit = Commit(skip_unchanged=True)
+        is_guarded = rng.random() < 0.3
+        if made.identity and (made.is_void or is_guarded):
+            made.identity = Identity(key, 1, born=self.fence)
+        commit = Commit(skip_unchanged=not made.identity or made.identity.born is not None)
         commit.delete(0, key) if made.is_void else commit.put(0, key, "").add(0, "n", 1)
-        if rng.random() < 0.3:
+        if is_guarded:
             commit.if_present(0, b"%d" % (len(self.made) + rng.randint(-5, 5)))
         with suppress(TimeoutError):
             async with asyncio.timeout(rng.uniform(0, TIMEOUT) if rng.random() < 0.2 else None):
@@ -77,8 +80,6 @@ class Callers:
 
     def may_pass(self, earlier, later):
         """The exceptions that the manual makes."""
-        if earlier.identity and earlier.asked_by:
-            return True
         # It may be the other client's call that ran it, and that client knows of no earlier commit.
         return later.asked_by is self.other and (later.identity or earlier.asked_by is self.other)
 
@@ -103,6 +104,12 @@ def test_a_commit_applies_once_as_its_caller_is_told_and_never_behind_a_later_on
     callers, network, tasks = Callers(rng, proxy.addr), Network(rng), []
     proxy.once["Commit"] = [network] * 100_000
 
+    def learn_fence():
+        with Client(node.addr) as client:
+            callers.fence = client.info().fence
+
+    learn_fence()
+
     async def call():
         while not await asyncio.sleep(rng.uniform(0, 0.03)):
             tasks.append(asyncio.create_task(callers.commit()))
@@ -116,7 +123,7 @@ def test_a_commit_applies_once_as_its_caller_is_told_and_never_behind_a_later_on
             assert spell < 600, callers.found
             network.loss = rng.choice([0, 0, 0.3, 0.8, 1])
             if rng.random() < 0.15:
-                await asyncio.to_thread(lambda: node.stop() or node.start())
+                await asyncio.to_thread(lambda: (node.stop(), node.start(), learn_fence()))
             await asyncio.sleep(rng.uniform(0, 3 * TIMEOUT))
         network.loss = 0
         calling.cancel()

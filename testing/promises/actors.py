@@ -24,13 +24,35 @@ class Client:
         self.again: deque[Call] = deque()
         self.waiting: deque[Call] = deque()
         self.finishing = threading.Event()
+        self.born, self.is_outdated = "", threading.Event()
         self.thread = rig.background(self.run)
+
+    def renew_born(self) -> None:
+        for line in self.rig.attempt("status", *self.flags())[1]:
+            self.born = line.get("fence") or self.born
+
+    def keep_born(self) -> None:
+        while not self.is_done():
+            if self.is_outdated.wait(0.2):
+                self.is_outdated.clear()
+                self.renew_born()
+
+    def next(self) -> tuple[str, Json]:
+        """The workload's next request. A node wants `born` if it may change nothing."""
+        tag, request = self.work.next()
+        if self.born and "id" in request and request.keys() & {"if", "skip_unchanged"}:
+            request["id"].setdefault("born", self.born)
+        return tag, request
 
     def is_done(self) -> bool:
         settled = self.finishing.is_set() and not self.waiting and not self.again
         return settled or self.rig.stopping.is_set()
 
     def run(self) -> None:
+        if self.work.identities and "--dir" not in self.flags():
+            self.born = "0"
+            self.renew_born()
+            self.rig.background(self.keep_born)
         for run in count():
             self.session(f"{self.work.name}/{run}")
             self.again.extend(call for call in self.waiting if "id" in call.request)
@@ -53,7 +75,7 @@ class Client:
                     elif self.finishing.is_set():
                         break
                     else:
-                        tag, request = self.work.next()
+                        tag, request = self.next()
                     call = Call(stream, tag, request, monotonic())
                     self.waiting.append(call)
                     self.rig.record.calls.append(call)
@@ -69,6 +91,8 @@ class Client:
             self.work.learn(call)
             if call.outcome not in ("ok", "conflict"):
                 self.rig.complaints[f"apply: {result}"] += 1
+            if call.outcome == "refused" and call.request.get("id", {}).get("born") == self.born:
+                self.is_outdated.set()
             if call.outcome == "unknown" and "id" in call.request:
                 self.again.append(call)
             self.waiting.popleft()

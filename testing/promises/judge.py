@@ -18,6 +18,10 @@ def is_change(call: Call) -> bool:
     return call.is_commit and bool(call.tag)
 
 
+def born(call: Call) -> object:
+    return call.request.get("id", {}).get("born")
+
+
 class Judge:
     def __init__(self, record: Record) -> None:
         self.record = record
@@ -72,6 +76,8 @@ class Judge:
         return bisect_right(self.sent_by, time - self.record.fsync_delay)
 
     def check_outcomes(self) -> None:
+        firsts = sorted((calls[0] for calls in self.attempts.values()), key=lambda it: it.sent)
+        last_ran = {born(it): it.sent for it in firsts if it.outcome in ("ok", "conflict")}
         for call in self.record.calls:
             if call.tag.startswith(IMPOSTOR):
                 self.check_impostor(call)
@@ -79,6 +85,9 @@ class Judge:
             self.check("Commits: valid requests are taken", call.outcome != "invalid", call)
             if self.record.planned:
                 decided = call.outcome in ("ok", "conflict")
+                # A caller's own `born` ends with its leader. Then no later commit has run under it.
+                if born(call) and call.outcome == "refused" and "`born`" in call.result["message"]:
+                    decided = last_ran.get(born(call), 0) < call.received
                 self.check("Replicated: planned restarts fail nothing", decided, call.result, call)
         for tag, calls in self.attempts.items():
             seq, first = self.seq_of.get(tag), None

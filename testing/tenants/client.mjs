@@ -24,7 +24,8 @@ async function ask(client, request) {
   const group = client.group(request.group);
   try {
     if (request.ops) {
-      const identity = request.id && { client: request.id.client, number: request.id.n };
+      const { client: name, n, born } = request.id ?? {};
+      const identity = name && { client: name, number: n, born: born && BigInt(born) };
       const { rootSeq, ...receipt } = await group.commit(commitOf(request), { identity });
       return { ...receipt, root_seq: rootSeq };
     }

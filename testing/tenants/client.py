@@ -44,11 +44,15 @@ def answer_line(answer):
     return vars(answer) if answer else {"value": None}
 
 
+def identity_of(client, n, born=None):
+    return sr.Identity(client, n, born=born and int(born))
+
+
 async def ask(client, request):
     group = client.group(request["group"])
     try:
         if "ops" in request:
-            identity = sr.Identity(*request["id"].values()) if "id" in request else None
+            identity = identity_of(**request["id"]) if "id" in request else None
             receipt = await group.commit(commit_of(request), identity)
             return vars(receipt) | {"root": receipt.root.hex()}
         if "reads" in request:

@@ -30,7 +30,7 @@ class Users:
         self.pool, self.history, self.seed = pool, history, seed
         self.ended, self.threads, self.work = threading.Event(), ThreadPoolExecutor(64), []
         self.log = pool.launcher.enter_context((pool.home / "clients.log").open("a"))
-        self.to_retry = []
+        self.to_retry, self.births = [], {}
         pool.launcher.callback(self.ended.set)
 
     def start(self):
@@ -41,7 +41,7 @@ class Users:
         jobs = [(self.consume, it) for it in (*feeds, None)]
         kinds = itertools.product(LANGUAGES, ("patient", "hasty", "named-hasty", "limited"))
         jobs += [(self.talk, "-".join(it)) for it in kinds]
-        jobs += [(it,) for it in (self.move, self.move, self.erase, self.look)]
+        jobs += [(it,) for it in (self.move, self.move, self.erase, self.look, self.locate)]
         for number, (job, *args) in enumerate(jobs):
             self.work.append(
                 self.threads.submit(job, random.Random(f"{self.seed}/{number}"), *args)
@@ -96,6 +96,8 @@ class Users:
                 request = chat.commit(rng, group, tag) if is_commit else chat.read(rng, group)
                 if is_commit and "named" in stream:
                     request["id"] = {"client": f"{stream}-{slot}", "n": number}
+                    if "if" in request:
+                        request["id"]["born"] = self.births.get(group, "0")
                 requests.append((tag, request))
             if "patient" in stream and (old := self.to_retry[-3000:]):
                 requests += [(it.tag, it.request) for it in rng.choices(old, k=2)]
@@ -103,6 +105,14 @@ class Users:
             if "named" in stream:
                 again = (it for it in calls if it.is_commit and it.outcome in ("ok", "unknown"))
                 self.to_retry.extend(again)
+
+    def locate(self, _):
+        """Keeps each group's `born` fresh."""
+        for group in itertools.cycle(chat.GROUPS):
+            if self.ended.wait(0.05):
+                return
+            for line in parse(self.pool.call("locate", f"--group={group}").stdout):
+                self.births[group] = line["born"]
 
     def follow(self, feed, language, seconds=None):
         """Resumes a feed, and kills it after `seconds`, or lets it catch up."""

@@ -245,8 +245,7 @@ impl From<Unsaved> for Fault {
     fn from(Unsaved { error, identity, stopped_by }: Unsaved) -> Self {
         match (error, identity, stopped_by.map(Self::from)) {
             (CommitError::Unknown(_, why), Some(identity), _) => {
-                // One that was never queued has no place in the order, so it may run under no fence.
-                Self::Unknown(Identity { born: identity.born.or(Some(0)), ..identity }.into(), why)
+                Self::Unknown(identity.into(), why)
             }
             (.., Some(Self::Denied(why))) => Self::Denied(why),
             (.., Some(Self::Failed(why))) | (CommitError::Invalid(why), ..) => Self::Invalid(why),

@@ -102,6 +102,8 @@ pub struct Identity {
     pub home: Option<Box<str>>,
     /// Set by a client, if `born` is a group's. Otherwise an identity with `born` stays in its store.
     pub is_born_in_group: bool,
+    /// Set by a node: see [`Commit::needs_born`]. Unless it is a retry, the commit is then invalid.
+    pub lacks_born: bool,
     /// Set by the process that has the store, if the commit's keys may move. It does not travel.
     pub scope: Option<Scope>,
 }
@@ -345,6 +347,12 @@ impl Commit {
     /// Bytes of keys and values, as [`limits::COMMIT_BYTES`] counts them.
     pub fn bytes(&self) -> usize {
         self.items().flat_map(|(_, lengths)| lengths).sum()
+    }
+
+    /// Whether it may change nothing now, and something when it is repeated. A node forgets the first
+    /// when it restarts, so an identity for such a commit needs [`born`](Identity::born).
+    pub fn needs_born(&self) -> bool {
+        (self.skip_unchanged || !self.conditions.is_empty()) && self.parts() > self.conditions.len()
     }
 
     /// Checks the commit against the [`limits`] and a store of `shards` shards.

@@ -7,7 +7,21 @@ import os
 import subprocess
 import time
 
-from rig import TMP, call, kill, lines, need, next_line, parse, put, serve, spawn, stop, verdict
+from rig import (
+    TMP,
+    call,
+    kill,
+    lines,
+    need,
+    next_line,
+    parse,
+    put,
+    run,
+    serve,
+    spawn,
+    stop,
+    verdict,
+)
 
 
 def applies(name):
@@ -22,7 +36,12 @@ def applies(name):
         client.stdin.write(b'{"ops":[]}\n')
         need(next_line(client), "a client did not connect")
     guarded = {
-        "id": {"client": name, "n": 1, "since": 0},
+        "id": {
+            "client": name,
+            "n": 1,
+            "since": 0,
+            "born": run("status", "--addr", addr)[0]["fence"],
+        },
         "if": [{"shard": 1, "key": "open", "value": "yes"}],
         "ops": [put(1, "paid", "100")],
     }

@@ -11,7 +11,7 @@ a fix.
 
 import sys
 
-from rig import TMP, Json, call, lines, need, parse, put, serve, stop, verdict
+from rig import TMP, Json, call, lines, need, parse, put, run, serve, stop, verdict
 
 store = TMP / "store"
 node, addr = serve(store, "--shards", 8)
@@ -21,14 +21,19 @@ def apply(*requests: Json) -> list[Json]:
     return parse(call("apply", "--addr", addr, stdin=lines(requests)).stdout)
 
 
-same = {"id": {"client": "ann", "n": 1}, "skip_unchanged": True, "ops": [put(1, "title", "old")]}
+born = run("status", "--addr", addr)[0]["fence"]
+same = {
+    "id": {"client": "ann", "n": 1, "born": born},
+    "skip_unchanged": True,
+    "ops": [put(1, "title", "old")],
+}
 claim = {
-    "id": {"client": "bob", "n": 1},
+    "id": {"client": "bob", "n": 1, "born": born},
     "if": [{"shard": 1, "key": "owner", "absent": True}],
     "ops": [put(1, "owner", "bob")],
 }
 void = {
-    "id": {"client": "cy", "n": 1},
+    "id": {"client": "cy", "n": 1, "born": born},
     "skip_unchanged": True,
     "ops": [{"op": "delete", "shard": 1, "key": "none"}],
 }

@@ -11,7 +11,7 @@ from rig import TMP, call, kill, lines, need, parse, put, run, serve, verdict
 node, addr = serve(TMP / "store", "--shards", 4)
 run("put", "--addr", addr, "--shard", 1, "k", "taken")
 first = {
-    "id": {"client": "c", "n": 1},
+    "id": {"client": "c", "n": 1, "born": run("status", "--addr", addr)[0]["fence"]},
     "if": [{"shard": 1, "key": "k", "value": "free"}],
     "ops": [put(1, "k", "mine")],
 }

@@ -8,10 +8,11 @@ import sys
 
 from pools import Pool
 
-from rig import call, lines, need, parse, verdict
+from rig import call, lines, need, parse, run, verdict
 
 pool = Pool().form(linger="5m")
 group = pool.group_in(0)
+born = run("locate", *pool.at, "--group", group)[0]["born"]
 
 
 def put(value, **fields):
@@ -23,8 +24,8 @@ def put(value, **fields):
 def ask():
     wanted = {"if": [{"lane": "l", "key": "k", "absent": True}]}
     return [
-        put("first", id={"client": "api-1", "n": 1}, skip_unchanged=True),
-        put("never", id={"client": "api-2", "n": 1}, **wanted),
+        put("first", id={"client": "api-1", "n": 1, "born": born}, skip_unchanged=True),
+        put("never", id={"client": "api-2", "n": 1, "born": born}, **wanted),
     ]
 
 

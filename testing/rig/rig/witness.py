@@ -70,6 +70,13 @@ def _target(site: Site, partition: int) -> list[str]:
     return [plan.seeds(partition), f"--group={group}"]
 
 
+async def _born(site: Site, partition: int) -> str:
+    """Give the `born` for a commit with a condition, or one that is refused if no node answers."""
+    command, field = ("locate", "born") if site.plan.groups else ("status", "fence")
+    lines = [line async for line in site.lines(command, *_target(site, partition))]
+    return next((line[field] for line in lines if line.get(field)), "0")
+
+
 def _requests(site: Site, ledger: Ledger) -> Iterator[Record]:
     n = 0
     while (now := site.clock.now()) < site.plan.end:
@@ -116,7 +123,12 @@ async def run(site: Site, partition: int) -> None:
             site.sample("returned", answerer, result["root_seq"], result["root"])
 
     await site.clock.until(WITNESSES_START)
+    births: dict[int, str] = {}
     for request in _requests(site, ledgers[-1]):
+        if request.get("if"):
+            if (n := request["id"]["n"]) not in births:
+                births[n] = await _born(site, partition)
+            request["id"]["born"] = births[n]
         await ask(ledgers[-1], request)
         await asyncio.sleep(GAP)
     for ledger in ledgers:

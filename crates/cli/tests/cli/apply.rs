@@ -188,6 +188,10 @@ fn a_conflict_with_born_does_not_run_after_a_kill_and_a_saved_commit_keeps_its_r
         json!({"id": id, "if": conditions, "ops": put(1, client, "paid")["ops"]})
     };
     let if_open = json!([{"shard": 1, "key": "open", "absent": false}]);
+    let mut unborn = named("bob", if_open.clone());
+    unborn["id"] = json!({"client": "bob", "n": 1});
+    // That leaves its number free.
+    assert_eq!(node.call(["apply"]).input(lines([unborn])).run().lines()[0]["error"], "invalid");
     let both = lines([named("ann", json!([])), named("bob", if_open)]);
     let first = node.call(["apply"]).input(both.clone()).run().lines();
     assert_eq!((&first[0]["seq"], &first[1]["error"]), (&json!(1), &json!("conflict")));

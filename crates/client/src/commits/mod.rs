@@ -79,8 +79,11 @@ impl Request {
     fn fail(&mut self, error: CommitError, stopped_by: Option<&Error>) {
         let identity = self.commit.id.clone().map(Identity::from).map(|id| Identity {
             settled_below: 0,
-            // Under a later fence nothing keeps its place, so it must not run there.
-            born: id.born.filter(|_| self.foreign).or(Some(self.sent_under.1)),
+            // Nothing keeps its place under a later fence, or if it was never sent. There it must not run.
+            born: id
+                .born
+                .filter(|_| self.foreign && self.sent_under.1 != 0)
+                .or(Some(self.sent_under.1)),
             ..id
         });
         let done = std::mem::replace(&mut self.done, Box::new(drop));

@@ -36,8 +36,8 @@ impl Prepared {
         Self { commit: self.commit.under(tenure), ..*self }
     }
 
-    /// The one that its caller gave.
+    /// The one that its caller gave, for finding out. With no place in the order, it must never run.
     pub fn identity(self) -> Option<Identity> {
-        self.commit.id.map(Identity::from)
+        self.commit.id.map(|id| Identity { born: Some(0), ..id.into() })
     }
 }

@@ -77,7 +77,10 @@ impl Router {
             commit.letters.iter().try_for_each(|it| self.admit(Right::Write, &it.to).map(drop));
         let position = match receivers.and_then(|()| self.admit(Right::Write, group)) {
             Ok(position) => position,
-            Err(why) => return done(Err(unsent(commit.id, Cause::Closed, why)), None),
+            Err(why) => {
+                let id = commit.id.map(|id| Identity { born: Some(0), ..id });
+                return done(Err(unsent(id, Cause::Closed, why)), None);
+            }
         };
         let name = commit.id.as_ref().map(|id| id.client.clone());
         let pinned = commit.id.as_mut().filter(|id| id.born.is_some()).and_then(|id| {

@@ -137,6 +137,7 @@ impl Service {
         };
         taken.posted.note(&commit);
         let follows = receipt_moves(&commit);
+        require_born(&mut commit);
         self.deeds.placer(store).place(&mut commit, seen_seq).map_err(unknown_if_moved)?;
         let (reply, outcome) = oneshot::channel();
         store.forward(commit, move |outcome| {
@@ -210,6 +211,7 @@ impl Service {
                 let taken = batch.take((position - first) as usize, fence, commit);
                 let taken = taken.inspect(|()| who.commits(commit));
                 own.taken.posted.note(commit);
+                require_born(commit);
                 if let Some(follows) = own.follow.get((position - first) as usize) {
                     follows.store(receipt_moves(commit), Relaxed);
                 }
@@ -251,6 +253,12 @@ fn over_share(who: &str, wait: Duration) -> String {
 fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
     let error = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
     error(cause, why.into())
+}
+
+/// A caller outlives this node's memory of the commits that changed nothing.
+fn require_born(commit: &mut Commit) {
+    let is_needed = commit.needs_born();
+    commit.id.iter_mut().for_each(|id| id.lacks_born = is_needed && id.born.is_none());
 }
 
 fn receipt_moves(commit: &Commit) -> bool {

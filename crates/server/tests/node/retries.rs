@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use shardroot_client::{Cause, Commit, CommitError, Error, Expect};
+use shardroot_client::{Cause, Commit, CommitError, Error};
 use shardroot_wire::pb;
 
 use crate::proxy::Flow;
@@ -75,11 +75,11 @@ async fn a_lost_conflict_does_not_apply_behind_a_later_commit() {
     for clients in [["a", "a"], ["a", "b"]] {
         let mut rig = Rig::start().await;
         let client = rig.client();
-        client.commit(Commit::new()).await.unwrap();
+        client.commit(Commit::new().put(0, "door", "no number")).await.unwrap();
 
         rig.proxy.set(Flow::Deaf);
-        let first = Commit::new().when(0, "door", Expect::Present).put(0, "late", "!");
-        let second = Commit::new().put(0, "door", "open");
+        let first = Commit::new().add(0, "door", 1).put(0, "late", "!");
+        let second = Commit::new().put(0, "door", "0");
         let outcomes =
             [first.id(clients[0], 1), second.id(clients[1], 2)].map(|c| client.commit(c));
         tokio::time::sleep(Duration::from_millis(100)).await;

@@ -22,6 +22,9 @@ use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
 
 const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
+const UNBORN: &str = "an identity needs `born` if its commit has conditions or `skip_unchanged`, or a \
+                      repeat could run after a restart: use the client's `identity`, the `born` of \
+                      `shardroot locate`, or the `fence` of `shardroot status`";
 
 /// The judging of one draft.
 pub(super) struct Round<'a> {
@@ -167,6 +170,11 @@ impl<'a> Round<'a> {
         let is_only_looked_up = id.and_then(|id| id.born).is_some_and(|born| born != self.fence);
         let verdict = match id.and_then(|id| self.recognize(id)) {
             Some(verdict) => verdict,
+            // It uses up no number. A retry of what an earlier release saved has been recognized.
+            None if id.is_some_and(|id| id.lacks_born) => {
+                pending.reply.send(Err(CommitError::Invalid(UNBORN.into())));
+                return None;
+            }
             None => {
                 let held = self.check_tenures(pending.request.as_ref(), reach);
                 let applied = held.and_then(|()| match is_only_looked_up {
