@@ -14,4 +14,5 @@ Counting every first entry was not tried: those beyond the end would use up the 
 
 **Cost.** Not measured.
 
-**What is left.** `Pool::survey`, `hints_on` and `rules_under` ignore cursors too, which matters past 32 MiB of records.
+**Elsewhere.** Surveys, the catalogue's listings and a group's rules ignored cursors too, past 32 MiB. They now read every page, until the pages come out the same twice.
+`rules_and_records_are_read_beyond_the_end_of_one_read` shows that.

@@ -1,20 +1,14 @@
-# 963. One groups rule stops other groups expiry
+# 963. One group's rule stops other groups' expiry
 
-Status: open
+Status: fixed
 Found by: the tester of retention
 
-**P78, P208, P209.** Plain use, with no fault.
+**How it showed.** One group set the same rule in each commit. 25 s into rules of 2 s, a third of 40 other groups still had their keys.
 
-**Trigger:** one group puts the same `set_retention` in each commit, at up to 1,000 a second.
+**Cause.** Each expiry required that no rule of its whole copy had changed. One conflict dropped the expirer, and the next began at the first copy and failed at the same place.
 
-**Seen:** 25 s into rules of 2 s, of 40 other groups 13 to 15 kept a key under their own rule, and 17 under the pool's, in 3 of 3 runs. That is far more than one range's share.
+**Fix.** An expiry depends on its own rule's value. A failure begins only that rule anew, and an error only that copy. Every copy has a turn in each slice.
 
-**Control:** the same puts, with the rule set once. All keys went in 3 s.
+**Test.** `a_rule_that_is_set_all_the_time_holds_up_no_commit_and_no_search`.
 
-**Cause, from reading:** `rules::change` moves the copy's mark even for an equal rule, so that copy's expiry conflicts. `slice` in crates/server/src/pool/expiry.rs stops at the first failed commit, and drops the rest with the whole `Term`. The next `Expirer` starts at turn 0, and fails at the same copy. Later copies get no turn.
-
-**The finder's proposal:** on a conflict drop only that sweep, and go on. Make each expiry depend on its own rule's value.
-
-**Elsewhere:** any lasting error in one copy, in `Expirer::find`.
-
-Expected to fail: promise/one-groups-rule-stops-other-groups-expiry
+**Cost.** Up to 128 expiries are under way at once, where one was. Not measured.

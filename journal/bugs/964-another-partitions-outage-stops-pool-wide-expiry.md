@@ -1,18 +1,15 @@
-# 964. Another partitions outage stops pool wide expiry
+# 964. Another partition's outage stops pool-wide expiry
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**P78, P208, P72:** due keys stay readable in a healthy partition while another is down.
+**How it showed.** A move's target went down, and its source elected a leader. A key of a group that never moved was still there 60 s into a rule of 2 s.
 
-**Trigger:** partition 0 still has a copy that it gave to partition 1, which lasts five minutes or until a backup. Partition 1 goes down, and partition 0 changes its leader. All are ordinary faults.
+**Cause.** The pool's rules would reach a sealed part, so they paused in every copy until each seal's target had answered.
 
-**Seen (3 of 3):** under a `--groups` rule of 2 s, a key of a group that never moved is still there after 60 s. **Control** (partition 1 stays up): it goes in 3 s, 2 of 2.
+**Fix.** In a copy with such a seal they go group by group, over the positions that it serves. Other copies go on as usual, and the expirer asks no other partition.
+To save the move's outcome at its source would not do, since the target may go down before it has told that.
 
-**Cause:** `slice` (`server/src/pool/expiry.rs`) keeps `decided` only in memory. `Pool::thaw` counts an unreachable target as "may thaw", even for a finished move. `Expirer::find` (`groups/src/expiry.rs`) then skips the pool's rules in every copy.
+**Test.** `the_pools_rules_hold_beside_a_part_that_may_thaw_and_spare_that`.
 
-**The finder's proposal:** skip only copies with an undecided seal. Save a move's outcome at its source.
-
-**Elsewhere, by reading:** a later seal does the same with no election. `slice` awaits `thaw`, so a silent target delays groups' own rules too. `inherit` needs every partition.
-
-Expected to fail: promise/another-partitions-outage-stops-pool-wide-expiry
+**Cost.** Meanwhile that copy takes a commit for each group, and is searched again and again, at up to 2,500 pages a second.

@@ -1,20 +1,15 @@
-# 974. New groups rules starve old groups expiry
+# 974. New groups' rules starve old groups' expiry
 
-Status: open
+Status: fixed
 Found by: the tester of retention
 
-**P78, P208, P209.** Plain use, with no fault.
+**How it showed.** With 40,000 groups that had rules, and two new ones a second, half of the old ones kept a key 50 s into a rule of 2 s.
 
-**Trigger:** a partition has 40,000 groups with rules of their own. Two new groups a second each set one.
+**Cause.** Any change of a rule dropped all sweeps of its copy, and began the search for rules again.
 
-**Seen:** 50 s into a rule of 2 s, 46, 48 and 60 of 100 old groups kept their key, in 3 of 3 runs.
+**Fix.** The leader hears from the commit whose rules have changed, and reads just those. A search always runs to its end, and another follows if anything changed, for commits whose outcome was unknown. Sweeps also outlast a change of the copy's parts.
+The keys now go in 4 s. The control had taken 16.
 
-**Control:** the new groups set no rule. All keys went in 16 and 17 s, which is itself more than "a few seconds".
+**Test.** `a_rule_that_is_set_all_the_time_holds_up_no_commit_and_no_search`.
 
-**Cause, from reading:** `Work::read_own` in crates/groups/src/expiry.rs. Any group's change moves the copy's one `rules::mark`. That drops every sweep of the copy, and starts the search again at its first group. `Expirer::find` reads 512 groups in each slice of 200 ms, for all copies together, so later groups are not reached.
-
-**The finder's proposal:** read only the changed group's rules again, and keep the cursor and the sweeps. Make each expiry depend on its own rule's version.
-
-**Elsewhere:** `Work::new`, after any change of a copy's parts.
-
-Expected to fail: promise/new-groups-rules-starve-old-groups-expiry
+**Cost.** A new leader's first search reads 16 times as fast.

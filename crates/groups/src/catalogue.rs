@@ -91,8 +91,8 @@ impl Listing {
 }
 
 impl Catalogue {
-    pub(crate) fn read() -> Read {
-        Read::Scan(Scan::prefix(DEEDS_SHARD, "pool/"))
+    pub(crate) fn scan() -> Scan {
+        Scan::prefix(DEEDS_SHARD, "pool/")
     }
 
     /// The partitions that may have a copy of any of `positions`.
@@ -111,10 +111,12 @@ impl<F: Fleet> Pool<F> {
     /// The same, with only the stores that may have any of `scope`.
     pub(crate) async fn hints_on(&self, scope: Option<&Positions>) -> Result<Catalogue> {
         let scope = scope.cloned();
-        let ask = scope.clone().map_or_else(|| Ask::Read(vec![Catalogue::read()]), Ask::Listings);
+        let ask = scope
+            .clone()
+            .map_or_else(|| Ask::Read(vec![Read::Scan(Catalogue::scan())]), Ask::Listings);
         let (origin, reply) = self.0.call(CATALOGUE, Call { origin: None, ask }).await?;
         let reads = reply!(reply, Reply::Read(reads) => reads);
-        let entries = reply!(&reads.answers[..], [Answer::Page(page)] => &page.entries);
+        let entries = records::all_of(&reads)?;
         let mut listings = BTreeMap::new();
         for item in entries {
             let number = item.key.strip_prefix(STORES.as_bytes());

@@ -6,7 +6,9 @@ use shardroot_types::{Commit, DEEDS_SHARD, Expect, Op, Scan, Seq};
 
 use crate::Positions;
 use crate::keys::Copy;
-use crate::records::{COPIES, Move, Part, RETIREMENT, Saved, Stage, State, Survey, encode};
+use crate::records::{
+    COPIES, DROPPED, Move, PARTS, Part, RETIREMENT, Saved, Stage, State, Survey, encode,
+};
 
 /// A pool's first stores start with so many ranges each.
 const FIRST_RANGES: u32 = 64;
@@ -20,7 +22,7 @@ pub(crate) trait Edits: Sized {
     /// Puts the `new` parts that have any positions in the place of `old`, if that is unchanged.
     fn replace(self, old: &Saved<Part>, new: impl IntoIterator<Item = Part>) -> Self;
 
-    /// Removes `part` and its keys.
+    /// Removes `part` and its keys, and notes that those are still in files.
     fn erase(self, part: &Saved<Part>) -> Self;
 
     /// Removes the incoming `part` of `booked` for good.
@@ -62,7 +64,8 @@ impl Edits for Commit {
                 self.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
             }
         }
-        self.replace(part, None)
+        let key = [DROPPED.as_bytes(), &part.value.key()[PARTS.len()..]].concat();
+        self.replace(part, None).record(key, copy)
     }
 
     fn cancel(self, part: &Saved<Part>, booked: &Move, why: &str) -> Self {

@@ -3,146 +3,252 @@
 //! Each commit carries out one rule in one copy. It depends on the copy's parts and on the rule, so none
 //! follows a seal, or the rule's removal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-
-use shardroot_store::{Commit, DEEDS_SHARD, Result, Retention, Scan, Store, Sweep};
+use shardroot_store::{
+    Answer, Commit, DEEDS_SHARD, Item, Op, Result, Retention, Scan, Store, Sweep,
+};
 
 use crate::edits::Edits;
 use crate::keys::{self, Copy};
 use crate::records::{self, Part, Saved, Survey};
 use crate::rules::{self, PoolRules};
-use crate::{Host, Positions};
+use crate::{Host, Position, Positions, whole};
 
-/// The most that one call reads, in pages and seeks.
+/// The most pages that one call reads, beyond one for each rule.
 const PAGES: usize = 512;
+/// The most groups whose rules one call searches for.
+const SEEKS: usize = 8192;
+/// A search after the first finds only what was not [reported](Expirer::changed), and is so much slower.
+const LATER_SEARCH: usize = 16;
+/// What lies between a stored group and a rule's pattern.
+const EACH_LANE: &[u8] = b"/*/";
 
 /// How far a store's rules have been carried out. It keeps nothing that cannot be read again.
+///
+/// No change or failure undoes the progress of any rule but its own.
 #[derive(Default)]
 pub struct Expirer {
     copies: BTreeMap<u32, Work>,
-    /// The copy whose turn is next.
+    /// The copy that goes first next.
     turn: u32,
+    /// The names of groups whose rules may have changed.
+    changed: BTreeSet<Bytes>,
 }
 
-/// One copy's rules, for as long as its parts stay as they are.
+/// One copy's rules. Groups and patterns are as they are stored.
 struct Work {
-    parts: Vec<Saved<Part>>,
-    /// What [`rules::mark`] was before its groups' rules were read.
-    mark: Option<Saved<()>>,
-    /// Where the search for those goes on.
-    unread: Option<Bytes>,
-    own: Vec<Sweep>,
-    shared: Vec<Sweep>,
+    copy: Copy,
+    /// Those that it serves.
+    positions: Positions,
+    /// The version of [`rules::mark`] before the last search for its groups' rules.
+    mark: Option<u64>,
+    /// Where that goes on, and what each group counts for.
+    unread: Option<(Bytes, usize)>,
+    /// Groups whose rules are to be read out of turn.
+    stale: BTreeSet<Bytes>,
+    own: BTreeMap<Bytes, Sweep>,
+    shared: BTreeMap<Bytes, Sweep>,
+    /// While the pool's rules go group by group: where the next lies, and what is left of the last.
+    walk: (Bytes, Vec<Sweep>),
+}
+
+/// What one call of [`Expirer::find`] works with.
+struct Slice<'a> {
+    store: &'a Store,
+    pool: Option<Saved<PoolRules>>,
+    pages: usize,
+    seeks: usize,
 }
 
 impl Expirer {
-    /// Does a slice of work. Each commit must be saved, or else the expirer dropped. The pool's rules
-    /// reach sealed parts too, so they are left out while any seal `may_thaw`.
-    pub fn find(&mut self, store: &Store, survey: &Survey, may_thaw: bool) -> Result<Vec<Commit>> {
+    /// Does a slice of work, and gives each copy's commits. Report each that is not saved as
+    /// [`failed`](Self::failed). `may_thaw` says whether a sealed part may yet serve again.
+    pub fn find(
+        &mut self,
+        store: &Store,
+        survey: &Survey,
+        may_thaw: impl Fn(&Saved<Part>) -> bool,
+    ) -> Result<Vec<Result<Vec<Commit>>>> {
         let served = survey.deeds().map(|it| (it.value.copy.number, it.value.copy));
         let (served, pool) = (BTreeMap::from_iter(served), Host::pool_rules(store)?);
         let pool = pool.filter(|it| it.value.origin == Some(survey.site.origin));
         self.copies.retain(|number, _| served.contains_key(number));
-        let (mut commits, mut pages) = (Vec::new(), PAGES);
+        let changed = std::mem::take(&mut self.changed).into_iter();
+        let changed = Vec::from_iter(changed.map(|name| (Position::of(&name), name)));
+        let (mut found, mut slice) =
+            (Vec::new(), Slice { store, pool, pages: PAGES, seeks: SEEKS });
         for (&number, &copy) in served.range(self.turn..).chain(served.range(..self.turn)) {
-            if pages == 0 {
-                break;
+            if slice.pages > 0 && slice.seeks > 0 {
+                self.turn = number + 1;
             }
-            self.turn = number + 1;
             let parts = survey.parts.iter().filter(|it| it.value.copy == copy);
-            let known = self.copies.remove(&number).filter(|it| parts.clone().eq(&it.parts));
-            let work = known.unwrap_or_else(|| Work::new(copy, parts.cloned().collect()));
-            let work = self.copies.entry(number).or_insert(work);
-            let deeds = work.parts.iter().filter(|it| survey.serves(&it.value));
-            let positions = Positions::from_iter(deeds.map(|it| &it.value.positions));
-            work.read_own(store, copy, &positions, &mut pages)?;
-            work.share(copy, pool.as_ref());
-
-            let (mut ages, own) = (None, work.own.len());
-            let shared = work.shared.iter_mut().filter(|_| !may_thaw);
-            for (index, sweep) in work.own.iter_mut().chain(shared).enumerate() {
-                // Without ages nothing is due.
-                let seq_older_than = |age| {
-                    let ages = ages.get_or_insert_with(|| Host::ages(store, copy));
-                    ages.as_ref().map_or(0, |ages| ages.seq_older_than(age))
-                };
-                // A long search for one rule must not hold up another.
-                pages = pages.max(1);
-                let ops = sweep.advance(store, seq_older_than, &mut pages)?;
-                if ops.is_empty() {
-                    continue;
-                }
-                let stands =
-                    |it: Commit, part: &Saved<Part>| it.unchanged(part.value.key(), Some(part));
-                let commit = work.parts.iter().fold(Commit { ops, ..Commit::new() }, stands);
-                commits.push(if index < own {
-                    commit.unchanged(rules::mark(copy), work.mark.as_ref())
-                } else {
-                    // This tells feeds whom it is about.
-                    let key = format!("x/{number:x}");
-                    let commit = commit.record(key.clone(), &positions).delete(DEEDS_SHARD, key);
-                    commit.unchanged(rules::POOL, pool.as_ref())
-                });
+            let deeds = parts.clone().map(|it| &it.value).filter(|it| survey.serves(it));
+            let mut work = self.copies.remove(&number).unwrap_or_else(|| Work::new(copy));
+            work.serve(deeds.map(|it| &it.positions).collect());
+            for (_, name) in changed.iter().filter(|it| work.positions.contains(it.0)) {
+                work.stale.insert(group_of(&copy.group_prefix(name)));
             }
+            let stands =
+                |it: Commit, part: &Saved<Part>| it.unchanged(part.value.key(), Some(part));
+            found.push(work.find(&mut slice, parts.clone().any(&may_thaw)).map(|commits| {
+                self.copies.insert(number, work);
+                commits.into_iter().map(|commit| parts.clone().fold(commit, stands)).collect()
+            }));
         }
-        Ok(commits)
+        Ok(found)
+    }
+
+    /// Says that a commit may have changed the rules of the group `name`.
+    pub fn changed(&mut self, name: Bytes) {
+        self.changed.insert(name);
+    }
+
+    /// Begins anew the rule of the commit whose first operation was `op`.
+    pub fn failed(&mut self, op: &Op) {
+        let (_, pattern) = keys::of_op(op).expect("it is an expiry");
+        for work in self.copies.values_mut() {
+            work.shared.remove(pattern);
+            work.stale.extend(work.own.remove(pattern).map(|_| group_of(pattern)));
+        }
     }
 
     /// Whether it knows that there is no rule.
     pub fn is_idle(&self) -> bool {
-        let is_idle = |it: &Work| it.unread.is_none() && it.own.is_empty() && it.shared.is_empty();
-        self.copies.values().all(is_idle)
+        self.copies.values().all(|it| {
+            it.unread.is_none() && it.stale.is_empty() && it.own.is_empty() && it.shared.is_empty()
+        })
     }
 }
 
 impl Work {
-    fn new(copy: Copy, parts: Vec<Saved<Part>>) -> Self {
-        Self { parts, mark: None, unread: Some(copy.key(b"")), own: Vec::new(), shared: Vec::new() }
+    fn new(copy: Copy) -> Self {
+        let (positions, mark, unread, stale, own, shared, walk) = Default::default();
+        Self { copy, positions, mark, unread, stale, own, shared, walk }
     }
 
-    /// Reads its groups' rules, with two seeks a group, and again once any has changed.
-    fn read_own(
-        &mut self,
-        store: &Store,
-        copy: Copy,
-        positions: &Positions,
-        pages: &mut usize,
-    ) -> Result<()> {
-        let mark = store.get(DEEDS_SHARD, rules::mark(copy))?;
-        let mark = mark.map(|it| Saved { value: (), version: it.version });
-        if mark != self.mark {
-            (self.mark, self.unread, self.own) = (mark, Some(copy.key(b"")), Vec::new());
+    /// Takes in which `positions` it serves.
+    fn serve(&mut self, positions: Positions) {
+        if positions == self.positions {
+            return;
         }
-        while let Some(start) = self.unread.clone().filter(|_| *pages > 0) {
-            *pages -= 1;
-            let next = Scan { start, limit: 1, ..Scan::prefix(copy.first_shard, copy.key(b"")) };
-            let found = store.scan(next)?.entries.pop();
-            let Some(group) = found.map(|it| it.key.slice(..keys::group_len(&it.key))) else {
-                self.unread = None;
-                break;
+        if !self.positions.covers(&positions) {
+            self.unread = Some((self.copy.key(b""), 1));
+        }
+        self.own.retain(|pattern, _| self.copy.holds(pattern, &positions).is_some());
+        self.walk.1.clear();
+        self.positions = positions;
+    }
+
+    /// Its commits, which do not depend on its parts yet.
+    fn find(&mut self, slice: &mut Slice, may_thaw: bool) -> Result<Vec<Commit>> {
+        let (Slice { store, pool, pages, seeks }, copy) = (slice, self.copy);
+        self.search(store, seeks)?;
+        let rules = pool.iter().flat_map(|it| &it.value.rules);
+        let rules = rules.map(|(pattern, &after)| Retention { pattern: pattern.clone(), after });
+        let everyone = copy.key(b"*");
+        if replace(&mut self.shared, copy, &everyone, rules.clone()) {
+            self.walk.1.clear();
+        }
+
+        let (mut ages, mut commits) = (None, Vec::new());
+        let mut advance = |sweep: &mut Sweep, pages: &mut usize| -> Result<_> {
+            // Without ages nothing is due.
+            let seq_older_than = |age| {
+                let ages = ages.get_or_insert_with(|| Host::ages(store, copy));
+                ages.as_ref().map_or(0, |ages| ages.seq_older_than(age))
             };
-            let prefix = Bytes::from([&group[..], b"!", rules::OWN.as_bytes()].concat());
-            if copy.holds(&prefix, positions).is_some() {
-                let rules = rules_under(store, copy, prefix)?.into_iter();
-                self.own.extend(rules.map(|rule| sweep(copy, &group, rule)));
+            // A long search for one rule must not hold up another.
+            let mut granted = 1.max(*pages);
+            let ops = sweep.advance(store, seq_older_than, &mut granted)?;
+            *pages = granted.min(*pages);
+            Ok((!ops.is_empty()).then(|| Commit { ops, ..Commit::new() }))
+        };
+        for sweep in self.own.values_mut() {
+            if let Some(commit) = advance(sweep, pages)? {
+                let Retention { pattern, after } = sweep.rule();
+                let (group, rest) = pattern.split_at(keys::group_len(pattern));
+                let (key, as_read) = rules::stands(group, &rest[EACH_LANE.len()..], *after);
+                commits.push(commit.when(copy.first_shard, key, as_read));
             }
-            // Both `!` and `/` lie below this, and no byte of a name does.
-            self.unread = Some([&group[..], b"0"].concat().into());
+        }
+        let of_the_pool = |commit: Commit| commit.unchanged(rules::POOL, pool.as_ref());
+        for sweep in self.shared.values_mut().filter(|_| !may_thaw) {
+            // This tells feeds whom it is about.
+            let key = format!("x/{:x}", copy.number);
+            let tell =
+                |it: Commit| it.record(key.clone(), &self.positions).delete(DEEDS_SHARD, key);
+            commits.extend(advance(sweep, pages)?.map(tell).map(of_the_pool));
+        }
+        // A pattern for all groups would reach the sealed ones, whose feeds would never hear of it.
+        while may_thaw && !self.shared.is_empty() && *pages > 0 {
+            if let Some(mut sweep) = self.walk.1.pop() {
+                let commit = advance(&mut sweep, pages)?;
+                self.walk.1.extend((commit.is_none() && *pages == 0).then_some(sweep));
+                commits.extend(commit.map(of_the_pool));
+            } else if let Some(group) = self.next_in(store, copy.all_shards(), &self.walk.0)? {
+                let rules = rules.clone().filter(|_| self.serves(&group));
+                self.walk = (past(&group), rules.map(|it| sweep(copy, &group, it)).collect());
+            } else {
+                self.walk.0.clear();
+                break;
+            }
+            *pages = pages.saturating_sub(1);
+        }
+        Ok(commits)
+    }
+
+    /// Reads its groups' rules, with two seeks a group. A search is followed by another if any has
+    /// changed since it began.
+    fn search(&mut self, store: &Store, seeks: &mut usize) -> Result<()> {
+        for group in std::mem::take(&mut self.stale) {
+            self.read(store, &group)?;
+        }
+        let first = self.copy.key(b"");
+        if self.unread.as_ref().is_none_or(|it| it.0 == first) {
+            let mark = store.get(DEEDS_SHARD, rules::mark(self.copy))?.map(|it| it.version);
+            if std::mem::replace(&mut self.mark, mark) != mark {
+                self.unread.get_or_insert((first, LATER_SEARCH));
+            }
+        }
+        while let Some((start, cost)) = self.unread.take_if(|_| *seeks > 0) {
+            *seeks = seeks.saturating_sub(cost);
+            let shard = self.copy.first_shard;
+            let group = self.next_in(store, shard..shard + 1, &start)?;
+            let keyless = start..group.clone().unwrap_or_else(|| self.copy.key(b"~"));
+            self.own.extract_if(keyless, |_, _| true).for_each(drop);
+            if let Some(group) = group {
+                self.read(store, &group)?;
+                self.unread = Some((past(&group), cost));
+            }
         }
         Ok(())
     }
 
-    /// Takes in the pool's rules. Those that have not changed keep their progress.
-    fn share(&mut self, copy: Copy, pool: Option<&Saved<PoolRules>>) {
-        let mut old = std::mem::take(&mut self.shared);
-        for (pattern, &after) in pool.iter().flat_map(|it| &it.value.rules) {
-            let new = sweep(copy, &copy.key(b"*"), Retention { pattern: pattern.clone(), after });
-            let kept = old.extract_if(.., |old| old.rule() == new.rule()).next();
-            self.shared.push(kept.unwrap_or(new));
+    fn read(&mut self, store: &Store, group: &[u8]) -> Result<()> {
+        if self.serves(group) {
+            let scan = rules::scan(self.copy, group);
+            replace(&mut self.own, self.copy, group, rules_in(&whole::entries(store, scan)?)?);
         }
+        Ok(())
+    }
+
+    fn serves(&self, group: &[u8]) -> bool {
+        self.copy.holds(&[group, b"!"].concat(), &self.positions).is_some()
+    }
+
+    /// The first group with a key in `shards` from `start` on.
+    fn next_in(&self, store: &Store, shards: Range<u32>, start: &Bytes) -> Result<Option<Bytes>> {
+        let mut firsts = Vec::new();
+        for shard in shards {
+            let all = Scan::prefix(shard, self.copy.key(b""));
+            let next = Scan { start: start.max(&all.start).clone(), limit: 1, ..all };
+            firsts.extend(store.scan(next)?.entries.pop().map(|it| group_of(&it.key)));
+        }
+        Ok(firsts.into_iter().min())
     }
 }
 
@@ -155,20 +261,51 @@ impl Host {
 
     /// The rules of the group `name`, which is in `copy`, by pattern.
     pub fn rules(store: &Store, copy: Copy, name: &[u8]) -> Result<Vec<Retention>> {
-        let prefix = copy.own_key(crate::Position::of(name), name, rules::OWN.as_bytes());
-        rules_under(store, copy, prefix)
+        let found =
+            whole::read_whole(store, rules::scan(copy, &group_of(&copy.group_prefix(name))))?;
+        let [Answer::Page(page)] = &found.answers[..] else { unreachable!("a scan gives a page") };
+        rules_in(&page.entries)
     }
 }
 
-fn rules_under(store: &Store, copy: Copy, prefix: Bytes) -> Result<Vec<Retention>> {
-    let found = store.scan(Scan::prefix(copy.first_shard, prefix))?.entries;
+fn rules_in(found: &[Item]) -> Result<Vec<Retention>> {
     let rules = found.iter().map(|item| records::decode::<(Bytes, Duration)>(&item.value));
     let rules = rules.collect::<Result<BTreeMap<_, _>>>()?.into_iter();
     Ok(rules.map(|(pattern, after)| Retention { pattern, after }).collect())
 }
 
+/// Makes `rules` those of `group` among `sweeps`, and says whether any has gone or changed. The others
+/// keep their progress.
+fn replace(
+    sweeps: &mut BTreeMap<Bytes, Sweep>,
+    copy: Copy,
+    group: &[u8],
+    rules: impl IntoIterator<Item = Retention>,
+) -> bool {
+    let span = Bytes::copy_from_slice(group)..past(group);
+    let (mut old, mut kept) = (BTreeMap::from_iter(sweeps.extract_if(span, |_, _| true)), 0);
+    let count = old.len();
+    for new in rules.into_iter().map(|rule| sweep(copy, group, rule)) {
+        let same = old.remove(&new.rule().pattern).filter(|old| old.rule() == new.rule());
+        kept += usize::from(same.is_some());
+        let sweep = same.unwrap_or(new);
+        sweeps.insert(sweep.rule().pattern.clone(), sweep);
+    }
+    kept < count
+}
+
+/// The start of a stored key or pattern that names its copy and group.
+fn group_of(key: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&key[..keys::group_len(key)])
+}
+
+/// The bound above the keys of `group`. Both `!` and `/` lie below `0`, and no byte of a name does.
+fn past(group: &[u8]) -> Bytes {
+    [group, b"0"].concat().into()
+}
+
 /// Carries out `rule` in every lane of the stored `group`.
 fn sweep(copy: Copy, group: &[u8], rule: Retention) -> Sweep {
-    let pattern = [group, b"/*/", &rule.pattern].concat().into();
+    let pattern = [group, EACH_LANE, &rule.pattern].concat().into();
     Sweep::new(Retention { pattern, ..rule }, copy.all_shards())
 }

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardroot_types::{
-    Answer, Change, Commit, Condition, DEEDS_SHARD, Expect, Op, Origin, Page, Read, Reads, Scan,
-    Seq, ShardId,
+    Answer, Change, Commit, Condition, DEEDS_SHARD, Expect, Op, Origin, Read, Reads, Scan, Seq,
+    ShardId,
 };
 
 use crate::keys::{self, Copy};
@@ -76,7 +76,7 @@ pub struct Call {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' docs cover their fields")]
 pub enum Ask {
-    /// Reads at one root.
+    /// Reads at one root. A lone scan of records is read to its end.
     Read(Vec<Read>),
     /// A commit, and what it does to a copy's clients.
     Commit { conditions: Vec<Condition>, ops: Vec<Op>, carry: Carry },
@@ -198,8 +198,7 @@ impl<F: Fleet> Pool<F> {
     /// What `partition` holds now.
     pub async fn survey(&self, partition: u32) -> Result<Survey> {
         let (origin, reads) = self.read(partition, None, vec![Read::Scan(Survey::scan())]).await?;
-        let entries = reply!(&reads.answers[..], [Answer::Page(Page { entries, .. })] => entries);
-        Ok(Survey::new(Site { partition, origin }, reads.head.seq, entries)?)
+        Ok(Survey::of(Site { partition, origin }, &reads)?)
     }
 
     /// The same for each pooled partition. All must answer.

@@ -4,7 +4,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use shardroot_store::catalog::Handover;
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
-use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Seq, Store};
+use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Read, Seq, Store};
 
 use crate::catalogue::{Catalogue, Sieve};
 use crate::digest::digest;
@@ -12,7 +12,7 @@ use crate::fleet::{Ask, Carry, Reply, Room};
 use crate::keys::{self, Copy};
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
-use crate::{Ages, Fault, Letters, Outbox, Positions, Result, records};
+use crate::{Ages, Fault, Letters, Outbox, Positions, Result, read_whole, records};
 
 /// About the most that one reply has of a feed.
 const CHANGES_BYTES: usize = 512 << 10;
@@ -33,7 +33,12 @@ impl Host {
     /// Answers all but a commit, and may wait for the disk. It knows of no other replica and no backup.
     pub fn answer(&self, store: &Store, ask: Ask) -> Result<Reply> {
         Ok(match ask {
-            Ask::Read(reads) => Reply::Read(store.read(&reads)?),
+            Ask::Read(reads) => Reply::Read(match &reads[..] {
+                [Read::Scan(records)] if records.shard == DEEDS_SHARD => {
+                    read_whole(store, records.clone())?
+                }
+                reads => store.read(reads)?,
+            }),
             Ask::Changes { after, copy, positions } => {
                 self.changes(store, after, copy, &positions)?
             }
@@ -51,7 +56,7 @@ impl Host {
             Ask::Digest { copy, span, budget } => Reply::Digest(digest(store, copy, span, budget)?),
             Ask::Strained => Reply::Strained(false),
             Ask::Listings(positions) => {
-                let mut found = store.read(&[Catalogue::read()])?;
+                let mut found = read_whole(store, Catalogue::scan())?;
                 self.sieve.lock().sift(&mut found, &positions)?;
                 Reply::Read(found)
             }
@@ -109,7 +114,7 @@ impl Host {
 
     /// Whether `store` keeps any letter that has arrived.
     pub fn keeps_letters(store: &Store) -> shardroot_store::Result<bool> {
-        for part in Self::survey(store)?.iter().flat_map(|it| &it.parts) {
+        for part in &Self::survey(store)?.parts {
             let letters = Letters::new(part.value.copy, |it| store.scan(it));
             for outbox in letters.outboxes(&part.value.positions) {
                 if letters.kept(&outbox?)?.is_some() {
@@ -120,16 +125,18 @@ impl Host {
         Ok(false)
     }
 
-    /// A plain store has none.
-    fn survey(store: &Store) -> shardroot_store::Result<Option<Survey>> {
+    /// Its site names no partition. That of a plain store is empty.
+    pub(crate) fn survey(store: &Store) -> shardroot_store::Result<Survey> {
         let site = Site { partition: 0, origin: store.info().into() };
-        let read = || Survey::new(site, 0, &store.scan(Survey::scan())?.entries);
-        store.info().is_pooled().then(read).transpose()
+        if !store.info().is_pooled() {
+            return Survey::new(site, 0, &[]);
+        }
+        Survey::of(site, &read_whole(store, Survey::scan())?)
     }
 
     /// What keeps values in `store` that their groups may have deleted elsewhere. Ask before a purge.
     pub fn holders(store: &Store) -> shardroot_store::Result<Vec<String>> {
-        let Some(survey) = Self::survey(store)? else { return Ok(Vec::new()) };
+        let survey = Self::survey(store)?;
         let idle = survey.parts.iter().map(|it| &it.value).filter(|part| !survey.serves(part));
         Ok(idle
             .map(|it| format!("move: it has a copy of {} that does not serve", it.positions))

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use shardroot_types::{Commit, DEEDS_SHARD, Seq};
+use bytes::Bytes;
+use shardroot_types::{Commit, DEEDS_SHARD, Read, Scan, Seq};
 
 use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Reply, reply};
-use crate::records::{Pace, Part, Saved, Stage, State, Survey, ages_key};
+use crate::keys::Copy;
+use crate::records::{self, Pace, Part, Saved, Site, Stage, State, Survey, ages_key};
 use crate::{Fault, Fleet, Pool, Positions, Result};
 
 /// A hold that has stood for between one and two of these has lost its reconcile.
@@ -195,6 +197,20 @@ impl<F: Fleet> Pool<F> {
             );
         }
         self.step(survey, commit, carry).await.map(|_| false)
+    }
+
+    /// The copies of which `site` has dropped a part that may still be in its files, by their records' keys.
+    pub async fn dropped(&self, site: Site) -> Result<Vec<(Bytes, Saved<Copy>)>> {
+        let scan = vec![Read::Scan(Scan::prefix(DEEDS_SHARD, records::DROPPED))];
+        let (_, found) = self.read(site.partition, Some(site.origin), scan).await?;
+        let all = records::all_of(&found)?.iter();
+        all.map(|it| Ok((it.key.clone(), records::saved(&it.value, it.version)?))).collect()
+    }
+
+    /// Notes that every replica has compacted one of those.
+    pub async fn compacted(&self, site: Site, (key, copy): &(Bytes, Saved<Copy>)) -> Result<()> {
+        let commit = Commit::new().unchanged(key.clone(), Some(copy));
+        self.commit(site, commit.delete(DEEDS_SHARD, key.clone()), Carry::Nothing).await.map(drop)
     }
 
     /// The positions that a reconcile must decide in `survey`'s store, as far as that alone shows.

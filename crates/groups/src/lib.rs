@@ -40,6 +40,8 @@ mod rules;
 mod scales;
 mod spread;
 mod weights;
+#[cfg(feature = "host")]
+mod whole;
 
 pub use ages::Ages;
 pub use catalogue::{Catalogue, Listing};
@@ -58,3 +60,5 @@ pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};
 pub use spread::Spread;
 pub use weights::{Weight, Weights};
+#[cfg(feature = "host")]
+pub use whole::read_whole;

@@ -10,6 +10,7 @@
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
+//! | `d/COPY/FIRST` | The [`struct@Copy`] of a dropped part, until every replica has compacted its shards |
 //! | `a/COPY` | The ages that came with a copy. The version is the `seq` of its take |
 
 use std::num::NonZeroU64;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shardroot_types::{DEEDS_SHARD, Error, Item, Origin, Result, Scan, Seq};
+use shardroot_types::{Answer, DEEDS_SHARD, Error, Item, Origin, Page, Reads, Result, Scan, Seq};
 
 use crate::keys::Copy;
 use crate::{Fault, Positions, Seat};
@@ -28,6 +29,7 @@ const FORMAT: u8 = 1;
 
 const SURVEYED: &str = "s/";
 pub(crate) const PARTS: &str = "s/part/";
+pub(crate) const DROPPED: &str = "d/";
 pub(crate) const HOLD: &str = "s/hold";
 pub(crate) const CENSUS: &str = "s/census";
 pub(crate) const COPIES: &str = "s/copies";
@@ -260,7 +262,12 @@ impl Survey {
         Scan::prefix(DEEDS_SHARD, SURVEYED)
     }
 
-    /// From the `entries` that this gave at `seq`.
+    /// From what that has `found`.
+    pub fn of(site: Site, found: &Reads) -> Result<Self> {
+        Self::new(site, found.head.seq, all_of(found)?)
+    }
+
+    /// From all of its `entries` at `seq`.
     pub fn new(site: Site, seq: Seq, entries: &[Item]) -> Result<Self> {
         let parts = entries.iter().filter(|item| item.key.starts_with(PARTS.as_bytes()));
         Ok(Self {
@@ -333,6 +340,14 @@ impl Survey {
 /// The key of the [`Ages`](crate::Ages) that came with `copy`.
 pub fn ages_key(copy: Copy) -> Bytes {
     format!("a/{:x}", copy.number).into()
+}
+
+/// The entries of a scan of records. To act on only some would take the rest for absent.
+pub(crate) fn all_of(found: &Reads) -> Result<&[Item]> {
+    match &found.answers[..] {
+        [Answer::Page(Page { entries, cursor: None })] => Ok(entries),
+        _ => Err(Error::Unavailable("a node gave only some of its records: upgrade it".into())),
+    }
 }
 
 /// The record in `value`, which has `version`.

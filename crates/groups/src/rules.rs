@@ -1,7 +1,7 @@
 //! Where retention rules are kept.
 //!
 //! A group's are [its own keys](crate::keys), and move with it. Each change of one also writes `r/COPY`
-//! in [`DEEDS_SHARD`], so that one condition can require that none has changed.
+//! in [`DEEDS_SHARD`], so that one read shows whether any has changed.
 //!
 //! The pool's are in `r/pool` of every partition. The catalogue has none, since its recovery would then
 //! bring back a removed rule in partitions that had no fault.
@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardroot_types::retention::{check_age, pattern};
-use shardroot_types::{Commit, DEEDS_SHARD, Op, Origin, limits};
+use shardroot_types::{Commit, DEEDS_SHARD, Expect, Op, Origin, Scan, limits};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::edits::Edits;
@@ -59,6 +59,21 @@ pub fn mark(copy: Copy) -> Bytes {
     format!("r/{:x}", copy.number).into()
 }
 
+/// The rules of a `group` of `copy`, which is given as its stored keys begin.
+pub fn scan(copy: Copy, group: &[u8]) -> Scan {
+    Scan::prefix(copy.first_shard, [group, b"!", OWN.as_bytes()].concat())
+}
+
+/// The key of a rule of such a `group`, and what requires that it is still this one.
+pub fn stands(group: &[u8], pattern: &[u8], after: Duration) -> (Bytes, Expect) {
+    let key = [group, b"!", own(pattern).as_bytes()].concat();
+    (key.into(), Expect::Value(records::encode(&(pattern, after))))
+}
+
+fn own(pattern: &[u8]) -> String {
+    format!("{OWN}{:032x}", xxh3_128(pattern))
+}
+
 /// What makes, replaces or removes a rule of the group `name`.
 pub(crate) fn change(
     copy: Copy,
@@ -67,7 +82,7 @@ pub(crate) fn change(
     after: Option<Duration>,
 ) -> Result<[Op; 2], String> {
     check(pattern).and(after.map_or(Ok(()), check_age))?;
-    let key = copy.own_key(position, name, format!("{OWN}{:032x}", xxh3_128(pattern)).as_bytes());
+    let key = copy.own_key(position, name, own(pattern).as_bytes());
     let shard = copy.first_shard;
     let op = match after {
         Some(after) => Op::Put { shard, key, value: records::encode(&(pattern, after)) },

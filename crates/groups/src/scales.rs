@@ -8,7 +8,7 @@ use shardroot_store::{DEEDS_SHARD, Result, Store};
 
 use crate::edits::new_copy;
 use crate::keys::{self, Copy};
-use crate::records::{Site, Survey, ages_key};
+use crate::records::ages_key;
 use crate::{Positions, Spread, Weight, Weights};
 
 /// So many keys of a copy are looked at.
@@ -21,8 +21,7 @@ pub(crate) struct Scales(Mutex<BTreeMap<(u64, u32), (u64, Spread)>>);
 impl Scales {
     /// Ranges over `large` bytes come with their spreads, as do those with over an eighth of the store.
     pub fn weigh(&self, store: &Store, rest: Duration, large: u64) -> Result<Weights> {
-        let site = Site { partition: 0, origin: store.info().into() };
-        let survey = Survey::new(site, 0, &store.scan(Survey::scan())?.entries)?;
+        let survey = crate::Host::survey(store)?;
         let large = large.min(store.bytes_in(0..store.shards()) / 8);
         let (mut known, rested) = (std::mem::take(&mut *self.0.lock()), store.seq_older_than(rest));
         let mut ranges = Vec::new();

@@ -1,12 +1,15 @@
 //! Has a leader carry out the retention rules of its groups, and lists them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use shardroot_groups::fleet::Carry;
-use shardroot_groups::records::{Site, State};
+use shardroot_groups::records::{Part, Saved, Site, State};
 use shardroot_groups::{Expirer, Fault, Host};
-use shardroot_store::{Group, Retention, Seq, Store};
+use shardroot_store::{Bytes, Commit, Group, Retention, Seq, Store};
 use shardroot_wire::pb;
 use tokio::time::sleep;
 use tonic::Status;
@@ -18,14 +21,24 @@ use crate::service::{Service, blocking};
 /// The pause after a slice of work, and while there is no rule.
 const PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 const INHERIT_RETRY: Duration = Duration::from_secs(5);
+/// The most expiries that are under way at once.
+const AT_ONCE: usize = 128;
+const STALLED: &str = "groups' keys cannot expire yet";
+
+/// What other tasks have found out.
+#[derive(Default)]
+pub(super) struct News {
+    /// The groups whose rules commits may have changed.
+    pub changed: Mutex<HashSet<Bytes>>,
+    /// No seal of this store up to this version can thaw.
+    pub decided: Mutex<Option<(Site, Seq)>>,
+}
 
 /// What a leader has found out under one fence.
 #[derive(Default)]
 struct Term {
     fence: u64,
     expirer: Expirer,
-    /// No seal up to this version can thaw.
-    decided: Seq,
     /// There was no rule at this `seq`.
     idle_at: Option<Seq>,
 }
@@ -36,6 +49,7 @@ pub(super) async fn expire(service: &Arc<Service>) {
     loop {
         let is_idle = term.as_ref().is_none_or(|it| it.idle_at.is_some());
         sleep(PAUSES[usize::from(is_idle)]).await;
+        let changed = std::mem::take(&mut *service.pooling.expiry.changed.lock());
         // Before the deeds are read, so that a change of them is not taken as seen.
         let Ok(store) = service.serving(&pb::Header::default()) else { continue };
         let (fence, seq) = (store.fence(), store.head().seq);
@@ -44,10 +58,10 @@ pub(super) async fn expire(service: &Arc<Service>) {
             && let Some(view) = led(service).await
             && service.await_vouching().await.is_ok()
         {
-            let last = term.unwrap_or(Term { fence, ..Term::default() });
-            let next =
-                note("groups' keys cannot expire yet", slice(service, store, view, last).await);
-            term = next.map(|it| Term { idle_at: it.expirer.is_idle().then_some(seq), ..it });
+            let mut last = term.unwrap_or(Term { fence, ..Term::default() });
+            changed.into_iter().for_each(|name| last.expirer.changed(name));
+            let next = note(STALLED, slice(service, store, view, last).await);
+            term = next.map(|(it, is_idle)| Term { idle_at: is_idle.then_some(seq), ..it });
         }
     }
 }
@@ -66,31 +80,42 @@ pub(super) async fn inherit(service: &Arc<Service>) {
     }
 }
 
+/// It also says whether there is no rule. It waits for no other partition.
 async fn slice(
     service: &Arc<Service>,
     store: Store,
     view: Arc<View>,
     mut term: Term,
-) -> Result<Term, Fault> {
-    let seals = view.survey.parts.iter().filter(|it| matches!(it.value.state, State::Sealed(_)));
-    let latest = seals.map(|seal| seal.version).max().unwrap_or(0);
-    let has_rules = !term.expirer.is_idle();
-    if latest > term.decided
-        && has_rules
-        && !service.pool().thaw(view.survey.site.partition).await?
-    {
-        term.decided = latest;
-    }
+) -> Result<(Term, bool), Fault> {
+    let decided = service.pooling.expiry.decided.lock().filter(|it| it.0 == view.survey.site);
+    let may_thaw = move |part: &Saved<Part>| {
+        matches!(part.value.state, State::Sealed(_)) && decided.is_none_or(|it| part.version > it.1)
+    };
     let reader = store.clone();
     let find = blocking(move || {
-        let commits = term.expirer.find(&reader, &view.survey, latest > term.decided)?;
-        Ok((term, commits))
+        let found = term.expirer.find(&reader, &view.survey, may_thaw)?;
+        Ok((term, found))
     });
-    let (term, commits) = find.await.map_err(|it| Fault::Unavailable(it.message().into()))?;
-    for commit in commits {
-        Host::commit(&store, (commit.conditions, commit.ops, Carry::Nothing)).await?;
+    let (mut term, found) = find.await.map_err(|it| Fault::Unavailable(it.message().into()))?;
+    let is_idle = term.expirer.is_idle() && found.iter().all(Result::is_ok);
+    let mut saves = Vec::new();
+    for commits in found {
+        for Commit { conditions, ops, .. } in
+            note(STALLED, commits.map_err(Fault::from)).unwrap_or_default()
+        {
+            let store = &store;
+            saves.push(async move {
+                (ops[0].clone(), Host::commit(store, (conditions, ops, Carry::Nothing)).await)
+            });
+        }
     }
-    Ok(term)
+    let mut saves = stream::iter(saves).buffer_unordered(AT_ONCE);
+    while let Some((op, saved)) = saves.next().await {
+        if note(STALLED, saved).is_none() {
+            term.expirer.failed(&op);
+        }
+    }
+    Ok((term, is_idle))
 }
 
 impl Service {

@@ -104,7 +104,11 @@ impl Feeds for Rpc {
             let site = Site { partition: 0, origin: snapshot.info().into() };
             let read = snapshot.clone();
             let survey = self.0.read_history(move || {
-                Survey::new(site, read.head().seq, &read.scan(Survey::scan())?.entries)
+                Survey::new(
+                    site,
+                    read.head().seq,
+                    &read.items(Survey::scan()).collect::<shardroot_store::Result<Vec<_>>>()?,
+                )
             });
             let (survey, mut bytes) = (survey.await?, 0);
             let mut deeds = deeds_for(&survey, &positions);

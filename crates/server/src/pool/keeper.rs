@@ -33,6 +33,7 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
         carry_on(&service),
         thaw(&service),
         tidy(&service),
+        super::scour::scour(&service),
         super::post::post(&service),
         expire(&service),
         inherit(&service)
@@ -86,16 +87,17 @@ async fn carry_on(service: &Arc<Service>) {
 }
 
 async fn thaw(service: &Arc<Service>) {
-    let (pool, mut news, mut quiet_at) = (service.pool(), service.pooling.news.subscribe(), None);
+    let (pool, mut news) = (service.pool(), service.pooling.news.subscribe());
+    let decided = &service.pooling.expiry.decided;
     loop {
         let mut pause = TICK;
         if let Some(View { survey, .. }) = led(service).await.as_deref() {
             let seals = survey.parts.iter().filter(|it| matches!(it.value.state, State::Sealed(_)));
             let latest = seals.map(|seal| (survey.site, seal.version)).max_by_key(|it| it.1);
-            if latest.is_some() && latest != quiet_at {
+            if latest.is_some() && latest != *decided.lock() {
                 match note("a range cannot serve again yet", pool.thaw(survey.site.partition).await)
                 {
-                    Some(false) => quiet_at = latest,
+                    Some(false) => *decided.lock() = latest,
                     Some(true) => pause = SEALED_POLL,
                     None => {}
                 }

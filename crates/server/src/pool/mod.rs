@@ -7,9 +7,11 @@
 //! | `feed` | Feeds of groups, and their snapshots |
 //! | `links`, `calls` | Carries the rules' calls to other partitions, and answers theirs |
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
+//! | `scour` | Has every replica compact what was dropped |
 //! | `expiry` | Has a leader carry out retention rules |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
 //! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
+//! | `posted` | Tells those tasks of new letters and rules |
 //! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |
 //! | `rpc`, `steering` | The operator's requests |
 
@@ -23,9 +25,11 @@ mod keeper;
 mod links;
 mod meter;
 mod post;
+mod posted;
 mod queries;
 mod release;
 mod rpc;
+mod scour;
 mod shares;
 mod steering;
 
@@ -38,7 +42,7 @@ pub(crate) use controller::control;
 pub(crate) use deeds::{Deeds, check_plain};
 pub(crate) use feed::Form;
 pub(crate) use keeper::keep;
-pub(crate) use post::Posted;
+pub(crate) use posted::Posted;
 pub(crate) use rpc::add_services;
 
 /// What a node's calls and tasks share.
@@ -47,6 +51,7 @@ pub(crate) struct Pooling {
     host: Host,
     desk: controller::Desk,
     due: std::sync::Arc<post::Due>,
+    expiry: std::sync::Arc<expiry::News>,
     lines: links::Lines,
     hints: queries::Hints,
     /// Whether it has a schedule of backups.

@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::records::Part;
 use shardroot_groups::{Courier, Letters, Outbox, ROUND_BYTES};
-use shardroot_store::{Bytes, Commit, Group};
+use shardroot_store::{Bytes, Group};
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
 
@@ -53,9 +53,6 @@ pub(super) struct Due {
     is_incomplete: AtomicBool,
 }
 
-/// The outboxes of commits that are under way. Drop it once all those have their outcomes.
-pub(crate) struct Posted(Arc<Due>, Mutex<Vec<Outbox>>);
-
 impl Due {
     pub fn add(&self, outboxes: Vec<Outbox>) {
         if !outboxes.is_empty() {
@@ -63,27 +60,6 @@ impl Due {
             *self.added.lock() = Some(Instant::now());
             self.news.notify_one();
         }
-    }
-}
-
-impl Posted {
-    pub fn new(service: &Service) -> Self {
-        Self(service.pooling.due.clone(), Mutex::default())
-    }
-
-    /// Call it before `commit` is placed.
-    pub fn note(&self, commit: &Commit) {
-        if let Some(group) = commit.group.as_ref().filter(|_| !commit.letters.is_empty()) {
-            self.1
-                .lock()
-                .extend(commit.letters.iter().map(|it| Outbox::new(&group.name, &it.to.name)));
-        }
-    }
-}
-
-impl Drop for Posted {
-    fn drop(&mut self) {
-        self.0.add(std::mem::take(self.1.get_mut()));
     }
 }
 

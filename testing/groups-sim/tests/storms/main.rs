@@ -5,6 +5,7 @@
 
 mod checks;
 mod consumer;
+mod expiry;
 mod history;
 mod mail;
 mod network;

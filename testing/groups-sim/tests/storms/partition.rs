@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::{Site, Survey};
-use shardroot_groups::{Fault, Host, Result};
+use shardroot_groups::{Fault, Host, Result, read_whole};
 use shardroot_sim::{Machine, Process, SimDisk, Survival, World};
 use shardroot_store::observer::Origin;
 use shardroot_store::{Commit, Info, Options, Seq, Store, image};
@@ -57,8 +57,7 @@ impl Partition {
     }
 
     pub fn survey(&self) -> Survey {
-        let entries = self.store.scan(Survey::scan()).unwrap().entries;
-        Survey::new(self.site(), self.store.head().seq, &entries).unwrap()
+        Survey::of(self.site(), &read_whole(&self.store, Survey::scan()).unwrap()).unwrap()
     }
 
     /// Answers `call`. With `crash_after`, the power fails that long into a commit.

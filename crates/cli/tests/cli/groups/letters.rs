@@ -29,7 +29,7 @@ impl Pool {
     }
 
     /// Backs a partition up, and gives what returns it to that backup.
-    fn save(&self, at: usize) -> impl FnOnce() -> Running {
+    fn save_point(&self, at: usize) -> impl FnOnce() -> Running {
         let (node, place) =
             (&self.cluster.nodes[at], self.dir.path().join(format!("b/partition-{at}")));
         let dir = Path::new(node["dir"].as_str().unwrap());
@@ -62,13 +62,13 @@ fn a_receiver_that_goes_back_gets_its_letters_again() {
     let letter = Pool::letter(&from, &to, "n");
     pool.send(&letter);
     pool.counts(&to, "n", "1");
-    let go_back = pool.save(1);
+    let go_back = pool.save_point(1);
     pool.apply(&vec![letter; 100]);
     pool.counts(&to, "n", "101");
 
     let dump = || pool.call(&format!("dump --group={from}")).run().status.success();
     eventually("the sender knows that they came", || dump().then_some(()));
-    drop(pool.save(0));
+    drop(pool.save_point(0));
     let dump = shardroot(["dump", "--group", &from, "--from"]).args([pool.dir.path().join("b")]);
     let dumped = dump.run();
 
@@ -129,7 +129,7 @@ fn a_purge_takes_a_deleted_value_from_the_letter_that_brought_it() {
 fn a_retry_after_its_sender_went_back_sends_no_second_letter() {
     let (pool, from, to) = two_groups();
     pool.last(&format!("put --group={from} k v"));
-    let (go_back, mut letter) = (pool.save(0), Pool::letter(&from, &to, "n"));
+    let (go_back, mut letter) = (pool.save_point(0), Pool::letter(&from, &to, "n"));
     letter["id"] = json!({"client": "api", "n": 1});
     pool.send(&letter);
     pool.counts(&to, "n", "1");

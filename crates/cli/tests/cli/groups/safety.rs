@@ -74,3 +74,26 @@ fn an_erasure_fails_if_it_misses_a_copy() {
     let compact = || pool.call("compact --group=a").run().status.success();
     eventually("every copy is compacted", || compact().then_some(()));
 }
+
+#[test]
+fn a_dropped_copy_leaves_the_shards_of_every_replica_even_one_that_was_down() {
+    let (pool, secret) = (Pool::start(3), "q7Xw2Kp9Zr4");
+    let group = pool.some_group_in(0);
+    pool.last(&format!("put --group={group} k {secret}"));
+    // Its checkpoint writes every shard's log.
+    pool.last("compact --partition=0 --shard=0");
+    let holders = || {
+        let dirs = pool.cluster.nodes[..3].iter().map(|it| it["dir"].as_str().unwrap());
+        let files = pool.files_with(secret);
+        dirs.filter(|dir| {
+            ["logs", "tables"].iter().any(|it| files.contains(&format!("{dir}/{it}/")))
+        })
+        .count()
+    };
+    assert_eq!(holders(), 3);
+    let follower = pool.kill_a_follower(0);
+    pool.last(&format!("cluster move --group={group} --to=1 --linger=0"));
+    eventually("two replicas are rid of it", || (holders() == 1).then_some(()));
+    let _node = pool.cluster.restart(follower);
+    eventually("the third is", || (holders() == 0).then_some(()));
+}

@@ -42,12 +42,17 @@ impl Storm {
                 if commits.is_empty() {
                     let (store, survey) =
                         (&self.partitions[index].store, self.partitions[index].survey());
-                    let may_thaw = survey.parts.iter().any(|part| self.may_thaw(&part.value));
-                    commits = expirer.find(store, &survey, may_thaw).unwrap();
+                    let found = expirer.find(store, &survey, |it| self.may_thaw(&it.value));
+                    commits = found.unwrap().into_iter().flat_map(Result::unwrap).collect();
                 }
-                if self.rng.bool() || commits.drain(..).all(|it| self.expire(&rules, index, it)) {
-                    rules.expirers.insert(index, (expirer, commits));
+                if !self.rng.bool() {
+                    for commit in commits.drain(..) {
+                        if !self.expire(&rules, index, commit.clone()) {
+                            expirer.failed(&commit.ops[0]);
+                        }
+                    }
                 }
+                rules.expirers.insert(index, (expirer, commits));
             }
         }
         self.rules = Some(rules);
@@ -85,6 +90,7 @@ impl Storm {
         let Op::Expire { pattern, before_seq, .. } = commit.ops[0].clone() else {
             panic!("{commit:?}")
         };
+        let is_pools = commit.conditions.iter().any(|it| it.key == "r/pool");
         let outcome = store.commit(commit);
         assert!(
             !matches!(outcome, Err(CommitError::Unknown(..) | CommitError::Invalid(_))),
@@ -96,10 +102,11 @@ impl Storm {
         for (at, tenant) in self.tenants.iter_mut().enumerate() {
             let deed = survey.deeds().find(|it| it.value.positions.contains(tenant.position));
             let Some(copy) = deed.map(|it| it.value.copy) else { continue };
-            let (what, after) = if *whose == copy.key(b"*") {
+            let is_its = [whose, b"/0"].concat() == copy.group_prefix(&tenant.group.name);
+            let (what, after) = if *whose == copy.key(b"*") || (is_its && is_pools) {
                 let pool = Host::pool_rules(&store).unwrap().unwrap().value;
                 ("expired by the pool's rule", pool.rules.into_values().next())
-            } else if [whose, b"/0"].concat() == copy.group_prefix(&tenant.group.name) {
+            } else if is_its {
                 ("expired by its own rule", rules.own[&at])
             } else {
                 continue;
