@@ -1,20 +1,19 @@
 # 912. Disk from before growth saves lost commits
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P60, P1.
+**How it showed.** In a cluster with no catalogue, the first node started on a copy of its directory from before its growth, while its peers were down. It gave an old value,
+and confirmed a commit that the partition lacks.
 
-**Trigger:** a cluster has no catalogue. Its first node starts on a snapshot from before its growth, while its peers are still down. Rare.
+**Cause.** A lone node with no catalogue served at once.
 
-**Seen:** 3 of 3. It gives the old value, and confirms a commit that the partition lacks.
+**Fix.** Its seat records the directory that it serves in: the inode, the time of birth and the disk, as backups do. In any other it waits for a peer, a catalogue or one `cluster confirm`.
 
-**Control:** holds on its own disk.
+**Test.** `fleet::growth::with_no_catalogue_a_copy_of_a_lone_nodes_directory_waits_to_be_confirmed_once`.
 
-**Cause:** a lone node with no catalogue serves at once (the check-in in crates/server/src/cluster/gossip.rs has nobody to ask). Its disk cannot know of the growth.
+**Cost.** A lone node that is moved by copying its directory needs one `confirm`, if its cluster has no catalogue.
 
-**The finder's proposal:** let `add-replicas` grow in place only a store that has had a catalogue since it was made. Any other is copied to three new addresses, or needs an explicit flag. The alternative, a `confirm` at every lone start, breaks supervisors. Commits depend on nothing new.
-
-**Elsewhere:** a new store at that address.
-
-Expected to fail: lose/disk-from-before-growth-saves-lost-commits
+**What no node can see.** A volume that is rolled back in place, block for block, gives the node exactly the inputs of a plain restart before the growth. So does a copy from before
+the node was in any cluster, which is also how a store is copied on purpose. Only a wait at every start would stop those, and that breaks every supervisor. To grow onto new addresses
+does not help a client that knows only the old one.

@@ -1,20 +1,15 @@
 # 914. Init rerun founds a written partition again
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P141, P62.
+**How it showed.** `cluster init` was interrupted. Partition 0 took a commit, and restarted without its volume. The rerun exited 0, and the key was absent.
 
-**Trigger:** `cluster init` is interrupted. Partition 0 takes a commit, and restarts without its volume. `init` is run again. Rare.
+**Cause.** The partition served before any node outside it knew of it, so the rerun found nothing.
 
-**Seen:** 3 of 3. The rerun exits 0, and the confirmed key is absent.
+**Fix.** `init` and `add-partition` mark each plan as `unwitnessed`, and such a partition takes no caller's commit. A node that a rerun is sure to ask clears the mark
+when it hears of the created partition. The leader and the command both seek that. A cluster of one partition with no catalogue has no such node, and no mark.
 
-**Control:** holds if the first run ends.
+**Test.** `fleet::reruns::the_first_partition_saves_nothing_until_another_knows_of_it`.
 
-**Cause:** the partition serves before another node knows of it, so `existing` and `check_alive` in crates/cli/src/admin/init.rs find nothing.
-
-**The finder's proposal:** a new partition takes no commit until `init` has saved the map on a node outside it. It costs a short wait, or a rerun. A cluster with no other node cannot tell.
-
-**Elsewhere:** partitions of three.
-
-Expected to fail: lose/init-rerun-founds-a-written-partition-again
+**Cost.** After an interrupted `init`, partition 0 refuses commits until the rerun. A placement has one more field, which a node of 0.4.0 drops.

@@ -1,18 +1,16 @@
 # 915. Recreations in turn keep the older copy
 
-Status: open
+Status: fixed
 Found by: the tester of stress
 
-**Promise:** P177.
+**How it showed.** Two lost partitions were recreated in turn. A key had the first backup's value, though the second backup had a later one.
 
-**Trigger:** a group has moved, and was written at its new place. Both partitions are lost, and are recreated in turn from their backups.
+**Cause.** A reconcile asked only the partitions that were listed for the range. The second had dropped its copy since its backup, so it was not, and the first revived its own.
 
-**Seen (3 of 3):** the key has its old value, though the second partition's backup has the new one.
+**Fix.** A reconcile that would revive a copy first lists every partition, also one that is being recreated.
 
-**Control (2 of 2):** it has the new value.
+**What was not built.** To let the later copy win afterward would lose what the revived one had saved meanwhile.
 
-**Cause, by reading:** `Pool::reconcile` in `crates/groups/src/reconcile.rs` asks only those that the catalogue last listed for a range. The first partition revives its old copy, and `decide` keeps that over the later one.
+**Test.** `races::no_copy_is_revived_while_a_partition_that_may_have_a_later_one_is_unheard`.
 
-**The finder's proposal:** revive no copy while a store that may have a later one has not answered. Rank copies by the tenure that they had before any revival.
-
-Expected to fail: lose/recreations-in-turn-keep-the-older-copy
+**Cost.** A revival waits until every partition answers.

@@ -237,13 +237,23 @@ impl<F: Fleet> Pool<F> {
         self.record(CATALOGUE, REVIVED.into()).await
     }
 
-    /// A `seq` far above `seen`, and above any that an earlier revival can have reached. A catalogue that
-    /// was recovered may have forgotten one, and then only chance keeps their `seq`s apart.
+    /// A `seq` far above `seen`, and above any that an earlier revival can have reached. Every store
+    /// records it too, since the catalogue and the revived store may both be recovered, and forget it.
     pub(crate) async fn leap(&self, catalogue: &Catalogue, seen: Seq) -> Result<Seq> {
-        let last = catalogue.revived.as_ref();
-        let seq = last.map_or(0, |it| it.value).max(seen) + LEAP + self.0.random() % LEAP;
-        let commit = Commit::new().unchanged(REVIVED, last).record(REVIVED, &seq);
-        self.commit(catalogue.site, commit, Carry::Nothing).await.map(|_| seq)
+        let mut ceilings = vec![(catalogue.site, catalogue.revived.clone())];
+        for partition in self.0.partitions() {
+            match self.record::<Seq>(partition, REVIVED.into()).await {
+                Err(Fault::Plain(_)) => {}
+                found => ceilings.push(found?),
+            }
+        }
+        let highest = ceilings.iter().flat_map(|it| &it.1).map(|it| it.value).fold(seen, Seq::max);
+        let seq = highest + LEAP + self.0.random() % LEAP;
+        for (site, last) in ceilings {
+            let commit = Commit::new().unchanged(REVIVED, last.as_ref()).record(REVIVED, &seq);
+            self.commit(site, commit, Carry::Nothing).await?;
+        }
+        Ok(seq)
     }
 }
 

@@ -70,6 +70,7 @@ impl<F: Fleet> Pool<F> {
         accepts_loss: bool,
     ) -> Result<Vec<Ruling>> {
         let token = self.0.random();
+        let mut has_heard_all = accepts_loss;
         let (members, held) = loop {
             let catalogue = self.catalogue().await?;
             // A copy that was just restored may not be listed yet.
@@ -83,10 +84,19 @@ impl<F: Fleet> Pool<F> {
             if widen(&mut scope, &surveys) {
                 continue;
             }
+            // A partition that is lost comes back from a backup, which may have a later copy than
+            // any of these, though it had dropped that and is not listed for it.
+            if !has_heard_all && would_revive(&scope, &surveys) {
+                for partition in self.0.partitions() {
+                    self.list_if_pooled(partition).await?;
+                }
+                has_heard_all = true;
+                continue;
+            }
             for survey in &mut surveys {
                 *survey = self.hold(survey, Hold { token, positions: scope.clone() }).await?;
             }
-            if !widen(&mut scope, &surveys) {
+            if !widen(&mut scope, &surveys) && (has_heard_all || !would_revive(&scope, &surveys)) {
                 break (members, surveys);
             }
         };
@@ -164,6 +174,10 @@ fn widen(scope: &mut Positions, surveys: &[Survey]) -> bool {
         }
     }
     *scope != before
+}
+
+fn would_revive(scope: &Positions, surveys: &[Survey]) -> bool {
+    decide(scope, surveys).0.iter().any(|win| win.verdict == Verdict::Revived)
 }
 
 /// For each position a serving copy wins, and otherwise the complete one with the highest tenure. It

@@ -8,6 +8,7 @@
 //! | `s/copies` | The highest number that it has given to a copy |
 //! | `s/founders` | The stores among which the pool's positions were first shared |
 //! | `s/retirement` | Its [`Retirement`] |
+//! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
 //! | `d/COPY/FIRST` | The [`struct@Copy`] of a dropped part, until every replica has compacted its shards |

@@ -22,6 +22,11 @@ pub trait Replica: Send + Sync + 'static {
     /// that cannot be known.
     async fn read_barrier(&self) -> Result<(), String>;
 
+    /// Why callers' commits must wait, even if it leads.
+    fn bar_to_commits(&self) -> Option<&'static str> {
+        None
+    }
+
     /// Whether a peer is fetching this node's store.
     fn is_source(&self) -> bool {
         false

@@ -322,6 +322,37 @@ pub async fn create(
     Ok(())
 }
 
+/// Waits until every partition that has been created has a witness, and tells all nodes so.
+pub async fn await_witnesses(
+    fleet: &Fleet,
+    map: &mut ClusterMap,
+    patience: Patience,
+) -> Result<()> {
+    let (began, mut has_news) = (Instant::now(), false);
+    let waiting = |map: &ClusterMap| {
+        map.placements.iter().find(|it| it.unwitnessed && it.version > 0).map(|it| it.partition)
+    };
+    while let Some(partition) = waiting(map) {
+        ensure!(
+            began.elapsed() < patience.timeout.0,
+            "partition {partition} takes no commit until another's node knows of it, and none \
+             answers: start them"
+        );
+        let hosts = map::witnesses(map, partition).flat_map(|it| &it.hosts).take(9);
+        let addrs = Vec::from_iter(hosts.map(|host| host.addr.clone()));
+        futures_util::future::join_all(addrs.iter().map(|addr| fleet.share(addr, map))).await;
+        fleet.learn_from(addrs.iter().map(String::as_str), map).await;
+        if waiting(map) == Some(partition) {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        has_news = true;
+    }
+    if has_news {
+        fleet.spread(map).await;
+    }
+    Ok(())
+}
+
 async fn create_one(
     fleet: &Fleet,
     founder: &str,

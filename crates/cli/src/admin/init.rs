@@ -38,6 +38,8 @@ pub async fn init_as(
     let mut map = earlier.clone().unwrap_or(planned);
 
     let (mut founders, mut losses) = (Vec::new(), Vec::new());
+    let has_witnesses = !topology.catalogue.is_empty()
+        || topology.partitions.iter().filter(|machines| !machines.is_empty()).count() > 1;
     let mut rest = nodes;
     for (number, machines) in (0..).zip(&topology.partitions) {
         let nodes = rest.split_off(..machines.len()).expect("every machine has answered");
@@ -65,6 +67,7 @@ pub async fn init_as(
             founder.addr
         );
         losses.extend(seeding::keep_to(placement, founder));
+        placement.unwitnessed = placement.generation == 0 && has_witnesses;
         founders.push((number, founder));
     }
     losses.extend(seeding::check_cluster(&founders, overrides)?);
@@ -83,6 +86,7 @@ pub async fn init_as(
     if !topology.catalogue.is_empty() {
         catalogue::add(fleet, &mut map, &topology.catalogue, false, patience).await?;
     }
+    create::await_witnesses(fleet, &mut map, patience).await?;
     if topology.groups {
         super::pool::found(fleet, &map, patience).await?;
     }

@@ -187,6 +187,7 @@ fn correction(
         former,
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
         retired: None,
+        unwitnessed: held.unwitnessed,
     })
 }
 
@@ -223,6 +224,32 @@ pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
         };
         successes(first.hosts.iter().map(|host| tell(&host.addr)), 1).await;
     }
+}
+
+/// Vouches for the new partitions in `map` that the node in `seat` is a witness of.
+fn bear_witness(map: &mut ClusterMap, seat: &Seat) {
+    for at in 0..map.placements.len() {
+        let Placement { partition, version, unwitnessed, .. } = map.placements[at];
+        if unwitnessed
+            && version > 0
+            && map::witnesses(map, partition).any(|it| it.partition == seat.partition)
+        {
+            map.placements[at].unwitnessed = false;
+        }
+    }
+}
+
+/// Calls on the witnesses of a new partition, until its commits need wait for them no longer.
+pub async fn seek_witness(shared: &Arc<Shared>, seat: &Seat) -> ! {
+    while shared.is_unwitnessed() {
+        sleep(WITNESS_TIMEOUT / 4).await;
+        if shared.view.borrow().leads.is_some() {
+            let map = shared.load_map().await;
+            let hosts = map::witnesses(&map, seat.partition).flat_map(|it| &it.hosts);
+            successes(hosts.map(|host| exchange(shared, seat, &host.addr)), 1).await;
+        }
+    }
+    std::future::pending().await
 }
 
 async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {
@@ -289,6 +316,19 @@ pub async fn answer(
 }
 
 impl Shared {
+    /// Whether its partition is new, and no node outside it is known to have heard of it.
+    pub(super) fn is_unwitnessed(&self) -> bool {
+        let Some(seat) = self.seat.get().filter(|_| !self.witnessed.initialized()) else {
+            return false;
+        };
+        let waits =
+            map::placement(&self.map.load(), seat.partition).is_some_and(|it| it.unwitnessed);
+        if !waits {
+            let _ = self.witnessed.set(());
+        }
+        waits
+    }
+
     /// Tells the replica of any catalogue, and of any forced recovery, that the map shows.
     pub(super) fn brief_replica(&self) {
         let map = self.map.load();
@@ -313,6 +353,7 @@ impl Shared {
     ) -> Result<ClusterMap, Status> {
         let standing = self.view.borrow().standing.clone();
         map.placements.iter_mut().for_each(|placement| supply_era(placement, &standing));
+        self.seat.get().inspect(|seat| bear_witness(&mut map, seat));
         let shared = self.clone();
         let merged = blocking(move || shared.map.absorb(map)).await;
         self.brief_replica();

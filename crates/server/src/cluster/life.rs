@@ -49,6 +49,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
         }
         ended = &mut store => ended,
         never = gossip::run(shared, seat) => match never {},
+        never = gossip::seek_witness(shared, seat) => match never {},
     }
 }
 

@@ -34,6 +34,7 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
             };
             let Some(cleared) = shared.until_stopped(cleared).await else { return Ok(None) };
             cleared.map_err(|why| shared.give_up(why))?;
+            seat::settle_in(shared, seat).await;
             // It was made before the seat was taken.
             blocking(move || Store::open_in(env, options)).await?
         }

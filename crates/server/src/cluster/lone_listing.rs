@@ -2,6 +2,7 @@
 //!
 //! Its disk may be from before it grew. So it lists itself while it serves, and starts only if that list
 //! still stands. A catalogue with no list proves nothing, since it may have been made again.
+//! With no catalogue, it can only notice that its directory is not the one that it last served in.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::driver::member;
-use super::{Shared, catalogue, lone, map};
+use super::{Shared, catalogue, lone, map, seat};
 
 /// How long to wait before asking again, after no answer and after a list was taken.
 const RETRY: Duration = Duration::from_millis(250);
@@ -28,6 +29,13 @@ pub struct LoneListing {
     confirm: Mutex<Option<oneshot::Sender<()>>>,
     /// The generation of the last catalogue that had its list.
     listed_in: Mutex<Option<u64>>,
+}
+
+impl LoneListing {
+    /// Whether the node waits for leave to start.
+    pub fn is_waiting(&self) -> bool {
+        self.confirm.lock().as_ref().is_some_and(|wait| !wait.is_closed())
+    }
 }
 
 /// Why the node is not known to be its partition's only copy.
@@ -70,7 +78,17 @@ pub async fn await_leave(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String
     *shared.lone_listing.confirm.lock() = Some(confirm);
     let mut shown = String::new();
     loop {
-        match check(shared, seat, shared.lone_listing.is_new.initialized()).await {
+        let is_new = shared.lone_listing.is_new.initialized();
+        let map = shared.map.load();
+        let has_catalogue = catalogue::find(&map, seat).is_some();
+        let checked = match !is_new && !has_catalogue && seat::is_copied(shared, seat).await {
+            true => {
+                lone::check_map(seat, map::placement(&map, seat.partition))?;
+                Err(Doubt::NoList("its directory is a copy, with no catalogue to ask".into()))
+            }
+            false => check(shared, seat, is_new).await,
+        };
+        match checked {
             Ok(()) => return Ok(()),
             Err(Doubt::Outgrown(why)) => return Err(why),
             Err(Doubt::NoList(why)) if why != shown => {

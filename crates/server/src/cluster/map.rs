@@ -38,6 +38,14 @@ pub fn live(map: &ClusterMap) -> impl Iterator<Item = &Placement> {
     partitions(map).iter().filter(|placement| placement.retired.is_none())
 }
 
+/// The placements whose nodes can vouch that `partition` has been created: those that a rerun of its
+/// command is sure to ask.
+pub fn witnesses(map: &ClusterMap, partition: u32) -> impl Iterator<Item = &Placement> {
+    let first = live(map).next().map_or(partition, |first| first.partition);
+    let others = map.placements.iter().filter(move |it| it.partition != partition);
+    others.filter(move |it| partition == first || it.partition == first)
+}
+
 /// What stays of a partition that held no group after `last`, so that its number is never used again.
 pub fn retired(partition: u32, generation: u64, last: u64) -> Placement {
     Placement { partition, generation, version: 1, retired: Some(last), ..Placement::default() }
@@ -75,9 +83,10 @@ pub(super) fn host<'a>(map: &'a ClusterMap, seat: &pb::Seat) -> Option<&'a pb::H
 
 /// Orders one partition's placements. Plans tie, so a node keeps the first that it hears of: that
 /// is how two operators who want one number find out.
-fn rank(placement: &Placement) -> (u64, u64, u64, Vec<u64>) {
+fn rank(placement: &Placement) -> (u64, u64, u64, bool, Vec<u64>) {
     let ids = placement.hosts.iter().map(|host| host.id).filter(|_| placement.version > 0);
-    (placement.generation, placement.era, placement.version, ids.collect())
+    let is_settled = !placement.unwitnessed || placement.version == 0;
+    (placement.generation, placement.era, placement.version, is_settled, ids.collect())
 }
 
 /// Orders the copies of one placement. A later run of its command may have seen a store with more
@@ -91,9 +100,10 @@ fn progress(placement: &Placement) -> u64 {
 pub(super) fn digest(map: &ClusterMap) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for placement in &map.placements {
-        let (generation, era, version, mut rest) = rank(placement);
-        // With no forced recovery, it is the digest that release 0.4.0 makes.
+        let (generation, era, version, is_settled, mut rest) = rank(placement);
+        // Without these two, it is the digest that release 0.4.0 makes.
         rest.extend((era > 0).then_some(era));
+        rest.extend((!is_settled).then_some(0));
         for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
         }

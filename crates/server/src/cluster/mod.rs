@@ -103,6 +103,8 @@ struct Shared {
     outgrown: SetOnce<String>,
     /// Set when the node stops because its directory must never serve again.
     left_over: SetOnce<()>,
+    /// Spares each commit a look at the map.
+    witnessed: SetOnce<()>,
     restoring: restore::Restoring,
     claims: claims::Claims,
     map: MapFile,
@@ -149,6 +151,7 @@ impl Member {
             lone_listing: lone_listing::LoneListing::default(),
             outgrown: SetOnce::new(),
             left_over: SetOnce::new(),
+            witnessed: SetOnce::new(),
             process: Process::new((env.random)()),
             restoring: restore::Restoring::default(),
             claims: claims::Claims::default(),
@@ -248,6 +251,13 @@ impl Replica for Member {
         }
         let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
         inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
+    }
+
+    fn bar_to_commits(&self) -> Option<&'static str> {
+        self.0.is_unwitnessed().then_some(
+            "this partition is new, and takes no commit until a node of another knows of it: start \
+             those, or run the command that creates it again",
+        )
     }
 
     fn is_source(&self) -> bool {

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_backup::origin_of;
+use shardroot_backup::{is_origin, origin_of};
 use shardroot_replication::CLUSTER_NAME_BYTES;
 use shardroot_store::disk::{Disk, Files, Mode, OsDisk};
 use shardroot_store::format::{Dir, Founder, Label, Name};
@@ -126,12 +126,7 @@ pub(super) async fn keep_label(shared: &Shared) -> Infallible {
 fn label_of(seat: &Seat) -> Label {
     let cluster = seat.cluster.as_ref().map_or(0, |cluster| cluster.nonce);
     let Seat { partition, generation, origin, .. } = *seat;
-    let origin = origin.map(|pb::Founder { directory, device, path, disk }| Founder {
-        directory,
-        device,
-        path,
-        disk,
-    });
+    let origin = origin.map(founder);
     Label { cluster, partition, generation, origin }
 }
 
@@ -156,12 +151,37 @@ pub(super) async fn found_on(
     seat: &mut Seat,
     (info, epoch): (Info, u64),
 ) -> Result<(), Status> {
-    let dir = shared.dir().to_owned();
-    let Founder { directory, device, path, disk } =
-        blocking(move || origin_of(&dir, epoch)).await.map_err(status_of)?;
-    let origin = Some(pb::Founder { directory, device, path, disk });
+    let origin = Some(name_directory(shared, epoch).await.map_err(status_of)?);
     (seat.founder, seat.store, seat.origin) = (true, Some(store_id(info)), origin);
     Ok(())
+}
+
+async fn name_directory(shared: &Shared, epoch: u64) -> Result<pb::Founder> {
+    let dir = shared.dir().to_owned();
+    let Founder { directory, device, path, disk } =
+        blocking(move || origin_of(&dir, epoch)).await?;
+    Ok(pb::Founder { directory, device, path, disk })
+}
+
+fn founder(pb::Founder { directory, device, path, disk }: pb::Founder) -> Founder {
+    Founder { directory, device, path, disk }
+}
+
+/// Whether the directory is another than the one in which `seat` last served alone.
+pub(super) async fn is_copied(shared: &Shared, seat: &Seat) -> bool {
+    let (dir, Some(home)) = (shared.dir().to_owned(), seat.home) else { return false };
+    !blocking(move || is_origin(founder(home), &dir, 0)).await.unwrap_or(false)
+}
+
+/// Records that `seat` serves alone in this directory. It serves without that too, as it must on a full disk.
+pub(super) async fn settle_in(shared: &Shared, seat: &Seat) {
+    let (home, disk) = (name_directory(shared, 0).await.ok(), shared.env.disk.clone());
+    let settled = Seat { home: home.or(seat.home), ..seat.clone() };
+    if settled != *seat
+        && let Err(error) = blocking(move || files::write(&*disk, Path::new(FILE), &settled)).await
+    {
+        tracing::warn!("a copy of this directory may pass for it: {error}");
+    }
 }
 
 pub(super) fn store_id(Info { id, epoch, shards }: Info) -> StoreId {
@@ -269,7 +289,8 @@ impl Shared {
             return Err(Status::failed_precondition(format!("{} has left", describe(&seat))));
         }
         self.stop_if_outgrown(from, &seat);
-        let may_be_over = self.lone_store().is_some() || self.map.is_lost();
+        let may_be_over =
+            self.lone_store().is_some() || self.lone_listing.is_waiting() || self.map.is_lost();
         if let Some(held) = self.seat.get().filter(|held| may_be_over || supersedes(held, &seat)) {
             // The map tells whichever of the two is left over that it must stop.
             gossip::exchange(self, held, from).await?;

@@ -106,7 +106,9 @@ impl Fleet for Links {
     }
 
     fn partitions(&self) -> Vec<u32> {
-        self.0.replica.map().partitions.iter().filter(|it| it.version > 0).map(|it| it.id).collect()
+        // One that is being recreated exists, though it cannot answer yet.
+        let exists = |it: &&pb::Partition| it.version > 0 || it.generation > 0;
+        self.0.replica.map().partitions.iter().filter(exists).map(|it| it.id).collect()
     }
 
     fn now(&self) -> Duration {

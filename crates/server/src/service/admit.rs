@@ -132,6 +132,9 @@ impl Service {
     /// The store, if this node takes commits.
     pub(crate) async fn for_commits(&self, header: &pb::Header) -> Result<Store, Status> {
         let store = self.admit(header, &[Role::Leader])?;
+        if let Some(why) = self.replica.bar_to_commits() {
+            return Err(Status::unavailable(why));
+        }
         if store.head().seq < header.seen_seq {
             // A new leader may be behind for a moment. After a barrier, it has no such excuse.
             return self.for_reads(header).await;

@@ -23,9 +23,6 @@ pub struct Seen {
     states: HashMap<(u32, Bytes), State>,
     /// By tenant.
     revived: HashMap<usize, Seq>,
-    /// The `seq`s that revivals had skipped to when the catalogue was recovered.
-    forgotten: Vec<Seq>,
-    leaps: Vec<Seq>,
 }
 
 impl Storm {
@@ -45,14 +42,7 @@ impl Storm {
         !self.is_calm() && self.surveys().iter().all(is_settled)
     }
 
-    pub fn note_forgotten_leaps(&mut self) {
-        self.seen.forgotten.clone_from(&self.seen.leaps);
-    }
-
     pub fn check(&mut self) {
-        let leap = self.catalogue.store.get(DEEDS_SHARD, "pool/revived").unwrap();
-        let leap = leap.map(|it| records::decode::<Seq>(&it.value).unwrap());
-        self.seen.leaps.extend(leap.filter(|it| self.seen.leaps.last() != Some(it)));
         let (surveys, mut served, mut whole) =
             (self.surveys(), Positions::default(), Positions::default());
         for survey in &surveys {
@@ -134,21 +124,6 @@ impl Storm {
             assert!(is_revived || kept + 1 == length, "commits were lost, and no caller can tell");
             tenant.history.truncate(kept + 1);
             tenant.sent.clear();
-            // Nothing is left that knows of those `seq`s. They must still not be used again.
-            if self
-                .seen
-                .forgotten
-                .iter()
-                .any(|leap| (*leap..leap + (1 << 30)).contains(&tenant.last_seq))
-            {
-                assert!(
-                    tenant
-                        .written
-                        .keys()
-                        .all(|seq| seq.abs_diff(seat.tenure) > 1000 || *seq < seat.tenure)
-                );
-                tenant.last_seq = found.values().map(|it| it.1).max().unwrap_or(0);
-            }
         }
         assert_eq!(kept + 1, tenant.history.len(), "the owner lacks a saved commit");
         assert!(seat.tenure > tenant.last_seq, "a seq went back");

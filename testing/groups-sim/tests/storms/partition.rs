@@ -23,7 +23,7 @@ pub struct Partition {
     process: Process,
     machine: Machine,
     options: Options,
-    backup: (SimDisk, Origin, Seq),
+    pub backup: (SimDisk, Origin, Seq),
 }
 
 impl Partition {
@@ -103,7 +103,11 @@ impl Partition {
     }
 
     pub fn back_up(&mut self) {
-        self.backup = (self.machine.disk().copy(), self.site().origin, self.store.head().seq);
+        self.backup = self.saved();
+    }
+
+    pub fn saved(&self) -> (SimDisk, Origin, Seq) {
+        (self.machine.disk().copy(), self.site().origin, self.store.head().seq)
     }
 
     pub fn restore(&mut self) {

@@ -150,3 +150,44 @@ fn a_full_disk_takes_a_groups_rule_but_no_key_or_letter() {
     let rule = Op::SetRetention { pattern: "m/".into(), after: Some(Duration::from_secs(1)) };
     tenant.send(&store, &seat, Commit::new().op(rule)).unwrap();
 }
+
+#[test]
+fn no_copy_is_revived_while_a_partition_that_may_have_a_later_one_is_unheard() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    let pace = Pace { linger: Duration::ZERO, ..Pace::default() };
+    let before = storm.partitions[0].saved();
+    for (from, to) in [(0, 1), (1, 0)] {
+        let positions = positions.clone();
+        storm.finish(async move |pool| {
+            pool.start(&positions, to, pace).await.unwrap();
+            pool.carry_on(to).await.unwrap();
+        });
+        storm.partitions[to as usize].back_up();
+        storm.world.run_for(Duration::from_secs(5));
+        // The second lists what the first has dropped.
+        for _ in 0..2 {
+            storm.finish(async move |pool| pool.tidy(from, &mut Default::default()).await.unwrap());
+        }
+    }
+    assert!(storm.is_calm());
+    storm.partitions[0].backup = before;
+    storm.partitions[..2].iter_mut().for_each(|partition| partition.restore());
+    storm.finish(async |pool| pool.tidy(0, &mut Default::default()).await.unwrap());
+    assert!(storm.surveys()[1].deeds().any(|deed| deed.value.positions.covers(&positions)));
+}
+
+#[test]
+fn a_revival_passes_one_that_its_store_and_the_catalogue_have_forgotten() {
+    let mut storm = founded();
+    storm.catalogue.back_up();
+    let mut last = 0;
+    for _ in 0..8 {
+        storm.catalogue.restore();
+        storm.partitions[0].restore();
+        storm.finish(async |pool| pool.tidy(0, &mut Default::default()).await.unwrap());
+        let seq = storm.surveys()[0].seq;
+        assert!(seq > last + (1 << 36), "{seq} does not leap past {last}");
+        last = seq;
+    }
+}

@@ -266,7 +266,6 @@ impl Storm {
                 self.command(async |pool| drop(pool.reconcile_all(false).await))
             }
             165..170 if loses_catalogue => {
-                self.note_forgotten_leaps();
                 self.catalogue.restore();
                 self.count("catalogue recovered");
                 if self.forgets_moves {

@@ -130,6 +130,7 @@ async fn add_before(
     }
     let twin = args.overrides.renumber;
     create::create(&fleet, &mut map, &[(number, founder)], shards, twin, args.patience).await?;
+    create::await_witnesses(&fleet, &mut map, args.patience).await?;
     judges.hear(&fleet, &mut map).await;
     let placement = map::placement(&map, number).expect("it was just created");
     ensure!(
@@ -155,5 +156,5 @@ fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
         create::placement_text(last),
         last.partition
     );
-    Ok(create::plan(last.partition + 1, 0, machines))
+    Ok(Placement { unwitnessed: true, ..create::plan(last.partition + 1, 0, machines) })
 }

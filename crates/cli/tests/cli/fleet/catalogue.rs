@@ -97,9 +97,11 @@ fn the_catalogue_is_confirmed_recovered_and_recreated_and_is_filled_again_each_t
         traffic.flows();
         rig.healthy();
     };
+    // Taken first, since a leader may list itself again before the command has ended.
+    let seq = rig.healthy()["catalogue"][0]["seq"].as_u64();
     CATALOGUE[1..].iter().for_each(|&machine| rig.destroy(machine));
     let force = ["cluster", "force-recover", "--partition=catalogue", "--accept-data-loss"];
-    let seq = eventually("a recovery", || rig.call(&force).run().lines().pop())["seq"].as_u64();
+    eventually("a recovery", || rig.call(&force).run().lines().pop());
     rig.start_all([CATALOGUE[1], CATALOGUE[2]]);
     rig.status_when("it is filled", |it| it["catalogue"][0]["seq"].as_u64() > seq);
     heals(&mut rig);

@@ -167,3 +167,23 @@ fn a_copy_from_before_the_growth_stops_once_a_peer_calls() {
     rig.healthy();
     assert_eq!(rig.get(0, 0), "new");
 }
+
+#[test]
+fn with_no_catalogue_a_copy_of_a_lone_nodes_directory_waits_to_be_confirmed_once() {
+    let mut rig = Rig::blank(1, &[]);
+    rig.init(1, 1).run().success();
+    rig.put(0, 0, "old").run().success();
+    rig.kill(0);
+    fs::rename(rig.path(0), rig.path("original")).unwrap();
+    copy_dir(&rig.path("original"), &rig.path(0));
+    rig.start(0);
+    eventually("it says why it waits", || {
+        let get = rig.call_at(0, &["get", "--timeout=1s", "--shard=1", "k"]).run();
+        assert!(!get.status.success(), "the original may have grown since");
+        get.stderr.contains("its directory is a copy").then_some(())
+    });
+    rig.confirm(0);
+    rig.kill(0);
+    rig.start(0);
+    assert_eq!(rig.get(0, 0), "old");
+}

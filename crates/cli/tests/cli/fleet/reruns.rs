@@ -161,3 +161,20 @@ fn an_init_that_a_later_node_would_refuse_creates_nothing() {
     rig.init(2, 1).run().fails_with("shards");
     assert_eq!(seat_of(&rig.path(0)), None);
 }
+
+#[test]
+fn the_first_partition_saves_nothing_until_another_knows_of_it() {
+    for replicas in [1, 3] {
+        let mut rig = Rig::blank(2 * replicas, &[]);
+        rig.fail_to_found(replicas, rig.init(2, replicas), 1);
+        eventually("it says why it waits", || {
+            let put = rig.put(0, 0, "unknown to all").args(["--timeout=1s"]).run();
+            assert!(!put.status.success(), "it has saved a commit");
+            (put.stderr + &put.stdout).contains("this partition is new").then_some(())
+        });
+        rig.init(2, replicas).run().success();
+        (0..2 * replicas).for_each(|machine| rig.kill(machine));
+        rig.start_all(0..replicas);
+        rig.put(0, 0, "zero").run().success();
+    }
+}
