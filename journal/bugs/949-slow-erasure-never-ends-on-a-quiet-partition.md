@@ -1,20 +1,15 @@
-# 949. Slow erasure never ends on a quiet partition
+# 949. A slow erasure never ends on a quiet partition
 
-Status: open
+Status: fixed
 Found by: the tester of backups
 
-**Promise:** P221.
+**How it showed.** After `erase` and `backup --full`, a partition took no more commits. Three times `--backup-keep` later, `restore --seq` still brought the value back.
 
-**Trigger:** plain use. The guide is followed: `erase`, wait for history, `backup --full`, wait for `--backup-keep`. The partition takes no later commit, as when its only tenant was the one erased. Its schedule keeps running.
+**Cause.** A prune believes a date only if the store has seen that much time pass, and took that from the newest backup. An unchanged store makes no new one.
 
-**Seen:** 3 of 3 runs. After three times `--backup-keep`, two packs still hold the value, and `restore --seq` brings it back. `backup.md` says that none expires "once backups stop", but the guide makes no such exception.
+**Fix.** A backup that finds the store unchanged adds its root's age to `leases/current`. Once that is old enough, so is every earlier backup of its line.
+Asking the node's own store would have served only the schedule, and not `backup prune --keep-within`.
 
-**Control:** while another group goes on writing, the value goes.
+**Test.** `clocks::backups_grow_old_though_the_store_takes_no_more_commits`, and `secure/slow-erasure-never-ends-on-a-quiet-partition`.
 
-**Cause:** `to_keep` in `crates/backup/src/prune.rs` takes ages from the newest backup's image. `Attempt::repeated` makes no new backup of an unchanged store, so those ages stand still.
-
-**The finder's proposal:** let a scheduled prune use the ages of the node's own snapshot, or note the time that the store has seen pass beside `leases/current`.
-
-**Elsewhere:** `backup prune --keep-within` by hand, on an idle store.
-
-Expected to fail: secure/slow-erasure-never-ends-on-a-quiet-partition
+**Cost.** One small read for each prune by age. A backup from before the store went quiet may stay until the last root is that old.

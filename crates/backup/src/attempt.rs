@@ -1,6 +1,7 @@
 //! A backup's work under one pin: copies what the place lacks, then writes the record.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shardroot_store::catalog::Lineage;
 use shardroot_store::format::VERSION;
@@ -132,7 +133,7 @@ impl Attempt<'_> {
         if self.scope.take_over {
             // The lease may be alone in knowing for how long the earlier owner stayed idle.
             if let Some(last) = &scene.last {
-                self.note_current(last, Covered::known_for(place, last)?);
+                self.note_current(last, Covered::known_for(place, last)?, Duration::ZERO);
             }
             Lease::cede(place, scene.owner, scene.snapshot.info().epoch)?;
         }
@@ -228,14 +229,14 @@ impl Attempt<'_> {
         if noted < same.number {
             made::note(self.place, same.number);
         }
-        self.note_current(same, self.latest.current_at);
+        self.note_current(same, self.latest.current_at, snapshot.commit_ages().of(same.head.seq));
         Ok(Some(Made::of(same, &scene.numbers, 0)))
     }
 
     /// The backup stands even in a place that is full, or takes no object twice.
-    fn note_current(&self, record: &Record, until: u64) {
+    fn note_current(&self, record: &Record, until: u64, age: Duration) {
         if until > record.current_at
-            && let Err(error) = Covered::note(self.place, record, until)
+            && let Err(error) = Covered::note(self.place, record, until, age)
         {
             tracing::warn!("--at will not know for how long the store stayed unchanged: {error}");
         }

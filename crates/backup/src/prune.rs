@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::pack::{self, PackId, Stock};
 use crate::record::{self, Numbers, PRUNED, Record, between_prunes};
-use crate::{Error, Place, Result, fork};
+use crate::{Covered, Error, Place, Result, fork};
 
 /// A pruned backup's number stays taken until this many later backups are complete.
 const NUMBERS_HELD: u64 = 100;
@@ -17,7 +17,7 @@ pub struct Keep {
     /// This many of the newest.
     pub last: NonZeroU64,
     /// Those made this recently, and the one before them, from which their history starts. A backup
-    /// is older than this only if its date says so, and so does the age of its root in the newest one.
+    /// is older than this only if its date says so, and so did the age of its root when a backup last ran.
     pub within: Option<Duration>,
 }
 
@@ -98,8 +98,11 @@ fn to_keep(
     keep: Keep,
 ) -> Result<(BTreeSet<u64>, BTreeSet<PackId>)> {
     // Dates come from clocks that may be wrong, so the store must also have seen that much time pass.
-    let with_old_seq =
-        |age| Ok::<_, Error>((age, newest.contents(place, stock)?.image.seq_older_than(age)));
+    let with_old_seq = |age| {
+        let when_made = newest.contents(place, stock)?.image.seq_older_than(age);
+        let is_old = Covered::age_of(place, newest)? >= Some(age);
+        Ok::<_, Error>((age, if is_old { newest.head.seq } else { when_made }))
+    };
     let within = keep.within.map(with_old_seq).transpose()?;
     let is_recent = |record: &Record| {
         let made = UNIX_EPOCH + Duration::from_micros(record.time);

@@ -65,6 +65,25 @@ fn backups_that_only_look_old_are_kept() {
 }
 
 #[test]
+fn backups_grow_old_though_the_store_takes_no_more_commits() {
+    let temp = tempfile::tempdir().unwrap();
+    let place = Place::create(temp.path().join("place").to_str().unwrap()).unwrap();
+    let env = shifted(Env::os(temp.path().join("store")), -8, &Arc::default());
+    let store = Store::open_in(env.clone(), Options::creating()).unwrap();
+    for _ in 0..3 {
+        store.commit(Commit::new().put(0, "k", "v")).unwrap();
+        store.commit(Commit::new()).unwrap();
+        back_up(env.clone(), &place);
+    }
+    store.close().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    back_up(env, &place);
+    assert_eq!(prune(&place, within(7), false).unwrap().kept, [1, 2, 3]);
+    let keep = Keep { within: Some(Duration::from_secs(2)), ..keep(1) };
+    assert_eq!(prune(&place, keep, false).unwrap().kept, [3]);
+}
+
+#[test]
 fn backups_that_are_old_go() {
     let (temp, passed) = (tempfile::tempdir().unwrap(), Arc::default());
     let place = Place::create(temp.path().join("place").to_str().unwrap()).unwrap();

@@ -244,7 +244,8 @@ impl Snapshot {
         Ok(KeyAges { commits: self.commit_ages(), loads: expiry.loads() })
     }
 
-    pub(crate) fn commit_ages(&self) -> crate::catalog::Ages {
+    /// How old its commits are now, at least.
+    pub fn commit_ages(&self) -> crate::catalog::Ages {
         let live = self.source().context.own().map(|store| store.commit_ages());
         live.unwrap_or_else(|| self.pinned.view.base.manifest.ages_now(self.env()))
     }
