@@ -1,20 +1,17 @@
-# 939. One disk error fails status for ever
+# 939. One disk error fails `status` for ever
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P55, P69.
+**How it showed.** A quiet lone node's sync failed once. `cluster status --check` still failed 45 s later.
 
-**Trigger:** a quiet lone node's syncs fail for a moment, and no commit follows.
+**Cause.** Only a saved batch cleared the fault.
 
-**Seen:** 3 of 3. `cluster status --check` still fails 45 s later, though the next commit is saved.
+**Fix.** After a failed batch, the store tries all that the next would write, each second until that passes: a new file in each folder, and a blank block at the commit log's end. The fault still lasts at least 10 s.
 
-**Control:** holds with no error.
+**What failed.** A first attempt tried only the folders, and would have passed a commit log that still fails. The shard log that failed needs no trial, since a rollback starts new files.
 
-**Cause:** only a saved batch clears the fault (crates/store/src/disk_health.rs).
+**Test.** `health::one_error_is_forgotten_with_no_further_commit_and_the_store_is_then_idle_again`, and `wrong/one-disk-error-fails-status-for-ever`.
+The test that required a fault 60 s after one error now requires it while the log's writes still fail.
 
-**The finder's proposal:** after a failure, try the failed files again until they pass, and then clear it. Only a store that has had an error writes.
-
-**Elsewhere:** readiness and alerts that use the same state.
-
-Expected to fail: wrong/one-disk-error-fails-status-for-ever
+**Cost.** Six small writes a second while the disk fails.

@@ -4,6 +4,9 @@
 //! *trials*, which write a small file in each folder. An idle store writes nothing, so it only
 //! *looks* at its disk, once a second. What it sees is never a verdict, only a reason for a trial.
 //!
+//! After a batch has failed, its shards start new files. So the folders and the commit log's end
+//! are all that the next would need, and those are tried until they pass.
+//!
 //! The top folder keeps the file of a trial until one has passed, so a restart forgets no failure.
 
 mod hangs;
@@ -122,13 +125,18 @@ impl Health {
             failed_work: self.shared.governor.failed_work(self.shared.now()),
             ..suspicion
         };
+        let (now, has_failed) = (self.shared.now(), self.shared.governor.ends_in_failure());
         let needs_trial = began.asked > began.answered
+            || has_failed
             || began.verdict.is_faulty()
             || ![began.suspicion, Suspicion::default()].contains(&suspicion)
             || (began.ended.is_none() && self.shared.files.is_on_trial(Dir::Top));
         let (verdict, error) =
             needs_trial.then(|| try_folders(&self.shared.files)).flatten().unzip();
         let verdict = verdict.unwrap_or_default();
+        if has_failed && error.is_none() && self.shared.writer.lock().try_end().is_ok() {
+            self.shared.governor.note_passed_trial(now);
+        }
         match error {
             _ if verdict == began.verdict => {}
             Some(error) => {

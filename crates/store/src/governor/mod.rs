@@ -82,6 +82,8 @@ pub(crate) struct Governor {
     last_batch: AtomicU64,
     /// The same for the last that the disk failed.
     failed_batch: AtomicU64,
+    /// When the last trial began that passed for all that a batch writes.
+    passed_trial: AtomicU64,
 }
 
 impl Governor {
@@ -99,6 +101,7 @@ impl Governor {
             opened: now,
             last_batch: AtomicU64::new(0),
             failed_batch: AtomicU64::new(0),
+            passed_trial: AtomicU64::new(0),
         }
     }
 
@@ -157,15 +160,23 @@ impl Governor {
             .store(at.map_or(0, |at| (at.as_micros() as u64).max(1)), Ordering::Relaxed);
     }
 
+    pub fn note_passed_trial(&self, began: Duration) {
+        self.passed_trial.store(began.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Whether the disk has failed a batch, and has passed neither a batch nor a trial since.
+    pub fn ends_in_failure(&self) -> bool {
+        let [failed, batch, trial] = [&self.failed_batch, &self.last_batch, &self.passed_trial]
+            .map(|at| at.load(Ordering::Relaxed));
+        failed > 0 && failed >= batch.max(trial)
+    }
+
     /// What the store's own work says of the disk.
     pub fn failed_work(&self, now: Duration) -> DiskHealth {
         let fails = |backlog: Backlog| self.disk_fails[backlog as usize].load(Ordering::Relaxed);
         let failed = self.failed_batch.load(Ordering::Relaxed);
-        let is_past = || {
-            self.last_batch.load(Ordering::Relaxed) > failed
-                && now >= Duration::from_micros(failed) + FAILURE_LASTS
-        };
-        if failed > 0 && !is_past() {
+        let is_recent = failed > 0 && now < Duration::from_micros(failed) + FAILURE_LASTS;
+        if is_recent || self.ends_in_failure() {
             DiskHealth::FailsCommits
         } else if fails(Backlog::Logs) {
             DiskHealth::FailsFlushes

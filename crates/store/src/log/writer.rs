@@ -8,7 +8,7 @@ use super::Segments;
 use crate::Result;
 use crate::disk::{Files, Handle, Mode};
 use crate::format::batch::Batch;
-use crate::format::record::{Header, Place, Placed, Position, Record};
+use crate::format::record::{ALIGN, Header, Place, Placed, Position, Record};
 use crate::format::{Extent, Name, checksum};
 
 /// How many syncs of the commit log may run at once.
@@ -143,6 +143,22 @@ impl Writer {
         }
         (self.last, self.touched) = (last, last.end);
         Ok(())
+    }
+
+    /// Writes and syncs a blank block where the next record would go. It has a handle of its own,
+    /// since an error that a lane's handle reported here would be lost to that lane.
+    pub fn try_end(&mut self) -> Result<()> {
+        self.files.look_for_disturbance()?;
+        let mut place = self.touched;
+        if place.offset + ALIGN > self.segment(place.segment)?.name().segment_size() {
+            place = Place { segment: place.segment + 1, offset: 0 };
+        }
+        let name = self.segment(place.segment)?.name();
+        let file = self.files.open(name, Mode::Write)?;
+        self.files.check_not_shortened(&file, name.segment_size())?;
+        let tried = file.write(&[0; ALIGN as usize], place.offset).and_then(|()| file.sync());
+        // Or the next record's sync would report this error.
+        tried.inspect_err(|_| self.open = None)
     }
 
     /// Whether a record may have been written after `last`.

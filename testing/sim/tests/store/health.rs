@@ -32,10 +32,12 @@ fn an_idle_store_writes_nothing_and_yet_notices_that_its_disk_has_died() {
 fn a_failed_commit_counts_until_another_is_saved_and_for_a_while_at_least() {
     let rig = idle();
     for is_saved_at_once in [false, true] {
-        let has_struck =
-            strike_once(&rig.process, Fault::Fail, |call| on_commit_log(call, CallKind::Write));
-        assert!(rig.commit(put_in([0])).unwrap().is_err() && has_struck());
+        rig.process.set_hook(|call| {
+            if on_commit_log(call, CallKind::Write) { Fault::Fail } else { Fault::None }
+        });
+        assert!(rig.commit(put_in([0])).unwrap().is_err());
         assert_eq!(health_after(&rig, if is_saved_at_once { 0 } else { 60 }), FailsCommits);
+        rig.process.clear_hook();
         rig.commit(put_in([0])).unwrap().unwrap();
         assert_eq!(health_after(&rig, 0), if is_saved_at_once { FailsCommits } else { Sound });
     }
@@ -72,4 +74,14 @@ fn a_full_disk_is_told_from_one_that_fails() {
     assert!(rig.store().has_tried_disk(trial));
     rig.disk().set_free(1 << 30);
     assert_eq!(health_after(&rig, 2), Sound);
+}
+
+#[test]
+fn one_error_is_forgotten_with_no_further_commit_and_the_store_is_then_idle_again() {
+    let rig = idle();
+    let _ = strike_once(&rig.process, Fault::Fail, |call| on_commit_log(call, CallKind::Sync));
+    assert!(rig.commit(put_in([0])).unwrap().is_err());
+    assert_eq!([5, 10].map(|seconds| health_after(&rig, seconds)), [FailsCommits, Sound]);
+    let (_, calls) = rig.process.trace(|| health_after(&rig, 60));
+    assert!(!calls.iter().any(|call| call.kind.changes_disk()));
 }
