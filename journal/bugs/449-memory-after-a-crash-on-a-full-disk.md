@@ -1,6 +1,6 @@
 # 449. After a crash on a full disk, reads take a node past its memory bound
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the store's latest fixes
 Last fix tried by: the tester of the store's fixes, who ran it
 
@@ -20,8 +20,7 @@ A read that waits for a flush would stop reads on a full disk.
 
 **Cost.** Such an open takes as long as those checkpoints and flushes. That was not measured.
 
-**Second fix.** The open no longer flushes, and a read [borrows a log](../restart.md) that does not fit, so reads keep to the budget on any disk. A review, or a flush that then fails, still loads its log for good.
+**Second fix.** The open no longer flushes, and a read [borrows a log](../restart.md) that does not fit, so reads keep to the budget on any disk.
 
-Known issue: after a crash, a node can pass `--memory` plus 128 MiB if its disk has no room for flushes, as when another program takes all that is freed. Free some space before the restart.
-
-Expected to fail: crates/store/tests/crash_memory.rs::nor_does_the_store_s_own_work
+**Third fix.** A review, or a flush that then failed, still loaded its log for good. A review now borrows it too. A flush reads a cold log into memory of its own, which counts toward the flushes' limit and goes when it ends.
+So no log needs unloading. `nor_does_the_store_s_own_work` in `crash_memory.rs` was the expected failure. A flush that keeps failing reads its log each time.

@@ -1,20 +1,16 @@
-# 983. Append ignores its own commits deletes
+# 983. `append` ignores its own commit's deletes
 
-Status: open
+Status: fixed
 Found by: the tester of the read path
 
-**Promise:** P98, "Operations apply in order", and commit.proto: the `seq`, "or one more than the highest number there". Minor: nothing is lost, and P24 holds.
+**How it showed.** A commit deleted the key numbered 5000 and appended, and got 5001. The same operations in two commits got the `seq`.
 
-**Trigger:** a key is numbered above `seq`, as after a load. One commit deletes it, then appends to its prefix. No fault is needed.
+**Cause.** A delete freed a number only from the next commit on. `commit.proto` said that the highest number "there" counts, and `format.md` that a key which the commit has deleted does too.
 
-**Seen,** in 3 of 3 runs: commit 2 empties the prefix, and its append gets 5001, not 2. If the deleted number is twenty nines, the commit is a conflict.
+**Fix.** No delete frees a number now (bug 927), so one commit does as two do. The finder proposed the opposite: to pass over the keys that the commit has deleted.
+But users take an appended key as a message's name and as a reader's place, and "clear the chat, and say so" would then put its message below every reader's place.
 
-**Control:** with the delete in its own commit, each append gets its `seq` (3 of 3).
+**Test.** `promise/append-ignores-its-own-commits-deletes` required the `seq` in both cases, and now requires that they agree. The control of `promise/append-counts-a-key-it-deleted` changed with it.
+`appends::no_number_is_used_again_however_its_key_went` fails without the fix.
 
-**Cause:** `Resolving::take` in `crates/store/src/pipeline/resolve.rs`. `earlier.last_number` reads the state before the commit, and `numbers` only rises. Neither asks `OwnWrites`, as `add` does.
-
-**The finder's proposal:** pass over keys that the entry has deleted. Or state the present rule in commit.proto.
-
-**Elsewhere:** `delete` and `expire` take the same path, and so may letters.
-
-Expected to fail: promise/append-ignores-its-own-commits-deletes
+**Cost.** A prefix that has had a key of twenty nines takes no appends even after that is deleted.

@@ -165,9 +165,9 @@ class Model:
         prefix = append["prefix"]
         if prefix == TAGS:  # Only appends write there, one in a commit.
             return seq
-        latest = {"shard": append["shard"], "start": prefix, "end": f"{prefix}~", "reverse": True}
-        found = next(self.span(latest, seq), None)
-        number = max(seq, int(found["key"].removeprefix(prefix)) + 1 if found else 0)
+        keys = self.keys[append["shard"]]  # Deleted ones count too.
+        start, end = (bisect_left(keys, bound) for bound in (prefix, f"{prefix}~"))
+        number = max(seq, int(keys[end - 1].removeprefix(prefix)) + 1 if end > start else 0)
         self.raised += number > seq
         return number
 

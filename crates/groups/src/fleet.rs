@@ -100,6 +100,8 @@ pub enum Ask {
     Spread(Copy),
     /// Its ranges, which `rest` so long after a move. Those over `large` bytes come with their spreads.
     Weigh { rest: Duration, large: u64 },
+    /// The `seq` that a store must pass before it takes over the appends of these shards.
+    HighestCount(Range<ShardId>),
 }
 
 impl Ask {
@@ -154,6 +156,7 @@ pub enum Reply {
     Strained(bool),
     Spread(Spread),
     Weigh(Box<Weights>),
+    HighestCount(Seq),
 }
 
 /// See [`Ask::Digest`].

@@ -61,6 +61,7 @@ impl Host {
                 Reply::Read(found)
             }
             Ask::Spread(copy) => Reply::Spread(spread_of(store, copy)?),
+            Ask::HighestCount(shards) => Reply::HighestCount(store.highest_count(shards)?),
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
             }

@@ -300,6 +300,7 @@ impl<F: Fleet> Mover<'_, F> {
         sealed_at: Option<Duration>,
     ) -> Result<()> {
         self.follow_to(seal.version).await?;
+        self.pass_counts().await?;
         let carry = self.hand_over().await?;
         let deed =
             Part { state: State::Owned, revived: seal.value.revived, ..self.part.value.clone() };
@@ -313,6 +314,17 @@ impl<F: Fleet> Mover<'_, F> {
         let commit = Commit::new()
             .record(Stage::key(self.booked.id), &Stage::Taken(Taken { report, ..taken }));
         self.pool.commit(self.target.site, commit, Carry::Nothing).await.map(drop)
+    }
+
+    /// Deleted keys are not copied, so only its `seq` can keep the target from using their numbers again.
+    async fn pass_counts(&mut self) -> Result<()> {
+        let ask = Ask::HighestCount(self.booked.from.all_shards());
+        let count =
+            reply!(self.pool.ask(self.booked.source, ask).await?, Reply::HighestCount(it) => it);
+        if count > self.progress.value.read {
+            self.draft.extend(Commit::new().past(self.booked.id, count).ops);
+        }
+        Ok(())
     }
 
     /// Saves what is new of the copy's clients, but for the last piece, which the next commit must carry.

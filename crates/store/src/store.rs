@@ -113,6 +113,20 @@ impl Store {
         self.submit_on(commit, None, false, done);
     }
 
+    /// As [`commit_async`](Self::commit_async), for work that no caller has asked for. Its root is
+    /// not returned, so observers wait for a later commit.
+    pub fn commit_own(&self, commit: Commit) -> impl Future<Output = Outcome> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.forward(commit, |outcome| drop(sender.send(outcome)));
+        outcome(receiver)
+    }
+
+    /// The highest number below 10^12 that a key of `shards` has had while it was above the `seq`.
+    pub fn highest_count(&self, shards: std::ops::Range<ShardId>) -> Result<Seq> {
+        let of = |shard| self.core.tree(shard).highest_count(&self.core.forest);
+        (shards.start..shards.end.min(self.shards())).try_fold(0, |most, it| Ok(of(it)?.max(most)))
+    }
+
     pub(crate) fn submit_on(
         &self,
         commit: Commit,

@@ -27,7 +27,6 @@ fn reads_after_a_crash_on_a_disk_that_is_kept_full_load_no_more_than_the_budget(
 }
 
 #[test]
-#[should_panic(expected = "bytes of log after a minute")]
 fn nor_does_the_store_s_own_work() {
     let (world, store) = read_after_a_crash(0, Filler::Steady);
     world.run_for(Duration::from_secs(60));

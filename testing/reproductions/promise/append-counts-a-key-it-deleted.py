@@ -2,7 +2,7 @@
 
 One commit empties a moved conversation and appends to it. The deleted key still counts, so the
 append goes after it, or is a conflict if no number is left. With `control` they are two commits,
-and the key is the commit's `seq`.
+with the same result.
 """
 
 import sys
@@ -31,10 +31,8 @@ for prefix, number in (("c/1/m/", 5000), ("c/2/m/", 10**20 - 1)):
         e["key"]
         for e in run("scan", "--addr", addr, "--shard", 1, "--prefix", prefix)[0]["entries"]
     ]
-    if control:
-        is_right = keys == [f"{prefix}{last.get('seq', 0):020}"]
-    elif number == 10**20 - 1:
-        is_right = last.get("error") == "conflict" and keys == [key]
+    if number == 10**20 - 1:
+        is_right = last.get("error") == "conflict" and keys == ([] if control else [key])
     else:
         is_right = keys == [f"{prefix}{number + 1:020}"]
     if not is_right:

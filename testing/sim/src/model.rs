@@ -21,6 +21,8 @@ pub struct Model {
     keys: OrdMap<(ShardId, Bytes), Versioned>,
     roots: OrdMap<ShardId, Root>,
     rules: OrdMap<Bytes, Duration>,
+    /// The highest number that was ever put under each prefix.
+    numbers: OrdMap<(ShardId, Bytes), u128>,
 }
 
 /// What a commit does to a [`Model`].
@@ -39,7 +41,14 @@ pub enum Verdict {
 impl Model {
     /// A new store of `shards` shards.
     pub fn new(shards: u32) -> Self {
-        Self { shards, seq: 0, keys: OrdMap::new(), roots: OrdMap::new(), rules: OrdMap::new() }
+        Self {
+            shards,
+            seq: 0,
+            keys: OrdMap::new(),
+            roots: OrdMap::new(),
+            rules: OrdMap::new(),
+            numbers: OrdMap::new(),
+        }
     }
 
     /// The shard count.
@@ -93,11 +102,10 @@ impl Model {
         let seq = commit.ops.iter().map(version).fold(self.seq, Seq::max) + 1;
         let mut next = Self { seq, ..self.clone() };
         let mut logs = BTreeMap::<ShardId, Vec<u8>>::new();
-        let mut put = Vec::new();
         for op in &commit.ops {
-            let Some(plain) = next.resolve(op, &put, self) else { return Verdict::Conflict };
+            let Some(plain) = next.resolve(op) else { return Verdict::Conflict };
             if let Op::Put { shard, key, .. } | Op::PutAt { shard, key, .. } = &plain {
-                put.push((*shard, key.clone()));
+                next.note_number(*shard, key);
             }
             let may_skip = commit.skip_unchanged && !matches!(op, Op::Append { .. });
             if !(may_skip && next.is_idle(&plain)) {
@@ -128,9 +136,17 @@ impl Model {
         }
     }
 
-    /// Turns `add` and `append` into puts. `None` for one that cannot be done. An `append` goes after
-    /// the keys that were there `before` its commit, and those that the commit has `put` so far.
-    fn resolve(&self, op: &Op, put: &[(ShardId, Bytes)], before: &Model) -> Option<Op> {
+    fn note_number(&mut self, shard: ShardId, key: &Bytes) {
+        let Some(start) = key.len().checked_sub(20) else { return };
+        if key[start..].iter().all(u8::is_ascii_digit) {
+            let number = key[start..].iter().fold(0, |sum, it| 10 * sum + u128::from(it - b'0'));
+            let highest = self.numbers.entry((shard, key.slice(..start))).or_insert(0);
+            *highest = number.max(*highest);
+        }
+    }
+
+    /// Turns `add` and `append` into puts. `None` for one that cannot be done.
+    fn resolve(&self, op: &Op) -> Option<Op> {
         Some(match op.clone() {
             Op::Add { shard, key, by } => {
                 let count: i64 = match self.get(shard, &key) {
@@ -140,14 +156,8 @@ impl Model {
                 Op::Put { shard, key, value: count.checked_add(by)?.to_string().into() }
             }
             Op::Append { shard, prefix, value } => {
-                let under = before.keys.range((shard, prefix.clone())..).map(|(place, _)| place);
-                let under = under.take_while(|(at, key)| *at == shard && key.starts_with(&prefix));
-                let numbers = under.chain(put).filter_map(|(at, key)| {
-                    let digits = key.strip_prefix(&prefix[..])?;
-                    let has_form = digits.len() == 20 && digits.iter().all(u8::is_ascii_digit);
-                    str::from_utf8(digits).ok().filter(|_| has_form && *at == shard)?.parse().ok()
-                });
-                let number = numbers.fold(self.seq.into(), |most: u128, it: u128| most.max(it + 1));
+                let last = self.numbers.get(&(shard, prefix.clone()));
+                let number = last.map_or(0, |last| last + 1).max(self.seq.into());
                 let digits = Some(format!("{number:020}")).filter(|digits| digits.len() == 20)?;
                 let key = [&prefix[..], digits.as_bytes()].concat();
                 Op::Put { shard, key: key.into(), value }

@@ -14,6 +14,9 @@ use crate::shared::Published;
 use crate::space::SpaceGuard;
 use crate::{Error, Result};
 
+/// From this format on, a manifest has the changes to rules that are not flushed.
+const COPIES_RULES: u32 = 3;
+
 /// Publishes the checkpoint in force again, in the current format, if it is in an older one.
 ///
 /// This comes before the first new record. An earlier release would take that record for a torn
@@ -28,7 +31,9 @@ pub(super) fn upgrade(files: &Files, space: &SpaceGuard, layout: &mut Layout) ->
     adopt_gap(files, old.version)?;
     // Nothing reads it, so it does no harm if it stays.
     files.remove(Name::Runs).ok();
-    if let Some(rules) = logged_rules(files, &layout.checkpointed) {
+    if old.version < COPIES_RULES
+        && let Some(rules) = logged_rules(files, &layout.checkpointed)
+    {
         layout.checkpointed.overview.rules = rules.clone();
         if layout.catalog.shard(RULES_SHARD) == layout.checkpointed.shard(RULES_SHARD) {
             layout.catalog.overview.rules = rules;

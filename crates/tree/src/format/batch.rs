@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_types::Ahead;
 
 use super::entry::{self, put_varint, take_varint};
-use super::{Digest, UNNAMED, VERSION, Versioned};
+use super::{BATCH_VERSION, Digest, UNNAMED, Versioned};
 use crate::catalog::Handover;
 use crate::catalog::RuleChanges;
 use crate::{Head, Receipt, Seq, ShardId};
@@ -173,7 +173,7 @@ impl Batch {
         let lengths: Vec<_> =
             self.parts.iter().map(|part| (part.shard, part.range.len())).collect();
         let mut out = Vec::with_capacity(self.data.len() + self.data.len() / 8 + 128);
-        super::serialize(&(0u8, VERSION, &self.summary, lengths), &mut out);
+        super::serialize(&(0u8, BATCH_VERSION, &self.summary, lengths), &mut out);
         out.extend_from_slice(&self.data);
         out.into()
     }

@@ -20,7 +20,10 @@ pub use crate::legacy::Versioned;
 const MAGIC: &[u8; 9] = b"shardroot";
 
 /// The version of the format that this release writes.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
+
+/// The last format that changed a batch. Batches name this one, so that earlier peers can read them.
+const BATCH_VERSION: u32 = 3;
 
 /// The format of a record, a batch or a small file that does not name its own.
 const UNNAMED: u32 = 2;

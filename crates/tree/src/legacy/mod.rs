@@ -9,6 +9,7 @@
 
 pub mod v1;
 pub mod v2;
+mod v3;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,14 +31,17 @@ pub trait Versioned: DeserializeOwned {
     /// Its shape in format 2.
     type V2: DeserializeOwned + Upgrade<Self>;
 
+    /// Takes one in format 3, where most had the shape that they have now.
+    fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, std::convert::identity)
+    }
+
     /// Takes one off the front of `bytes`, which are in format `version`.
     fn take_as(version: u32, bytes: &[u8]) -> Option<(Self, &[u8])> {
-        fn take<T: DeserializeOwned, U>(bytes: &[u8], convert: fn(T) -> U) -> Option<(U, &[u8])> {
-            postcard::take_from_bytes(bytes).ok().map(|(it, rest)| (convert(it), rest))
-        }
         match version {
             1 => take(bytes, |old: Self::V1| old.upgrade().upgrade()),
             2 => take(bytes, Self::V2::upgrade),
+            3 => Self::take_v3(bytes),
             VERSION => take(bytes, std::convert::identity),
             _ => None,
         }
@@ -49,7 +53,11 @@ pub trait Versioned: DeserializeOwned {
     }
 }
 
-const _: () = assert!(VERSION == 3, "`Versioned` must read the format that this one follows");
+fn take<T: DeserializeOwned, U>(bytes: &[u8], convert: fn(T) -> U) -> Option<(U, &[u8])> {
+    postcard::take_from_bytes(bytes).ok().map(|(it, rest)| (convert(it), rest))
+}
+
+const _: () = assert!(VERSION == 4, "`Versioned` must read the format that this one follows");
 
 /// The shape of something that a format did not store. No bytes decode as it.
 #[derive(serde::Deserialize)]

@@ -24,13 +24,13 @@ impl Tree {
     /// Whether any key may have a number of `seq` or more. It reads no table.
     pub fn may_reach(&self, forest: &Forest, seq: Seq, reach: Reach) -> Result<Lookup<bool>> {
         self.read(forest, Seq::MAX, reach, |view| {
-            let in_tables = view.tables.totals().ahead >= seq;
+            let in_tables = view.tables.totals().ahead >= seq || view.tables.numbers.reach(seq);
             Ok(in_tables || view.memtable.read().log.ahead() >= seq)
         })
     }
 
-    /// The highest number that follows `prefix` in a live key, of those in `numbers`, which start at
-    /// the next `seq`.
+    /// The highest number that follows `prefix` in a key, or did, if it is in `numbers`. Those start at
+    /// the next `seq`, and no live key is above them.
     pub fn last_number(
         &self,
         forest: &Forest,
@@ -38,7 +38,20 @@ impl Tree {
         numbers: RangeInclusive<Number>,
         reach: Reach,
     ) -> Result<Lookup<Option<Number>>> {
-        self.read(forest, Seq::MAX, reach, |view| view.last_number(prefix, numbers.clone()))
+        self.read(forest, Seq::MAX, reach, |view| {
+            let live = view.last_number(prefix, numbers.clone())?;
+            let (flushed, logged) =
+                (&view.tables.numbers, view.memtable.read().log.numbers().clone());
+            let last = live.max(flushed.of(prefix)).max(logged.of(prefix));
+            Ok(last.filter(|it| it >= numbers.start()).map(|it| logged.bound(flushed.bound(it))))
+        })
+    }
+
+    /// A `seq` above which no append can repeat a count that a key has had here.
+    pub fn highest_count(&self, forest: &Forest) -> Result<Seq> {
+        let (view, _turn) = self.passing_view(forest)?;
+        let logged = view.memtable.read().log.numbers().highest_count();
+        Ok(logged.max(view.tables.numbers.highest_count()))
     }
 }
 

@@ -8,7 +8,7 @@ use super::memtable::prepare_successor;
 use super::merged::{Merged, Source};
 use super::output::{Input, Ticker, discard};
 use super::sorted::Sorted;
-use super::{Forest, Output, TableSet, Tree};
+use super::{Forest, Numbers, Output, TableSet, Tree};
 use crate::table::{Backdrop, Direction, SAMPLE_KEYS, Span, TableMeta};
 use crate::{Result, Seq};
 
@@ -25,25 +25,31 @@ pub struct Flushed {
     /// Whether the stretch raised a floor or changed a rule.
     pub has_expiry: bool,
     expiry: Expiry,
+    numbers: Numbers,
     is_oldest: bool,
 }
 
 impl Flushed {
     /// `tables` with these on top.
     pub fn onto(self, tables: &TableSet) -> TableSet {
-        TableSet { expiry: self.expiry, ..tables.with(self.seq, self.tables, self.is_oldest) }
+        TableSet {
+            expiry: self.expiry,
+            numbers: self.numbers,
+            ..tables.with(self.seq, self.tables, self.is_oldest)
+        }
     }
 }
 
 impl Tree {
-    /// The memory that a flush takes for copies of its largest entry, as far as the log is loaded.
+    /// The memory that a flush takes: its cold log as it is read, and copies of its largest entry.
     pub fn flush_memory(&self) -> u64 {
-        3 * self.state.read().memtable.read().log.largest_chunk() as u64
+        let cold = 2 * self.cold_bytes();
+        cold + 3 * self.state.read().memtable.read().log.largest_chunk() as u64
     }
 
     /// Writes the log up to `seq` as tables. The tree is unchanged, and appends go on meanwhile.
     pub fn flush(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
-        let view = self.bulk_view(forest)?;
+        let view = self.flush_view(forest, seq)?;
         let log = view.memtable.read().log.slice(0..=seq);
         let mut expiry = view.tables.expiry.clone();
         let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
@@ -74,6 +80,9 @@ impl Tree {
         }
         prepare_successor(&view.memtable, seq, || (output.pause)(0));
         let has_expiry = expiry != view.tables.expiry;
-        Ok(Flushed { seq, tables, has_expiry, expiry, is_oldest })
+        let mut numbers = view.tables.numbers.clone();
+        numbers.extend(log.numbers());
+        numbers.pass(seq);
+        Ok(Flushed { seq, tables, has_expiry, expiry, numbers, is_oldest })
     }
 }

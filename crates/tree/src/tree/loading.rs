@@ -9,8 +9,8 @@ use super::forest::Charge;
 use super::memtable::{Memtable, indexed};
 use super::read::View;
 use super::{Forest, Tree};
-use crate::Result;
 use crate::table::Access;
+use crate::{Result, Seq};
 
 /// A view with a log of its own. Only one thread at a time has any.
 pub(super) type Borrowed<'a> = (View<'a>, ReentrantMutexGuard<'a, ()>);
@@ -53,21 +53,58 @@ impl Tree {
         }
         drop(room);
         let turn = forest.borrowing.lock();
-        let Some(mut memtable) = self.read_cold(forest)? else { return Ok(None) };
+        let view = self.read_cold(forest)?.and_then(|cold| self.view_with(cold, forest, access));
+        Ok(view.map(|view| (view, turn)))
+    }
+
+    /// A view for work that reads each block once, and leaves no log loaded that does not fit.
+    pub(super) fn passing_view<'a>(
+        &self,
+        forest: &'a Forest,
+    ) -> Result<(View<'a>, Option<ReentrantMutexGuard<'a, ()>>)> {
+        let (borrowed, turn) = self.load_or_borrow(forest, Access::Once)?.unzip();
+        Ok((borrowed.map_or_else(|| self.bulk_view(forest), Ok)?, turn))
+    }
+
+    /// A view for a flush up to `seq`. A cold log that the flush takes whole stays cold, so a
+    /// failure leaves nothing in memory.
+    pub(super) fn flush_view<'a>(&self, forest: &'a Forest, seq: Seq) -> Result<View<'a>> {
+        let loading = self.loading.lock();
+        match self.read_cold(forest)? {
+            Some(cold) if cold.log.last_seq() <= seq => {
+                if let Some(view) = self.view_with(cold, forest, Access::Once) {
+                    return Ok(view);
+                }
+            }
+            _ => {}
+        }
+        drop(loading);
+        self.bulk_view(forest)
+    }
+
+    /// A view that has `memtable` for its cold log, unless a flush has taken that since it was read.
+    fn view_with<'a>(
+        &self,
+        mut memtable: Memtable,
+        forest: &'a Forest,
+        access: Access,
+    ) -> Option<View<'a>> {
         let state = self.state.read();
+        state.cold.as_ref()?;
         memtable.log.extend(state.memtable(forest, self.shard).read().log.slice(0..=u64::MAX));
         let (tables, flushed) = (state.tables.clone(), state.flushed);
         let (reader, memtable) =
             (forest.reader(self.shard, access), memtable.share(forest, self.shard));
-        Ok(Some((View { forest, reader, tables, flushed, memtable }, turn)))
+        Some(View { forest, reader, tables, flushed, memtable })
     }
 
     /// The caller holds `loading`, as for [`read_cold`](Self::read_cold).
     fn keep_cold(&self, forest: &Forest) -> Result<()> {
         if let Some(earlier) = self.read_cold(forest)? {
             let mut state = self.state.write();
-            state.memtable.write().prepend(forest, self.shard, earlier);
-            state.cold = None;
+            if state.cold.take().is_some() {
+                state.memtable.write().prepend(forest, self.shard, earlier);
+            }
         }
         Ok(())
     }
@@ -76,7 +113,8 @@ impl Tree {
         let state = self.state.read();
         let (cold, after) = (state.cold.clone(), state.flushed);
         drop(state);
-        cold.map(|cold| cold.read(forest.files(), self.shard, after).map(Memtable::loaded))
-            .transpose()
+        let read = cold.map(|cold| cold.read(forest.files(), self.shard, after));
+        // A flush may have ended meanwhile, and its files be gone.
+        Ok(read.filter(|_| self.cold_bytes() > 0).transpose()?.map(Memtable::loaded))
     }
 }

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 
+use super::Numbers;
 use crate::Seq;
 use crate::commit::limits::COMMIT_BYTES;
 use crate::commit::number_ahead;
@@ -24,6 +25,7 @@ pub(super) struct Log {
     open: Vec<u8>,
     last_seq: Seq,
     ahead: Ahead,
+    numbers: Numbers,
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
@@ -125,8 +127,15 @@ impl Log {
         self.ahead.number
     }
 
+    pub fn numbers(&self) -> &Numbers {
+        &self.numbers
+    }
+
     pub fn memory(&self) -> usize {
-        self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
+        self.numbers.memory()
+            + self.sealed_bytes
+            + self.open.capacity()
+            + self.sealed.capacity() * size_of::<Bytes>()
     }
 
     /// No entry is larger.
@@ -163,6 +172,7 @@ impl Log {
                     && let number @ 1.. = number_ahead(key, entry.seq)
                 {
                     self.ahead.add(Ahead { number, seq: entry.seq });
+                    self.numbers.put(key, entry.seq);
                 }
             }
             if self.open.len() >= *CHUNK_BYTES.end() {
@@ -211,7 +221,17 @@ impl Log {
         let ahead = if self.ahead.seq < *seqs.start() { Ahead::default() } else { self.ahead };
         let range_deletes =
             self.range_deletes.iter().copied().filter(|it| seqs.contains(it)).collect();
-        Log { last_seq: last.map_or(0, |entry| entry.seq), ahead, range_deletes, ..log }
+        let mut numbers = Numbers::default();
+        if *seqs.start() == 0 && self.ahead.seq <= *seqs.end() {
+            numbers = self.numbers.clone();
+        } else if ahead.number > 0 {
+            for Logged { op, moment, .. } in log.all_ops() {
+                if let LoggedOp::Put { key, .. } = op {
+                    numbers.put(key, moment.seq);
+                }
+            }
+        }
+        Log { last_seq: last.map_or(0, |entry| entry.seq), ahead, numbers, range_deletes, ..log }
     }
 
     fn push(&mut self, chunk: Bytes) {
@@ -230,6 +250,7 @@ impl Log {
         self.range_deletes.extend(later.range_deletes);
         self.last_seq = self.last_seq.max(later.last_seq);
         self.ahead.add(later.ahead);
+        self.numbers.extend(&later.numbers);
     }
 
     fn chunk(&self, at: usize) -> &[u8] {

@@ -23,6 +23,7 @@ mod memtable;
 mod merge;
 mod merged;
 mod node;
+mod numbers;
 mod order;
 mod output;
 mod patterns;
@@ -50,6 +51,7 @@ pub use expiry::Expiry;
 pub use expiry::LogFloors;
 pub use forest::Forest;
 pub use merge::Merge;
+pub use numbers::Numbers;
 pub use output::Output;
 pub use prefetch::prefetch_reads;
 pub use run::{Run, Totals};
@@ -248,7 +250,8 @@ impl Tree {
     pub fn install(&self, forest: &Forest, tables: TableSet, flushed: Seq) {
         let mut state = self.state.write();
         let _freed_unlocked = (flushed > state.flushed).then(|| {
-            assert!(state.cold.is_none(), "a flush loads the log");
+            // A flush loads a cold log that it does not take whole.
+            state.cold = None;
             let rest = state.memtable.write().after(flushed).share(forest, self.shard);
             std::mem::replace(&mut state.memtable, rest)
         });

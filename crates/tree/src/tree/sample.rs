@@ -23,7 +23,7 @@ impl Sample {
 
     /// Goes on through the tables and the log of `tree`. It may wait for the disk.
     pub fn add(&mut self, tree: &Tree, forest: &Forest) -> Result<()> {
-        let view = tree.bulk_view(forest)?;
+        let (view, _turn) = tree.passing_view(forest)?;
         let mut last = LastBlock::default();
         for table in view.tables.tables() {
             for offset in self.picks(table.size) {

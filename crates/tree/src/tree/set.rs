@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::Numbers;
 use super::expiry::Expiry;
 use super::run::{Run, Totals};
 use crate::Seq;
@@ -20,6 +21,8 @@ pub struct TableSet {
     pub settled: Seq,
     /// The floors that still hide keys in these tables, and in one shard the retention rules.
     pub expiry: Expiry,
+    /// What appends must go after, whether or not these tables still have those keys.
+    pub numbers: Numbers,
 }
 
 impl TableSet {
@@ -53,7 +56,7 @@ impl TableSet {
     pub fn overlaid(&self, flushed: Seq, theirs: &TableSet) -> Option<TableSet> {
         let runs = theirs.after(flushed)?.iter().chain(self.runs.iter()).cloned().collect();
         let expiry = theirs.expiry.clone().over(&self.expiry);
-        Some(TableSet { runs, settled: self.settled, expiry })
+        Some(TableSet { runs, settled: self.settled, expiry, numbers: theirs.numbers.clone() })
     }
 
     /// The runs that bring a copy of the shard as of `seq` up to date, when laid over it. `None` if
@@ -125,7 +128,7 @@ impl TableSet {
             runs.insert(at, Run::new(seq, tables.into()));
         }
         let settled = self.settled.max(if settled { seq } else { 0 });
-        TableSet { runs: runs.into(), settled, expiry: self.expiry.clone() }
+        TableSet { runs: runs.into(), settled, ..self.clone() }
     }
 
     /// Without those of its floors that are in `swept`, under which no table has a key left.

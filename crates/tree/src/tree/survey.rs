@@ -79,7 +79,7 @@ impl Tree {
         cancelled: &AtomicBool,
     ) -> Result<Option<Survey>> {
         self.state.read().memtable.write().is_changed = false;
-        let view = self.bulk_view(forest)?;
+        let (view, _turn) = self.passing_view(forest)?;
         let log = view.memtable.read().log.slice(0..=Seq::MAX);
         let (mut changes, mut log_bytes) = (flushed, 0);
         let ticker = Ticker::new(pause);

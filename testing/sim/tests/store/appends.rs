@@ -1,7 +1,7 @@
 //! An append goes after every key of its own form under its prefix.
 
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
-use shardroot_store::{Commit, CommitError, Scan, Store};
+use shardroot_store::{Commit, CommitError, Op, Scan, Store};
 
 use crate::{on_commit_log, put_in, roomy_options, strike_once};
 
@@ -29,27 +29,28 @@ fn import(number: u128) -> Commit {
     Commit::new().put(0, key(number), "imported")
 }
 
+const MOVES: [fn(&mut Rig); 5] = [
+    |_| {},
+    |rig| _ = rig.store().compact(None).unwrap(),
+    |rig| {
+        rig.power_loss(Survival::Nothing);
+        rig.open().unwrap();
+    },
+    |rig| {
+        rig.close().unwrap();
+        rig.open().unwrap();
+    },
+    |rig| {
+        rig.store().compact(None).unwrap();
+        rig.close().unwrap();
+        rig.open().unwrap();
+    },
+];
+
 #[test]
 fn appends_follow_imported_keys_wherever_those_lie() {
-    let moves: [fn(&mut Rig); 5] = [
-        |_| {},
-        |rig| _ = rig.store().compact(None).unwrap(),
-        |rig| {
-            rig.power_loss(Survival::Nothing);
-            rig.open().unwrap();
-        },
-        |rig| {
-            rig.close().unwrap();
-            rig.open().unwrap();
-        },
-        |rig| {
-            rig.store().compact(None).unwrap();
-            rig.close().unwrap();
-            rig.open().unwrap();
-        },
-    ];
     for number in [3, 500, u128::from(u64::MAX) + 7] {
-        for move_on in moves {
+        for move_on in MOVES {
             let mut rig = rig();
             assert_eq!(append(rig.store()), key(1));
             rig.store().commit(import(number)).unwrap();
@@ -90,15 +91,57 @@ fn keys_of_other_forms_and_prefixes_do_not_move_an_append() {
 }
 
 #[test]
-fn appends_take_their_seq_again_once_it_is_the_higher_or_the_keys_are_gone() {
+fn appends_take_their_seq_again_once_it_is_the_higher() {
     let rig = rig();
     rig.store().commit(import(4)).unwrap();
     assert_eq!(append(rig.store()), key(5));
     (3..=6).for_each(|_| _ = rig.store().commit(put_in([1])).unwrap());
     assert_eq!(append(rig.store()), key(7));
-    rig.store().commit(import(900)).unwrap();
-    rig.store().commit(Commit::new().delete(0, key(900))).unwrap();
-    assert_eq!(append(rig.store()), key(10));
+}
+
+#[test]
+fn no_number_is_used_again_however_its_key_went() {
+    let expire = Op::Expire { shard: 0, pattern: "m/".into(), before_seq: u64::MAX };
+    let deletes = [
+        Commit::new().delete(0, key(501)).delete(0, key(500)),
+        Commit::new().delete_range(0, "m/", "m0"),
+        Commit { ops: vec![expire], ..Commit::new() },
+    ];
+    for delete in deletes {
+        for move_on in MOVES {
+            let mut rig = rig();
+            assert_eq!(append_after(rig.store(), import(500)), key(501));
+            move_on(&mut rig);
+            rig.store().commit(delete.clone()).unwrap();
+            move_on(&mut rig);
+            assert_eq!(append(rig.store()), key(502));
+        }
+    }
+}
+
+#[test]
+fn nor_in_a_shard_with_very_many_prefixes_ahead_where_the_others_keep_their_seq() {
+    for move_on in MOVES {
+        let mut rig = rig();
+        assert_eq!(append_after(rig.store(), import(500)), key(501));
+        let numbers = [100, u64::MAX.into(), 10u128.pow(20) - 1].into_iter().cycle();
+        let other = |all: Commit, (at, number)| all.put(0, format!("{at}/{}", key(number)), "");
+        rig.store().commit((0..1000).zip(numbers).fold(Commit::new(), other)).unwrap();
+        rig.store().commit(Commit::new().delete(0, key(501)).delete_range(0, "0", ":")).unwrap();
+        move_on(&mut rig);
+        assert_eq!(append(rig.store()), key(502));
+        rig.store().commit(Commit::new().append(0, "new/m/", "")).unwrap();
+        assert!(rig.store().get(0, format!("new/{}", key(5))).unwrap().is_some());
+    }
+}
+
+#[test]
+fn a_refused_put_uses_no_number() {
+    let rig = rig();
+    rig.store().commit(import(50)).unwrap();
+    let _ = strike_once(&rig.process, Fault::Fail, |call| on_commit_log(call, CallKind::Sync));
+    assert_eq!(rig.store().commit(import(900)).unwrap_err().kind(), "refused");
+    assert_eq!(append(rig.store()), key(51));
 }
 
 #[test]
@@ -154,23 +197,23 @@ fn an_append_that_must_walk_many_keys_lets_others_pass_and_misses_no_key_that_th
     let drained = (0..3000).fold(Commit::new(), |all, at| all.delete(0, key(1_000_000 + at)));
     let rig = rig();
     let unrelated = Commit::new().put(0, format!("id/{}", u64::MAX), "");
-    for commits in [
-        vec![(0..100).fold(unrelated, other_form)],
-        vec![drain, (0..3000).fold(Commit::new(), moved), drained],
+    for (base, commits) in [
+        (0, vec![(0..100).fold(unrelated, other_form)]),
+        (2_000_000, vec![drain, (0..3000).fold(Commit::new(), moved), drained]),
     ] {
         commits.into_iter().for_each(|commit| _ = rig.store().commit(commit).unwrap());
         rig.store().scan(Scan::all(0).limit(0)).unwrap();
         let last = rig.store().head().seq;
         rig.store().submit(Commit::new().append(0, "m/", "waited"), drop);
         // The walk is done before this put is ordered, or after it, as the jobs fall.
-        let passer = rig.store().commit(import(5000)).unwrap();
+        let passer = rig.store().commit(import(base + 5000)).unwrap();
         rig.world.run_for(std::time::Duration::from_secs(1));
         assert_eq!(passer.seq, last + 1);
-        assert_eq!(rig.store().get(0, key(5001)).unwrap().unwrap().value, "waited");
+        assert_eq!(rig.store().get(0, key(base + 5001)).unwrap().unwrap().value, "waited");
 
         // The next has no walk to wait for.
         rig.store().submit(Commit::new().append(0, "m/", "at once"), drop);
-        assert_eq!(rig.store().commit(import(7000)).unwrap().seq, last + 4);
-        assert_eq!(append(rig.store()), key(7001));
+        assert_eq!(rig.store().commit(import(base + 7000)).unwrap().seq, last + 4);
+        assert_eq!(append(rig.store()), key(base + 7001));
     }
 }

@@ -76,3 +76,15 @@ fn no_lane_is_ignored() {
     assert_eq!(pool.apply(&[json!({"group": "a", "ops": [rule]})])[0]["error"], "invalid");
     assert!(pool.call("retention list --group=a").run().success().lines().is_empty());
 }
+
+#[test]
+fn an_append_uses_no_deleted_number_after_a_move() {
+    let pool = Pool::start(1);
+    let key = |number: u64| format!("m/{number:020}");
+    pool.last(&format!("put --group=a {} v", key(5000)));
+    pool.last(&format!("delete --group=a {}", key(5000)));
+    pool.last(&format!("cluster move --group=a --to={}", 1 - pool.home_of("a")));
+    let append = json!({"group": "a", "ops": [{"op": "append", "prefix": "m/", "value": ""}]});
+    let appended = &pool.apply(&[append])[0]["appended"][0];
+    assert!(appended.as_str() > Some(&key(5000)), "{appended}");
+}

@@ -16,7 +16,7 @@ use crate::format::{Name, Versioned};
 use crate::tree::TableSet;
 use crate::{Result, ShardId};
 
-/// A list of up to this many tables and loaded ranges stays in its shard's page.
+/// A list of up to this many tables, loaded ranges and eights of numbers stays in its shard's page.
 const SHORT: u64 = 8;
 
 /// The most checkpoints that a changing page shares its lists for. Each keeps a file.
@@ -49,7 +49,8 @@ impl Directory {
 }
 
 fn is_long(state: &ShardState) -> bool {
-    state.tables.count() + state.tables.expiry.loaded_ranges() as u64 > SHORT
+    let TableSet { expiry, numbers, .. } = &state.tables;
+    state.tables.count() + (expiry.loaded_ranges() + numbers.count() / 8) as u64 > SHORT
 }
 
 /// `page` as it is stored.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::loads::Loads;
-use crate::legacy::{Absent, Upgrade, Versioned, v1};
+use crate::legacy::{Absent, Upgrade, Versioned, take, v1, v3};
 use crate::table::{self, Bands, Location, Span};
 use crate::tree::{self, expiry};
 use crate::{Root, Seq, ShardId, catalog};
@@ -25,6 +25,10 @@ pub struct ShardState {
 impl Versioned for catalog::ShardPage {
     type V1 = BTreeMap<ShardId, v1::ShardState>;
     type V2 = BTreeMap<ShardId, ShardState>;
+
+    fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, v3::ShardPage::upgrade)
+    }
 }
 
 impl Upgrade<catalog::ShardPage> for BTreeMap<ShardId, ShardState> {
@@ -76,13 +80,17 @@ pub struct TableSet {
 impl Versioned for tree::TableSet {
     type V1 = Absent;
     type V2 = TableSet;
+
+    fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, v3::TableSet::upgrade)
+    }
 }
 
 impl Upgrade<tree::TableSet> for TableSet {
     fn upgrade(self) -> tree::TableSet {
         let runs = self.runs.into_iter().map(|(seq, tables)| tree::Run::new(seq, tables.upgrade()));
         let expiry = expiry::Expiry(self.expiry.map(|it| Arc::new(it.upgrade())));
-        tree::TableSet { runs: runs.collect(), settled: self.settled, expiry }
+        tree::TableSet { runs: runs.collect(), settled: self.settled, expiry, ..Default::default() }
     }
 }
 
