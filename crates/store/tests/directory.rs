@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -214,4 +215,32 @@ fn a_store_that_was_copied_without_its_empty_folders_makes_them_again() {
     let store = Store::open(dir.path(), options()).unwrap();
     put(&store, 1).unwrap();
     store.compact(None).unwrap();
+}
+
+#[test]
+fn a_store_and_its_hard_linked_copy_leave_each_other_alone() {
+    let (home, dir, store) = open();
+    store.close().unwrap();
+    let copy = home.path().join("copy");
+    assert!(Command::new("cp").arg("-al").args([&dir, &copy]).status().unwrap().success());
+    let (before, observer) = (contents(&dir), Observer::open(&copy).unwrap());
+    assert!(observer.get(1, b"key").unwrap().value.is_some());
+
+    let writer = Store::open(&copy, options()).unwrap();
+    writer.commit(Commit::new().put(1, "large", "x".repeat(2 << 20))).unwrap();
+    assert!(observer.get(1, b"large").unwrap().value.is_some());
+    assert!(contents(&dir) == before);
+    // Nor do they share a lock.
+    put(&Store::open(&dir, options()).unwrap(), 2).unwrap();
+    put(&writer, 2).unwrap();
+}
+
+#[test]
+fn a_hard_linked_copy_takes_no_writer_while_the_original_writes_to_its_files() {
+    let (home, dir, store) = open();
+    let copy = home.path().join("copy");
+    // The store may remove a file that `cp` has listed.
+    Command::new("cp").arg("-al").args([&dir, &copy]).status().unwrap();
+    assert!(matches!(Store::open(&copy, options()), Err(Error::Locked(_))));
+    put(&store, 1).unwrap();
 }

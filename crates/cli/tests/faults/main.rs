@@ -128,3 +128,23 @@ fn a_full_disk_refuses_commits_and_all_else_goes_on() {
         load.audit(&dir);
     }
 }
+
+#[test]
+fn a_store_that_was_just_copied_keeps_what_it_saves_through_a_power_loss() {
+    let Some(mount) = Mount::ext4() else { return };
+    let (old, dir) = (tempfile::tempdir().unwrap(), mount.path().join("store"));
+    let put =
+        |shard| format!(r#"{{"ops":[{{"op":"put","shard":{shard},"key":"k","value":"v"}}]}}"#);
+    shardroot(["apply", "--create"]).dir(old.path()).input(put(1)).run().success();
+    let copied = std::process::Command::new("cp").arg("-a").args([old.path(), &dir]).status();
+    assert!(copied.unwrap().success());
+    let mut node = Node::start(&dir, &[]);
+    node.call(["apply"]).input(put(2)).run().success();
+    node.process.stop(Signal::KILL);
+    mount.cut_power();
+    mount.restart();
+    let node = Node::start(&dir, &[]);
+    for shard in ["1", "2"] {
+        node.call(["get", "--shard", shard, "k"]).run().success();
+    }
+}

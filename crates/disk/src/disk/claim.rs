@@ -12,6 +12,7 @@ use std::sync::Arc;
 use rustix::fs::{AtFlags, Mode, OFlags, Stat, fstat, open, openat, stat, statat};
 use rustix::io::Errno;
 
+use super::adopt::drop_shared_lock;
 use super::file_system::FileSystem;
 use super::power_loss::{self, Doubt};
 use crate::names::{Dir, Name};
@@ -42,6 +43,7 @@ impl Claim {
                 power_loss::check_outlives_power_loss(&folder)?;
             }
         }
+        drop_shared_lock(dir.as_fd())?;
         let lock = openat(&dir, Name::Lock.path(), flags | OFlags::CREATE, Mode::from(0o600))?;
         let lock_path = std::path::absolute(path.join(Name::Lock.path()))?;
         Ok(Self {

@@ -146,7 +146,10 @@ impl Files {
         if !is_ours {
             return Err(Error::Locked(self.disk.location().into()));
         }
-        lock.change(|| self.disk.outwait_helpers()).map(|()| lock)
+        lock.change(|| self.disk.outwait_helpers())?;
+        self.writes.during(|| self.disk.adopt()).map_err(dir_error(Dir::Top))?;
+        self.forget_all();
+        Ok(lock)
     }
 
     /// Watches the directory for as long as the writer's `lock` is held. See [`Disk::watch`].

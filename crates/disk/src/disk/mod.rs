@@ -1,6 +1,7 @@
 //! The one door to the disk. Everything that a store or an observer does to files passes here, so
 //! the same code runs on a real file system and on a simulated one.
 
+mod adopt;
 mod calls;
 mod census;
 mod claim;
@@ -128,6 +129,11 @@ pub trait Disk: Send + Sync {
     }
     /// Returns once no [`Copier`] of an earlier writer can write to the claimed directory.
     fn outwait_helpers(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// Makes the claimed directory's files durable and its own, if another program has copied them.
+    /// Only its one writer may call this.
+    fn adopt(&self) -> io::Result<()> {
         Ok(())
     }
     /// What the promises assume of the file system, and is known not to hold here.

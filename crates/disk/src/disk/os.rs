@@ -19,6 +19,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwrite, retry_on_intr};
 
+use super::adopt::{self, Entry};
 use super::claim::Claim;
 use super::copier::{self, Copier};
 use super::file_system::{self, FileSystem};
@@ -237,6 +238,11 @@ impl Disk for OsDisk {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.change(&[from, to], || {
+            if let Some(claim) = self.claim.get().filter(|_| to.starts_with(Dir::Manifests.path()))
+            {
+                // Without it, the next open only syncs more than it needs to.
+                _ = adopt::stamp(claim.dir(), from);
+            }
             self.at(from, |from_dir, from| self.at(to, |dir, to| renameat(from_dir, from, dir, to)))
         })
     }
@@ -324,6 +330,18 @@ impl Disk for OsDisk {
 
     fn outwait_helpers(&self) -> io::Result<()> {
         self.claim.get().map_or(Ok(()), |claim| copier::outwait_helpers(claim.dir()))
+    }
+
+    fn adopt(&self) -> io::Result<()> {
+        let Some(claim) = self.claim.get() else { return Ok(()) };
+        let mut entries = Vec::new();
+        for dir in Dir::ALL.into_iter().chain([Dir::Staging]) {
+            match self.list(dir.path()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                names => entries.extend(names?.iter().map(|name| Entry::new(dir, name))),
+            }
+        }
+        adopt::adopt(claim.dir(), &entries)
     }
 
     fn unmet_assumptions(&self) -> Vec<String> {
