@@ -1,11 +1,14 @@
 # 984. Checkpoint drops the copies of a shortened log
 
-Status: open
+Status: fixed
 Found by: the tester of one store
 
-**Promise.** P1; P75 in spirit (its words cover only a log found shortened at an append). The result is an error, so P73 holds.
-**Trigger.** A shard's log is shortened under a live node, after its last append and before the next checkpoint (up to 60 s under load).
-**Seen.** 3 of 3: the node checkpoints and exits 0, and 0 of 50 saved keys can be read afterward. With `killed` (the same cut, then SIGKILL before the checkpoint) all 50 are read, 1 of 1: the store had sound copies, and the checkpoint gave them up. Control 3 of 3.
-**Cause.** `Mender::step` (store/src/checkpoint/mend.rs) has `size < saved.carried_end` in hand, and still counts the log as synced. `check_copies` covers only the helper's copies, and `trim` even lowers `synced` to the short size. It should rewrite from the copies, or fail.
+**How it showed.** A log was emptied after its last append. The node checkpointed and exited with 0, and none of 50 saved keys could be read. After a kill, all could.
 
-Expected to fail: lose/checkpoint-drops-the-copies-of-a-shortened-log
+**Cause.** A checkpoint checked a log's length only against the parts that the helper process had copied.
+
+**Fix.** It checks it against all carried parts, and the check for the helper is gone. A short log stops the store, as it does at an append, and the next open reads the copies.
+
+**Test.** `a_checkpoint_keeps_the_copies_of_a_log_that_was_shortened_after_its_last_append`.
+
+**Cost.** None. The length was already at hand.

@@ -1,11 +1,14 @@
 # 989. Short log passes the open and takes commits
 
-Status: open
+Status: fixed
 Found by: the tester of one store
 
-**Promise.** P275: a log that an open finds missing or short takes no more commits, so putting it back mends the shard. P1, P73.
-**Trigger.** Default settings. Since the last checkpoint a shard saves an uncarried part (over 1 MiB), then a carried one. The node crashes, and that log is missing or short at the restart. A commit goes to the shard. The operator stops the node and puts the log back.
-**Seen.** 3 of 3: the open reports nothing, and saves the next commit behind a hole in a file of the same name. With the log back, that commit is gone for good, and none of the shard's keys can be read. Control (small value first), 3 of 3: noticed, and all keys read.
-**Cause.** `check_named` (store/src/open/repair.rs): if `carried_end == len` it asks only for the checkpoint's `synced` length. It should ask for the end of the last uncarried part too (the last extent in `Copies::extents` that is in the file). `resume_logs` gives the same low `synced`, so `check_not_shortened` passes too. A hole in the fix of bug 466.
+**How it showed.** After a crash, a log with an uncarried part and then a carried one was missing. The open saved more commits behind a hole, and putting the log back lost them.
 
-Expected to fail: lose/short-log-passes-the-open-and-takes-commits
+**Cause.** If a log's last part was carried, the open asked only for the length that a checkpoint had synced. The same mistake was in two more places. A checkpoint lowered the known length to the last carried part. It also wrote its copies behind a hole in a short log, so that the next open took that for whole.
+
+**Fix.** The open and each append ask for the end of the last uncarried part. A copy is never written past the end of its log: it is set aside until the log is back.
+
+**Test.** `a_log_that_lacks_an_uncarried_part_is_found_short_by_each_open_until_it_is_put_back`, `an_uncarried_part_from_before_a_crash_is_missed_at_the_next_append`.
+
+**Cost.** One `stat` for each run of copies that is written again.

@@ -20,7 +20,7 @@ node, addr = serve(store, "--shards", 4)
 for key, value in reversed(values) if "control" in sys.argv else values:
     save(addr, key, value)
 kill(node)
-need(len(logs := list((store / "logs").iterdir())) == 1, "the shard has not one log")
+need(len(logs := list((store / "logs").glob("*.log"))) == 1, "the shard has not one log")
 logs[0].rename(kept)
 
 node, addr = serve(store)

@@ -1,10 +1,12 @@
-//! Carried parts that a checkpoint has set aside, since their log can be neither read nor flushed.
+//! Carried parts that a checkpoint has set aside, since their log is short, or can be neither read
+//! nor flushed.
 //!
 //! Their copies must leave the commit log, or one shard would hold up the checkpoints of all. But a
-//! read error may pass, so they are kept until an open can put them in their log, or that is flushed.
+//! read error may pass, and a file be put back, so they are kept until their log takes them or is
+//! flushed.
 
 use crate::catalog::Catalog;
-use crate::disk::{Files, Mode};
+use crate::disk::{Files, Handle, Mode};
 use crate::format::{Dir, Name, seal, unseal};
 use crate::{Result, Seq, ShardId};
 
@@ -38,7 +40,7 @@ pub(crate) fn put_back(files: &Files) -> Result<()> {
         let (first_seq, runs): (Seq, Runs) =
             unseal(&bytes).ok_or_else(|| name.damaged("it is not whole"))?;
         let log = files.open(Name::Log { shard, first_seq }, Mode::Write)?;
-        runs.iter().try_for_each(|(offset, run)| log.write(run, *offset))?;
+        runs.iter().try_for_each(|(offset, run)| write_run(&log, run, *offset))?;
         log.sync()?;
         files.remove(name)
     };
@@ -48,6 +50,15 @@ pub(crate) fn put_back(files: &Files) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Refuses a `log` that ends before `offset`. A hole would make it pass for whole, and take
+/// commits that putting the real one back would lose.
+pub(super) fn write_run(log: &Handle, run: &[u8], offset: u64) -> Result<()> {
+    match if offset == 0 { 0 } else { log.size()? } {
+        size if size < offset => Err(log.name().damaged(format!("it ends early at byte {size}"))),
+        _ => log.write(run, offset),
+    }
 }
 
 fn list(files: &Files) -> Result<impl Iterator<Item = (ShardId, Seq)>> {

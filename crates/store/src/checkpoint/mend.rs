@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use super::aside::set_aside;
+use super::aside::{set_aside, write_run};
 use crate::catalog::{Catalog, LogFile};
 use crate::disk::{Handle, STEP_BYTES};
+use crate::error::Flaw;
 use crate::format::manifest::LogId;
 use crate::format::record::Position;
 use crate::format::{entry, sectors};
@@ -94,7 +95,7 @@ impl Mender {
             // Up to the present end, since the sync will also write what was appended since.
             if range.start < trusted_from {
                 let (intact, write) =
-                    (self.intact(shard, saved, file), |run: Vec<u8>, at| file.write(&run, at));
+                    (self.intact(shard, saved, file), |run: Vec<u8>, at| write_run(file, &run, at));
                 self.rewrite(shard, log, trusted_from, intact.unwrap_or_default(), write)?;
                 let steps = range.start / STEP_BYTES..size / STEP_BYTES;
                 steps
@@ -108,7 +109,10 @@ impl Mender {
                 file.write_back(progress.sent..size)?;
                 return Ok(Some(Progress { sent: size, is_ready: true, ..progress }));
             }
-            self.shared.logs.check_copies(shard, log, file, saved.carried_end)?;
+            // The copies are about to go, and no later append need come to notice a cut.
+            if size < saved.carried_end {
+                self.shared.files.check_not_shortened(file, saved.carried_end)?;
+            }
             self.shared.logs.trim(shard, saved, self.last.head.seq, file, size)?;
             self.shared.logs.note_sent(shard, log, size);
             file.sync().map(|()| None)
@@ -120,7 +124,11 @@ impl Mender {
             let error = size.err().filter(Error::is_unreadable).unwrap_or(error);
             // If the log can be had in memory, a flush does better: it mends the shard.
             let load = || self.shared.tree(shard).load(&self.shared.forest);
-            if error.is_disk_full() || !load().is_err_and(|it| it.is_unreadable()) {
+            let is_short = matches!(&error, Error::Damaged { file, detail: Flaw::Corrupt(_), .. }
+                if *file == saved.extent(shard).file.path());
+            if is_short {
+                self.shared.report(&error);
+            } else if error.is_disk_full() || !load().is_err_and(|it| it.is_unreadable()) {
                 return Err(error);
             }
             let mut runs = Vec::new();

@@ -212,7 +212,7 @@ fn resume_marks(files: &Arc<Files>, layout: &Layout, tail: &Tail, is_lone: bool)
 fn survey(
     files: &Files,
     layout: &Layout,
-    Tail { saved, durable, .. }: &Tail,
+    tail @ Tail { saved, durable, .. }: &Tail,
     recovery: &mut Recovery,
 ) -> Result<Leftovers> {
     let mut unnamed: BTreeSet<Name> =
@@ -221,7 +221,7 @@ fn survey(
     for (name, _) in layout.marks.iter().filter(|(_, seq)| *seq != Some(0)) {
         unnamed.remove(name);
     }
-    let mut cuts = check_named(files, layout, durable, &mut unnamed, recovery)?;
+    let mut cuts = check_named(files, layout, tail, &mut unnamed, recovery)?;
 
     // Only a replica takes images. Elsewhere, an unnamed log past the tables is a refused batch's.
     let replicated = durable.overview.replicated;
@@ -252,17 +252,17 @@ fn survey(
     Ok(Leftovers { cuts, orphans, next_table })
 }
 
-/// Takes each file that `durable` names out of `listed`, and notes those that are missing or short.
+/// Takes each file that `tail` names out of `listed`, and notes those that are missing or short.
 /// Gives the logs that are too long, each with its saved length.
 fn check_named(
     files: &Files,
     Layout { manifest, checkpointed, .. }: &Layout,
-    durable: &Catalog,
+    tail: &Tail,
     listed: &mut BTreeSet<Name>,
     recovery: &mut Recovery,
 ) -> Result<Vec<Cut>> {
     let mut cuts = Vec::new();
-    for (shard, state) in durable.written() {
+    for (shard, state) in tail.durable.written() {
         for table in state.tables.tables() {
             let name = Name::Table { shard, id: table.id };
             recovery.damaged.extend((!listed.remove(&name)).then(|| name.damaged("it is missing")));
@@ -275,7 +275,7 @@ fn check_named(
             let synced = manifest.synced_len(checkpointed, (shard, log.first_seq));
             if size > log.len {
                 cuts.push((name, log.len));
-            } else if size < if log.carried_end == log.len { synced } else { log.len } {
+            } else if size < synced.max(tail.uncarried_end(shard, log)) {
                 recovery
                     .damaged
                     .push(name.damaged(format!("it is missing, or ends early at byte {size}")));

@@ -14,7 +14,7 @@ use crate::pipeline::Flight;
 use crate::reclaim::Relocations;
 use crate::shared::Shared;
 use crate::tree::Tree;
-use crate::{Error, Result};
+use crate::{Error, Result, ShardId};
 
 /// The end of the commit log, parted into what is saved and what is only durable.
 pub(super) struct Tail {
@@ -64,6 +64,18 @@ impl Tail {
         relocations
     }
 
+    /// Where the last uncarried part of a durable `log` ends, if that is past what a checkpoint has
+    /// synced. No copy stands in for such a part, so a shorter file is damaged.
+    pub fn uncarried_end(&self, shard: ShardId, log: &LogFile) -> u64 {
+        if log.carried_end < log.len {
+            return log.len;
+        }
+        let saved = self.saved.shard(shard).log(log.first_seq).filter(|it| it.uncarried_index > 0);
+        let extents = saved.map_or(Vec::new(), |saved| self.copies.extents(shard, &[*saved]));
+        let last = extents.iter().rfind(|extent| extent.file == log.extent(shard).file);
+        last.map_or(0, |extent| extent.offset + extent.len)
+    }
+
     /// Tells each shard's log where its next part goes.
     pub fn resume_logs(
         &self,
@@ -87,7 +99,8 @@ impl Tail {
             };
             let tail = state.logs.last().filter(is_usable).map(|log| {
                 let synced = manifest.synced_len(checkpointed, (shard, log.first_seq));
-                ShardTail { first_seq: log.first_seq, len: log.len, named: synced > 0, synced }
+                let (named, synced) = (synced > 0, synced.max(self.uncarried_end(shard, log)));
+                ShardTail { first_seq: log.first_seq, len: log.len, named, synced }
             });
             let last_closed = state.logs.iter().rev().nth(usize::from(tail.is_some()));
             let closed_through = last_closed.map_or(0, |log| log.last_seq);

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use super::{OpenLog, ShardLogs};
+use crate::Result;
 use crate::disk::{Copier, Handle, Overwrite, WINDOW};
 use crate::format::entry::MOST_PADDING;
 use crate::format::record::Placed;
-use crate::{Result, ShardId};
 
 /// Waking the helper costs about as much as writing this many parts.
 const LEAST_PARTS: usize = 8;
@@ -34,7 +34,6 @@ impl OpenLog {
     ) -> Option<Deferred> {
         (placed.end() <= self.padded).then(|| {
             self.lease.get_or_insert_with(|| copier.lease(placed.shard, &self.handle));
-            self.copied = placed.end();
             Deferred { handle: self.handle.clone(), witness: self.witness, known_len }
         })
     }
@@ -81,19 +80,5 @@ impl ShardLogs {
             self.files.check_not_shortened(&part.handle, part.known_len)?;
             part.handle.write(bytes, placed.offset)
         })
-    }
-
-    /// Fails if a copy below `end` may lie past the end of `file`, where no sync would keep it. That
-    /// takes a cut that removed only zeros, which no copy notices.
-    pub fn check_copies(
-        &self,
-        shard: ShardId,
-        first_seq: u64,
-        file: &Handle,
-        end: u64,
-    ) -> Result<()> {
-        let mut copied = 0;
-        self.if_open(shard, first_seq, |open| copied = open.copied);
-        self.files.check_not_shortened(file, copied.min(end))
     }
 }
