@@ -22,8 +22,8 @@ pub(crate) trait Edits: Sized {
     /// Puts the `new` parts that have any positions in the place of `old`, if that is unchanged.
     fn replace(self, old: &Saved<Part>, new: impl IntoIterator<Item = Part>) -> Self;
 
-    /// Removes `part` and its keys, and notes that those are still in files.
-    fn erase(self, part: &Saved<Part>) -> Self;
+    /// Takes `positions` and their keys from `part`, and notes that those are still in files.
+    fn erase(self, part: &Saved<Part>, positions: &Positions) -> Self;
 
     /// Removes the incoming `part` of `booked` for good.
     fn cancel(self, part: &Saved<Part>, booked: &Move, why: &str) -> Self;
@@ -57,19 +57,23 @@ impl Edits for Commit {
         new.fold(commit, |commit, part| commit.record(part.key(), &part))
     }
 
-    fn erase(mut self, part: &Saved<Part>) -> Self {
-        let Part { copy, positions, .. } = &part.value;
+    fn erase(mut self, part: &Saved<Part>, positions: &Positions) -> Self {
+        let copy = &part.value.copy;
         for shard in copy.all_shards() {
             for Scan { start, end, .. } in positions.intervals().map(|it| copy.span(shard, it)) {
                 self.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
             }
         }
         let key = [DROPPED.as_bytes(), &part.value.key()[PARTS.len()..]].concat();
-        self.replace(part, None).record(key, copy)
+        let rest =
+            Part { positions: part.value.positions.without(positions), ..part.value.clone() };
+        self.replace(part, [rest]).record(key, copy)
     }
 
     fn cancel(self, part: &Saved<Part>, booked: &Move, why: &str) -> Self {
-        self.erase(part).record(Stage::key(booked.id), &Stage::Cancelled(why.into()))
+        // Its copy has no other part.
+        let all = Positions::from_iter(Some(part.value.positions.hull()));
+        self.erase(part, &all).record(Stage::key(booked.id), &Stage::Cancelled(why.into()))
     }
 
     fn past(self, token: u64, seq: Seq) -> Self {

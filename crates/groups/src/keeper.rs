@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardroot_types::{Commit, DEEDS_SHARD, Read, Scan, Seq};
+use shardroot_types::{Commit, DEEDS_SHARD, Read, Scan, Seq, limits};
 
 use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Reply, reply};
@@ -13,6 +13,8 @@ use crate::{Fault, Fleet, Pool, Positions, Result};
 
 /// A hold that has stood for between one and two of these has lost its reconcile.
 const ABANDONED: Duration = Duration::from_secs(3);
+/// A drop has an operation for each stretch in each shard. What passes this is left for the next.
+const DROP_OPS: usize = limits::SHARDS as usize;
 
 /// What [`Pool::tidy`] remembers: a hold's version, and when to give up on whoever saved it.
 #[derive(Default)]
@@ -187,8 +189,12 @@ impl<F: Fleet> Pool<F> {
         }
         // An earlier part may have just been dropped.
         let others = self.survey(survey.site.partition).await?.parts;
-        let (mut commit, mut carry) = (Commit::new().erase(part), Carry::Nothing);
-        if others.iter().all(|other| other.value.copy != *copy || other == part) {
+        let first =
+            Positions::from_iter(positions.intervals().take(DROP_OPS / copy.shards as usize));
+        let (mut commit, mut carry) = (Commit::new().erase(part, &first), Carry::Nothing);
+        if first == *positions
+            && others.iter().all(|other| other.value.copy != *copy || other == part)
+        {
             (commit, carry) = (
                 commit
                     .delete(DEEDS_SHARD, ages_key(*copy))

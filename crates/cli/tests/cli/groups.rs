@@ -2,6 +2,7 @@
 
 mod copying;
 mod letters;
+mod limits;
 mod safety;
 mod upkeep;
 

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rangemap::RangeMap;
 use shardroot_groups::records::{Site, Survey};
-use shardroot_groups::{Position, Seat, Translator, keys};
+use shardroot_groups::{Position, Seat, Translator, keys, read_whole};
 use shardroot_store::{
-    Answer, Cause, Commit, CommitError, Deed, Error, Group, Read, Reads, Result, Store,
+    Answer, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
 };
 use shardroot_wire::status_of;
 use tonic::Status;
@@ -55,8 +55,12 @@ impl Deeds {
         }
         let (scan, reader) = ([Read::Scan(Survey::scan())], store.clone());
         let found = match store.read_cached(&scan).map_err(status_of)? {
-            Some(found) => found,
-            None => blocking(move || reader.read(&scan)).await?,
+            Some(found)
+                if matches!(found.answers[..], [Answer::Page(Page { cursor: None, .. })]) =>
+            {
+                found
+            }
+            _ => blocking(move || read_whole(&reader, Survey::scan())).await?,
         };
         let view = Arc::new(View::new(site, &found, self.1.clone()).map_err(status_of)?);
         let mut held = self.0.write();
@@ -93,9 +97,8 @@ impl Deeds {
 }
 
 impl View {
-    fn new(site: Site, Reads { head, answers }: &Reads, meter: Arc<Meter>) -> Result<Self> {
-        let [Answer::Page(page)] = &answers[..] else { unreachable!("a scan gives a page") };
-        let survey = Survey::new(site, head.seq, &page.entries)?;
+    fn new(site: Site, found: &Reads, meter: Arc<Meter>) -> Result<Self> {
+        let survey = Survey::of(site, found)?;
         let (mut positions, mut seats) = (RangeMap::new(), Vec::new());
         for deed in survey.deeds() {
             positions.extend(deed.value.positions.intervals().map(|it| (it, seats.len())));

@@ -7,6 +7,7 @@ mod checks;
 mod consumer;
 mod expiry;
 mod history;
+mod limits;
 mod mail;
 mod network;
 mod old_letters;
