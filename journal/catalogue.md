@@ -59,5 +59,3 @@ before its promotion, that it stays until its demotion is saved, that lists are 
 ## What is left
 
 - `cluster confirm` is believed. A false one lets an old disk lead, and nothing now tells its entries from forgotten ones of the same term but their roots.
-- For up to 10 s after the catalogue is recovered, a deposed leader that has just been resumed could be the first to write a list.
-- A catalogue that was recreated while it still ran out of reach answers the nodes that have not heard of the new one.

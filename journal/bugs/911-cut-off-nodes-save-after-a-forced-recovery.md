@@ -1,20 +1,15 @@
 # 911. Cut off nodes save after a forced recovery
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P1, P59, P30.
+**How it showed.** The operator took two nodes for dead that were only cut off. After the recovery they confirmed about 37 commits, all lost, and gave as many old values.
 
-**Trigger:** the operator takes two nodes for dead that are only cut off, with their clients. The cluster has a catalogue.
+**Cause.** Nothing fenced a majority that heard nothing.
 
-**Seen:** 8 of 8. From 12 to 27 s after the recovery they confirmed about 37 commits, all lost, and gave as many old values.
+**Fix.** A [lease](../leases.md), which a recovery waits out. Where there is none, as with no catalogue or in a recreation, each silent node must be named with `--off`.
 
-**Control:** holds if they are off, and return afterward.
+**Test.** `cluster-sim`'s `leases`, and `fleet::recreation::nothing_goes_on_without_silent_nodes_that_no_lease_stops_unless_each_is_named_as_off`.
+The script now passes `--one-copy`, since it writes to the sole survivor.
 
-**Cause:** crates/cli/src/commands/cluster/force_recover.rs takes silence for death. Nothing fences a majority.
-
-**The finder's proposal:** a leader serves only under a lease from either all members or the catalogue, held in memory. A recovery stops both, and waits them out. Commits then stop only if a member and the catalogue are both away for a whole lease. That narrows P156, and P64, since clock rates matter. It cannot be avoided: to the two nodes, those cases look alike. With no catalogue, require `--machines-are-off`.
-
-**Elsewhere:** a recreation, where all three are cut off, needs that flag too.
-
-Expected to fail: lose/cut-off-nodes-save-after-a-forced-recovery
+**Cost.** See [leases](../leases.md#cost).

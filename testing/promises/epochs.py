@@ -158,7 +158,8 @@ def forced(scenario: Scenario, how: str) -> None:
     rig.attempt(*force)  # Without the flag it only explains.
     for request in (GET, EMPTY):
         rig.fact("Replicated: a lone survivor waits", result=ask(rig, rig.target(), request))
-    rig.run(*force, "--accept-data-loss")
+    off = ",".join(node.addr for node in gone)
+    rig.run(*force, "--accept-data-loss", "--one-copy", "--off", off)
     old.check(survivor, rig.target())
     if how == "ahead":
         gone[0].start()
@@ -200,7 +201,7 @@ def recreated(scenario: Scenario) -> None:
     for node in gone:
         node.stop()
     rig.run("restore", "--from", old.place, "--dir", new[0].dir, "--backup", old.backup)
-    add(new, "--recreate", 1)
+    add(new, "--recreate", 1, "--off", ",".join(node.addr for node in gone))
     old.check(new[0], where)
     rig.fact("Epochs: another partition goes on", result=bystander.ask(put("other/1")))
     scenario.start(gone)  # With all three back, only the news can stop them.

@@ -55,6 +55,11 @@ impl VoterList {
         (self.saved.term, self.serial) > (other.saved.term, other.serial)
     }
 
+    /// The term of the leader that made it, or 0 for a lone node's.
+    pub fn term(&self) -> u64 {
+        self.saved.term
+    }
+
     /// Whether `id` may vote.
     pub fn names(&self, id: NodeId) -> bool {
         self.voters.iter().any(|voter| voter.id == id)

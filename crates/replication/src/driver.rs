@@ -134,9 +134,17 @@ pub enum Request {
     Grow(Vec<Member>),
     /// Removes the learners of a partition in which only one node has ever voted.
     AbandonGrowth,
+    /// Succeeds once a quorum has shown that this node still leads this term.
+    ProveLead(u64),
     /// Has a waiting node go on with the members that it can reach. Commits that only the others
     /// held are lost.
-    ForceRecover,
+    ForceRecover {
+        /// The operator's word that the others do not run. Without it, nothing is served for
+        /// [`LEASE_WAIT`](crate::LEASE_WAIT), and the reply comes once that wait has begun.
+        others_are_off: bool,
+        /// Callers' commits need not wait for a second voter.
+        one_copy: bool,
+    },
     /// Lets a doubtful election go on: no voter of this node's log has been replaced, or put back on an
     /// old disk. If one has, saved commits may be lost. Done when there is a leader.
     Confirm,

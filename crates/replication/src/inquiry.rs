@@ -19,6 +19,7 @@ pub(crate) struct Inquiry {
     /// Only the answer to the last asking counts.
     ticket: u64,
     is_open: bool,
+    asked: Duration,
     due: Duration,
     /// On a leader: its latest list, and the generation of the catalogue that it was made for.
     offer: Option<VoterList>,
@@ -64,7 +65,7 @@ impl Inquiry {
 
     pub fn ask_if_due(&mut self, node: &mut Node) {
         if !self.is_open && node.now >= self.due {
-            self.is_open = true;
+            (self.is_open, self.asked) = (true, node.now);
             self.met.clear();
             let (offer, ticket) = (self.offer.clone(), self.ticket);
             let question = Question { offer, incarnation: node.incarnation, ticket };
@@ -80,6 +81,9 @@ impl Inquiry {
         let is_news = self.answer.as_ref() != Some(&listing);
         (self.answer, self.is_open) = (Some(listing), false);
         self.due = node.now + if self.is_listed(node) { REFRESH } else { RETRY };
+        if self.is_listed(node) {
+            node.renew_lease(self.asked);
+        }
         if let Some(list) = self.list().filter(|_| !node.leads()) {
             for voter in list.voters.iter().filter(|it| is_news && !node.members.votes(it.id)) {
                 node.peers.canvass(voter, &*node.env.random);

@@ -48,6 +48,7 @@ pub use membership::{Member, NodeId};
 pub use message::{Message, Traffic};
 pub use node::MESSAGE_BYTES;
 pub use node::epoch::era;
+pub use node::lease::LEASE_WAIT;
 pub use process::Process;
 pub use promise::CLUSTER_NAME_BYTES;
 pub use replica::Replica;

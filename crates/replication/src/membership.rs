@@ -24,6 +24,9 @@ pub(crate) const VOTERS: usize = 3;
 /// Marks a membership as catalogued. A reservation begins with a node's id, which is never 0.
 const CATALOGUED: &[u8] = &[0];
 
+/// Comes before a membership's guards. No reservation begins so, and release 0.4.0 reads it as none.
+const GUARDED: &[u8] = &[1, 0, 2];
+
 /// A node of a partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -72,9 +75,23 @@ pub(crate) struct Membership {
     /// one that has not heard of any catalogue. If set, it is encoded after the rest.
     #[serde(skip)]
     pub catalogued: bool,
+    /// If any is set, they are encoded next.
+    #[serde(skip)]
+    pub guards: Guards,
     /// If there is one, it is encoded last.
     #[serde(skip)]
     pub reservation: Option<Reservation>,
+}
+
+/// What keeps a forced recovery from losing commits that are saved after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Guards {
+    /// A leader serves only under a [lease](crate::node::lease).
+    pub leased: bool,
+    /// Nodes that the last recovery went on without may still have one, so nothing is served yet.
+    pub awaits_leases: bool,
+    /// That recovery left one voter, and callers' commits wait for a second.
+    pub awaits_copy: bool,
 }
 
 /// An operator's sole right to restart a member.
@@ -120,6 +137,10 @@ impl Membership {
     pub fn encode(&self) -> Bytes {
         let bytes = postcard::to_stdvec(self).and_then(|mut bytes| {
             bytes.extend(CATALOGUED.iter().filter(|_| self.catalogued));
+            if self.guards != Guards::default() {
+                bytes.extend(GUARDED);
+                bytes = postcard::to_extend(&self.guards, bytes)?;
+            }
             self.reservation.iter().try_fold(bytes, |bytes, it| postcard::to_extend(it, bytes))
         });
         note::join(self.epoch, bytes.expect("a membership always serializes"))
@@ -130,8 +151,10 @@ impl Membership {
         let (membership, rest) = postcard::take_from_bytes(rest).ok()?;
         let (catalogued, rest) =
             rest.strip_prefix(CATALOGUED).map_or((false, rest), |it| (true, it));
+        let guarded = rest.strip_prefix(GUARDED).map(postcard::take_from_bytes);
+        let (guards, rest) = guarded.unwrap_or(Ok((Guards::default(), rest))).ok()?;
         let reservation = postcard::from_bytes(rest).ok();
-        let membership = Self { epoch, catalogued, reservation, ..membership };
+        let membership = Self { epoch, catalogued, guards, reservation, ..membership };
         let sound = membership.seats.iter().any(|seat| seat.voter)
             && are_distinct(membership.seats.iter().map(Seat::id));
         sound.then_some(membership)
@@ -248,6 +271,10 @@ impl Membership {
                 }
                 seat.was_voter = seat.voter;
             }));
+        }
+        if self.guards.awaits_copy && self.voters().count() > 1 {
+            let guards = Guards { awaits_copy: false, ..self.guards };
+            return Some(Self { guards, ..self.clone() });
         }
         if let Some(id) = self.to_demote(&health).or_else(|| self.to_promote(&health)) {
             return Some(self.with(|seat| seat.voter ^= seat.id() == id));

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_store::{Bytes, Headroom, Info, Seq, ShardId};
 
 use crate::log::Position;
+use crate::node::lease::Tidings;
 use crate::{Member, NodeId};
 
 /// The first byte of every message.
@@ -44,6 +45,9 @@ pub(crate) struct Envelope {
     pub term: u64,
     /// Whether the sender was trusted when it sent this.
     pub trusted: bool,
+    /// If there are any, they are encoded after the body.
+    #[serde(skip)]
+    pub tidings: Option<Tidings>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -257,15 +261,19 @@ impl Message {
 
     pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
         let prefix = vec![VERSION, body.traffic() as u8];
-        let head =
-            postcard::to_extend(&(envelope, body), prefix).expect("messages always serialize");
+        let head = postcard::to_extend(&(envelope, body, envelope.tidings), prefix)
+            .expect("messages always serialize");
         Self { head: head.into(), batches }
     }
 
     /// The error says what the sender is.
     pub(crate) fn decode(&self) -> Result<(Envelope, Body), String> {
         match &self.head[..] {
-            [VERSION, _, rest @ ..] => postcard::from_bytes(rest)
+            [VERSION, _, rest @ ..] => postcard::take_from_bytes::<(Envelope, Body)>(rest)
+                .map(|((envelope, body), rest)| {
+                    let tidings = postcard::from_bytes(rest).unwrap_or(None);
+                    (Envelope { tidings, ..envelope }, body)
+                })
                 .map_err(|error| format!("a peer whose message cannot be read ({error})")),
             [version, ..] => Err(format!("a peer of protocol version {version}, not {VERSION}")),
             [] => Err("a peer whose message is empty".into()),

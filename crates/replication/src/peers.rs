@@ -28,6 +28,8 @@ pub(crate) struct Peer {
     pub bar: Option<Position>,
     /// When it last refused its seat, as a blank node.
     pub unseated: Option<Duration>,
+    /// The last reading of its clock, if its release keeps to [leases](crate::node::lease).
+    pub clock: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -74,6 +76,7 @@ impl Peers {
             report: Report::default(),
             bar: None,
             unseated: None,
+            clock: None,
         })
     }
 
@@ -85,6 +88,7 @@ impl Peers {
             peer.incarnation = Some(envelope.from_incarnation);
             peer.challenge = random();
             (peer.trusted, peer.bar, peer.fetched, peer.unseated) = (false, None, None, None);
+            peer.clock = None;
             Met::New
         } else {
             return Met::Unproven;

@@ -22,6 +22,8 @@ pub struct Process {
     is_sole: Arc<AtomicBool>,
     catalogue: Arc<AtomicU64>,
     era: Arc<AtomicU64>,
+    /// When its [lease](crate::node::lease) ends.
+    lease: Arc<Mutex<Duration>>,
     /// The term and the end of the log, when a trusted replica last closed to fetch an image.
     left: Arc<Mutex<Option<(u64, Position)>>>,
     /// Since when every opening has met a file that it could not read.
@@ -31,8 +33,8 @@ pub struct Process {
 impl Process {
     /// A process that has just begun, with a `random` name.
     pub fn new(random: u64) -> Self {
-        let (is_sole, catalogue, era, left, unreadable_since) = Default::default();
-        Self { name: name_in(random), is_sole, catalogue, era, left, unreadable_since }
+        let (is_sole, catalogue, era, lease, left, unreadable_since) = Default::default();
+        Self { name: name_in(random), is_sole, catalogue, era, lease, left, unreadable_since }
     }
 
     /// A new incarnation.
@@ -57,6 +59,15 @@ impl Process {
 
     pub(crate) fn era(&self) -> u64 {
         self.era.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn lease(&self) -> Duration {
+        *self.lease.lock()
+    }
+
+    pub(crate) fn extend_lease(&self, until: Duration) {
+        let mut lease = self.lease.lock();
+        *lease = until.max(*lease);
     }
 
     /// Whether it has served as the only voter, and has proposed no other since.

@@ -12,7 +12,8 @@ use crate::node::Node;
 use crate::peers::Peer;
 use crate::reads::Reads;
 use crate::{
-    FIRST_GEAR, Member, MemberStatus, NodeId, Refusal, Role, Status, TOP_GEAR, how_to_confirm,
+    FIRST_GEAR, LEASE_WAIT, Member, MemberStatus, NodeId, Refusal, Role, Status, TOP_GEAR,
+    how_to_confirm,
 };
 
 const FORCE: &str = "`cluster force-recover` goes on without them, and may lose saved commits";
@@ -41,6 +42,7 @@ impl Standing<'_> {
             members: self.node.members.seats.iter().map(|seat| self.member_status(seat)).collect(),
             changing: self.leader.is_some() && !self.node.are_members_settled(),
             unlisted: self.inquiry.unlisted(self.node),
+            awaits_copy: self.node.members.guards.awaits_copy,
             membership_index: self.node.members.index(),
             last_index: self.node.raft.raft_log.last_index(),
             last_term: self.node.last().term,
@@ -176,6 +178,18 @@ impl Standing<'_> {
             return format!(
                 "the partition is new and must be listed, but {}",
                 self.inquiry.why_no_list(self.node)
+            );
+        } else if node.members.guards.awaits_leases {
+            let unlisted = self.inquiry.unlisted(node).map(|why| format!(", but {why}"));
+            return format!(
+                "after a forced recovery it lists its voters, and waits {LEASE_WAIT:?} for the \
+                 missing nodes to stop{}. If they are off, `cluster force-recover --off` ends that",
+                unlisted.unwrap_or_default()
+            );
+        } else if !node.has_lease() && self.inquiry.answer().is_some() {
+            return format!(
+                "a member that is away may have been forced to recover, and {}. Start either",
+                self.inquiry.why_no_list(node)
             );
         } else if node.raft.raft_log.committed >= first_index || behind.is_empty() {
             return "leadership is changing hands".into();

@@ -30,6 +30,8 @@ pub struct Status {
     pub changing: bool,
     /// On a leader: why the cluster's catalogue may lack its list of voters. Promotions wait meanwhile.
     pub unlisted: Option<String>,
+    /// A forced recovery has left one voter, so callers' commits must wait for a second.
+    pub awaits_copy: bool,
     /// The index of the entry that names the members. It rises with each change.
     pub membership_index: u64,
     /// The last entry in its log.

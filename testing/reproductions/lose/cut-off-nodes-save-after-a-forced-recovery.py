@@ -43,6 +43,7 @@ if IS_CUT:
     system("nft", "-f", TMP / "rules")
 time.sleep(3)
 force = "cluster", "force-recover", "--partition", 0, "--addr", survivor, "--accept-data-loss"
+force += "--one-copy", "--off=" + ("" if IS_CUT else old)
 if not within(30, lambda: not call(*force).returncode, 1):
     need(IS_CUT, "there was no recovery")
     verdict(True, f"the recovery is refused: {call(*force).stderr}")

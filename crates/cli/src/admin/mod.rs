@@ -10,6 +10,7 @@ pub mod health;
 pub mod init;
 pub mod judges;
 pub mod number;
+pub mod off;
 pub mod pool;
 pub mod restore;
 pub mod seeding;

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use super::Ballot;
 use crate::inquiry::Inquiry;
-use crate::membership::{self, Membership, Seat, VOTERS};
+use crate::membership::{self, Guards, Membership, Seat, VOTERS};
 use crate::node::{Charter, Node};
 use crate::{Member, NodeId, Refusal};
 
@@ -42,7 +42,11 @@ pub(crate) fn founding(node: &Node, members: &[Member]) -> Result<Charter, Refus
 }
 
 /// The charter of a recovery by the nodes that answer, once they have had the time to.
-pub(crate) fn forced(node: &Node, inquiry: &Inquiry) -> Result<Option<Charter>, Refusal> {
+pub(crate) fn forced(
+    node: &Node,
+    inquiry: &Inquiry,
+    guards: Guards,
+) -> Result<Option<Charter>, Refusal> {
     if node.is_removed() || node.members.is_empty() || node.members.removed.contains(&node.me()) {
         let advice = "run this on a member that holds it, or restore a backup";
         return Err(Refusal::Invalid(format!("this node does not hold the partition: {advice}")));
@@ -68,12 +72,31 @@ pub(crate) fn forced(node: &Node, inquiry: &Inquiry) -> Result<Option<Charter>, 
             rival.member
         )));
     }
+    if guards.awaits_leases {
+        check_leases(node, inquiry)?;
+    }
     // A node with entries that this log lacks would vote, and never take an entry. So might a stand-in.
     let members = node.members.seats.iter().filter_map(|seat| node.reachable(seat.id()));
     let members = members.filter(|it| it.report.store.id == node.store.info().id);
     let others = members.filter(|it| !node.lacks(it.report.last)).map(|it| it.member.id);
     let survivors: BTreeSet<NodeId> = [node.me()].into_iter().chain(others).take(VOTERS).collect();
-    Ok(Some(recovery(node, inquiry, &survivors)))
+    Ok(Some(recovery(node, inquiry, &survivors, guards)))
+}
+
+/// Refuses unless the others need a lease, and can renew it only through this node or the catalogue.
+fn check_leases(node: &Node, inquiry: &Inquiry) -> Result<(), Refusal> {
+    let why = match inquiry.list() {
+        None => inquiry.why_no_list(node),
+        Some(list) if list.has_removed(node.me()) || node.members.seat(node.me()).is_none() => {
+            "they may not count this node as a member".into()
+        }
+        Some(_) if !node.members.guards.leased => "they may run a release with no leases".into(),
+        Some(_) => return Ok(()),
+    };
+    Err(Refusal::Unsafe(format!(
+        "nothing would stop the missing nodes if they are only cut off, since {why}. Turn them \
+         off, and name each with --off"
+    )))
 }
 
 /// A recovery's charter anew, if some of its survivors cannot write.
@@ -84,19 +107,26 @@ pub(crate) fn without_unwritten(
     node: &Node,
     inquiry: &Inquiry,
     ballot: &Ballot,
+    guards: Guards,
 ) -> Option<Charter> {
     let voters = node.members.charter()?.membership.voters();
     let (dropped, survivors): (BTreeSet<_>, _) =
         voters.partition(|&id| ballot.has_an_unwritten_vote_of(node, id));
-    (!dropped.is_empty()).then(|| recovery(node, inquiry, &survivors))
+    (!dropped.is_empty()).then(|| recovery(node, inquiry, &survivors, guards))
 }
 
-fn recovery(node: &Node, inquiry: &Inquiry, survivors: &BTreeSet<NodeId>) -> Charter {
+fn recovery(
+    node: &Node,
+    inquiry: &Inquiry,
+    survivors: &BTreeSet<NodeId>,
+    mut guards: Guards,
+) -> Charter {
     tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
     // The catalogue may know of a recovery that no survivor does, and takes no list from before it.
     let (epoch, first) = node.draw_epoch(inquiry.list().map_or(0, |list| list.saved.term));
     let forced = with_own_seat(node).forced(survivors, first);
-    Charter { membership: Membership { epoch, ..forced }, term: first.term - 1 }
+    guards.awaits_copy &= survivors.len() == 1 && forced.seats.len() > 1;
+    Charter { membership: Membership { epoch, guards, ..forced }, term: first.term - 1 }
 }
 
 /// The membership, with this node in it. A replacement's log may end before the entry that says

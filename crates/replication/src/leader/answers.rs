@@ -51,6 +51,10 @@ impl Leader {
     }
 
     fn answer(&mut self, node: &mut Node, reads: &mut Reads, ask: Ask) {
+        // Its node asks again with each heartbeat.
+        if !node.has_lease() || node.members.guards.awaits_leases {
+            return;
+        }
         let returned = node.log().last_returned();
         let answer = Answer { ticket: ask.ticket, commit: node.raft.raft_log.committed, returned };
         if ask.node == node.me() {

@@ -20,12 +20,12 @@ use self::changes::{Changes, Next};
 use self::followers::Followers;
 use self::handover::{Handover, LAST_ANSWERS};
 use self::rounds::Rounds;
-use crate::NodeId;
 use crate::inquiry::Inquiry;
-use crate::membership::Membership;
+use crate::membership::{Guards, Membership};
 use crate::message::Body;
 use crate::node::Node;
 use crate::reads::{Ask, Reads};
+use crate::{LEASE_WAIT, NodeId};
 
 const OWN_MEMBERS: &str = "a leader can read the membership that it wrote";
 
@@ -39,6 +39,10 @@ pub(crate) struct Leader {
     rounds: Rounds,
     changes: Changes,
     handover: Option<Handover>,
+    /// A round that renews the lease once every member has echoed it, and a time before it was sent.
+    renewal: (u64, Duration),
+    /// By then the leases of any earlier era are over.
+    leases_end: Option<Duration>,
 }
 
 impl Leader {
@@ -61,6 +65,8 @@ impl Leader {
             rounds: Rounds::new(node.now, node.config.timing.election),
             changes: Changes::default(),
             handover: None,
+            renewal: (1, node.now),
+            leases_end: None,
         }
     }
 
@@ -163,6 +169,20 @@ impl Leader {
         node.send_raft_messages();
     }
 
+    /// An operator says that the nodes which may have one are off.
+    pub fn end_wait_for_leases(&mut self, node: &Node) {
+        self.leases_end = Some(node.now);
+        node.renew_lease(node.now);
+    }
+
+    pub fn renew_lease(&mut self, node: &Node) {
+        let (round, asked) = self.renewal;
+        if self.followers.rounds().all(|echoed| echoed >= round) {
+            node.renew_lease(asked);
+            self.renewal = (self.rounds.next(false), node.now);
+        }
+    }
+
     /// Lets the store take commits, once this term's first entry is saved.
     pub fn start_serving(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
         if self.serving
@@ -171,14 +191,25 @@ impl Leader {
         {
             return;
         }
-        // An empty disk may vote in a partition that is forming, so that must end before any commit.
-        if node.members.forming {
-            // From then on, the lack of a list would no longer show that the partition is new.
+        let Membership { forming, catalogued, guards, .. } = *node.members;
+        if forming || guards.awaits_leases || !node.has_lease() {
             inquiry.list_voters(node, None, |node, id| self.followers.health(node, id));
-            if node.members.catalogued && !inquiry.is_listed(node) {
-                return;
-            }
-            let formed = Membership { forming: false, ..node.members.clone() };
+        }
+        if inquiry.is_listed(node) {
+            self.leases_end.get_or_insert(node.now + LEASE_WAIT);
+        }
+        // Once it has formed, the lack of a list would no longer show that the partition is new.
+        if (forming && catalogued && !inquiry.is_listed(node))
+            || (guards.awaits_leases && self.leases_end.is_none_or(|end| node.now < end))
+            || !node.has_lease()
+        {
+            return;
+        }
+        // An empty disk may vote in a partition that is forming, so that must end before any commit.
+        if forming || guards.awaits_leases {
+            let leased = guards.leased || (catalogued && node.can_keep_leases());
+            let guards = Guards { leased, awaits_leases: false, ..guards };
+            let formed = Membership { forming: false, guards, ..node.members.clone() };
             let entry = Entry { context: formed.encode(), ..Entry::default() };
             assert!(node.raft.append_entry(&mut [entry]), "Raft was given no limit");
             node.write_entries().expect(OWN_MEMBERS);
@@ -222,8 +253,14 @@ impl Leader {
     fn change_members(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
         if !self.can_change_members(node) {
             return;
-        } else if node.has_catalogue() && !node.members.catalogued && !node.members.is_joint() {
-            let catalogued = Membership { catalogued: true, ..node.members.clone() };
+        }
+        let Membership { catalogued, guards, .. } = *node.members;
+        let leased =
+            guards.leased || (node.can_keep_leases() && node.now < node.config.process.lease());
+        let is_news = (node.has_catalogue() && !catalogued) || leased != guards.leased;
+        if is_news && !node.members.is_joint() {
+            let guards = Guards { leased, ..guards };
+            let catalogued = Membership { catalogued: true, guards, ..node.members.clone() };
             return self.changes.propose(node, &catalogued);
         }
         let next = match self.changes.prepare(node, &self.followers) {

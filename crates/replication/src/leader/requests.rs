@@ -28,6 +28,13 @@ impl Leader {
         )
     }
 
+    pub fn prove_lead(&self, node: &Node, term: u64, round: u64) -> Progress {
+        if term != node.raft.term {
+            return Err(Refusal::NotLeader(None));
+        }
+        done_if(node.members.is_quorum(|id| self.followers.has_confirmed(node, id, round)))
+    }
+
     pub fn pass_on(
         &mut self,
         node: &mut Node,

@@ -26,8 +26,10 @@ impl Node {
             return None;
         }
         let met = self.peers.meet(envelope, hello, &*self.env.random);
-        if self.peers.hear(envelope, self.now) && hello.removed {
-            self.removed_in = self.removed_in.max(Some(era(hello.report.last.term)));
+        if self.peers.hear(envelope, self.now) {
+            self.hear_tidings(envelope);
+            let removed_in = hello.removed.then(|| era(hello.report.last.term));
+            self.removed_in = self.removed_in.max(removed_in);
         }
         Some(met)
     }
@@ -78,7 +80,10 @@ impl Node {
         let is_unwritten_vote = matches!(body, Body::Voted { unwritten: true, .. });
         let trusted = self.trusted && !is_unwritten_vote;
         let (from, from_incarnation) = (self.me(), self.incarnation);
-        let envelope = Envelope { from, from_incarnation, to, to_incarnation, term, trusted };
+        let tidings = matches!(body, Body::Hello(_) | Body::Beat(..) | Body::Echo(..))
+            .then(|| self.tidings_for(to));
+        let envelope =
+            Envelope { from, from_incarnation, to, to_incarnation, term, trusted, tidings };
         let address = peer.member.address.clone();
         let message = Message::encode(envelope, &body, batches);
         let output = Output::Send { to, address, message };

@@ -7,6 +7,7 @@ mod damage;
 mod disk;
 pub mod epoch;
 mod inbox;
+pub mod lease;
 mod mail;
 mod memory_disk;
 mod outbox;

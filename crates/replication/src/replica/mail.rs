@@ -27,6 +27,7 @@ impl Replica {
         {
             return self.node.greet(envelope.from);
         }
+        self.node.hear_tidings(&envelope);
         match body {
             Body::Hello(_) => unreachable!("handled above"),
             Body::Vote { round, last } => {

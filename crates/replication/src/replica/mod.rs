@@ -180,6 +180,10 @@ impl Replica {
             self.restart_if_possible(reason);
         } else {
             self.yield_to_era(self.node.config.process.era());
+            if self.leader.as_ref().is_some_and(Leader::is_serving) && !self.node.has_lease() {
+                tracing::warn!("its lease has ended; standing down");
+                self.stand_down(self.node.raft.term);
+            }
             self.follow_the_disk();
             self.advance_requests();
             self.campaign_if_due();
@@ -336,6 +340,7 @@ impl Replica {
 
     fn lead(&mut self) {
         if let Some(leader) = &mut self.leader {
+            leader.renew_lease(&self.node);
             leader.start_serving(&mut self.node, &mut self.inquiry);
             leader.advance_rounds(&mut self.node, &mut self.reads);
         }

@@ -6,6 +6,7 @@ use super::Replica;
 use crate::election::charter;
 use crate::election::doubt::{Objection, has_a_blank_voter, is_seen_blank};
 use crate::leader::Leader;
+use crate::membership::Guards;
 use crate::node::Node;
 use crate::requests::{Errand, Pending, Progress, done_if};
 use crate::{Member, NodeId, Refusal, Reply, Request};
@@ -38,7 +39,10 @@ impl Replica {
         let is_seated = |new: &Member| members.seat(new.id).is_some();
         match request {
             Request::Create(members) => self.create(members, errand),
-            Request::ForceRecover => self.force(errand),
+            &Request::ForceRecover { others_are_off, one_copy } => {
+                let (awaits_leases, awaits_copy) = (!others_are_off, !one_copy);
+                self.force(Guards { awaits_leases, awaits_copy, ..members.guards }, errand)
+            }
             Request::Confirm => self.confirm(errand),
             Request::HandOver(to) => self.pass_on(*to, errand),
             Request::Drain(id) => self.drain(*id, errand),
@@ -64,6 +68,9 @@ impl Replica {
             }
             &Request::Reserve { node: id, token } => {
                 self.ask_leader(|it, node| it.reserve(node, id, token, errand))
+            }
+            &Request::ProveLead(term) => {
+                self.ask_leader(|it, node| it.prove_lead(node, term, errand.round))
             }
             Request::CancelReservation(id) => {
                 self.ask_leader(|it, node| it.cancel_reservation(node, *id))
@@ -112,11 +119,21 @@ impl Replica {
         done_if(false)
     }
 
-    fn force(&mut self, errand: &mut Errand) -> Progress {
+    fn force(&mut self, guards: Guards, errand: &mut Errand) -> Progress {
         let (node, inquiry) = (&self.node, &self.inquiry);
+        if let Some(leader) = self.leader.as_mut().filter(|_| node.members.guards.awaits_leases) {
+            if !guards.awaits_leases {
+                leader.end_wait_for_leases(node);
+            }
+            return done_if(true);
+        }
         // A survivor may know of a later era, from a recovery that was never finished.
         if errand.begun && !node.is_left_behind() {
-            if let Some(charter) = charter::without_unwritten(node, inquiry, self.election.ballot())
+            if !guards.awaits_leases {
+                node.renew_lease(errand.asked);
+            }
+            if let Some(charter) =
+                charter::without_unwritten(node, inquiry, self.election.ballot(), guards)
             {
                 self.adopt_charter(charter);
             }
@@ -125,7 +142,7 @@ impl Replica {
             return Err(Refusal::Invalid(format!(
                 "nothing to force: {leader} leads the partition"
             )));
-        } else if let Some(charter) = charter::forced(node, inquiry)? {
+        } else if let Some(charter) = charter::forced(node, inquiry, guards)? {
             self.adopt_charter(charter);
             errand.begun = true;
         }
@@ -143,6 +160,10 @@ impl Replica {
         errand.begun |= !node.members.is_empty() && node.members.voters().all(is_there);
         let objection = standing.doubt.objection(has_a_blank_voter(node));
         if errand.begun && !matches!(objection, Some(Objection::Rival(_) | Objection::Outdated)) {
+            if standing.doubt.is_doubtful(has_a_blank_voter(node)) {
+                // The operator speaks in the catalogue's place.
+                node.renew_lease(errand.asked);
+            }
             return done_if(false);
         }
         errand.refuse_soon(node, standing.unavailable().to_string())

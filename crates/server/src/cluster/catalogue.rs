@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use prost::Message;
-use shardroot_replication::{Listing, VoterList};
+use shardroot_replication::{Listing, Request, VoterList, era};
 use shardroot_store::{Commit, Expect};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Seat, VotersRequest};
@@ -39,12 +39,27 @@ pub async fn ask(
     offer: Option<&VoterList>,
 ) -> Listing {
     let list = offer.map(VoterList::encode).unwrap_or_default();
-    let offer = Some(pb::Voters { generation: seat.generation, list });
-    let request = VotersRequest { cluster: seat.cluster.clone(), partition: seat.partition, offer };
+    let term = offer.map_or(0, VoterList::term);
+    let proof = (term > 0).then_some(0);
+    let offer = Some(pb::Voters { generation: seat.generation, list, challenge: 0 });
+    let request =
+        VotersRequest { cluster: seat.cluster.clone(), partition: seat.partition, offer, proof };
     let call = async |addr: &str| {
         let mut node = PeerClient::new(shared.dial(addr)?);
-        let answer = timeout(CALL_TIMEOUT, node.exchange_voters(request.clone())).await;
-        list_in(answer.map_err(|_| Status::unavailable("it did not answer"))??.get_ref())
+        let exchange = async {
+            let mut request = request.clone();
+            loop {
+                let answer = node.exchange_voters(request.clone()).await?.into_inner();
+                if answer.challenge == 0 {
+                    return list_in(&answer);
+                }
+                shared.inbox()?.request(Request::ProveLead(term)).await.map_err(refusal_status)?;
+                request.proof = Some(answer.challenge);
+            }
+        };
+        timeout(CALL_TIMEOUT, exchange)
+            .await
+            .map_err(|_| Status::unavailable("it did not answer"))?
     };
     let mut calls = FuturesUnordered::new();
     for host in find(map, seat).map_or(&[][..], |catalogue| &catalogue.hosts) {
@@ -65,7 +80,7 @@ pub async fn ask(
 
 /// The other side of [`ask`].
 pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::Voters, Status> {
-    let VotersRequest { cluster, partition, offer } = request;
+    let VotersRequest { cluster, partition, offer, proof } = request;
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, partition: CATALOGUE, ..seat.clone() })?;
     let offer = offer.ok_or(Malformed("a request for voters names a generation"))?;
@@ -84,11 +99,29 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
 
     let latest = later(partition, &held, &offer)?;
     if *latest != held && !latest.list.is_empty() {
+        // With no list to outrank it, a deposed leader's would pass for the latest.
+        if held.list.is_empty() {
+            check_not_over(&shared.map.load(), partition, &offer)?;
+            let challenge = (store.info().id as u64).wrapping_add(epoch).max(1);
+            if proof.is_some_and(|proof| proof != challenge) {
+                return Ok(pb::Voters { challenge, ..pb::Voters::default() });
+            }
+        }
         let commit = Commit::new().when(shard, key.clone(), unchanged);
         let saved = store.commit_async(commit.put(shard, key, latest.encode_to_vec())).await;
         saved.map_err(|error| Status::unavailable(error.to_string()))?;
     }
     Ok(latest.clone())
+}
+
+/// Refuses the offer of nodes that a recovery or a recreation in `map` has gone on without.
+fn check_not_over(map: &ClusterMap, partition: u32, offer: &pb::Voters) -> Result<(), Status> {
+    let own = (offer.generation, list_in(offer)?.map_or(0, |list| era(list.term())));
+    if map::placement(map, partition).is_some_and(|it| (it.generation, it.era) > own) {
+        let why = format!("partition {partition} has gone on without this node");
+        return Err(Status::failed_precondition(why));
+    }
+    Ok(())
 }
 
 /// Fences a write by the partition's generation, and within that by its epoch and term.
@@ -121,7 +154,7 @@ mod tests {
     fn a_list_counts_only_in_its_own_generation() {
         let of = |generation, id| {
             let list = VoterList::alone(member(pb::Host { id, ..pb::Host::default() })).encode();
-            pb::Voters { generation, list }
+            pb::Voters { generation, list, challenge: 0 }
         };
         let read = |generation| pb::Voters { generation, ..pb::Voters::default() };
         let held = of(5, 1);

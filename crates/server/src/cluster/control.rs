@@ -144,8 +144,9 @@ impl Cluster for Service {
         to_its_end(lone::abandon_growth(self.0.clone())).await
     }
 
-    async fn force_recover(&self, _: Request<pb::ForceRecoverRequest>) -> Answer {
-        self.request(replication::Request::ForceRecover).await
+    async fn force_recover(&self, request: Request<pb::ForceRecoverRequest>) -> Answer {
+        let pb::ForceRecoverRequest { others_are_off, one_copy } = request.into_inner();
+        self.request(replication::Request::ForceRecover { others_are_off, one_copy }).await
     }
 
     async fn confirm(&self, request: Request<pb::ConfirmRequest>) -> Answer {
@@ -231,6 +232,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         term: standing.term,
         era: replication::era(standing.term),
         shards: shared.options.shards,
+        guards_recoveries: true,
         detail,
         head: head.map(Into::into),
         last_index,

@@ -211,7 +211,7 @@ impl Driver {
     }
 
     fn show(&mut self, status: Status) {
-        let Status { role, term, leader, waiting, stall, members, .. } = status;
+        let Status { role, term, leader, waiting, stall, members, awaits_copy, .. } = status;
         let leader = leader.map(|leader| leader.address);
         tracing::info!(%role, term, leader, members = members.len(), waiting, stall);
         let is_sole_voter = members.iter().filter(|member| member.voter).count() == 1;
@@ -237,6 +237,7 @@ impl Driver {
             leads: (standing.role == pb::Role::Leader).then_some(hosts),
             standing,
             is_sole_voter,
+            awaits_copy,
             store: (!self.replica.is_stand_in()).then(|| self.replica.store().clone()),
             inbox: Some(self.inbox.clone()),
         });

@@ -45,7 +45,7 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         store: Some(store.clone()),
         inbox: None,
         leads: Some(vec![host_of(seat)]),
-        is_sole_voter: false,
+        ..View::default()
     });
     let enrolled = async {
         tokio::select! {

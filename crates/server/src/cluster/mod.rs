@@ -63,6 +63,7 @@ use map::MapFile;
 use metered::Metered;
 
 pub use seat::seat_of;
+pub use shardroot_replication::LEASE_WAIT;
 
 /// The largest message between nodes: a batch with the largest commit, or a page of an image.
 const PEER_MESSAGE_BYTES: usize = 256 << 20;
@@ -137,6 +138,8 @@ struct View {
     leads: Option<Vec<pb::Host>>,
     /// Its replica knows of only one voter.
     is_sole_voter: bool,
+    /// See [`shardroot_replication::Status::awaits_copy`].
+    awaits_copy: bool,
 }
 
 impl Member {
@@ -254,6 +257,12 @@ impl Replica for Member {
     }
 
     fn bar_to_commits(&self) -> Option<&'static str> {
+        if self.0.view.borrow().awaits_copy {
+            return Some(
+                "a forced recovery has left one copy, so commits wait for a second: `cluster \
+                 replace` a lost node, or start it on an empty directory",
+            );
+        }
         self.0.is_unwitnessed().then_some(
             "this partition is new, and takes no commit until a node of another knows of it: start \
              those, or run the command that creates it again",

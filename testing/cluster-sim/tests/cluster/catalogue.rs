@@ -190,7 +190,7 @@ fn a_recovery_outranks_a_listed_one_that_its_survivor_never_heard_of() {
         for survivor in [0, 1] {
             (0..3).for_each(|node| cluster.kill(node));
             cluster.start(survivor);
-            assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+            assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
             cluster.wait_for("its list", |it| is_listed(it, survivor) && !is_listed(it, 2));
         }
         cluster.empty_disk(0);

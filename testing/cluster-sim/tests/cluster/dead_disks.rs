@@ -136,7 +136,7 @@ fn an_entry_that_it_synced_counts_though_it_never_heard_that_it_was_saved() {
     cluster.wait_for("its failure", |it| it.nodes[dead].waiting().contains("takes no writes"));
     followers.into_iter().for_each(|node| cluster.start(node));
     assert!(!cluster.run_until(ms(30_000), |it| it.leader().is_some()));
-    let why = cluster.request(followers[0], Request::ForceRecover).unwrap_err().to_string();
+    let why = cluster.request(followers[0], crate::FORCE).unwrap_err().to_string();
     assert!(why.contains("stop that node"), "{why}");
     cluster.power_loss(dead, Survival::Nothing);
     cluster.start(dead);
@@ -161,7 +161,7 @@ fn a_forced_recovery_goes_on_without_it() {
         }
         cluster.start(survivor);
         cluster.run_for(ms(5000));
-        assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+        assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
         goes_on_with(&mut cluster, "before");
         cluster.start(missing);
         cluster.wait_for("the missing node's vote", |it| votes(it, missing));

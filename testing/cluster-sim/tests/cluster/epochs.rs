@@ -51,7 +51,7 @@ fn force_alone(cluster: &mut Cluster, leader: usize, survivor: usize) {
     cluster.network.isolate(survivor);
     put(cluster, leader, 5, "lost");
     cluster.run_for(ms(1500));
-    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
 }
 
 /// Restarts `node`, so that it has no old entries in memory.
@@ -96,7 +96,7 @@ fn every_replica_comes_to_the_new_epoch_and_keeps_it() {
         cluster.empty_disk(emptied);
         cluster.run_for(ms(1500));
         let old = epoch(&cluster, leader);
-        assert_eq!(cluster.request(leader, Request::ForceRecover), Ok(()));
+        assert_eq!(cluster.request(leader, crate::FORCE), Ok(()));
         let new = epoch(&cluster, leader);
         assert_ne!(new, old);
         put(&mut cluster, leader, 100, "new");
@@ -170,7 +170,7 @@ fn two_recoveries_from_one_log_are_two_epochs() {
     [first, second].into_iter().for_each(|node| cluster.network.isolate(node));
     cluster.run_for(ms(1500));
     for node in [first, second] {
-        assert_eq!(cluster.request(node, Request::ForceRecover), Ok(()));
+        assert_eq!(cluster.request(node, crate::FORCE), Ok(()));
     }
     assert_ne!(epoch(&cluster, first), epoch(&cluster, second));
     let term = |node: usize| cluster.nodes[node].status().unwrap().term;
@@ -185,7 +185,7 @@ fn a_survivor_that_lagged_serves_reads_and_shows_only_what_its_own_epoch_returne
     put(&mut cluster, leader, 5, "lost");
     [leader, follower].into_iter().for_each(|node| cluster.kill(node));
     cluster.run_for(ms(1500));
-    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
     assert_eq!(cluster.ask(survivor, Input::Read), Ok(()));
 
     let shown = |cluster: &Cluster| observer(cluster, survivor).poll().unwrap().head.seq;
@@ -219,7 +219,7 @@ fn force_at_will(seed: u64) -> usize {
             0 => cluster.power_loss(node, Survival::Random),
             1 => cluster.network.isolate(node),
             2 => cluster.network.heal(),
-            3 | 4 => cluster.deliver(node, Input::Request(Request::ForceRecover, Box::new(drop))),
+            3 | 4 => cluster.deliver(node, Input::Request(crate::FORCE, Box::new(drop))),
             5 => observers[node] = observer(&cluster, node),
             _ => cluster.start(node),
         }
@@ -255,7 +255,7 @@ fn lose_a_tail(seed: u64) -> (Cluster, [usize; 3]) {
     cluster.wait_for("the commit", |it| store(it, leader).head().seq == 6);
     [leader, follower].into_iter().for_each(|node| cluster.kill(node));
     cluster.start(survivor);
-    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
     put(&mut cluster, survivor, 5, "new");
     (cluster, [leader, follower, survivor])
 }
@@ -293,7 +293,7 @@ fn a_removal_of_an_ended_epoch_removes_nobody() {
     put(&mut cluster, leader, 5, "lost");
     [leader, follower, new].into_iter().for_each(|node| cluster.stop(node));
     cluster.start(survivor);
-    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
     cluster.start(leader);
     cluster.run_for(ms(3000));
     assert_eq!(cluster.leader(), Some(survivor));

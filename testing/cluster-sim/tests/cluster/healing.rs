@@ -153,7 +153,7 @@ fn two_damaged_copies_are_two_lost_disks_and_are_left_as_they_are() {
     let why = cluster.nodes[whole].waiting();
     assert!(why.contains("empty or damaged") && why.contains("force-recover"), "{why}");
 
-    assert_eq!(cluster.request(whole, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(whole, crate::FORCE), Ok(()));
     // They may have the only copies of saved commits, so only an operator gives them up.
     cluster.run_for(ms(5000));
     assert_eq!(names(&cluster), before);

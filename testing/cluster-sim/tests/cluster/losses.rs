@@ -59,7 +59,7 @@ fn once_it_has_heard_of_lost_commits_it_waits_says_why_and_can_be_forced() {
     assert!(why.starts_with(&format!("node {}", id(third))), "{why}");
     assert!(why.contains("holds saved commits") && why.contains("force-recover"), "{why}");
 
-    assert_eq!(cluster.request(follower, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(follower, crate::FORCE), Ok(()));
     cluster.wait_for("a leader", |cluster| cluster.leader() == Some(follower));
 }
 
@@ -229,7 +229,7 @@ fn two_disks_that_are_lost_during_a_repair_are_noticed() {
     let why = cluster.nodes[third].waiting();
     assert!(why.contains("knows of saved commits") && why.contains("force-recover"), "{why}");
 
-    assert_eq!(cluster.request(third, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(third, crate::FORCE), Ok(()));
     cluster.wait_for("a leader", |cluster| cluster.leader() == Some(third));
 }
 

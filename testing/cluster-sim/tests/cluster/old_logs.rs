@@ -295,7 +295,7 @@ fn forced_once(seed: u64, missed: usize) -> Cluster {
     cluster.run_for(ms(300));
     (1..3).for_each(|node| cluster.kill(node));
     cluster.start(0);
-    assert_eq!(cluster.request(0, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(0, crate::FORCE), Ok(()));
     let new = cluster.add_node();
     cluster.start(new);
     let new = cluster.nodes[new].config.me.clone();
@@ -312,9 +312,9 @@ fn a_second_recovery_does_not_go_on_from_the_node_that_the_first_left_behind() {
     let mut cluster = forced_once(5, 100);
     cluster.kill(0);
     cluster.run_for(ms(3000));
-    let refusal = cluster.request(1, Request::ForceRecover).unwrap_err().to_string();
+    let refusal = cluster.request(1, crate::FORCE).unwrap_err().to_string();
     assert!(refusal.starts_with(&format!("node {} ", id(3))), "{refusal}");
-    assert_eq!(cluster.request(3, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(3, crate::FORCE), Ok(()));
 }
 
 #[test]
@@ -322,7 +322,7 @@ fn nor_does_it_count_on_that_node() {
     let mut cluster = forced_once(6, 1);
     cluster.kill(3);
     cluster.run_for(ms(3000));
-    assert_eq!(cluster.request(0, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(0, crate::FORCE), Ok(()));
     cluster.commit_nothing();
 }
 
@@ -346,6 +346,6 @@ fn a_recovery_heeds_a_rival_that_answers_though_another_has_gone() {
     cluster.run_for(ms(1000));
     cluster.kill(MEMBERS[0]);
     cluster.run_for(ms(1000));
-    let refusal = cluster.request(VETERAN, Request::ForceRecover).unwrap_err().to_string();
+    let refusal = cluster.request(VETERAN, crate::FORCE).unwrap_err().to_string();
     assert!(refusal.contains("has saved commits that this node lacks"), "{refusal}");
 }

@@ -235,10 +235,7 @@ fn with_one_machine_long_dead_the_others_can_restart() {
 #[test]
 fn with_a_needed_voter_gone_it_waits_says_why_and_can_be_forced() {
     let (mut cluster, [leader, follower, gone]) = loaded(9);
-    assert_says(
-        cluster.request(follower, Request::ForceRecover).unwrap_err(),
-        &["nothing to force"],
-    );
+    assert_says(cluster.request(follower, crate::FORCE).unwrap_err(), &["nothing to force"]);
     cluster.kill(follower);
     cluster.run_for(ms(200));
     cluster.kill(gone);
@@ -249,9 +246,9 @@ fn with_a_needed_voter_gone_it_waits_says_why_and_can_be_forced() {
         assert_says(cluster.nodes[node].waiting(), &[&missing, "force-recover", "may lose"]);
         assert!(cluster.ask(node, Input::Read).is_err());
     }
-    let wrong_node = cluster.request(follower, Request::ForceRecover);
+    let wrong_node = cluster.request(follower, crate::FORCE);
     assert_says(wrong_node.unwrap_err(), &[&format!("node {}", id(leader)), "more of the log"]);
-    assert_eq!(cluster.request(leader, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(leader, crate::FORCE), Ok(()));
     await_commit(&mut cluster);
     replace(&mut cluster, gone);
     cluster.finish();
@@ -266,8 +263,8 @@ fn with_most_disks_empty_it_waits_says_why_and_can_be_forced() {
     }
     assert_stopped(&mut cluster);
     assert_says(cluster.nodes[leader].waiting(), &["are empty", "force-recover"]);
-    assert_says(cluster.request(second, Request::ForceRecover).unwrap_err(), &["does not hold"]);
-    assert_eq!(cluster.request(leader, Request::ForceRecover), Ok(()));
+    assert_says(cluster.request(second, crate::FORCE).unwrap_err(), &["does not hold"]);
+    assert_eq!(cluster.request(leader, crate::FORCE), Ok(()));
     cluster.finish();
 }
 
@@ -282,7 +279,7 @@ fn a_node_with_commits_that_a_forced_recovery_lost_is_not_overwritten() {
     [leader, follower].into_iter().for_each(|node| cluster.stop(node));
     cluster.network.heal();
     cluster.run_for(ms(1500));
-    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
 
     cluster.start(follower);
     cluster.run_for(ms(2000));
@@ -304,7 +301,7 @@ fn a_node_that_ran_through_a_forced_recovery_shows_nothing_that_was_lost() {
     cluster.stop_clients();
     cluster.kill(leader);
     cluster.run_for(ms(1500));
-    assert_eq!(cluster.request(survivor, Request::ForceRecover), Ok(()));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
     cluster.network.heal();
     cluster.run_for(ms(1000));
     assert!(cluster.nodes[follower].status().unwrap().trusted);

@@ -87,7 +87,7 @@ fn a_recovery_goes_on_from_a_replacement_that_is_half_way_through_its_replay() {
         assert!(status.members.iter().all(|it| it.member.id != id(new)), "seed {seed}");
 
         let saved = head(&cluster, new).unwrap();
-        assert_eq!(cluster.request(new, Request::ForceRecover), Ok(()), "seed {seed}");
+        assert_eq!(cluster.request(new, crate::FORCE), Ok(()), "seed {seed}");
         assert!(head(&cluster, new).unwrap().seq >= saved.seq);
         cluster.start(behind);
         cluster.wait_for("three members", |it| it.member_nodes() == [0, behind, new]);

@@ -184,6 +184,7 @@ impl Host for Counting {
 
     async fn connect(&self, _: &Member, opening: Opening) -> Result<(Connection, Bytes), String> {
         let status = Status {
+            awaits_copy: false,
             role: Role::Leader,
             term: 1,
             leader: None,

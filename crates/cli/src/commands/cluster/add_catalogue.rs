@@ -4,6 +4,7 @@ use anyhow::{Result, anyhow};
 use shardroot_server::cluster::map::{self, CATALOGUE};
 
 use crate::admin::fleet::{Patience, Seeds};
+use crate::admin::off::Off;
 use crate::admin::topology::{Machine, check_partition, parse_machine};
 use crate::admin::{catalogue, create};
 use crate::output::Output;
@@ -20,6 +21,8 @@ pub struct Args {
     #[arg(long)]
     recreate: bool,
     #[command(flatten)]
+    off: Off,
+    #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
     seeds: Seeds,
@@ -29,6 +32,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     check_partition(&args.nodes, 3).map_err(|why| anyhow!(why))?;
     let map = crate::runtime::block_on(async {
         let (fleet, mut map) = args.seeds.connect().await?;
+        if let Some(old) = map::placement(&map, CATALOGUE).filter(|_| args.recreate) {
+            args.off.check(&fleet, &old.hosts).await?;
+        }
         catalogue::add(&fleet, &mut map, &args.nodes, args.recreate, args.patience).await?;
         anyhow::Ok(map)
     })?;

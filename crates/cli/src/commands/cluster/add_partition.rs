@@ -8,6 +8,7 @@ use shardroot_wire::pb::{ClusterMap, Intent, Placement, Seat};
 use crate::admin::create::{self, Shards};
 use crate::admin::fleet::{Fleet, Patience, Report, Seeds};
 use crate::admin::judges::Judges;
+use crate::admin::off::Off;
 use crate::admin::seeding::{self, Overrides};
 use crate::admin::topology::{Machine, check_partition, parse_machine};
 use crate::admin::{census, pool, succession};
@@ -32,6 +33,8 @@ pub struct Args {
     groups: bool,
     #[command(flatten)]
     overrides: Overrides,
+    #[command(flatten)]
+    off: Off,
     #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
@@ -123,6 +126,9 @@ async fn add_before(
     };
     shards.check(&nodes)?;
 
+    if let Some(lost) = map::placement(&map, number).filter(|it| it.generation < plan.generation) {
+        args.off.check(&fleet, &lost.hosts).await?;
+    }
     map::merge(&mut map, [plan.clone()]);
     // A recreation's plan stops the old nodes, so only a founder that is ready may spread it.
     if !recreated && args.recreate.is_none() {

@@ -3,13 +3,14 @@
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use shardroot_server::cluster::map;
+use shardroot_server::cluster::{LEASE_WAIT, map};
 use shardroot_wire::pb::{Description, ForceRecoverRequest, Placement};
 use tonic::Code;
 
 use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::admin::number::{self, Number};
+use crate::admin::off::Off;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -23,6 +24,14 @@ pub struct Args {
     // them are gone for good: journal/epochs.md.
     #[arg(long)]
     accept_data_loss: bool,
+    #[command(flatten)]
+    off: Off,
+    /// Let a sole survivor take commits before a second node has caught up. They are lost if its
+    /// disk is
+    // It ends the outage sooner, by the time of a copy. Off, because one disk then holds saved
+    // commits. Turn it on when that is the smaller risk: journal/leases.md.
+    #[arg(long)]
+    one_copy: bool,
     #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
@@ -70,14 +79,29 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         "{name} waits:{nodes}\nForcing it on LOSES every saved commit that only the \
          missing or emptied nodes had, and clients may have been told of those. If a node's disk \
          can still be read, start that node instead. Otherwise make sure that the missing nodes \
-         are off, and run this again with --accept-data-loss"
+         are off, name them with --off, and run this again with --accept-data-loss"
     );
+    let hosts = Vec::from_iter(reports.iter().map(|it| it.host.clone()));
+    let others_are_off = match args.off.check(&fleet, &hosts).await {
+        Ok(()) => true,
+        Err(unnamed) => {
+            let has_catalogue =
+                number != map::CATALOGUE && map::placement(&map, map::CATALOGUE).is_some();
+            ensure!(has_catalogue && holders.iter().all(|node| node.guards_recoveries), unnamed);
+            false
+        }
+    };
     // The map may show them an earlier recovery, which this one must outrank.
     join_all(holders.iter().map(|node| fleet.share(&node.addr, &map))).await;
-    force(&fleet, &holders).await?;
-    let placement =
-        Placement { hosts: reports.into_iter().map(|it| it.host).collect(), ..placement };
-    let placement = create::settled(&fleet, &placement, args.patience, |_| true).await?;
+    force(&fleet, &holders, ForceRecoverRequest { others_are_off, one_copy: args.one_copy })
+        .await?;
+    let mut patience = args.patience;
+    if !others_are_off {
+        tracing::warn!("waiting {LEASE_WAIT:?} for the missing nodes to stop, in case they run");
+        patience.timeout.0 = patience.timeout.0.saturating_add(LEASE_WAIT);
+    }
+    let placement = Placement { hosts, ..placement };
+    let placement = create::settled(&fleet, &placement, patience, |_| true).await?;
     map::merge(&mut map, [placement.clone()]);
     fleet.spread(&map).await;
     fleet.await_leader(&placement, args.patience).await
@@ -92,10 +116,13 @@ fn holders(reports: &[Report]) -> Vec<&Description> {
 }
 
 /// Only the node with the most complete log accepts. An old release does not say which that is.
-async fn force(fleet: &Fleet, holders: &[&Description]) -> Result<()> {
+async fn force(
+    fleet: &Fleet,
+    holders: &[&Description],
+    request: ForceRecoverRequest,
+) -> Result<()> {
     let mut refusals = Vec::new();
     for Description { addr, last_index, .. } in holders {
-        let request = ForceRecoverRequest {};
         match fleet
             .call(addr, ACTING, |mut node| async move { node.force_recover(request).await })
             .await

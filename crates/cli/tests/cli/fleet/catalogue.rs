@@ -261,3 +261,30 @@ fn the_catalogue_answers_no_read_that_names_no_partition() {
     read(0).unwrap();
     assert!(read(CATALOGUE[0]).unwrap_err().message().contains("no caller's keys"));
 }
+
+#[test]
+fn the_catalogue_takes_a_first_list_only_from_one_that_has_led_since_it_asked() {
+    let mut rig = Rig::three(&[]);
+    rig.add_catalogue();
+    let cluster = seat_of(&rig.path(0)).unwrap().cluster;
+    let exchange = |partition, offer: &pb::Voters, proof| {
+        let (cluster, offer, proof) = (cluster.clone(), Some(offer.clone()), Some(proof));
+        let request = pb::VotersRequest { cluster, partition, offer, proof };
+        let ask = |machine| {
+            shardroot_server::runtime().unwrap().block_on(async {
+                let channel = shardroot_wire::dial_peer(&rig.addr(machine), None).unwrap();
+                pb::peer_client::PeerClient::new(channel)
+                    .exchange_voters(request.clone())
+                    .await
+                    .ok()
+            })
+        };
+        eventually("its leader answers", || CATALOGUE.into_iter().find_map(ask)).into_inner()
+    };
+    // A number with no list is as every number is after the catalogue's recovery.
+    let (none, unlisted) = (pb::Voters::default(), 7);
+    let old = exchange(0, &none, 0);
+    let challenge = exchange(unlisted, &old, 0).challenge;
+    assert_eq!(exchange(unlisted, &none, 0), none);
+    assert_eq!(exchange(unlisted, &old, challenge), old);
+}

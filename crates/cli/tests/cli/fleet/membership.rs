@@ -50,8 +50,10 @@ fn one_survivor_waits_until_an_operator_accepts_the_risk() {
 
     rig.call(&force).args(["--accept-data-loss"]).run().success();
     assert_eq!(rig.get(survivor, 0), "kept");
-    rig.put(survivor, 0, "after").run().success();
+    let alone = rig.put(survivor, 0, "on one disk").args(["--timeout=1s"]).run();
+    assert!(!alone.status.success(), "a commit has one copy");
     rig.start(lost);
+    rig.put(survivor, 0, "after").args(["--timeout=90s"]).run().success();
     rig.start(3);
     rig.call(&["cluster", "replace", &rig.addr(also_lost), &rig.addr(3)]).run().success();
     rig.healthy();
@@ -85,7 +87,8 @@ fn a_forced_recovery_refuses_clients_and_cursors_that_saw_what_it_lost() {
     // The client is held still until the lost seq has been used again.
     signal(client.pid(), Signal::STOP);
     rig.start(survivor);
-    let force = ["cluster", "force-recover", "--partition", "0", "--accept-data-loss"];
+    let force =
+        ["cluster", "force-recover", "--partition", "0", "--accept-data-loss", "--one-copy"];
     rig.call(&force).run().success();
     (0..3).for_each(|_| drop(rig.put(survivor, 0, "new").run().success()));
     signal(client.pid(), Signal::CONT);

@@ -327,3 +327,28 @@ fn a_seed_from_before_the_partition_does_not_outrank_a_survivor_by_its_seq() {
     let recreate = ["cluster", "add-partition", "--recreate=0", &format!("z={}", rig.addr(3))];
     rig.call_at(0, &recreate).run().fails_with("may have other commits");
 }
+
+#[test]
+fn nothing_goes_on_without_silent_nodes_that_no_lease_stops_unless_each_is_named_as_off() {
+    let mut rig = Rig::three(&[]);
+    rig.start(3);
+    let new = format!("z={}", rig.addr(3));
+    rig.call(&["cluster", "add-partition", &new]).run().success();
+    (1..4).for_each(|machine| rig.kill(machine));
+    rig.start(4);
+    let run = |args: &[&str], off: &[usize]| {
+        let off = off.iter().map(|&machine| format!("--off={}", rig.addr(machine)));
+        shardroot(args).args(["--accept-data-loss", "--addr", &rig.addr(0)]).args(off).run()
+    };
+    rig.status_when("its last node waits", |status| {
+        let nodes = status["partitions"][0]["nodes"].as_array().unwrap();
+        nodes.iter().any(|node| node["role"] == "recovering")
+    });
+    let force = ["cluster", "force-recover", "--partition=0"];
+    run(&force, &[]).fails_with("cut off");
+    run(&force, &[1]).fails_with(&format!("--off {}", rig.addr(2)));
+    run(&force, &[1, 2]).success();
+    let recreate = ["cluster", "add-partition", "--recreate=1", &format!("z={}", rig.addr(4))];
+    run(&recreate, &[]).fails_with(&format!("--off {}", rig.addr(3)));
+    run(&recreate, &[3]).success();
+}

@@ -178,12 +178,18 @@ impl Rig {
     pub fn call(&self, args: &[&str]) -> Call {
         let addrs: Vec<_> =
             self.running.keys().take(16).map(|&machine| self.addr(machine)).collect();
-        shardroot(args).args(["--addr", &addrs.join(",")])
+        shardroot(args).args(["--addr", &addrs.join(",")]).args(self.off_for(args))
     }
 
     /// A command that knows one address.
     pub fn call_at(&self, machine: usize, args: &[&str]) -> Call {
-        shardroot(args).args(["--addr", &self.addr(machine)])
+        shardroot(args).args(["--addr", &self.addr(machine)]).args(self.off_for(args))
+    }
+
+    /// The word that every silent machine is off, for a command that takes it.
+    fn off_for(&self, args: &[&str]) -> Option<String> {
+        matches!(args, ["cluster", "force-recover" | "add-partition" | "add-catalogue", ..])
+            .then(|| format!("--off={}", Vec::from_iter((0..16).map(|it| self.addr(it))).join(",")))
     }
 
     /// Waits until `cluster status` says what `wanted` looks for.

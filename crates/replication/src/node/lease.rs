@@ -1,0 +1,70 @@
+//! The lease, which stops nodes that are cut off before a forced recovery goes on without them.
+//!
+//! A lease until some time says that no recovery serves before then, unless an operator has said
+//! that this node is off. A recovery first ends both ways to get one: its survivor echoes no earlier
+//! term, and the catalogue takes no earlier list. It then waits for longer than a lease lasts.
+//!
+//! That is true of the partition and not of one node, so peers pass it on. Each gives it as a time on
+//! the receiver's own clock, counted from a reading that it got earlier, so no delay can lengthen it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+use super::epoch::era;
+use crate::NodeId;
+use crate::message::Envelope;
+
+/// A minute more than the time between two lists that a leader gives the catalogue.
+const LEASE: Duration = Duration::from_secs(70);
+
+/// How long a forced recovery waits for the leases of the nodes that it goes on without. Clocks may
+/// differ in rate by a tenth.
+pub const LEASE_WAIT: Duration = Duration::from_secs(77);
+
+/// What a node says of the lease. It follows a message, where release 0.4.0 does not look.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Tidings {
+    clock: Duration,
+    /// On the receiver's clock.
+    until: Duration,
+}
+
+impl Node {
+    /// Whether it has a lease, or needs none.
+    pub fn has_lease(&self) -> bool {
+        !self.members.guards.leased
+            || self.members.seats.len() == 1
+            || self.now < self.config.process.lease()
+    }
+
+    /// No recovery had begun its wait at the time `asked`.
+    pub fn renew_lease(&self, asked: Duration) {
+        self.config.process.extend_lease(asked + LEASE);
+    }
+
+    /// Whether there is a catalogue, and every member is known to run a release that keeps to leases.
+    pub fn can_keep_leases(&self) -> bool {
+        let keeps = |id| id == self.me() || self.peers.get(id).is_some_and(|it| it.clock.is_some());
+        self.has_catalogue() && self.members.seats.iter().all(|seat| keeps(seat.id()))
+    }
+
+    pub(super) fn tidings_for(&self, to: NodeId) -> Tidings {
+        let left = self.config.process.lease().checked_sub(self.now);
+        let until = self.peers.get(to).and_then(|peer| peer.clock?.checked_add(left?));
+        Tidings { clock: self.now, until: until.unwrap_or_default() }
+    }
+
+    /// Takes any tidings from the present start of a peer.
+    pub fn hear_tidings(&mut self, envelope: &Envelope) {
+        let Some(Tidings { clock, until }) = envelope.tidings else { return };
+        if let Some(peer) = self.peers.get_mut(envelope.from) {
+            peer.clock = peer.clock.max(Some(clock));
+        }
+        if envelope.to_incarnation == self.incarnation && era(envelope.term) == era(self.raft.term)
+        {
+            self.config.process.extend_lease(until.min(self.now + LEASE));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Nodes that are only cut off stop before a forced recovery serves.
+
+use shardroot_cluster_sim::{Catalogue, Cluster, ms};
+use shardroot_replication::{Input, LEASE_WAIT, Request, Role};
+
+use crate::{assert_stopped, await_commit, loaded};
+
+const WAIT_THEM_OUT: Request = Request::ForceRecover { others_are_off: false, one_copy: false };
+
+fn leads(cluster: &Cluster, node: usize) -> bool {
+    cluster.nodes[node].status().is_some_and(|it| it.role == Role::Leader)
+}
+
+/// Gives two nodes that reach only each other, and the third.
+fn split(seed: u64) -> (Cluster, [usize; 2], usize) {
+    let mut cluster = Cluster::created(seed);
+    let leader = cluster.await_health();
+    let (old, survivor) = ([leader, (leader + 1) % 3], (leader + 2) % 3);
+    for node in old {
+        cluster.network.cuts.extend([(node, survivor), (survivor, node), (node, Catalogue::PLACE)]);
+    }
+    cluster.run_for(ms(2000));
+    (cluster, old, survivor)
+}
+
+#[test]
+fn a_recovery_serves_only_once_the_nodes_that_are_cut_off_have_stopped() {
+    let (mut cluster, old, survivor) = split(1);
+    assert_eq!(cluster.request(survivor, WAIT_THEM_OUT), Ok(()));
+    // Neither an heir nor a restart gains any time.
+    cluster.run_for(ms(20_000));
+    assert_eq!(cluster.request(old[0], Request::HandOver(None)), Ok(()));
+    cluster.kill(survivor);
+    cluster.start(survivor);
+    assert!(cluster.run_until(LEASE_WAIT * 2, |it| leads(it, survivor)));
+    for node in old {
+        assert!(!leads(&cluster, node));
+        assert!(cluster.ask(node, Input::Read).is_err());
+    }
+    assert_eq!(cluster.ask(survivor, Input::Read), Ok(()));
+}
+
+#[test]
+fn without_the_catalogue_a_recovery_needs_the_word_that_the_others_are_off() {
+    let (mut cluster, _, survivor) = split(2);
+    cluster.catalogue.as_mut().unwrap().is_down = true;
+    let refusal = cluster.request(survivor, WAIT_THEM_OUT).unwrap_err();
+    assert!(refusal.to_string().contains("--off"), "{refusal}");
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
+}
+
+#[test]
+fn that_word_also_ends_a_wait_that_has_begun() {
+    let (mut cluster, old, survivor) = split(3);
+    assert_eq!(cluster.request(survivor, WAIT_THEM_OUT), Ok(()));
+    old.into_iter().for_each(|node| cluster.kill(node));
+    assert_eq!(cluster.request(survivor, crate::FORCE), Ok(()));
+    assert!(cluster.run_until(ms(2000), |it| leads(it, survivor)));
+}
+
+#[test]
+fn commits_stop_only_once_a_member_and_the_catalogue_have_both_been_away_for_a_minute() {
+    let (mut cluster, [leader, ..]) = loaded(4);
+    cluster.catalogue.as_mut().unwrap().is_down = true;
+    cluster.run_for(LEASE_WAIT);
+    cluster.kill(leader);
+    cluster.run_for(ms(60_000));
+    await_commit(&mut cluster);
+    cluster.run_for(ms(10_000));
+    assert_stopped(&mut cluster);
+    cluster.catalogue.as_mut().unwrap().is_down = false;
+    await_commit(&mut cluster);
+    cluster.start(leader);
+    cluster.finish();
+}
