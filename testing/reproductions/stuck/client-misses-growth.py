@@ -13,6 +13,7 @@ import shardroot
 from rig import (
     TMP,
     Json,
+    await_listening,
     cleanup,
     free_addrs,
     kill,
@@ -51,6 +52,7 @@ def members():
 
 
 slow = [blank(addr, "--fsync-delay", "3s") for addr in others[:2]]
+await_listening(*others[:2])
 slow.append(spawn(*grow(others[:2])))
 need(within(20, lambda: members() == 3), "the first growth did not begin")
 for child in slow:
