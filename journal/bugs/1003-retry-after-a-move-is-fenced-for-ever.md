@@ -1,14 +1,14 @@
-# 1003. Retry after a move is fenced for ever
+# 1003. A retry after a move is fenced for ever
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promises:** P119, P19, P59, P65.
+**How it showed.** A move's target was killed as it took the range. Retries there were then `fenced` without end, and held up their client's later commits.
 
-**Trigger:** a commit with the caller's own identity is saved in a move's last round, just before the seal. The target is killed after it has written the take, and before that root is returned (`--fsync-delay` widens this), and starts again. The caller repeats the commit. Nobody else commits to that partition.
+**Cause.** Giving a receipt counts as returning the store's root of that `seq`. So a receipt from another store was withheld until a later root was returned, and nothing returned one.
 
-**Seen:** the healthy partition serves the group, but answers each retry `fenced: the move of this range is not complete`. The retry ends `Unknown`. It then stays at the head of the client's lane, so **every later commit of that client to that partition** is `Refused(unreachable)` (watched for 30 s). **Control** (killed after the move): the receipt, and the new commits are saved.
+**Fix.** The receipt is given at once. The ledger notes its `seq`, and does not take that one for a return.
 
-**Cause (by reading):** `Ledger::would_mislead` (store/src/ledger.rs) withholds a handed-over receipt until a later root is returned. After the restart no mover is left to return one, and the overdue own-identity commit blocks the client's commits that would. **Any fix of 935 that stops a leader's own commits from returning roots makes this happen after every move.**
+**Test.** `receipts_and_used_numbers_follow_their_range_and_go_with_its_copy`. `stuck/retry-after-a-move-is-fenced-for-ever` and its control hold.
 
-Expected to fail: stuck/retry-after-a-move-is-fenced-for-ever
+**Cost.** If the store's own root of that same `seq` is returned just then, observers stay marked as stale until the next.

@@ -1,20 +1,18 @@
-# 945. Limited certificate stops another groups writer
+# 945. A limited certificate stops another group's writer
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P284.
+**How it showed.** A certificate for one group sent a high number under the name `api`. Another group's `api` was then refused as `superseded`.
 
-**Trigger:** two groups share a range, and their callers use the same client name, such as `api`. It can happen by accident.
+**Cause.** A name's numbers counted across a whole range.
 
-**Seen:** 3 of 3. After one commit by the other group's certificate, the group's next commit is refused as `superseded`. The error also shows the internal `\0copy` name.
+**Fix.** What a limited certificate sends is kept under its name *and group*. Every commit is looked up under both forms, so a retry may use either kind of certificate, and 0.4.0's receipts still hold.
 
-**Control:** holds with different names. It also held once for two groups with unrelated positions.
+**Test.** `test_a_limited_certificate_uses_up_no_numbers_of_another_group`. `secure/limited-certificate-stops-another-groups-writer` and its control hold.
 
-**Cause:** crates/groups/src/request.rs gives an identity the `Scope` of its copy, not of its group.
+**What was weighed.** Keeping every name by group. One service with a million groups would then fill the table, and leave a million traces.
 
-**The finder's proposal:** scope own identities by group. The table of clients then has a row for each name and group.
+**Cost.** A second look-up for each commit under your own identity in a group. Speed was not measured.
 
-**Elsewhere:** by reading, a refusal tells one tenant another's numbers.
-
-Expected to fail: secure/limited-certificate-stops-another-groups-writer
+**What is left.** Names that a gRPC caller sends with `born` stay in their store, and count across it. The protocol's steps make those random.

@@ -1,20 +1,14 @@
-# 952. Client never finds a group that left partition zero
+# 952. A client never finds a group that left partition 0
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promise:** P102.
+**How it showed.** A group moved off partition 0, which then went down. An older client's commits failed, though the group was served.
 
-**Trigger:** a group moves off partition 0, as balancing does. Partition 0 later goes down. The client was made before the move, and has not used that group since. This is plain use and one outage. A new client is hit too, if a node's ten-second-old hints predate the move.
+**Cause.** The search for a group needs the map, and `Client::map` asked only partition 0.
 
-**Seen (3 of 3):** eight commits in a row fail with "no partition served this group", while its healthy partition serves newer clients.
+**Fix.** `Client::map` asks any node.
 
-**Control:** the same with partition 1: the first commit is saved.
+**Test.** `stuck/client-never-finds-a-group-that-left-partition-zero` and its control hold.
 
-**Cause:** `Client::map` in `client/src/inspect.rs` asks only the client's own partition, which is 0. `Seeker::wanted` in `groups/seeker.rs` needs that map before it asks other partitions. It never fetches hints again while an old one stands.
-
-**The finder's proposal:** take the map from any node that answers, or use `Known::map`, which the client already has.
-
-**Elsewhere:** feeds (two other finds), and `partitions()`. `hints` asks only the first addresses.
-
-Expected to fail: stuck/client-never-finds-a-group-that-left-partition-zero
+**Cost.** None.

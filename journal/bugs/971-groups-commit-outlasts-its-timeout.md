@@ -1,20 +1,14 @@
-# 971. Groups commit outlasts its timeout
+# 971. A group's commit outlasts its timeout
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promise:** P328.
+**How it showed.** With `timeout=2`, a commit that first waited for its route took 3.6 s.
 
-**Trigger:** a group's request waits to find its partition, as during a pause, an election or a sealed move, and then meets a slow node.
+**Cause.** A partition's lane began a new timeout for each request that it was given.
 
-**Seen (3 of 3):** a Python commit with `timeout=2` took 3.6 s.
+**Fix.** A commit or a read carries its start. The lane's window took deadlines to be in order, so it now lists those that are not. A group's other calls have one timeout around all their steps.
 
-**Control:** with no wait for the route, 2.0 s.
+**Test.** `a_request_that_first_waited_elsewhere_ends_before_those_ahead_of_it`. `promise/groups-commit-outlasts-its-timeout` and its control hold.
 
-**Cause:** `Seeker::wanted` counts from the request's `submitted`, but `Lane::push` in `client/src/lane/mod.rs` starts a whole new timeout whenever `Router::send` hands it over. So a request can take twice its timeout.
-
-**The finder's proposal:** give each request one deadline, and pass it to the lane.
-
-**Elsewhere:** groups' reads take the same path. `GroupReader::call` (dumps, `seq_older_than`) has no overall deadline. `Hosted::run` adds a read of partition 0 after `Failed`.
-
-Expected to fail: promise/groups-commit-outlasts-its-timeout
+**Cost.** A commit that finds its route late ends as *unknown* more often.

@@ -1,20 +1,17 @@
-# 979. Retirement leaves a commit unknown for ever
+# 979. A retirement leaves a commit unknown for ever
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
-**Promises:** P333, and P119 ("a move keeps receipts").
+**How it showed.** A group's commit was `Unknown` and saved, and its partition was retired. No retry could find out.
 
-**Trigger:** a group's commit ends as `Unknown`, and is saved. Its partition is retired before the caller asks again. No fault is needed but the timeout. With default settings the caller must wait over an hour.
+**Cause.** The receipts of a client's own identities stay in their store.
 
-**Seen (3 of 3):** `commit(commit, error.identity)` on a new client raises `Unknown`: "moved: that partition has been retired: name a group, or another partition". No retry can ever find out, and the advice is wrong, since a group was named.
+**Fix.** Before a retirement ends, the partition leaves its latest 8,192 such clients to another, under marked names. A client whose home is retired asks every partition.
+With no receipt there, the answer is *unknown*, as `forgotten`.
 
-**Control:** after a plain move it gets the receipt.
+**Test.** `promise/retirement-leaves-a-commit-unknown-for-ever` and its control hold.
 
-**Cause:** `Translator::commit` in `groups/src/request.rs` gives identities with `born` the scope `STAYS`, so no move hands them over. `Router::look_up` in `client/src/groups/router.rs` asks only the pinned partition.
+**What was weighed.** Sending these receipts with each move. They do not name their group, so every move would carry all of them, and push out the target's own.
 
-**The finder's proposal:** hand these receipts over with the group, for lookups only, and let `look_up` follow the group. At least say `forgotten`, and state the limit.
-
-**Elsewhere:** `wrong/saved-commit-is-called-refused-after-its-group-left` has the same root.
-
-Expected to fail: promise/retirement-leaves-a-commit-unknown-for-ever
+**Cost.** A few commits in one other partition. A commit that was not saved stays *unknown*.

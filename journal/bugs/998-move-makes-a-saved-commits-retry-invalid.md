@@ -1,14 +1,14 @@
-# 998. Move makes a saved commits retry invalid
+# 998. A move makes a saved commit's retry invalid
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promises:** P119, P19, P181. Minor: it needs a commit within a byte a key of 32 MiB.
+**How it showed.** A commit just under the size limit was saved, and its group moved. The retry was `Invalid`.
 
-**Trigger:** no fault. A commit of 50,000 puts just under the limit is saved under the caller's own identity. The group moves. The caller repeats it.
+**Cause.** The limit counts stored keys, which begin with the copy's number, and it was checked before the look-up.
 
-**Seen:** `Invalid: commit too large`, for a commit that is applied. A caller that then splits it applies it again. **Control** (1% smaller): the receipt.
+**Fix.** A group's commit that is too large is first looked up. The translator's own bound leaves the copy's number out.
 
-**Cause:** the limit counts stored keys, which begin with the copy's number in hex (`Copy::put_prefix`). The new copy's has a digit more, and `Pipeline::prepare` validates before the identity is looked up. `post::post` already sizes letters by the longest number.
+**Test.** `a_retry_that_is_too_large_in_its_new_copy_gets_its_receipt`. `wrong/move-makes-a-saved-commits-retry-invalid` and its control hold.
 
-Expected to fail: wrong/move-makes-a-saved-commits-retry-invalid
+**Cost.** None.

@@ -10,7 +10,7 @@ import pytest
 from google.protobuf.message_factory import GetMessageClass
 
 from conftest import DIRECT, SHARDROOT, Processes, example, free_addr, run
-from shardroot import Client, Commit, Denied, Tls, v1
+from shardroot import Client, Commit, Denied, Identity, Tls, v1
 
 FILES = [import_module(f"shardroot.v1.{it.name}").DESCRIPTOR for it in iter_modules(v1.__path__)]
 CALLS = {
@@ -128,3 +128,16 @@ def test_a_client_uses_its_own_groups_and_no_other(pool):
         ]:
             with pytest.raises(Denied):
                 denied()
+
+
+def test_a_limited_certificate_uses_up_no_numbers_of_another_group(pool):
+    pay, high = Commit().add("", "paid", 1), Identity("api", 2**62)
+    tenant, service = (Client(pool.addr, tls=Tls(*pool.files(it))) for it in ("tenant", "admin"))
+    with tenant, service:
+        receipt = tenant.group("acme").commit(pay, high)
+        for number in range(1, 50):
+            service.group(f"other-{number}").commit(pay, Identity("api", number))
+        # Either kind of certificate finds what the other has saved.
+        assert service.group("acme").commit(pay, high) == receipt
+        receipt = service.group("acme").commit(pay, Identity("bot", 1))
+        assert tenant.group("acme").commit(pay, Identity("bot", 1)) == receipt

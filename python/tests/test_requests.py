@@ -223,5 +223,7 @@ def test_a_feed_keeps_the_keys_under_its_prefixes(node, connect):
     client = connect(node.addr)
     client.commit(Commit().put(1, "c/8/m", "other"))
     client.commit(Commit().put(1, "c/9/m", "mine").put(2, "unread", "1"))
-    changes = next(it for it in client.watch(0, (), ["c/9/"]) if it.changes).changes
+    with pytest.raises(Invalid, match="prefixes is empty"):
+        next(client.watch(0, None, []))
+    changes = next(it for it in client.watch(0, None, ["c/9/"]) if it.changes).changes
     assert [(it.seq, [op.value for op in it.ops]) for it in changes] == [(2, [b"mine"])]

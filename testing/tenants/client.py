@@ -127,7 +127,7 @@ async def main():
     for flag in ("groups", "snapshot", "no-follow", "follower-reads"):
         parser.add_argument(f"--{flag}", action="store_true")
     parser.add_argument("--from", dest="after")
-    parser.add_argument("--lane", action="append", default=[])
+    parser.add_argument("--lane", action="append")
     args = parser.parse_args()
     tls = sr.Tls(args.tls_ca, args.tls_cert, args.tls_key)
     timeout = int(args.timeout.removesuffix("ms")) / 1000

@@ -157,9 +157,12 @@ export class Client {
 
   /** Follows the commits after a cursor or a `seq`, without end. While idle it gives empty batches. */
   async *watch(after: string | Integer, options: WatchOptions = {}): AsyncGenerator<Changes, void> {
-    const { shards = [], prefixes = [], signal, ...rest } = options;
+    const { shards, prefixes, signal, ...rest } = options;
     only(rest);
-    const filter = [shards.map((it) => u32(it, "shard")), prefixes.map(data)] as const;
+    const filter = [
+      chosen(shards, "shards").map((it) => u32(it, "shard")),
+      chosen(prefixes, "prefixes").map(data),
+    ] as const;
     yield* this.#batches(() => this.#core.watch(String(after), ...filter), signal);
   }
 
@@ -168,9 +171,9 @@ export class Client {
    * cursor it has every commit that is saved after its first batch. While idle it gives empty ones.
    */
   async *follow(options: FollowOptions = {}): AsyncGenerator<Events, void> {
-    const { after, lanes = [], snapshot = false, signal, ...rest } = options;
+    const { after, lanes, snapshot = false, signal, ...rest } = options;
     only(rest);
-    const names = lanes.map(data);
+    const names = chosen(lanes, "lanes").map(data);
     yield* this.#batches(() => this.#core.follow(this.#group, names, after, snapshot), signal);
   }
 
@@ -201,4 +204,11 @@ export class Client {
       this.#core.send(tag, this.#group, request());
     }, signal);
   }
+}
+
+/** To a node an empty list means all, which its caller may not. */
+function chosen<T>(names: readonly T[] | undefined, what: string): readonly T[] {
+  if (names === undefined) return [];
+  if (names.length === 0) throw new Invalid(`${what} is empty: name some, or leave it out for all`);
+  return names;
 }

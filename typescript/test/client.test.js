@@ -92,6 +92,7 @@ test("what would be changed in silence is refused", async (t) => {
     await assert.rejects(async () => make(), /TypeError|RangeError/, `${make}`);
   assert.throws(() => new Client("nowhere"), /HOST:PORT/);
   await assert.rejects(client.watch("soon").next(), Invalid);
+  await assert.rejects(client.watch(0, { shards: [] }).next(), Invalid);
   assert.equal((await client.info()).head.seq, 0n);
 });
 

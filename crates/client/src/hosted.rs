@@ -126,12 +126,16 @@ impl Hosted {
     ) -> Pending {
         let (client, mut answering) = (self.client().clone(), Answering(Some(Box::new(done))));
         let task = self.client().route().fleet.runtime.spawn(async move {
-            let result = match request.await {
+            let (began, result) = (Instant::now(), request.await);
+            let left = client.route().fleet.config.timeout.saturating_sub(began.elapsed());
+            let result = match result {
                 // A read of nothing meets no damage, so it fails only if the whole store is wrong.
-                Err(Error::Failed(why)) => Err(match client.read(Vec::new()).await {
-                    Err(Error::Failed(_)) => Fault::Invalid(why),
-                    _ => Fault::Failed(why),
-                }),
+                Err(Error::Failed(why)) => {
+                    Err(match timeout(left, client.read(Vec::new())).await {
+                        Ok(Err(Error::Failed(_))) => Fault::Invalid(why),
+                        _ => Fault::Failed(why),
+                    })
+                }
                 result => result.map_err(Fault::from),
             };
             answering.answer(result);

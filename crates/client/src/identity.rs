@@ -56,6 +56,36 @@ impl Client {
         Ok(Identity { born, home: Home::of(self.route()).map(Home::text), ..id })
     }
 
+    /// Looks for the receipt of a commit whose home was retired. Any other partition may have inherited it.
+    pub(crate) fn ask_heirs(
+        &self,
+        commit: Prepared,
+        mut unsaved: Unsaved,
+        done: impl FnOnce(Result<Receipt, Unsaved>) + Send + 'static,
+    ) {
+        let (commit, client) = (commit.inherited(), self.clone());
+        let why = "its partition has been retired, and left no receipt; read the data to find out";
+        (unsaved.error, unsaved.stopped_by) =
+            (CommitError::Unknown(Cause::Forgotten, why.into()), None);
+        self.route().fleet.runtime.spawn(async move {
+            let (sender, mut answers) = tokio::sync::mpsc::unbounded_channel();
+            let map = client.route().fleet.known.map();
+            let heirs =
+                Vec::from_iter(map.partitions.iter().map(|it| client.partition(it.id).fork()));
+            for (heir, sender) in heirs.iter().zip(std::iter::repeat(sender)) {
+                heir.commits().submit(commit.clone(), true, None, move |it| drop(sender.send(it)));
+            }
+            while let Some(answer) = answers.recv().await {
+                match answer.map_err(|it| it.error) {
+                    Ok(receipt) => return done(Ok(receipt)),
+                    Err(error) if shardroot_wire::is_undecided(&error) => unsaved.error = error,
+                    Err(_) => {}
+                }
+            }
+            done(Err(unsaved));
+        });
+    }
+
     /// Queues a commit whose identity stays in one store. Unless `would_know` holds of the store that
     /// answers, its refusal says nothing of earlier attempts.
     pub(crate) fn send_home(

@@ -53,7 +53,7 @@ impl Readers {
     /// Asks `replica` as well, unless its lane is full.
     pub fn hedge(self: &Arc<Self>, replica: usize, request: Request, cost: usize, is_named: bool) {
         if self.lane(replica).has_room() {
-            self.lane(replica).push(request, cost, is_named);
+            self.lane(replica).push(request, cost, is_named, Instant::now());
         }
     }
 

@@ -41,6 +41,7 @@ pub(crate) struct Query {
     pub cost: usize,
     /// What picks their replica.
     pub shard: ShardId,
+    began: Instant,
 }
 
 pub(crate) struct Request {
@@ -86,7 +87,7 @@ impl Queries {
 impl Lane<Queries> {
     pub fn query(
         &self,
-        Query { query, cost, .. }: Query,
+        Query { query, cost, began, .. }: Query,
         is_timed: bool,
         is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
@@ -96,7 +97,12 @@ impl Lane<Queries> {
             return done(Err(Error::Unavailable(why.into())));
         }
         let (done, queued) = (Box::new(done), Instant::now());
-        self.push(Request { query, done, queued, is_timed, is_hedge: false }, cost, is_named);
+        self.push(
+            Request { query, done, queued, is_timed, is_hedge: false },
+            cost,
+            is_named,
+            began,
+        );
     }
 }
 
@@ -121,7 +127,7 @@ impl Query {
             Some(group) => group.lanes.iter().flatten().chain(&group.name).fold(0, mix),
             None => reads.first().map_or(0, Read::shard),
         };
-        Ok(Self { query: EncodedQuery::new(reads, group), cost, shard })
+        Ok(Self { query: EncodedQuery::new(reads, group), cost, shard, began: Instant::now() })
     }
 
     /// The same, with its group's `tenure`.

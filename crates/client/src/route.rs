@@ -209,6 +209,10 @@ impl Route {
                 {
                     self.look_for_rollback(addr).await;
                 }
+                // Its whole partition may be retired, and then only others can lead on.
+                if !info.members.is_empty() && fleet.map_is_older_than(MAP_REFRESH) {
+                    fleet.fetch_map(addr).await.ok();
+                }
                 return Some(Duration::from_millis(info.poll_ms.into()));
             }
         }
@@ -412,6 +416,9 @@ pub(crate) fn replaced(what: String) -> Error {
          a new client"
     ))
 }
+
+/// An idle client's map is about this old at most.
+const MAP_REFRESH: Duration = Duration::from_secs(30);
 
 /// Follows a partition's membership for as long as its client lives. Otherwise a client that is
 /// idle, or whose leader stays up, would know only retired nodes by the time that it needs another.

@@ -1,8 +1,10 @@
 //! The requests that are waiting for answers, in the order that they were made.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tokio::time::Instant;
+
+use crate::lane::TICK;
 
 /// A request, and what has happened to it.
 pub(crate) struct Slot<T> {
@@ -28,6 +30,12 @@ pub(crate) struct Window<T> {
     unused_index: u64,
     /// The requests below this index have run out of time. Their callers have been told.
     overdue_below: u64,
+    /// The latest deadline so far.
+    last_deadline: Option<Instant>,
+    /// The deadlines, by index, that come before those of earlier requests. These first waited elsewhere.
+    early: BTreeMap<u64, Instant>,
+    /// Those of them that are overdue, though not below `overdue_below`.
+    overdue_early: BTreeSet<u64>,
     /// The index at each position from `first_position` on.
     sent: VecDeque<u64>,
     first_position: u64,
@@ -44,6 +52,9 @@ impl<T> Window<T> {
             next_index: 1,
             unused_index: 1,
             overdue_below: 1,
+            last_deadline: None,
+            early: BTreeMap::new(),
+            overdue_early: BTreeSet::new(),
             sent: VecDeque::new(),
             first_position: 0,
             freed: 0,
@@ -95,6 +106,10 @@ impl<T> Window<T> {
     }
 
     pub fn push(&mut self, slot: Slot<T>) {
+        if self.last_deadline > Some(slot.deadline + TICK) {
+            self.early.insert(self.first_index + self.slots.len() as u64, slot.deadline);
+        }
+        self.last_deadline = self.last_deadline.max(Some(slot.deadline));
         self.slots.push_back(Some(slot));
     }
 
@@ -185,7 +200,9 @@ impl<T> Window<T> {
         while let Some(offset) = self.offset(index) {
             match &mut self.slots[offset] {
                 Some(slot) if slot.deadline > now => break,
-                Some(slot) => match slot.sends > 0 && stays(&mut slot.request) {
+                Some(slot) => match self.overdue_early.remove(&index)
+                    || slot.sends > 0 && stays(&mut slot.request)
+                {
                     true => (self.overdue_below, self.freed) = (index + 1, self.freed + slot.cost),
                     false => late.extend(self.remove(offset)),
                 },
@@ -193,17 +210,29 @@ impl<T> Window<T> {
             }
             index = self.first_index.max(index + 1);
         }
+        for (index, _) in Vec::from_iter(self.early.extract_if(.., |_, due| *due <= now)) {
+            let Some(offset) = self.offset(index).filter(|_| index >= self.overdue_below) else {
+                continue;
+            };
+            let Some(slot) = &mut self.slots[offset] else { continue };
+            match slot.sends > 0 && stays(&mut slot.request) {
+                true => _ = self.overdue_early.insert(index),
+                false => late.extend(self.remove(offset)),
+            }
+        }
         // Behind an overdue one, the gaps would pile up for as long as an outage lasts.
         if let Some(unused) = self.offset(self.unused_index).filter(|_| self.has_overdue()) {
             let gaps = self.slots.range(unused..).take_while(|slot| slot.is_none()).count();
             self.slots.drain(unused..unused + gaps);
+            let behind = self.early.split_off(&self.unused_index);
+            self.early.extend(behind.into_iter().map(|(index, due)| (index - gaps as u64, due)));
         }
         late
     }
 
     /// Whether any request has run out of time, and keeps its place.
     pub fn has_overdue(&self) -> bool {
-        self.overdue_below > self.first_index
+        self.overdue_below > self.first_index || !self.overdue_early.is_empty()
     }
 
     /// Whether any request's caller still waits.
@@ -213,7 +242,7 @@ impl<T> Window<T> {
 
     /// Forgets the overdue requests that `test` holds of.
     pub fn drop_overdue(&mut self, test: impl Fn(&T) -> bool) {
-        for index in self.first_index..self.overdue_below {
+        for index in (self.first_index..self.overdue_below).chain(self.overdue_early.clone()) {
             let passes = |&at: &usize| self.slots[at].as_ref().is_some_and(|it| test(&it.request));
             self.offset(index).filter(passes).and_then(|offset| self.remove(offset));
         }
@@ -235,7 +264,10 @@ impl<T> Window<T> {
 
     fn remove(&mut self, offset: usize) -> Option<Slot<T>> {
         let slot = self.slots[offset].take()?;
-        if self.first_index + offset as u64 >= self.overdue_below {
+        let index = self.first_index + offset as u64;
+        self.early.remove(&index);
+        self.overdue_early.remove(&index);
+        if index >= self.overdue_below {
             self.freed += slot.cost;
         }
         while self.slots.pop_front_if(|slot| slot.is_none()).is_some() {
@@ -246,5 +278,29 @@ impl<T> Window<T> {
             self.first_position += 1;
         }
         Some(slot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_request_that_first_waited_elsewhere_ends_before_those_ahead_of_it() {
+        let (start, mut window) = (Instant::now(), Window::new());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        for (request, due) in [('a', 9), ('b', 1), ('c', 2), ('d', 3)] {
+            window.push(Slot { request, cost: 1, deadline: at(due), sends: 0, is_named: true });
+        }
+        (0..2).for_each(|_| _ = window.advance());
+        let told = |now| {
+            let mut told = String::new();
+            let late = window.take_late(at(now), |it| (told.push(*it), true).1);
+            assert!(window.has_overdue());
+            told + &String::from_iter(late.iter().map(|it| it.request))
+        };
+        assert_eq!([1, 2, 3, 9].map(told), ["b", "c", "d", "a"]);
     }
 }

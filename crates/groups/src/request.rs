@@ -118,7 +118,8 @@ impl Translator {
                 // Under one leader the fence and the tenure only rise, so their sum never returns.
                 id.born = id.born.map(|sum| sum.wrapping_sub(seat.tenure));
             }
-            id.scope = Some(Scope { copy, digest: digest.0.to_le_bytes() });
+            let group = self.lane(0)?.hash.to_le_bytes();
+            id.scope = Some(Scope { copy, digest: digest.0.to_le_bytes(), group });
         }
         let (key, tenure) = match seat {
             Some(seat) => (seat.deed.clone(), seat.tenure),
@@ -229,7 +230,8 @@ impl Translator {
         let (prefix, key) =
             key.map_or((&prefix[..prefix.len() - 1], &b"0"[..]), |key| (prefix, key));
         let length = prefix.len() + key.len();
-        self.spent += length;
+        // Without the copy's number, so that what passes here passes in every copy.
+        self.spent += length - prefix.iter().take_while(|byte| **byte != b'/').count();
         check_total(self.spent)?;
         if self.arena.capacity() < length {
             self.arena = BytesMut::with_capacity(length.max(ARENA_BYTES));

@@ -3,11 +3,11 @@
 //! Its own store has the record, and makes no new copy while that stands. So once it is empty it stays
 //! so, whatever becomes of the catalogue.
 
-use shardroot_types::{Commit, DEEDS_SHARD};
+use shardroot_types::{Commit, DEEDS_SHARD, Expect, Scope};
 
 use crate::edits::Edits;
-use crate::fleet::Carry;
-use crate::records::{RETIREMENT, Retirement};
+use crate::fleet::{Ask, Carry, Reply, reply};
+use crate::records::{RETIREMENT, Retirement, Site};
 use crate::{Fault, Fleet, Listing, Pool, Result};
 
 impl<F: Fleet> Pool<F> {
@@ -48,11 +48,38 @@ impl<F: Fleet> Pool<F> {
         let (Listing { holds, booked, .. }, survey) = (&listed.listing.value, &listed.survey);
         let begun = survey.retirement.as_ref().filter(|it| it.value == Retirement::Begun);
         if begun.is_some() && holds.is_empty() && booked.is_empty() {
+            self.bequeath(survey.site).await?;
             let commit = Commit::new().unchanged(RETIREMENT, begun);
             self.step(survey, commit.record(RETIREMENT, &Retirement::Ended), Carry::Nothing)
                 .await?;
         }
         Ok(())
+    }
+
+    /// Leaves the receipts that no move took along to the first partition that stays, and takes them.
+    async fn bequeath(&self, site: Site) -> Result<()> {
+        let ask = Ask::Clients { from: Scope::STAYS, to: Scope::STAYS, after: 0 };
+        let (seq, pieces) =
+            reply!(self.ask(site, ask).await?, Reply::Clients { seq, pieces } => (seq, pieces));
+        let leave_to = async |heir| {
+            let heir = self.survey(heir).await?;
+            for piece in &pieces {
+                let commit = Commit::new().when(DEEDS_SHARD, RETIREMENT, Expect::Absent);
+                let commit = commit.past(self.0.random(), seq);
+                self.step(&heir, commit, Carry::Clients(piece.clone())).await?;
+            }
+            Ok(())
+        };
+        let mut result = Ok(());
+        for heir in self.0.partitions() {
+            if heir != site.partition && !pieces.is_empty() {
+                result = leave_to(heir).await;
+                if result.is_ok() {
+                    break;
+                }
+            }
+        }
+        result
     }
 }
 

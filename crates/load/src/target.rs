@@ -51,6 +51,7 @@ pub trait Session: Send {
 
 /// Something to ask of a store.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each commit an allocation")]
 pub enum Request {
     /// A commit.
     Commit(Commit),

@@ -1,13 +1,13 @@
 //! What the open store has saved, and how much of that it has returned.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use shardroot_tree::retention::RULES_SHARD;
 
-use crate::catalog::{Ages, Catalog, Clients};
+use crate::catalog::{Ages, Catalog, Clients, Unsaved};
 use crate::env::Clock;
 use crate::format::batch::{ClientCommits, Summary};
 use crate::format::record::{Place, Position, Record};
@@ -45,6 +45,8 @@ pub(crate) struct Ledger {
     pub answering: Option<u64>,
     /// Roots that a leader says were returned, and that this follower has yet to save.
     releases: VecDeque<Seq>,
+    /// The `seq`s of other stores' roots that retries were given. That returns none of this store's.
+    foreign_roots: BTreeSet<Seq>,
     /// Files that have left the catalog since the last checkpoint began.
     pub retired: Vec<Garbage>,
     pub retired_bytes: u64,
@@ -56,8 +58,15 @@ pub(crate) struct Ledger {
     pub log_bytes: u64,
     /// How recent commits that saved nothing ended. They are not on disk, so the fence stands in
     /// for them after a restart.
-    verdicts: HashMap<(Bytes, u64), (Outcome, Digest)>,
-    verdict_order: VecDeque<(Bytes, u64)>,
+    verdicts: HashMap<(Bytes, u64), Verdict>,
+    /// Each with the last saved `seq` at the time.
+    verdict_order: VecDeque<((Bytes, u64), Seq)>,
+}
+
+struct Verdict {
+    outcome: Outcome,
+    digest: Digest,
+    was_handed_over: bool,
 }
 
 impl Ledger {
@@ -71,6 +80,7 @@ impl Ledger {
             inherited,
             answering: None,
             releases: VecDeque::new(),
+            foreign_roots: BTreeSet::new(),
             retired: Vec::new(),
             retired_bytes: 0,
             version: log_bytes.min(1),
@@ -176,7 +186,10 @@ impl Ledger {
     /// Notes that the root at `seq` was returned, here or by a leader, and gives the last returned
     /// root that is saved here. Only such a root may be shown: an earlier one may not have been.
     pub fn release(&mut self, seq: Seq) -> Seq {
-        if seq > self.releases.back().map_or(self.returned, |&last| last) {
+        self.foreign_roots = self.foreign_roots.split_off(&self.returned);
+        if seq > self.releases.back().map_or(self.returned, |&last| last)
+            && !self.foreign_roots.contains(&seq)
+        {
             self.releases.truncate(RELEASES_KEPT - 1);
             self.releases.push_back(seq);
         }
@@ -278,7 +291,8 @@ impl Ledger {
     /// `client`.
     fn table_of(&self, client: &[u8]) -> Cow<'_, Clients> {
         let mut pieces = self.unreturned.iter().flat_map(|record| &record.summary.handovers);
-        match Scope::split(client).0.is_some_and(|copy| pieces.any(|it| it.copy() == copy)) {
+        let copy = Scope::split(client).0.unwrap_or(Scope::STAYS);
+        match pieces.any(|it| it.copy() == copy) {
             true => Cow::Owned(self.saved_clients()),
             false => Cow::Borrowed(&self.catalog.clients),
         }
@@ -299,10 +313,36 @@ impl Ledger {
     /// Remembers how a commit that saved nothing ended.
     pub fn decide(&mut self, id: &Identity, digest: Digest, outcome: &Outcome) {
         let key = (Bytes::copy_from_slice(&id.client), id.number);
-        self.verdicts.insert(key.clone(), (outcome.clone(), digest));
-        self.verdict_order.push_back(key);
+        self.keep(key, Verdict { outcome: outcome.clone(), digest, was_handed_over: false });
+    }
+
+    /// Those of `copy`'s clients that were decided at `seq` `from` or later, with that `seq`, in order.
+    pub fn verdicts_of(&self, copy: u32, from: Seq) -> Vec<(Seq, Unsaved)> {
+        let recent =
+            self.verdict_order.range(self.verdict_order.partition_point(|it| it.1 < from)..);
+        let own = recent.filter(|((name, _), _)| Scope::split(name).0 == Some(copy));
+        let unsaved = |(key, seq): &((Bytes, u64), Seq)| {
+            let Verdict { outcome, digest, .. } = self.verdicts.get(key)?;
+            let name = key.0.slice_ref(Scope::split(&key.0).1);
+            Some((*seq, (name, key.1, outcome.clone(), *digest)))
+        };
+        own.filter_map(unsaved).collect()
+    }
+
+    pub fn adopt_verdicts(&mut self, copy: u32, verdicts: Vec<Unsaved>) {
+        for (name, number, outcome, digest) in verdicts {
+            let key = (Scope::name(copy, &name), number);
+            self.keep(key, Verdict { outcome, digest, was_handed_over: true });
+        }
+    }
+
+    fn keep(&mut self, key: (Bytes, u64), verdict: Verdict) {
+        if self.verdicts.insert(key.clone(), verdict).is_some_and(|old| old.was_handed_over) {
+            return;
+        }
+        self.verdict_order.push_back((key, self.saved().head.seq));
         if self.verdict_order.len() > VERDICTS_KEPT
-            && let Some(oldest) = self.verdict_order.pop_front()
+            && let Some((oldest, _)) = self.verdict_order.pop_front()
         {
             self.verdicts.remove(&oldest);
         }
@@ -324,23 +364,38 @@ impl Ledger {
 
     /// The answer to a commit with `digest` under `id`. Its client has had that number or a higher
     /// one decided, and all that was ordered before this question is saved.
-    pub fn outcome_of(&self, id: &Identity, digest: Digest) -> Outcome {
-        let saved = match self.receipt(id) {
-            Some((receipt, Digest::UNKNOWN)) => return undigested(id, receipt),
-            Some((receipt, _)) if self.would_mislead(id, &receipt) => {
-                let message = "the move of this range is not complete; retry on a new stream";
-                return Err(CommitError::Unknown(Cause::Fenced, message.into()));
-            }
-            saved => saved.map(|(receipt, digest)| (Ok(receipt), digest)),
+    pub fn outcome_of(&mut self, id: &Identity, digest: Digest) -> Outcome {
+        let doubt = |outcome: &Outcome| match outcome {
+            Ok(_) => 0,
+            Err(CommitError::Refused(Cause::Superseded, _)) => 4,
+            Err(CommitError::Conflict(_) | CommitError::Refused(..)) => 1,
+            Err(CommitError::Unknown(..)) => 2,
+            Err(CommitError::Invalid(_)) => 3,
         };
-        let decided = saved.or_else(|| self.verdicts.get(&(id.client.clone(), id.number)).cloned());
-        if let Some((outcome, first)) = decided {
+        let own = self.outcome_under(id, digest);
+        let Some(twin) = id.twin() else { return own };
+        std::cmp::min_by_key(own, self.outcome_under(&twin, digest), doubt)
+    }
+
+    fn outcome_under(&mut self, id: &Identity, digest: Digest) -> Outcome {
+        let decided = match self.receipt(id) {
+            Some((receipt, Digest::UNKNOWN)) => return undigested(id, receipt),
+            Some((receipt, digest)) => {
+                let has_moved = self.table_of(&id.client).was_handed_over(&id.client, &receipt);
+                Some((Ok(receipt), digest, has_moved))
+            }
+            None => (self.verdicts.get(&(id.client.clone(), id.number)))
+                .map(|it| (it.outcome.clone(), it.digest, it.was_handed_over)),
+        };
+        if let Some((outcome, first, has_moved)) = decided {
+            let root_seq = outcome.as_ref().ok().map(|it| it.root_seq);
+            self.foreign_roots.extend(root_seq.filter(|&seq| has_moved && seq > self.returned));
             return if first == digest { outcome } else { Err(reused(id)) };
         }
         if !self.would_remember(id) {
             return Err(forgotten(id));
         }
-        let (client, number) = (Scope::split(&id.client).1.escape_ascii(), id.number);
+        let (client, number) = (Scope::given_name(&id.client).escape_ascii(), id.number);
         let or = match id.born {
             Some(_) if id.is_born_in_group => ", or `born` is no longer the group's",
             Some(_) => ", or `born` is no longer the store's fence",
@@ -351,13 +406,6 @@ impl Ledger {
              higher number"
         );
         Err(CommitError::Refused(Cause::Superseded, message))
-    }
-
-    /// To give a receipt is to return this store's root of that `seq`. So another store's must wait
-    /// until a later root has been returned.
-    fn would_mislead(&self, id: &Identity, receipt: &Receipt) -> bool {
-        receipt.root_seq > self.returned
-            && self.table_of(&id.client).was_handed_over(&id.client, receipt)
     }
 
     fn receipt(&self, id: &Identity) -> Option<(Receipt, Digest)> {
@@ -371,7 +419,7 @@ impl Ledger {
 }
 
 fn reused(id: &Identity) -> CommitError {
-    let (client, number) = (Scope::split(&id.client).1.escape_ascii(), id.number);
+    let (client, number) = (Scope::given_name(&id.client).escape_ascii(), id.number);
     CommitError::Invalid(format!(
         "client \"{client}\" has used number {number} for a different commit, so this one was not \
          applied; send it under a higher number"
@@ -390,7 +438,7 @@ fn undigested(id: &Identity, receipt: Receipt) -> Outcome {
 }
 
 pub(crate) fn forgotten(id: &Identity) -> CommitError {
-    let (client, number) = (Scope::split(&id.client).1.escape_ascii(), id.number);
+    let (client, number) = (Scope::given_name(&id.client).escape_ascii(), id.number);
     let message = format!(
         "the store no longer knows whether client \"{client}\" saved number {number}; read the data to find out, \
          and send `since` with new commits"

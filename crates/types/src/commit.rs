@@ -104,6 +104,8 @@ pub struct Identity {
     pub is_born_in_group: bool,
     /// Set by a node: see [`Commit::needs_born`]. Unless it is a retry, the commit is then invalid.
     pub lacks_born: bool,
+    /// Set by a node, if the sender may write only some groups. Its numbers then count in this one alone.
+    pub is_confined: bool,
     /// Set by the process that has the store, if the commit's keys may move. It does not travel.
     pub scope: Option<Scope>,
 }
@@ -233,6 +235,24 @@ impl Identity {
     /// Commit `number` of `client`.
     pub fn new(client: impl Into<Bytes>, number: u64) -> Self {
         Self { client: client.into(), number, ..Self::default() }
+    }
+
+    /// Gives it the name that a store knows it by, if it has a copy's scope.
+    pub fn enter_scope(&mut self) {
+        let Some(scope) = self.scope.filter(|it| it.copy != Scope::STAYS) else { return };
+        let own = || [SCOPED, &scope.group, &self.client].concat().into();
+        let name = if self.is_confined { own() } else { self.client.clone() };
+        // A `since` speaks of one store's `seq`s, so a scoped client leaves a trace instead.
+        (self.client, self.since) = (Scope::name(scope.copy, &name), None);
+    }
+
+    /// What it would have become there with the other kind of sender, which may have made an attempt.
+    pub fn twin(&self) -> Option<Self> {
+        self.scope.filter(|it| it.copy != Scope::STAYS)?;
+        let client = self.client.slice_ref(Scope::given_name(&self.client));
+        let mut twin = Self { client, is_confined: !self.is_confined, ..self.clone() };
+        twin.enter_scope();
+        Some(twin)
     }
 
     /// Whether its receipt moves with the commit's group.

@@ -118,7 +118,7 @@ impl Error {
 }
 
 /// Why a commit was not saved.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error)]
 pub enum CommitError {
     /// It breaks a limit or names no such shard. Correct it.
     #[error("{0}")]
@@ -147,7 +147,7 @@ impl CommitError {
 }
 
 /// What stood in the way of a refused or unknown commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Cause {
     /// The queue is full.
     Overloaded,

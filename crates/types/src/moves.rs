@@ -23,6 +23,8 @@ pub struct Scope {
     /// A hash of the request as its caller wrote it, without shards or prefixes. It tells a retry
     /// from another commit, in any copy.
     pub digest: [u8; 8],
+    /// A hash of the group's name.
+    pub group: [u8; 8],
 }
 
 impl Scope {
@@ -38,6 +40,18 @@ impl Scope {
     pub fn split(name: &[u8]) -> (Option<u32>, &[u8]) {
         let scoped = name.strip_prefix(SCOPED).and_then(<[u8]>::split_first_chunk);
         scoped.map_or((None, name), |(copy, client)| (Some(u32::from_be_bytes(*copy)), client))
+    }
+
+    /// The name as its sender gave it.
+    pub fn given_name(name: &[u8]) -> &[u8] {
+        let name = Self::split(name).1;
+        name.strip_prefix(SCOPED).and_then(|it| it.get(8..)).unwrap_or(name)
+    }
+
+    /// The name under which a store knows a `client` that stayed in a partition until that was retired.
+    pub fn inherited_name(client: &[u8]) -> Bytes {
+        const MARK: &[u8] = b"\0retired";
+        [client.strip_suffix(MARK).unwrap_or(client), MARK].concat().into()
     }
 }
 

@@ -71,7 +71,10 @@ class AsyncClient(Handle):
         return await self._run(Core.partitions)
 
     async def watch(
-        self, after: int | str, shards: Sequence[int] = (), prefixes: Sequence[Data] = ()
+        self,
+        after: int | str,
+        shards: Sequence[int] | None = None,
+        prefixes: Sequence[Data] | None = None,
     ) -> AsyncGenerator[Changes, None]:
         """See `Client.watch`."""
         feed = _feed.of_shards(after, shards, prefixes)
@@ -79,7 +82,11 @@ class AsyncClient(Handle):
             yield feed.note(await self._run(feed.next))
 
     async def follow(
-        self, after: str | None = None, *, lanes: Sequence[Data] = (), snapshot: bool = False
+        self,
+        after: str | None = None,
+        *,
+        lanes: Sequence[Data] | None = None,
+        snapshot: bool = False,
     ) -> AsyncGenerator[Events, None]:
         """See `Client.follow`."""
         feed = _feed.of_groups(after, lanes, snapshot)

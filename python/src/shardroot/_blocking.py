@@ -73,7 +73,10 @@ class Client(Handle):
         return self._run(Core.partitions)
 
     def watch(
-        self, after: int | str, shards: Sequence[int] = (), prefixes: Sequence[Data] = ()
+        self,
+        after: int | str,
+        shards: Sequence[int] | None = None,
+        prefixes: Sequence[Data] | None = None,
     ) -> Generator[Changes, None, None]:
         """Follows the commits after a `seq` or a cursor, without end, on `shards` or on all.
 
@@ -85,7 +88,11 @@ class Client(Handle):
             yield feed.note(self._run(feed.next))
 
     def follow(
-        self, after: str | None = None, *, lanes: Sequence[Data] = (), snapshot: bool = False
+        self,
+        after: str | None = None,
+        *,
+        lanes: Sequence[Data] | None = None,
+        snapshot: bool = False,
     ) -> Generator[Events, None, None]:
         """Follows this client's group, or with none every group, without end and through moves.
 

@@ -3,12 +3,14 @@
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
+from shardroot._errors import Invalid
 from shardroot._native import Core, Feed, Pending
 from shardroot._process import Process, this_process
 from shardroot._requests import Data, encode, unsigned
 from shardroot._results import Changes, Events
 
 Batch = TypeVar("Batch", Changes, Events)
+Name = TypeVar("Name")
 
 
 class Following(Generic[Batch]):
@@ -30,18 +32,24 @@ class Following(Generic[Batch]):
 
 
 def of_shards(
-    after: int | str, shards: Sequence[int], prefixes: Sequence[Data]
+    after: int | str, shards: Sequence[int] | None, prefixes: Sequence[Data] | None
 ) -> Following[Changes]:
-    keys, numbers = _encode_all(prefixes, "prefixes"), [unsigned(it, "shard") for it in shards]
+    keys = list(map(encode, _chosen(prefixes, "prefixes")))
+    numbers = [unsigned(it, "shard") for it in _chosen(shards, "shards")]
     return Following(lambda core, cursor: core.watch(cursor or str(after), numbers, keys))
 
 
-def of_groups(after: str | None, lanes: Sequence[Data], snapshot: bool) -> Following[Events]:
-    names = _encode_all(lanes, "lanes")
+def of_groups(after: str | None, lanes: Sequence[Data] | None, snapshot: bool) -> Following[Events]:
+    names = list(map(encode, _chosen(lanes, "lanes")))
     return Following(lambda core, cursor: core.follow(cursor or after, names, snapshot))
 
 
-def _encode_all(names: Sequence[Data], what: str) -> list[bytes]:
+def _chosen(names: Sequence[Name] | None, what: str) -> list[Name]:
+    """To a node an empty list means all, which its caller may not."""
+    if names is None:
+        return []
     if isinstance(names, str | bytes):
         raise TypeError(f"{what} must be a list")
-    return list(map(encode, names))
+    if not (chosen := list(names)):
+        raise Invalid(f"{what} is empty: name some, or leave it out for all")
+    return chosen

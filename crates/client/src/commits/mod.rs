@@ -128,11 +128,12 @@ impl Lane<Commits> {
             let error = unsaved(foreign, Cause::Overloaded, TOO_FAST.into());
             return done(Err(Unsaved { error, identity: commit.identity(), stopped_by: None }));
         }
-        let (Prepared { commit, cost, is_empty, may_be_void }, done) = (commit, Box::new(done));
+        let (Prepared { commit, cost, began, is_empty, may_be_void }, done) =
+            (commit, Box::new(done));
         let (is_hollow, sent_under) = (false, (0, 0));
         let request =
             Request { commit, is_empty, foreign, may_be_void, is_hollow, sent_under, caller, done };
-        self.push(request, cost, is_named);
+        self.push(request, cost, is_named, began);
     }
 }
 

@@ -1,7 +1,8 @@
 //! A commit as its caller's thread leaves it.
 
-use shardroot_types::limits;
+use shardroot_types::{Scope, limits};
 use shardroot_wire::EncodedCommit;
+use tokio::time::Instant;
 
 use crate::{Commit, CommitError, Identity, Op, Seq};
 
@@ -9,9 +10,11 @@ use crate::{Commit, CommitError, Identity, Op, Seq};
 const OVERHEAD: usize = 100;
 
 /// A commit that is encoded. See [`Request`](super::Request) for the rest.
+#[derive(Clone)]
 pub(crate) struct Prepared {
     pub(super) commit: EncodedCommit,
     pub cost: usize,
+    pub began: Instant,
     pub(super) is_empty: bool,
     pub(super) may_be_void: bool,
 }
@@ -28,12 +31,24 @@ impl Prepared {
         let is_add = |op: &Op| matches!(op, Op::Add { .. });
         let may_be_void = !commit.conditions.is_empty()
             || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
-        Ok(Self { commit: commit.into(), cost, is_empty: parts == 1, may_be_void })
+        Ok(Self {
+            commit: commit.into(),
+            cost,
+            began: Instant::now(),
+            is_empty: parts == 1,
+            may_be_void,
+        })
     }
 
     /// The same, with its group's `tenure`.
     pub fn under(&self, tenure: Seq) -> Self {
         Self { commit: self.commit.under(tenure), ..*self }
+    }
+
+    /// The same, as a store knows it that has inherited its receipt.
+    pub fn inherited(mut self) -> Self {
+        self.commit.id.iter_mut().for_each(|id| id.client = Scope::inherited_name(&id.client));
+        self
     }
 
     /// The one that its caller gave, for finding out. With no place in the order, it must never run.

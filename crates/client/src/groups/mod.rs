@@ -26,6 +26,7 @@ use self::router::Router;
 use crate::client::{contained, scan_in_pages};
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::identity::Home;
+use crate::lane::TICK;
 use crate::route::{Failure, Node};
 use crate::{
     Answer, Bytes, Client, Commit, Error, Group, Outcome, Page, Read, Reads, Receipt, Result, Scan,
@@ -193,8 +194,11 @@ impl GroupReader {
     /// The [`born`](Identity::born) for the group's commits. It lasts until its tenure ends, or its
     /// partition has a restart or an election.
     pub async fn born(&self) -> Result<u64> {
-        let Location { partition, tenure, .. } = self.locate().await?;
-        Ok(self.router.client.partition(partition).leader().await?.fence.wrapping_add(tenure))
+        let steps = async {
+            let Location { partition, tenure, .. } = self.locate().await?;
+            Ok(self.router.client.partition(partition).leader().await?.fence.wrapping_add(tenure))
+        };
+        self.in_time(steps).await
     }
 
     /// A `seq` up to which all of the group's versions are at least `age` old, wherever they were
@@ -216,20 +220,33 @@ impl GroupReader {
         is_stream: bool,
         call: impl Fn(Node, pb::Header, pb::Group) -> F,
     ) -> Result<(T, u32)> {
-        loop {
-            let Location { partition, tenure, .. } = self.locate().await?;
-            let (client, group) =
-                (self.router.client.partition(partition), Group { tenure, ..self.group.clone() });
-            let route = client.route();
-            let call = |node| call(node, route.header().unwrap_or_default(), group.clone().into());
-            let answer = match is_stream {
-                true => route.stream(true, call).await,
-                false => client.retry(route.reader(0), call).await,
-            };
-            if !answer.as_ref().is_err_and(Error::is_moved) {
-                return answer.map(|answer| (answer, partition));
+        let attempts = async {
+            loop {
+                let Location { partition, tenure, .. } = self.locate().await?;
+                let (client, group) = (
+                    self.router.client.partition(partition),
+                    Group { tenure, ..self.group.clone() },
+                );
+                let route = client.route();
+                let call =
+                    |node| call(node, route.header().unwrap_or_default(), group.clone().into());
+                let answer = match is_stream {
+                    true => route.stream(true, call).await,
+                    false => client.retry(route.reader(0), call).await,
+                };
+                if !answer.as_ref().is_err_and(Error::is_moved) {
+                    return answer.map(|answer| (answer, partition));
+                }
             }
-        }
+        };
+        self.in_time(attempts).await
+    }
+
+    /// Gives several `steps` one timeout. One that takes all of that still gives its own error.
+    async fn in_time<T>(&self, steps: impl Future<Output = Result<T>>) -> Result<T> {
+        let limit = self.router.client.route().fleet.config.timeout;
+        let late = |_| Err(Error::Unavailable(format!("this group gave no answer in {limit:?}")));
+        tokio::time::timeout(limit.saturating_add(2 * TICK), steps).await.unwrap_or_else(late)
     }
 }
 

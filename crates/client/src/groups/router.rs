@@ -156,9 +156,14 @@ impl Router {
             Some(home) => it == home.origin,
             None => it.epoch == 1 && known.generation(partition) == 0,
         };
-        client.send_home((commit.under(tenure), home), caller, would_know, move |outcome| {
-            let outcome = outcome.map_err(|it| it.at(home));
-            done(outcome.map_err(|it| pin(it, (partition, tenure))), Some(partition));
+        let (commit, fleet) = (commit.under(tenure), self.client.clone());
+        client.send_home((commit.clone(), home), caller, would_know, move |outcome| match outcome
+            .map_err(|it| pin(it.at(home), (partition, tenure)))
+        {
+            Err(unsaved) if unsaved.stopped_by == Some(Error::retired()) => {
+                fleet.ask_heirs(commit, unsaved, move |it| done(it, Some(partition)))
+            }
+            outcome => done(outcome, Some(partition)),
         });
     }
 
@@ -197,8 +202,9 @@ impl Router {
         let (router, (partition, tenure)) = (self.clone(), route);
         match &ticket.request.job {
             Job::Commit { commit, caller, .. } => {
-                let (commit, caller) = (commit.under(tenure), caller.clone());
+                let (mut commit, caller) = (commit.under(tenure), caller.clone());
                 if self.is_loader.load(Relaxed) {
+                    commit.began = Instant::now();
                     client.route().is_loader.store(true, Relaxed);
                 }
                 let answered = move |outcome| router.committed(ticket, way, route, outcome);

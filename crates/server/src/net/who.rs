@@ -45,6 +45,7 @@ struct Known {
     /// Its certificate's, with TLS.
     subject: Option<String>,
     serial: Option<String>,
+    is_confined: bool,
     /// The last call that was polled or denied, and how often in a row.
     last_call: Mutex<(String, u64)>,
 }
@@ -55,7 +56,13 @@ impl Who {
         let own = chain.first().and_then(|own| x509_parser::parse_x509_certificate(own).ok());
         let names = own.map(|(_, it)| (it.subject().to_string(), it.raw_serial_as_string()));
         let (subject, serial) = names.unzip();
-        Self(Arc::new(Known { from, subject, serial, last_call: Mutex::default() }))
+        let is_confined = chain.first().and_then(|own| shardroot_wire::Grants::of(own)).is_some();
+        Self(Arc::new(Known { from, is_confined, subject, serial, last_call: Mutex::default() }))
+    }
+
+    /// Whether its certificate is limited to some groups.
+    pub fn is_confined(&self) -> bool {
+        self.0.is_confined
     }
 
     pub fn addr(&self) -> SocketAddr {

@@ -90,8 +90,9 @@ impl Service {
     ) -> Result<Response<pb::Receipt>, Status> {
         let commit = request.commit.ok_or(Malformed("a request needs a commit"));
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
-        let commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
+        let mut commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
         who.commits(&commit);
+        mark_identity(&mut commit, who);
         let (label, mut hold_back) = (Label::default(), PATIENCE);
         let header = request.header.unwrap_or_default();
         let outcome = match self.for_commits(&header).await {
@@ -137,7 +138,6 @@ impl Service {
         };
         taken.posted.note(&commit);
         let follows = receipt_moves(&commit);
-        require_born(&mut commit);
         self.deeds.placer(store).place(&mut commit, seen_seq).map_err(unknown_if_moved)?;
         let (reply, outcome) = oneshot::channel();
         store.forward(commit, move |outcome| {
@@ -211,7 +211,7 @@ impl Service {
                 let taken = batch.take((position - first) as usize, fence, commit);
                 let taken = taken.inspect(|()| who.commits(commit));
                 own.taken.posted.note(commit);
-                require_born(commit);
+                mark_identity(commit, &who);
                 if let Some(follows) = own.follow.get((position - first) as usize) {
                     follows.store(receipt_moves(commit), Relaxed);
                 }
@@ -255,10 +255,12 @@ fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
     error(cause, why.into())
 }
 
-/// A caller outlives this node's memory of the commits that changed nothing.
-fn require_born(commit: &mut Commit) {
+/// Adds what the store must know of an identity that came over the network.
+fn mark_identity(commit: &mut Commit, who: &Who) {
     let is_needed = commit.needs_born();
-    commit.id.iter_mut().for_each(|id| id.lacks_born = is_needed && id.born.is_none());
+    if let Some(id) = &mut commit.id {
+        (id.lacks_born, id.is_confined) = (is_needed && id.born.is_none(), who.is_confined());
+    }
 }
 
 fn receipt_moves(commit: &Commit) -> bool {

@@ -113,10 +113,15 @@ fn refuse(state: &mut State, keep: u64, failure: &Failure) {
         replies.index = keep;
         for (reply, verdict) in &mut replies.verdicts {
             reply.note_refusal();
-            if !matches!(verdict, Verdict::Retry | Verdict::Failed(CommitError::Unknown(..))) {
-                *verdict =
-                    Verdict::Failed(CommitError::Refused(failure.cause, failure.message.clone()));
-            }
+            let error = match verdict {
+                Verdict::Retry | Verdict::Failed(CommitError::Unknown(..)) => continue,
+                // It was not judged here, and may have been saved where its range has gone.
+                Verdict::Failed(CommitError::Refused(Cause::Moved, _)) if reply.receipt_moves() => {
+                    CommitError::Unknown
+                }
+                _ => CommitError::Refused,
+            };
+            *verdict = Verdict::Failed(error(failure.cause, failure.message.clone()));
         }
     }
 }

@@ -49,8 +49,11 @@ impl Store {
     pub fn hand_over(&self, from: u32, to: u32, after: Seq) -> (Seq, Vec<Handover>) {
         let ledger = self.core.shared.ledger.lock();
         let (seq, clients) = (ledger.saved().head.seq, ledger.saved_clients());
+        let verdicts = ledger.verdicts_of(from, after);
         drop(ledger);
-        (seq, clients.hand_over(from, to, after))
+        let mut pieces = clients.hand_over(from, to, after..seq);
+        Handover::add_unsaved(&mut pieces, to, verdicts, seq);
+        (seq, pieces)
     }
 
     /// As [`commit_async`](Self::commit_async), and saves `piece` with the commit, which must
@@ -60,8 +63,13 @@ impl Store {
     pub fn take_over(
         &self,
         mut commit: Commit,
-        piece: Handover,
+        mut piece: Handover,
     ) -> impl Future<Output = Outcome> + use<> {
+        self.core
+            .shared
+            .ledger
+            .lock()
+            .adopt_verdicts(piece.copy(), std::mem::take(&mut piece.unsaved));
         let (pipeline, (sender, receiver)) = (&self.core.pipeline, oneshot::channel());
         let callback = Callback::Call(Box::new(|outcome| sender.send(outcome).is_ok()));
         pipeline.admit(pipeline.prepare(&mut commit, None, callback).map(|it| it.carrying(piece)));

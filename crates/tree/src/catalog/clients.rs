@@ -120,6 +120,7 @@ impl Clients {
 
     /// Takes in the identities that one batch saved.
     pub fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
+        self.traces.watch_from(summary.head.seq);
         for saved in &summary.clients {
             let highest = saved.highest();
             let first = saved.commits.first().map_or(highest, |commit| commit.number);
@@ -146,7 +147,7 @@ impl Clients {
         summary.handovers.iter().for_each(|piece| self.take_over(piece, summary.head.seq));
         for (kind, most) in CLIENTS.into_iter().enumerate() {
             if self.counts[kind] > most {
-                self.shed_clients(kind, forgotten);
+                self.shed_clients(kind, summary.head.seq, forgotten);
             }
         }
         if self.receipts > ALL_RECEIPTS {
@@ -156,7 +157,7 @@ impl Clients {
 
     /// Drops the clients of a crowded kind, the longest silent first. It frees an eighth of the
     /// limit, so it runs rarely.
-    fn shed_clients(&mut self, kind: usize, forgotten: &mut Forgotten) {
+    fn shed_clients(&mut self, kind: usize, seq: Seq, forgotten: &mut Forgotten) {
         let of_kind = self.all().filter(|(_, client)| usize::from(client.transient) == kind);
         let mut by_age = Vec::from_iter(of_kind.map(|(name, it)| (it.last_seq, name.clone())));
         by_age.sort_unstable();
@@ -171,7 +172,7 @@ impl Clients {
                 traces.entry(copy).or_default().push(Trace::new(name, client.highest));
             }
         }
-        traces.into_iter().for_each(|(copy, traces)| self.traces.add(copy, traces));
+        traces.into_iter().for_each(|(copy, traces)| self.traces.add_at(seq, copy, traces));
     }
 
     /// Frees an eighth of the receipts' limit, the oldest first. Each client keeps its last, so that
@@ -207,7 +208,7 @@ impl Clients {
         assert!(replaced.is_none(), "a client is counted once");
     }
 
-    fn all(&self) -> impl Iterator<Item = (&Bytes, &Arc<Client>)> {
+    pub(super) fn all(&self) -> impl Iterator<Item = (&Bytes, &Arc<Client>)> {
         self.pages.iter().flatten().flat_map(|page| page.iter())
     }
 

@@ -3,17 +3,26 @@
 //! They are in the table of clients under names that begin with the copy's number. So a retry that
 //! follows its range gets the `seq` and root that it first got.
 
+use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardroot_types::Outcome;
 
 use super::receipts::Entry;
 use super::{Client, Clients, Trace};
+use crate::format::Digest;
 use crate::{Receipt, Scope, Seq};
 
 /// A piece has up to this many receipts, clients and traces, and so a few hundred kilobytes.
 const PIECE: usize = 2048;
+/// A retired store leaves its latest clients to another. More would push out that one's own.
+const BEQUEATHED: usize = 8192;
+
+/// How a commit that saved nothing ended: its client's name in the copy, its number, and its digest.
+pub type Unsaved = (Bytes, u64, Outcome, Digest);
 
 /// A piece of what one store remembers of a copy's clients, for a commit of another to carry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +32,9 @@ pub struct Handover {
     forgets: bool,
     clients: Vec<Handed>,
     traces: Vec<Trace>,
+    /// These go from memory to memory, and no record has them.
+    #[serde(skip)]
+    pub unsaved: Vec<Unsaved>,
 }
 
 /// A [`Client`], with some of its receipts.
@@ -54,6 +66,18 @@ impl Handover {
         lasts.map(|(_, receipt, _)| receipt.root_seq).max().unwrap_or(0)
     }
 
+    /// Adds `verdicts`, each with the `seq` that it was decided at, to the `pieces` for `copy`. They hold at `seq`.
+    pub fn add_unsaved(pieces: &mut Vec<Self>, copy: u32, verdicts: Vec<(Seq, Unsaved)>, seq: Seq) {
+        // Those decided at `seq` go again in each round until it rises, as it does with the seal.
+        let due = verdicts.partition_point(|it| it.0 < seq) + PIECE;
+        for (at, (_, verdict)) in verdicts.into_iter().take(due).enumerate() {
+            if pieces.len() == at / PIECE {
+                pieces.push(Self { copy, ..Self::default() });
+            }
+            pieces[at / PIECE].unsaved.push(verdict);
+        }
+    }
+
     /// The bytes that it takes in a record.
     pub fn bytes(&self) -> usize {
         postcard::experimental::serialized_size(self).expect("it always serializes")
@@ -62,14 +86,19 @@ impl Handover {
 
 impl Clients {
     /// What makes the clients of copy `to` in another store those of copy `from` here, given that it
-    /// has taken in all that this gave at `seq` `after`.
-    pub fn hand_over(&self, from: u32, to: u32, after: Seq) -> Vec<Handover> {
-        let blank = || Handover { copy: to, ..Handover::default() };
-        let traces = self.traces.of(Some(from)).flat_map(|page| page.chunks(PIECE));
+    /// has taken in all that this gave at the start of `seqs`. This table holds at their end.
+    ///
+    /// From and to [`Scope::STAYS`], it gives the clients that no move takes along. The other store only
+    /// looks up their receipts, under [other names](Scope::inherited_name).
+    pub fn hand_over(&self, from: u32, to: u32, seqs: Range<Seq>) -> Vec<Handover> {
+        let (blank, after) = (|| Handover { copy: to, ..Handover::default() }, seqs.start);
+        let traces = self.traces.added(from, seqs).into_iter().flat_map(|page| page.chunks(PIECE));
         let mut pieces =
             Vec::from_iter(traces.map(|it| Handover { traces: it.to_vec(), ..blank() }));
         let mut room = 0;
-        for (name, client) in self.of_copy(from).filter(|(_, client)| client.last_seq > after) {
+        let clients =
+            if from == Scope::STAYS { self.bequest() } else { self.of_copy(from).collect() };
+        for (name, client) in clients.into_iter().filter(|(_, client)| client.last_seq > after) {
             for handed in client.in_pieces(name, if client.arrived > after { 0 } else { after }) {
                 let size = handed.receipts.len().max(1);
                 if size > room {
@@ -94,7 +123,7 @@ impl Clients {
         if piece.forgets {
             self.traces.forget(copy);
         }
-        self.traces.add(Some(copy), piece.traces.clone());
+        self.traces.add_at(seq, Some(copy), piece.traces.clone());
         if piece.forgets || !piece.traces.is_empty() {
             // The source dropped these after it had handed them over, and they had gone on.
             let is_outdated = |name, it: &Client| {
@@ -107,11 +136,13 @@ impl Clients {
             }
         }
         for Handed { name, first, highest, floor, follows, receipts } in &piece.clients {
-            let name = Scope::name(copy, name);
+            let is_inherited = copy == Scope::STAYS;
+            let name =
+                if is_inherited { Scope::inherited_name(name) } else { Scope::name(copy, name) };
             let earlier = self.remove(&name).filter(|_| follows.is_some());
             let mut client = earlier.map(Arc::unwrap_or_clone).unwrap_or_else(|| {
                 // If this store has dropped the earlier receipts, a trace speaks for those.
-                Client::new(false, follows.map_or(*first, |last| last.saturating_add(1)))
+                Client::new(is_inherited, follows.map_or(*first, |last| last.saturating_add(1)))
             });
             (client.highest, client.last_seq, client.arrived) = (*highest, seq, seq);
             let known = client.receipts.len().checked_sub(1).and_then(|at| client.receipts.get(at));
@@ -124,6 +155,14 @@ impl Clients {
             client.floor = floor;
             self.insert(name, client);
         }
+    }
+
+    fn bequest(&self) -> Vec<(&Bytes, &Client)> {
+        let staying = self.all().filter(|(name, _)| Scope::split(name).0.is_none());
+        let mut clients = Vec::from_iter(staying.map(|(name, client)| (name, &**client)));
+        clients.sort_by_key(|(_, client)| Reverse(client.last_seq));
+        clients.truncate(BEQUEATHED);
+        clients
     }
 
     fn of_copy(&self, copy: u32) -> impl Iterator<Item = (&Bytes, &Client)> {
@@ -199,7 +238,11 @@ mod tests {
         }
 
         fn take(&mut self, source: &Table, after: Seq) -> Seq {
-            source.0.hand_over(1, 2, after).into_iter().for_each(|it| self.apply(vec![], vec![it]));
+            source
+                .0
+                .hand_over(1, 2, after..source.1)
+                .into_iter()
+                .for_each(|it| self.apply(vec![], vec![it]));
             source.1
         }
 
@@ -225,7 +268,7 @@ mod tests {
         let first = target.take(&source, 0);
         assert_eq!(target.1, 3);
         let last = source.save(of(1, "a"), 20_000);
-        assert!(source.0.hand_over(1, 2, first)[0].bytes() < 100);
+        assert!(source.0.hand_over(1, 2, first..last)[0].bytes() < 100);
         (0..2).for_each(|_| _ = target.take(&source, first));
         assert!((1..=5000).all(|number| target.knows("a", 2 * number) == Known::Saved(number)));
         assert_eq!(target.knows("a", 20_000), Known::Saved(last));
@@ -254,8 +297,24 @@ mod tests {
             );
 
             target.apply(vec![], vec![Handover::forgetting(2)]);
-            assert_eq!(target.0.hand_over(2, 3, 0), []);
+            assert_eq!(target.0.hand_over(2, 3, 0..target.1), []);
         }
+    }
+
+    #[test]
+    fn a_later_round_has_only_the_new_traces() {
+        let mut source = Table::default();
+        let mut traces_after = |names: usize| {
+            let after = source.1;
+            (0..names).for_each(|_| _ = source.save(of(1, &source.1.to_string()), 1));
+            source
+                .0
+                .hand_over(1, 2, after..source.1)
+                .iter()
+                .map(|it| it.traces.len())
+                .sum::<usize>()
+        };
+        assert_eq!([150_000, 0, 1, 16_384].map(&mut traces_after), [32_770, 0, 0, 16_385]);
     }
 
     #[test]

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
-pub use handover::Handover;
+pub use handover::{Handover, Unsaved};
 pub use lines::{Lineage, Lines};
 pub use page::ShardPage;
 pub use points::Points;

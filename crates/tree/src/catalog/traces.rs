@@ -5,23 +5,31 @@
 //! every dropped name lets new ones run. A trace takes 16 bytes. Two names with one hash share a
 //! trace, which can make a new commit *unknown* but never runs an old one again.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Pages;
-use crate::Scope;
+use crate::{Scope, Seq};
 
 /// A page takes new traces until it has this many. Larger pages mean fewer to search for each new
 /// name, and more to write at each checkpoint.
 const PAGE_TRACES: usize = 1 << 19;
+/// A move that misses more additions than this between two rounds is given all traces again.
+const ADDITIONS_KEPT: usize = 1 << 17;
 
 /// The traces of all dropped names. No name is in two pages.
 #[derive(Clone, Default)]
 pub struct Traces {
     /// Only a copy's last one grows, so the others are seldom written again.
     pub pages: Pages<TracePage>,
+    /// What copies have gained after `watched_from`, and when. It is only in memory.
+    additions: Arc<VecDeque<(Seq, u32, Vec<Trace>)>>,
+    /// `None` while the table is as it was read.
+    watched_from: Option<Seq>,
 }
 
 /// Some traces of one copy's clients.
@@ -64,7 +72,32 @@ impl Traces {
         self.pages.iter_mut().for_each(|page| drop(page.take_if(|it| it.copy == Some(copy))));
     }
 
-    pub(super) fn add(&mut self, copy: Option<u32>, mut new: Vec<Trace>) {
+    /// At least those that `copy` has gained after the start of `seqs`. They end at the present.
+    pub(super) fn added(&self, copy: u32, seqs: Range<Seq>) -> Vec<&[Trace]> {
+        if seqs.start < self.watched_from.unwrap_or(seqs.end) {
+            return self.of(Some(copy)).collect();
+        }
+        let new = self.additions.iter().filter(|it| it.0 > seqs.start && it.1 == copy);
+        new.map(|it| &it.2[..]).collect()
+    }
+
+    pub(super) fn watch_from(&mut self, seq: Seq) {
+        self.watched_from.get_or_insert(seq);
+    }
+
+    pub(super) fn add_at(&mut self, seq: Seq, copy: Option<u32>, new: Vec<Trace>) {
+        if let Some(copy) = copy.filter(|_| !new.is_empty()) {
+            let additions = Arc::make_mut(&mut self.additions);
+            additions.push_back((seq, copy, new.clone()));
+            let mut kept: usize = additions.iter().map(|it| it.2.len()).sum();
+            while let Some((seq, _, old)) = additions.pop_front_if(|_| kept > ADDITIONS_KEPT) {
+                (kept, self.watched_from) = (kept - old.len(), Some(seq));
+            }
+        }
+        self.add(copy, new);
+    }
+
+    fn add(&mut self, copy: Option<u32>, mut new: Vec<Trace>) {
         new.sort_unstable_by(|left, right| right.cmp(left));
         new.dedup_by_key(|trace| trace.hash);
         // A name that came back keeps its place, so that only new names take more memory.

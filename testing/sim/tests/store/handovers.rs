@@ -17,7 +17,7 @@ use crate::{Context, roomy_options};
 type Route = (u32, Seq);
 
 fn add(number: u64, (copy, tenure): Route) -> Commit {
-    let scope = Some(Scope { copy, digest: number.to_le_bytes() });
+    let scope = Some(Scope { copy, digest: number.to_le_bytes(), group: [0; 8] });
     let id = Some(Identity { scope, ..Identity::new("api", number) });
     Commit { id, ..Commit::new() }.add(copy % 3, "n", 1).under("deed", tenure)
 }
@@ -89,8 +89,13 @@ fn receipts_and_used_numbers_follow_their_range_and_go_with_its_copy() {
     moved.take();
     // The source's receipt must not pass for a root that the target returned.
     let early = moved.target.store.commit(add(2, moved.route()));
-    assert!(matches!(early, Err(CommitError::Unknown(Cause::Fenced, _))), "{early:?}");
+    assert_eq!(early, Ok(moved.receipts[1]));
+    let conflict = add(3, moved.route());
+    assert!(matches!(moved.target.store.commit(conflict), Err(CommitError::Conflict(_))));
     assert_eq!(moved.target.observer().poll().unwrap().head.seq, 0);
+    // A restart leaves only the conflict's number.
+    lose_power(&mut moved.target);
+    assert_eq!(moved.target.store.commit(add(2, moved.route())), early);
     for checkpoints in [false, true, true] {
         assert_has_the_clients(&moved.target.store, moved.route(), moved.receipts);
         if checkpoints {
@@ -107,8 +112,35 @@ fn receipts_and_used_numbers_follow_their_range_and_go_with_its_copy() {
 }
 
 #[test]
-fn a_retry_right_behind_the_take_does_not_run() {
+fn a_retry_that_is_too_large_in_its_new_copy_gets_its_receipt() {
     let moved = Move::sealed();
+    moved.take();
+    let [saved, new] = [2, 4].map(|number| {
+        let pad = |it: Commit, _| it.put(1, "k", vec![0; 1 << 20]);
+        moved.target.store.commit((0..33).fold(add(number, moved.route()), pad))
+    });
+    assert_eq!(saved, Ok(moved.receipts[1]));
+    assert!(matches!(new, Err(CommitError::Invalid(_))), "{new:?}");
+}
+
+#[test]
+fn a_disk_error_where_a_range_has_left_refuses_none_of_its_commits() {
+    let Move { source, .. } = Move::sealed();
+    let once = std::sync::atomic::AtomicBool::new(true);
+    source.process.set_hook(move |call| {
+        let fails =
+            call.kind.changes_disk() && once.swap(false, std::sync::atomic::Ordering::SeqCst);
+        if fails { Fault::Fail } else { Fault::None }
+    });
+    drop(source.store.commit_async(Commit::new().put(1, "other", "")));
+    let retry = source.store.commit(add(5, (1, 1)));
+    assert!(matches!(retry, Err(CommitError::Unknown(..))), "{retry:?}");
+}
+
+#[test]
+fn a_retry_right_behind_the_take_does_not_run() {
+    let mut moved = Move::sealed();
+    moved.last_piece.unsaved.clear();
     drop(moved.target.store.take_over(moved.take.clone(), moved.last_piece.clone()));
     let early = moved.target.store.commit(add(2, moved.route()));
     assert!(matches!(early, Err(CommitError::Unknown(Cause::Fenced, _))), "{early:?}");

@@ -22,9 +22,6 @@ use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
 
 const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
-const UNBORN: &str = "an identity needs `born` if its commit has conditions or `skip_unchanged`, or a \
-                      repeat could run after a restart: use the client's `identity`, the `born` of \
-                      `shardroot locate`, or the `fence` of `shardroot status`";
 
 /// The judging of one draft.
 pub(super) struct Round<'a> {
@@ -168,46 +165,53 @@ impl<'a> Round<'a> {
             return None;
         }
         let is_only_looked_up = id.and_then(|id| id.born).is_some_and(|born| born != self.fence);
-        let verdict = match id.and_then(|id| self.recognize(id)) {
-            Some(verdict) => verdict,
-            // It uses up no number. A retry of what an earlier release saved has been recognized.
-            None if id.is_some_and(|id| id.lacks_born) => {
-                pending.reply.send(Err(CommitError::Invalid(UNBORN.into())));
-                return None;
-            }
-            None => {
-                let held = self.check_tenures(pending.request.as_ref(), reach);
-                let applied = held.and_then(|()| match is_only_looked_up {
-                    // It spends its number all the same: another attempt may be on its way.
-                    true => Ok(Verdict::Retry),
-                    false => self.apply(pending.request.as_mut(), &pending.reply, reach),
-                });
-                let verdict = match applied {
-                    Ok(verdict) => verdict,
-                    // That lasts through any restart, and uses up no number.
-                    Err(Stop::Failed(moved @ CommitError::Refused(Cause::Moved, _))) => {
-                        self.verdicts.push((pending.reply, Verdict::Failed(moved)));
-                        return None;
-                    }
-                    Err(Stop::Failed(error)) => Verdict::Failed(error),
-                    Err(Stop::Cold) => return Some(pending),
-                    Err(Stop::Crowded) => {
-                        self.end = Some(End::Crowded);
-                        return Some(pending);
-                    }
-                    Err(Stop::Skips) => {
-                        self.end = Some(End::Skips);
-                        return Some(pending);
-                    }
-                    Err(Stop::Early) => {
-                        pending.reply.turn_away(Cause::Fenced, UNSETTLED);
-                        return None;
-                    }
-                };
-                id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
-                verdict
-            }
-        };
+        let verdict =
+            match id.and_then(|id| self.recognize(id).or_else(|| self.recognize(&id.twin()?))) {
+                Some(verdict) => verdict,
+                // It uses up no number.
+                None if pending.reply.flaw.is_some() => {
+                    let why = pending.reply.flaw.take().unwrap_or_default();
+                    pending.reply.send(Err(CommitError::Invalid(why.into())));
+                    return None;
+                }
+                // It has lost its tenure with its request, so its range may have left unnoticed.
+                None if pending.request.is_none() && pending.reply.receipt_moves() => {
+                    pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
+                    return None;
+                }
+                None => {
+                    let held = self.check_tenures(pending.request.as_ref(), reach);
+                    let applied = held.and_then(|()| match is_only_looked_up {
+                        // It spends its number all the same: another attempt may be on its way.
+                        true => Ok(Verdict::Retry),
+                        false => self.apply(pending.request.as_mut(), &pending.reply, reach),
+                    });
+                    let verdict = match applied {
+                        Ok(verdict) => verdict,
+                        // That lasts through any restart, and uses up no number.
+                        Err(Stop::Failed(moved @ CommitError::Refused(Cause::Moved, _))) => {
+                            self.verdicts.push((pending.reply, Verdict::Failed(moved)));
+                            return None;
+                        }
+                        Err(Stop::Failed(error)) => Verdict::Failed(error),
+                        Err(Stop::Cold) => return Some(pending),
+                        Err(Stop::Crowded) => {
+                            self.end = Some(End::Crowded);
+                            return Some(pending);
+                        }
+                        Err(Stop::Skips) => {
+                            self.end = Some(End::Skips);
+                            return Some(pending);
+                        }
+                        Err(Stop::Early) => {
+                            pending.reply.turn_away(Cause::Fenced, UNSETTLED);
+                            return None;
+                        }
+                    };
+                    id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
+                    verdict
+                }
+            };
         // A client that sends on behind one that reads no key has not foreseen its failure, and the
         // listing of its number may be left out. So it holds back other names as a refusal does.
         let is_unforeseen = verdict.is_rejection() && !pending.reads_keys();
