@@ -1,20 +1,14 @@
 # 902. Group recipe erases a group with no backup
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P250, P76.
+**How it showed.** The manual's `dump --from && erase && load` exited with 0 for a group that was newer than the backup, and left it empty. A mistyped name dumped with 0 too.
 
-**Trigger:** restore.md's `dump --from && erase && load`, for a group that is newer than the backup. By reading, also a mistyped name in the dump, or too early an `--at`.
+**Cause.** The dump looked only for the group's range, which every name has.
 
-**Seen:** 3 of 3. All three commands exit 0. The live group is empty, and no backup has it. With `typo`, 2 of 2: a group that never existed dumps with exit 0.
+**Fix.** `dump --from` fails, before its first line, if it selects no key. The recipe also dumps the live group before it erases.
 
-**Control:** holds if the backup has the group.
+**Test.** `a_dump_of_a_backup_fails_if_it_would_restore_nothing`.
 
-**Cause:** `find` in crates/cli/src/groups/saved.rs looks only for the range. `of_backups` in dump.rs accepts no keys.
-
-**The finder's proposal:** `dump --from` fails if the group has no key, unless `--allow-empty` is given. The recipe should also dump the live group before it erases.
-
-**Elsewhere:** the recipe erases before `load` has checked the dump.
-
-Expected to fail: lose/group-recipe-erases-a-group-with-no-backup
+**Cost.** A group that was truly empty cannot be dumped from a backup. `erase` alone restores that, so the proposed `--allow-empty` was not added.

@@ -1,16 +1,16 @@
 # 920. Group load takes a cut dump
 
-Status: open
+Status: fixed
 Found by: the tester of upgrades
 
-**How it showed.** `load --group` exited 0 with 150 of 800 keys.
+**How it showed.** `load --group` exited with 0 after 150 of 800 keys.
 
-**Cause.** It ignored the shard of the last key, and awaited no end of `--groups`.
+**Cause.** It ignored the shard of the last key, and awaited no end of `dump --groups`.
 
-**Fix.** `load --group` compares the last key's shard, and awaits the last line of `--groups`.
+**Fix.** It compares that shard. The first line of `dump --groups` has `positions`, by which the load knows to await a marked last line.
 
-**Test.** `a_load_refuses_a_dump_that_ends_early` in `crates/cli/tests/cli/groups/upkeep/saved.rs`, and the script `group-load-takes-a-cut-dump.py`.
+**Test.** `a_load_refuses_a_dump_that_ends_early`, which cuts each dump after every line.
 
-**Cost.** None known. Not measured.
+**Cost.** The `load` of 0.4.0 refuses that first line.
 
-**What failed, and what is left.** Still open: a `--groups` dump that is cut after its first line passes. `load` takes `"groups":true` there, which `dump` has yet to print. Lines stripped of `shard` pass if cut just at a namesake.
+**What is left.** A dump from which a filter has removed `shard` passes if it is cut just at a namesake of its last key. So does one of `--groups` by 0.4.0 that has only its first line.

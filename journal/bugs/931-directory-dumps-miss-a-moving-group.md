@@ -1,20 +1,18 @@
 # 931. Directory dumps miss a moving group
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P7, P31, P107.
+**How it showed.** During a move, dumps of both directories with `--groups` exited with 0, were fresh, and lacked the group.
 
-**Trigger:** an audit dumps each directory with `--groups` during a move. The script slows the target's syncs to widen the gap.
+**Cause.** Between the seal and the take no store serves the range, and neither said so.
 
-**Seen:** 3 of 3. In 40 to 50 of about 650 rounds both dumps exit 0, are fresh, and lack the group.
+**Fix.** `Observed::entries` refuses to list all groups while a move to its store is in its last pass, which is the only one in which the source can have sealed. The first line of the dump names the positions that it covers.
 
-**Control:** holds with no move.
+**Test.** `a_store_does_not_list_its_groups_between_a_seal_and_its_take` reads the target's root just before the take.
 
-**Cause:** `Observed::shown` in crates/groups/src/observed.rs hides sealed copies, and nothing says so.
+**Cost.** Such a dump must be run again, or be given `--sealed`.
 
-**The finder's proposal:** `--groups` includes sealed copies, with their tenures, unless told not to. Readers then see duplicates. Failing only between seal and take is not enough: a reader may take the target before the move, and the source after it.
+**Not chosen.** The source cannot refuse: its records do not say whether a sealed copy was taken, and it keeps that copy for long. To show sealed copies unasked would give old values to programs that do not compare tenures.
 
-**Elsewhere:** programs that use `Observed` directly.
-
-Expected to fail: wrong/directory-dumps-miss-a-moving-group
+**What is left.** Two dumps are of two moments. If the target is read before that pass and the source after its seal, each is true, and only their `positions` show the gap. `--sealed` has none.

@@ -1,20 +1,18 @@
 # 946. Old key reads backups made after a rekey
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P247; the manual states the limit.
+**How it showed.** With a mirror's old copy of `keys/`, the replaced key restored a value that was saved after the change.
 
-**Trigger:** the key is changed, and an old copy of the destination's key objects remains, as in a mirror or a bucket with versions.
+**Cause.** `rekey` wrapped the place's one key again.
 
-**Seen:** 3 of 3. The old key alone restores a value that was saved after the change.
+**Fix.** Each `rekey` draws a new key for what follows, and keeps the earlier ones beside it. It creates `keys/Na`, which only one can, so two at once lose no key. A reader tries the newest first, and reads the keys again if it meets a later one.
 
-**Control:** holds with no old copy.
+**Test.** `the_old_key_opens_no_later_backup_even_with_the_objects_that_it_opened`.
 
-**Cause:** `rekey` in crates/backup/src/key.rs wraps the same data key again.
+**Cost.** Two small objects for each change, and one failed check of an old chunk's tag for each later key. Not timed. Release 0.4.0 says of a rekeyed place that no key opens it.
 
-**The finder's proposal:** draw a new data key for later objects, and keep the earlier ones wrapped beside it. Objects then name their key, which changes the format. Nothing is copied.
+**Not chosen.** To name the key in each chunk would change every pack's format. To overwrite only `keys/a` and `keys/b` would let one of two changes drop a key that a backup had used.
 
-**Elsewhere:** the nodes must take up the new data key too.
-
-Expected to fail: secure/old-key-reads-backups-made-after-a-rekey
+**What is left.** A backup that began before the change ends under the earlier key.

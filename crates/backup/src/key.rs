@@ -1,11 +1,13 @@
-//! Encryption. Each place has a random key of its own, which it keeps under the operator's.
+//! Encryption. Each place has random keys of its own, which it keeps under the operator's.
 //!
 //! ```text
 //! encrypted = nonce:24  XChaCha20-Poly1305(bytes, with where they lie as associated data)
-//! keys/a, keys/b = seal(the place's key, encrypted)
+//! keys/a, keys/b, keys/1a, keys/1b, … = seal(the place's keys, newest first, encrypted)
 //! ```
 //!
-//! So a change of the operator's key rewrites only those two, and no piece passes for another.
+//! So no piece passes for another, and a change of the operator's key rewrites only `keys`. The `N`th
+//! change draws a key for what follows, and creates `keys/Na`. Only one can, and it then overwrites
+//! only lower numbers. So the highest number has every key that was ever used.
 
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -23,8 +25,6 @@ use crate::lease::if_whole;
 use crate::{Error, Place, Result, fork, pack, record};
 
 pub(crate) const DIR: &str = "keys";
-/// Every backup is lost with the place's key, so it is kept twice.
-const COPIES: [&str; 2] = ["keys/a", "keys/b"];
 const NONCE_BYTES: usize = 24;
 
 type Source = dyn Fn() -> Result<Keys> + Send + Sync;
@@ -37,13 +37,24 @@ pub struct Keys(Vec<Key>);
 #[derive(Clone, Copy)]
 struct Key([u8; 32]);
 
-/// Where a place gets the operator's keys, and its own once that was read.
+/// Where a place gets the operator's keys, and its own once those were read.
 pub(crate) struct Ring {
     source: Option<Arc<Source>>,
-    own: Mutex<Option<Key>>,
+    own: Mutex<Option<Arc<Keys>>>,
 }
 
 impl Keys {
+    fn decrypt(&self, site: &str, bytes: &[u8]) -> Option<Vec<u8>> {
+        self.0.iter().find_map(|key| key.decrypt(site, bytes))
+    }
+
+    /// What a place stores of its own.
+    fn under(&self, operators: &Self) -> Bytes {
+        let (plain, mut bytes) = (Vec::from_iter(self.0.iter().flat_map(|it| it.0)), Vec::new());
+        operators.0[0].encrypt(DIR, &plain, &mut bytes);
+        seal(&bytes).into()
+    }
+
     /// Reads a text file, as [`from_str`](Self::from_str) does.
     pub fn read(file: &std::path::Path) -> Result<Self> {
         let wrong = |why: String| Error::Invalid(format!("the key file {}: {why}", file.display()));
@@ -92,13 +103,6 @@ impl Key {
         let cipher = XChaCha20Poly1305::new(&self.0.into());
         cipher.decrypt(&nonce.into(), Payload { msg, aad: site.as_bytes() }).ok()
     }
-
-    /// What a place stores of this key.
-    fn under(self, keys: &Keys) -> Bytes {
-        let mut bytes = Vec::new();
-        keys.0[0].encrypt(DIR, &self.0, &mut bytes);
-        seal(&bytes).into()
-    }
 }
 
 impl Ring {
@@ -125,8 +129,8 @@ impl Place {
 
     /// Appends `bytes` as they are stored at `site`, which no other bytes of the place have.
     pub(crate) fn encrypt(&self, site: &str, bytes: &[u8], out: &mut Vec<u8>) -> Result<()> {
-        match self.own_key()? {
-            Some(key) => key.encrypt(site, bytes, out),
+        match self.own_keys()? {
+            Some(own) => own.0[0].encrypt(site, bytes, out),
             None => out.extend_from_slice(bytes),
         }
         Ok(())
@@ -134,10 +138,14 @@ impl Place {
 
     /// The other way. `None` if they were changed, or are another site's.
     pub(crate) fn decrypt(&self, site: &str, stored: Bytes) -> Result<Option<Bytes>> {
-        Ok(match self.own_key()? {
-            Some(key) => key.decrypt(site, &stored).map(Bytes::from),
-            None => Some(stored),
-        })
+        let Some(own) = self.own_keys()? else { return Ok(Some(stored)) };
+        let plain = own.decrypt(site, &stored);
+        // They may be under a key that was drawn since these were read.
+        if plain.is_none() && self.rekeys()? >= Some(own.0.len()) {
+            *self.ring.own.lock() = None;
+            return self.decrypt(site, stored);
+        }
+        Ok(plain.map(Bytes::from))
     }
 
     /// Comes before a backup. It gives a new place its key, mends a bad copy of that, and keeps any
@@ -154,10 +162,10 @@ impl Place {
         let Some(keys) = keys else { return Ok(()) };
         if !has_key && is_first()? && self.list(pack::DIR)?.is_empty() {
             // Of two first backups, one saves its key and both read that.
-            self.put_new(COPIES[0], Key(random()).under(&keys))?;
+            self.put_new(&copies(0)[0], Keys(vec![Key(random())]).under(&keys))?;
         }
-        let (key, stored) = self.unlock(&keys)?;
-        for copy in COPIES {
+        let (own, stored) = self.unlock(&keys)?;
+        for copy in &Vec::from_iter((0..own.0.len()).flat_map(copies)) {
             if self.read_key(copy)?.is_none() {
                 self.put(copy, seal(&stored).into())?;
             }
@@ -166,7 +174,7 @@ impl Place {
         if let Some(Err(error)) = destination.map(|it| it.mark()) {
             tracing::warn!("cannot tell the other partitions that this one is encrypted: {error}");
         }
-        *self.ring.own.lock() = Some(key);
+        *self.ring.own.lock() = Some(own.into());
         Ok(())
     }
 
@@ -183,46 +191,52 @@ impl Place {
 
     /// Whether one of `keys` opens it. `None` if it has no whole copy of its own.
     pub(crate) fn opens_with(&self, keys: &Keys) -> Result<Option<bool>> {
-        let opens = |stored: Vec<u8>| keys.0.iter().any(|it| it.decrypt(DIR, &stored).is_some());
-        COPIES.iter().try_fold(None, |best, copy| Ok(self.read_key(copy)?.map(opens).max(best)))
+        let opens = |stored: Vec<u8>| keys.decrypt(DIR, &stored).is_some();
+        copies(0).iter().try_fold(None, |best, copy| Ok(self.read_key(copy)?.map(opens).max(best)))
     }
 
     pub(crate) fn has_key(&self) -> Result<bool> {
-        Ok(!self.list_some(DIR, |name| COPIES.contains(&name))?.is_empty())
+        Ok(self.rekeys()?.is_some())
     }
 
-    fn own_key(&self) -> Result<Option<Key>> {
+    /// How often its key was changed, if it has one.
+    fn rekeys(&self) -> Result<Option<usize>> {
+        let listed = self.list_some(DIR, |name| number_of(name).is_some())?;
+        Ok(listed.iter().filter_map(|(name, _)| number_of(name)).max())
+    }
+
+    fn own_keys(&self) -> Result<Option<Arc<Keys>>> {
         let Some(source) = &self.ring.source else { return Ok(None) };
         let mut own = self.ring.own.lock();
         if own.is_none() {
-            *own = Some(self.unlock(&source()?)?.0);
+            *own = Some(self.unlock(&source()?)?.0.into());
         }
-        Ok(*own)
+        Ok(own.clone())
     }
 
-    /// Its own key, also as that is encrypted.
-    fn unlock(&self, keys: &Keys) -> Result<(Key, Vec<u8>)> {
-        let mut has_whole = false;
-        for copy in COPIES {
-            let Some(stored) = self.read_key(copy)? else { continue };
-            has_whole = true;
-            if let Some(key) =
-                keys.0.iter().find_map(|it| it.decrypt(DIR, &stored)?.try_into().ok())
-            {
-                return Ok((Key(key), stored));
+    /// Its own keys, also as they are encrypted.
+    fn unlock(&self, keys: &Keys) -> Result<(Keys, Vec<u8>)> {
+        let (rekeys, mut has_whole) = (self.rekeys()?.ok_or_else(|| self.mismatch())?, false);
+        for copy in (0..=rekeys).rev().flat_map(copies) {
+            let Some(stored) = self.read_key(&copy)? else { continue };
+            let Some(plain) = keys.decrypt(DIR, &stored) else {
+                has_whole = true;
+                continue;
+            };
+            let own = Vec::from_iter(plain.as_chunks().0.iter().copied().map(Key));
+            if own.len() > rekeys {
+                return Ok((Keys(own), stored));
             }
         }
         Err(if has_whole {
             Error::Invalid(format!(
                 "no key in --backup-key opens {self}: give the one that it has now"
             ))
-        } else if self.has_key()? {
+        } else {
             Error::Invalid(format!(
-                "both objects in {} are damaged: put one back from a copy, or start a new place",
+                "both of the newest objects in {} are damaged: put one back from a copy, or start a new place",
                 self.name_of(DIR)
             ))
-        } else {
-            self.mismatch()
         })
     }
 
@@ -231,7 +245,8 @@ impl Place {
     }
 }
 
-/// Puts `place` and the branches of its forks under the first of its keys, so that no other opens them.
+/// Puts `place` and the branches of its forks under the first of its keys, so that no other opens them,
+/// and gives later backups a key that no other has ever opened.
 /// It may run beside a backup, and again after an interruption. It says whether there was any key to change.
 pub fn rekey(place: &Place) -> Result<bool> {
     let why = "give --backup-key, with the new key on its first line and the old one below";
@@ -239,14 +254,35 @@ pub fn rekey(place: &Place) -> Result<bool> {
     if !place.has_key()? {
         return Ok(false);
     }
-    let stored = place.unlock(&keys)?.0.under(&keys);
-    COPIES.iter().try_for_each(|copy| place.put(copy, stored.clone()))?;
+    let (stored, rekeys) = loop {
+        let mut own = place.unlock(&keys)?.0;
+        let rekeys = own.0.len();
+        own.0.insert(0, Key(random()));
+        let stored = own.under(&keys);
+        if place.put_new(&copies(rekeys)[0], stored.clone())? {
+            break (stored, rekeys);
+        }
+    };
+    let mut others = (0..=rekeys).rev().flat_map(copies).skip(1);
+    others.try_for_each(|copy| place.put(&copy, stored.clone()))?;
     for branch in fork::branches(place)? {
         if !place.list(&format!("{branch}/{DIR}"))?.is_empty() {
             rekey(&place.inside(&branch)?)?;
         }
     }
     Ok(true)
+}
+
+/// Every backup is lost with the place's keys, so they are kept twice.
+fn copies(rekeys: usize) -> [String; 2] {
+    let number = if rekeys == 0 { String::new() } else { rekeys.to_string() };
+    ["a", "b"].map(|copy| format!("{DIR}/{number}{copy}"))
+}
+
+fn number_of(object: &str) -> Option<usize> {
+    let number = object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(['a', 'b'])?;
+    let number = number.parse::<u16>().unwrap_or(0).into();
+    copies(number).iter().any(|it| it == object).then_some(number)
 }
 
 fn random<const BYTES: usize>() -> [u8; BYTES] {

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use shardroot_store::observer::Snapshot;
-use shardroot_store::{Answer, Error, Group, Item, Read, Result, Scan, Seq};
+use shardroot_store::{Answer, DEEDS_SHARD, Error, Group, Item, Read, Result, Scan, Seq};
 
 use crate::keys;
-use crate::records::{Part, Saved, Site, State, Survey};
-use crate::{Letters, Outbox, Position, Translator};
+use crate::records::{Part, Pass, Saved, Site, Stage, State, Survey, decode};
+use crate::{Letters, Outbox, Position, Positions, Translator};
 
 /// The groups of one store at one root.
 pub struct Observed {
@@ -72,6 +72,7 @@ impl Observed {
     }
 
     /// The keys of the lanes that `group` lists, or of all its lanes. With no group, those of every one.
+    /// That is refused while some may be served nowhere, unless sealed copies are shown.
     pub fn entries(&self, group: Option<&Group>) -> Result<impl Iterator<Item = Result<Entry>>> {
         let mut scans = Vec::new();
         match group.map(|group| Ok::<_, Error>((group, self.part(group)?))).transpose()? {
@@ -79,6 +80,11 @@ impl Observed {
             None if !self.shows_sealed && self.awaits_reconcile() => {
                 let why = "this store was restored or recovered, and serves no group until it is \
                            reconciled: add --sealed for the copies that it has";
+                return Err(Error::Moved(why.into()));
+            }
+            None if !self.shows_sealed && self.awaits_take()? => {
+                let why = "some groups are about to move here, and no directory may serve them \
+                           just now: try again, or read every directory with --sealed";
                 return Err(Error::Moved(why.into()));
             }
             None => {
@@ -117,6 +123,20 @@ impl Observed {
         let Some(part) = part.filter(|it| !self.survey.is_stale(it)) else { return Ok(false) };
         let first = Letters::new(part.copy, |it| self.snapshot.scan(it)).first_waiting(outbox)?;
         Ok(first.is_none_or(|id| id > last))
+    }
+
+    /// Where the groups that it shows lie. Snapshots of a pool's stores are of different moments, so
+    /// they have every group only if these cover all.
+    pub fn positions(&self) -> Positions {
+        self.shown().map(|it| &it.value.positions).collect()
+    }
+
+    /// Whether a move to this store has come so far that its source may have sealed.
+    fn awaits_take(&self) -> Result<bool> {
+        let Some((_, booked)) = self.survey.incoming() else { return Ok(false) };
+        let found = self.snapshot.get(DEEDS_SHARD, &Stage::key(booked.id))?;
+        let stage = found.map(|it| decode(&it.value)).transpose()?;
+        Ok(matches!(stage, Some(Stage::Copying(it)) if it.pass == Pass::Follow))
     }
 
     fn awaits_reconcile(&self) -> bool {

@@ -116,3 +116,22 @@ fn a_changed_pack_or_a_record_made_without_the_key_is_damage() {
     }
     assert!(matches!(restores(&subject, &places[1]), Err(Error::Damaged { .. })));
 }
+
+#[test]
+fn the_old_key_opens_no_later_backup_even_with_the_objects_that_it_opened() {
+    let mut subject = Subject::new(1, 16);
+    let [old, writer, reader] = [&[1][..], &[2, 1], &[2, 1]].map(|keys| under(&subject, keys));
+    save(&mut subject, 1, &old).and(save(&mut subject, 2, &writer)).unwrap();
+    restores(&subject, &reader).unwrap();
+    let (keys, kept) =
+        (subject.path("place/keys"), fs::read(subject.path("place/keys/a")).unwrap());
+    (0..2).for_each(|_| assert!(rekey(&under(&subject, &[2, 1])).unwrap()));
+    // Both have read the place's keys before the change.
+    save(&mut subject, 3, &writer).unwrap();
+    restores(&subject, &reader).unwrap();
+    restores(&subject, &under(&subject, &[2])).unwrap();
+
+    files(&keys).into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    fs::write(keys.join("a"), kept).unwrap();
+    assert!(restores(&subject, &under(&subject, &[1])).is_err());
+}

@@ -140,7 +140,16 @@ impl Args {
     }
 }
 
+/// Whoever reads a dump from a pipe does not learn its exit status, so a failure is a line too.
 pub fn run(args: Args, out: Output) -> Result<()> {
+    let printed = print(args, out);
+    if let Some(error) = printed.as_ref().err().filter(|error| !error.is::<ReaderGone>()) {
+        out.line(&serde_json::json!({"error": "incomplete", "message": error.to_string()})).ok();
+    }
+    printed
+}
+
+fn print(args: Args, out: Output) -> Result<()> {
     let mut group = args.tenant.group();
     group.iter_mut().for_each(|group| group.lanes.extend(args.tenant.lane()));
     let (has_groups, prefixes) = (group.is_some() || args.groups, args.selection().prefixes);
@@ -148,15 +157,15 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     match args.target.place() {
         _ if let Some(from) = &args.from => {
             args.key.apply()?;
-            end(dump.of_backups(from, args.at.map(|time| args.in_flight.at(time))), out)
+            dump.of_backups(from, args.at.map(|time| args.in_flight.at(time)))
         }
         Place::Remote(_) if args.groups => {
             bail!("--groups needs --dir: a cluster dumps one --group")
         }
-        Place::Remote(remote) if has_groups => end(dump.of_cluster(remote, args.ages), out),
+        Place::Remote(remote) if has_groups => dump.of_cluster(remote, args.ages),
         Place::Dir(_) if has_groups && args.ages => bail!("a group's ages need --addr"),
         Place::Dir(dir) if has_groups => {
-            end(dump.of_directory(|| observe(dir, &args), args.sealed.sealed), out)
+            dump.of_directory(|| observe(dir, &args), args.sealed.sealed)
         }
         Place::Dir(dir) => dump_dir(&observe(dir, &args)?, &args, out),
         Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),
@@ -196,7 +205,7 @@ fn dump_dir(snapshot: &Snapshot, args: &Args, out: Output) -> Result<()> {
         }
         range => vec![range],
     });
-    let printed = out.in_parallel(scans, |scan, lines| {
+    out.in_parallel(scans, |scan, lines| {
         let scan = scan?;
         let shard = scan.shard;
         snapshot.items(scan).try_for_each(|item| {
@@ -205,16 +214,7 @@ fn dump_dir(snapshot: &Snapshot, args: &Args, out: Output) -> Result<()> {
             let is_last = last.as_ref().is_some_and(|(of, key)| (*of, key) == (shard, &item.key));
             lines.push(&args.entry(shard, &item, age, is_last))
         })
-    });
-    end(printed, out)
-}
-
-/// Whoever reads a dump from a pipe does not learn its exit status, so a failure is a line too.
-fn end(printed: Result<()>, out: Output) -> Result<()> {
-    if let Some(error) = printed.as_ref().err().filter(|error| !error.is::<ReaderGone>()) {
-        out.line(&serde_json::json!({"error": "incomplete", "message": error.to_string()})).ok();
-    }
-    printed
+    })
 }
 
 async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
@@ -228,14 +228,11 @@ async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
     let ending = (next.is_none(), dump.last_key.as_ref());
     out.line(&args.first_line(HeadLine::new(dump.head), at, shards, ending))?;
     let _spinner = progress::beside_results(progress::spinner("dump"));
-    let print = async {
-        let mut lines = out.lines();
-        while let Some((shard, item)) = next {
-            let age = dump.age();
-            next = dump.next().await?;
-            lines.push(&args.entry(shard, &item, age, next.is_none()))?;
-        }
-        lines.flush()
-    };
-    end(print.await, out)
+    let mut lines = out.lines();
+    while let Some((shard, item)) = next {
+        let age = dump.age();
+        next = dump.next().await?;
+        lines.push(&args.entry(shard, &item, age, next.is_none()))?;
+    }
+    lines.flush()
 }

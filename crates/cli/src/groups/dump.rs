@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::LaneEntries;
-use shardroot_groups::{Entry, Letters, Observed, Position};
+use shardroot_groups::{Entry, Letters, Observed, Position, Positions};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Seq};
 
@@ -38,6 +38,9 @@ struct FirstLine<'a> {
     group: Option<Field<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     partition: Option<u32>,
+    /// What a dump of all groups covers, so that a reader of several can see a gap.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    positions: Option<Vec<[String; 2]>>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     last: bool,
 }
@@ -86,7 +89,7 @@ impl Dump {
             }
             Err(error) => vec![Err(error.into())],
         });
-        self.print(&head, partition, entries)
+        self.print(&head, partition, None, entries)
     }
 
     pub fn of_directory(
@@ -117,7 +120,7 @@ impl Dump {
             let tenure = shows_sealed.then_some(entry.tenure);
             Ok((entry, Extra { age_s: None, tenure }))
         });
-        self.print(&head, None, entries)
+        self.print(&head, None, self.group.is_none().then(|| groups.positions()), entries)
     }
 
     pub fn of_backups(&self, from: &str, at: Option<Moment>) -> Result<()> {
@@ -128,8 +131,18 @@ impl Dump {
         }
         drop(spinner);
         let entries = Entry::all_of(&found.snapshot, &found.part, self.named())?;
+        let mut entries =
+            entries.filter(|it| it.as_ref().map_or(true, |it| self.selects(it))).peekable();
+        // The live group is erased next, and nothing tells an empty one from one that came later.
+        ensure!(
+            entries.peek().is_some(),
+            "the backup at seq {} has no such key of group \"{}\", so there is nothing to restore: \
+             check the name, and that the group is older than that backup",
+            found.head.seq,
+            self.named().name.escape_ascii()
+        );
         let entries = entries.map(|entry| Ok((entry?, Extra::default())));
-        self.print(&HeadLine::new(found.head), found.partition, entries)
+        self.print(&HeadLine::new(found.head), found.partition, None, entries)
     }
 
     /// Fails unless each letter of the `sender` is in the backup that `find` gives of its receiver.
@@ -161,10 +174,15 @@ impl Dump {
         self.group.as_ref().expect("only a directory is dumped with no group")
     }
 
+    fn selects(&self, entry: &Entry) -> bool {
+        self.prefixes.is_empty() || self.prefixes.iter().any(|it| entry.item.key.starts_with(it))
+    }
+
     fn print(
         &self,
         head: &HeadLine,
         partition: Option<u32>,
+        positions: Option<Positions>,
         entries: impl Iterator<Item = Result<(Entry, Extra)>>,
     ) -> Result<()> {
         let (mut lines, mut previous) = (self.out.lines(), None);
@@ -173,7 +191,8 @@ impl Dump {
         let mut print = |entry: Option<(Entry, Extra)>, last| match entry {
             None => {
                 let group = self.group.as_ref().map(|group| Field::Group(&group.name));
-                lines.push(&FirstLine { head, group, partition, last })
+                let positions = positions.as_ref().map(super::watch::intervals);
+                lines.push(&FirstLine { head, group, partition, positions, last })
             }
             Some((Entry { group, lane, item, .. }, extra)) => {
                 let group = self.group.is_none().then_some(Field::Group(&group));
@@ -183,8 +202,7 @@ impl Dump {
         };
         for entry in entries {
             let entry = entry?;
-            let has = |prefix: &Bytes| entry.0.item.key.starts_with(prefix);
-            if self.prefixes.is_empty() || self.prefixes.iter().any(has) {
+            if self.selects(&entry.0) {
                 print(previous.replace(entry), false)?;
             }
         }

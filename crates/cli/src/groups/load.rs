@@ -24,8 +24,7 @@ struct RawLine {
     group: Option<String>,
     group_base64: Option<String>,
     ends_at: Option<String>,
-    #[serde(default)]
-    groups: bool,
+    positions: Option<IgnoredAny>,
     shard: Option<ShardId>,
     lane: Option<String>,
     lane_base64: Option<String>,
@@ -154,7 +153,9 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         }
         return Ok(Line::First(match raw.ends_at {
             _ if raw.last => Ending::Anywhere,
-            _ if raw.store.is_some() || group.is_some() || raw.groups => Ending::Marked,
+            _ if raw.store.is_some() || group.is_some() || raw.positions.is_some() => {
+                Ending::Marked
+            }
             Some(mark) => Ending::At(mark),
             None => Ending::Unsaid,
         }));

@@ -103,7 +103,7 @@ fn commit<'a>(
     Line::Commit { group, positions, partition, seq: change.seq, time: time_of(change), ops }
 }
 
-fn intervals(positions: &Positions) -> Vec<[String; 2]> {
+pub(super) fn intervals(positions: &Positions) -> Vec<[String; 2]> {
     let ends = positions.intervals().map(|it| [it.start, it.end - 1]);
     ends.map(|ends| ends.map(|it| Position(it).to_string())).collect()
 }

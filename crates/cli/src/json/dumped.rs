@@ -79,7 +79,7 @@ struct FirstLine {
     last: IgnoredAny,
     #[serde(alias = "group_base64")]
     group: IgnoredAny,
-    groups: IgnoredAny,
+    positions: IgnoredAny,
     store: Option<String>,
     shards: Option<u32>,
     partition: Option<u32>,

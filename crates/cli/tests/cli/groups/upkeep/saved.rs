@@ -3,6 +3,8 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use shardroot_backup::{Place, Target, Work, extract};
+use shardroot_groups::Observed;
 use tempfile::tempdir;
 
 use super::{Pool, listed};
@@ -97,7 +99,7 @@ fn a_load_refuses_a_dump_that_ends_early() {
         Some(dump.run().success().lines()).filter(|lines| lines.len() == 5)
     });
     for dump in [plain, pooled] {
-        (2..dump.len()).for_each(|cut| drop(load(&dump[..cut]).fails_with("lacks its last line")));
+        (1..dump.len()).for_each(|cut| drop(load(&dump[..cut]).fails_with("lacks its last line")));
         load(&dump).success();
     }
 }
@@ -119,6 +121,50 @@ fn a_load_replaces_values_that_no_one_answer_can_hold() {
     };
     load(&"x".repeat(1_000_000));
     assert_eq!(load("small")["loaded"], 70);
+}
+
+#[test]
+fn a_dump_of_a_backup_fails_if_it_would_restore_nothing() {
+    let pool = Pool::start(1);
+    pool.fill("a");
+    (0..2).for_each(|node| pool.save(node));
+    pool.fill("later");
+    for nothing in ["later", "a --lane=z", "a --prefix=z"] {
+        pool.saved(nothing).run().fails_with("nothing to restore");
+    }
+    assert_eq!(listed(pool.saved("a --prefix=t")), ["x:t/1=a"]);
+}
+
+#[test]
+fn a_dump_that_fails_before_its_first_line_stops_the_load_behind_it() {
+    let (source, target, empty) = (Plain::new(), Plain::new(), tempdir().unwrap());
+    source.put(0, "k", "v");
+    target.put(1, "k", "v");
+    let whole = source.call("dump").run().success().stdout;
+    for dump in ["dump", "dump --group=a", "dump --groups"] {
+        let failed = words(dump.into()).dir(empty.path()).run().stdout;
+        target.call("load").input(format!("{whole}{failed}")).run().fails_with("dump failed here");
+    }
+}
+
+#[test]
+fn a_store_does_not_list_its_groups_between_a_seal_and_its_take() {
+    let pool = Pool::start(1);
+    pool.fill("a");
+    (0..2).for_each(|node| pool.save(node));
+    let to = pool.move_away("a");
+    pool.save(to);
+    let all = pool.observe(to, "dump --groups --sealed --allow-stale").run().success().lines();
+    let place = Place::of_partition(&pool.destination(), to as u32).unwrap().unwrap();
+    let keys_at = |seq| {
+        let (target, dir) = (Target { backup: None, seq: Some(seq) }, tempdir().unwrap());
+        let shards = 0..target.find(&place).unwrap().unwrap().info.shards;
+        let snapshot = extract(&place, target, shards, dir.path(), &Work::default()).unwrap();
+        Observed::new(snapshot, false).unwrap().entries(None).map(Iterator::count).ok()
+    };
+    let take = all[1]["tenure"].as_u64().unwrap();
+    assert_eq!([take - 1, take].map(keys_at), [None, Some(4)]);
+    assert!(all[0]["positions"][0].is_array());
 }
 
 /// A lone store that no node serves.
