@@ -14,5 +14,5 @@ Counting every first entry was not tried: those beyond the end would use up the 
 
 **Cost.** Not measured.
 
-**Elsewhere.** Surveys, the catalogue's listings and a group's rules ignored cursors too, past 32 MiB. They now read every page, until the pages come out the same twice.
-`rules_and_records_are_read_beyond_the_end_of_one_read` shows that.
+**A wrong guess.** Surveys, the catalogue's listings and a group's rules ignored cursors too, and seemed to end at 32 MiB. A reader of pages was built for them, and its test then passed without it:
+only several scans in one read are cut short. So it was removed. They now fail on a cursor, and `rules_and_records_are_read_whole_beyond_32_mebibytes` holds the store to that.

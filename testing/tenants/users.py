@@ -187,6 +187,7 @@ class Users:
     def dump(self, kind, group, *flags, at=None):
         """Gives the `seq`s and tags of a dump that succeeds."""
         call = Call("dump", "", {"group": group, "dump": kind}, at or time.monotonic())
+        flags = *flags, "--without-letters"
         done = launch.call([self.pool.binary, "dump", f"--group={group}", *flags], timeout=300)
         call.received = at or time.monotonic()
         self.history.calls.append(call)

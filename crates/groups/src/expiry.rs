@@ -8,15 +8,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardroot_store::{
-    Answer, Commit, DEEDS_SHARD, Item, Op, Result, Retention, Scan, Store, Sweep,
-};
+use shardroot_store::{Commit, DEEDS_SHARD, Op, Read, Result, Retention, Scan, Store, Sweep};
 
 use crate::edits::Edits;
 use crate::keys::{self, Copy};
 use crate::records::{self, Part, Saved, Survey};
 use crate::rules::{self, PoolRules};
-use crate::{Host, Position, Positions, whole};
+use crate::{Host, Position, Positions};
 
 /// The most pages that one call reads, beyond one for each rule.
 const PAGES: usize = 512;
@@ -230,8 +228,7 @@ impl Work {
 
     fn read(&mut self, store: &Store, group: &[u8]) -> Result<()> {
         if self.serves(group) {
-            let scan = rules::scan(self.copy, group);
-            replace(&mut self.own, self.copy, group, rules_in(&whole::entries(store, scan)?)?);
+            replace(&mut self.own, self.copy, group, rules_of(store, self.copy, group)?);
         }
         Ok(())
     }
@@ -261,15 +258,15 @@ impl Host {
 
     /// The rules of the group `name`, which is in `copy`, by pattern.
     pub fn rules(store: &Store, copy: Copy, name: &[u8]) -> Result<Vec<Retention>> {
-        let found =
-            whole::read_whole(store, rules::scan(copy, &group_of(&copy.group_prefix(name))))?;
-        let [Answer::Page(page)] = &found.answers[..] else { unreachable!("a scan gives a page") };
-        rules_in(&page.entries)
+        rules_of(store, copy, &group_of(&copy.group_prefix(name)))
     }
 }
 
-fn rules_in(found: &[Item]) -> Result<Vec<Retention>> {
-    let rules = found.iter().map(|item| records::decode::<(Bytes, Duration)>(&item.value));
+fn rules_of(store: &Store, copy: Copy, group: &[u8]) -> Result<Vec<Retention>> {
+    let found = store.read(&[Read::Scan(rules::scan(copy, group))])?;
+    let rules = records::all_of(&found)?
+        .iter()
+        .map(|item| records::decode::<(Bytes, Duration)>(&item.value));
     let rules = rules.collect::<Result<BTreeMap<_, _>>>()?.into_iter();
     Ok(rules.map(|(pattern, after)| Retention { pattern, after }).collect())
 }

@@ -343,11 +343,12 @@ pub fn ages_key(copy: Copy) -> Bytes {
     format!("a/{:x}", copy.number).into()
 }
 
-/// The entries of a scan of records. To act on only some would take the rest for absent.
+/// The entries of a lone scan, which no store cuts short. To act on only some would take the rest for
+/// absent.
 pub(crate) fn all_of(found: &Reads) -> Result<&[Item]> {
     match &found.answers[..] {
         [Answer::Page(Page { entries, cursor: None })] => Ok(entries),
-        _ => Err(Error::Unavailable("a node gave only some of its records: upgrade it".into())),
+        _ => Err(Error::Unavailable("a node gave only some of its records".into())),
     }
 }
 

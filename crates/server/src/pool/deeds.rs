@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rangemap::RangeMap;
 use shardroot_groups::records::{Site, Survey};
-use shardroot_groups::{Position, Seat, Translator, keys, read_whole};
+use shardroot_groups::{Position, Seat, Translator, keys};
 use shardroot_store::{
     Answer, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
 };
@@ -60,7 +60,7 @@ impl Deeds {
             {
                 found
             }
-            _ => blocking(move || read_whole(&reader, Survey::scan())).await?,
+            _ => blocking(move || reader.read(&scan)).await?,
         };
         let view = Arc::new(View::new(site, &found, self.1.clone()).map_err(status_of)?);
         let mut held = self.0.write();

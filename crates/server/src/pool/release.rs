@@ -55,14 +55,11 @@ impl Service {
         })
     }
 
-    /// Deletes every letter that `store` keeps now, or else says what holds one.
+    /// Deletes every letter that a pooled `store` keeps now, or else says what holds one.
     pub(crate) async fn release_all(
         self: &Arc<Self>,
         store: &Store,
     ) -> Result<Option<String>, Status> {
-        if !store.info().is_pooled() {
-            return Ok(None);
-        }
         let view = self.deeds.refresh(store, self.standing().partition).await?;
         let deeds = Vec::from_iter(view.survey.deeds().cloned());
         self.release_in(store, (view.survey.site, &deeds), None, false).await

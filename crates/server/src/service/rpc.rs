@@ -148,11 +148,11 @@ impl store_server::Store for Rpc {
             who.asks(&format!("{} {shards}", if purge { "purge" } else { "compact" }));
         }
         let header = header.unwrap_or_default();
-        let mut letters = None;
-        if purge && !spares_letters {
-            letters = self.0.release_all(&self.0.for_reads(&header).await?).await?;
+        let (mut store, mut letters) = (self.0.for_reads(&header).await?, None);
+        if purge && !spares_letters && store.info().is_pooled() {
+            letters = self.0.release_all(&store).await?;
+            store = self.0.for_reads(&header).await?;
         }
-        let store = self.0.for_reads(&header).await?;
         // The fetch could build on none of the new tables, and its pin keeps the old ones anyway.
         if shard.is_none() && self.0.replica.is_source() {
             return Err(Status::unavailable(

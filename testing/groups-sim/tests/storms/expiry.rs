@@ -102,7 +102,7 @@ fn the_pools_rules_hold_beside_a_part_that_may_thaw_and_spare_that() {
 }
 
 #[test]
-fn rules_and_records_are_read_beyond_the_end_of_one_read() {
+fn rules_and_records_are_read_whole_beyond_32_mebibytes() {
     let mut range = Range::new();
     let group = range.groups(1).remove(0);
     for first in (0..12_000).step_by(100) {

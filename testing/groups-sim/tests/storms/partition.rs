@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::{Site, Survey};
-use shardroot_groups::{Fault, Host, Result, read_whole};
+use shardroot_groups::{Fault, Host, Result};
 use shardroot_sim::{Machine, Process, SimDisk, Survival, World};
 use shardroot_store::observer::Origin;
-use shardroot_store::{Commit, Info, Options, Seq, Store, image};
+use shardroot_store::{Commit, Info, Options, Read, Seq, Store, image};
 
 /// What the keys that fill a disk begin with.
 pub const FILLER: &str = "filler/";
@@ -57,7 +57,7 @@ impl Partition {
     }
 
     pub fn survey(&self) -> Survey {
-        Survey::of(self.site(), &read_whole(&self.store, Survey::scan()).unwrap()).unwrap()
+        Survey::of(self.site(), &self.store.read(&[Read::Scan(Survey::scan())]).unwrap()).unwrap()
     }
 
     /// Answers `call`. With `crash_after`, the power fails that long into a commit.

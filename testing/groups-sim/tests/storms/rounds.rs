@@ -1,11 +1,14 @@
-//! Letters and marks as release 0.4.0 wrote them.
+//! Single rounds of a courier.
+
+use std::time::Duration;
 
 use shardroot_groups::records::{Site, encode};
 use shardroot_groups::{Courier, Letters, Outbox, Position, Positions, Seat};
-use shardroot_store::{Bytes, Commit, Scan, Seq, Store};
+use shardroot_store::{Bytes, Commit, Group, Scan, Seq, Store};
 
 use crate::races::founded;
 use crate::storm::Storm;
+use crate::tenant::Tenant;
 
 impl Storm {
     pub fn home_of(&self, name: &[u8]) -> (Store, Site, Seat) {
@@ -16,12 +19,24 @@ impl Storm {
         });
         in_partition.unwrap()
     }
+
+    /// Of the letters from "a" to "b".
+    fn run_round(&mut self) {
+        let (_, site, seat) = self.home_of(b"a");
+        self.finish(async move |pool| {
+            let (courier, outbox) = (Courier::new(pool), Outbox::new(b"a", b"b"));
+            let round = courier.begin(site, &seat, &outbox).await.unwrap();
+            let letters = round.collect().await.unwrap();
+            round.deliver(letters).await.ok();
+        });
+    }
 }
 
+/// Its letters and mark are as release 0.4.0 wrote them.
 #[test]
 fn an_old_letter_applies_once_before_and_after_its_mark_loses_the_names() {
     let mut storm = founded();
-    let [(sender, site, seat), (receiver, _, Seat { copy, .. })] =
+    let [(sender, _, seat), (receiver, _, Seat { copy, .. })] =
         [b"a", b"b"].map(|it| storm.home_of(it));
     let shard = seat.copy.first_shard;
     let own = |rest: &[u8]| seat.copy.own_key(Position::of(b"a"), b"a", rest);
@@ -32,13 +47,7 @@ fn an_old_letter_applies_once_before_and_after_its_mark_loses_the_names() {
     receiver.commit(Commit::new().put(copy.first_shard, named.clone(), encode(&ids[0]))).unwrap();
 
     let mut deliver = || {
-        let seat = seat.clone();
-        storm.finish(async move |pool| {
-            let (courier, outbox) = (Courier::new(pool), Outbox::new(b"a", b"b"));
-            let round = courier.begin(site, &seat, &outbox).await.unwrap();
-            let letters = round.collect().await.unwrap();
-            round.deliver(letters).await.unwrap();
-        });
+        storm.run_round();
         let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
         Vec::from_iter(copy.all_shards().flat_map(keys).map(|it| it.value))
     };
@@ -58,4 +67,24 @@ fn an_old_letter_applies_once_before_and_after_its_mark_loses_the_names() {
     }
     assert_eq!(deliver(), ["1"]);
     assert_eq!(named(), None);
+}
+
+#[test]
+fn no_letter_passes_one_that_a_full_disk_has_refused() {
+    let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+    let [(sender, _, seat), (receiver, site, Seat { copy, .. })] =
+        [b"a", b"b"].map(|it| storm.home_of(it));
+    for letter in
+        [Commit::new().put(0, "large", vec![1; 100_000]), Commit::new().delete(0, "other")]
+    {
+        tenant.send(&sender, &seat, Commit::new().send(Group::new("b"), letter.ops)).unwrap();
+    }
+    let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
+    let counts = [true, false].map(|is_full| {
+        storm.partitions[site.partition as usize].fill(is_full);
+        storm.world.run_for(Duration::from_secs(if is_full { 0 } else { 10 }));
+        storm.run_round();
+        copy.all_shards().flat_map(keys).count()
+    });
+    assert_eq!(counts, [0, 1]);
 }
