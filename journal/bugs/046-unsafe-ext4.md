@@ -37,5 +37,7 @@ from a later write, before any sync of it, and no order of syncs helps. `syncfs`
 The first fix only warned there, because whole machines have such a root, the one that runs this project's checks among them. That was the wrong
 conclusion: the checks and the examples need only the temporary folder.
 
-**Cost.** A node or a backup on such a file system stops working at the upgrade, until that is mended or the flag is given. A remount under a running
-store, and whatever lies beneath a container's overlay, go unseen.
+**Cost.** A node or a backup on such a file system stops working at the upgrade, until that is mended or the flag is given. Whatever lies beneath a container's overlay goes unseen.
+
+**A remount.** A store checked only as it opened, so `mount -o remount,barrier=0` went unseen. Its watch on the directory now asks again each second, and the store then stops saving as it does when a file is removed.
+Commits of that second are not protected. `unsafe_disks::a_remount_under_a_running_node_stops_its_commits` fails without that. It costs a few reads of `/proc` a second.

@@ -112,3 +112,17 @@ fn fast_commit_is_found_on_a_fresh_mount_even_if_the_kernel_does_not_tell_its_fe
     let sound = Mount::ext4().unwrap();
     as_before_6_18(&sound.path()).run().success();
 }
+
+#[test]
+fn a_remount_under_a_running_node_stops_its_commits() {
+    let Some(mount) = Mount::ext4_with("has_journal") else { return };
+    let node = Node::start(&mount.path().join("store"), &[]);
+    let put = || node.call(["put", "--shard", "1", "k", "v", "--timeout", "2s"]).run();
+    crate::support::eventually("it saves", || put().status.success().then_some(()));
+    let mut remount = std::process::Command::new("mount");
+    assert!(
+        remount.args(["-o", "remount,barrier=0"]).arg(mount.path()).status().unwrap().success()
+    );
+    let refused = || put().stderr.contains("nobarrier").then_some(());
+    crate::support::eventually("it refuses", refused);
+}

@@ -10,16 +10,19 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::fs::{Mode, OFlags, openat};
 use rustix::io::Errno;
 
-use super::Watch;
 use super::census::Census;
 use super::claim::{Claim, refusal};
+use super::{Watch, power_loss};
 use crate::names::{Dir, Name};
+
+const VET_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Disturbance {
@@ -37,6 +40,9 @@ pub(super) struct OsWatch {
     /// A subdirectory can be swapped too, so each is reached through its own descriptor.
     subdirs: Vec<(Dir, OwnedFd)>,
     means: Means,
+    location: PathBuf,
+    /// When the file system was last held to the promises. A remount can make it unsafe.
+    vetted: Mutex<Instant>,
     /// The paths that the store itself is removing or renaming. Held while the queue is read.
     own_changes: Mutex<Vec<PathBuf>>,
     pub disturbance: Arc<Disturbance>,
@@ -91,7 +97,8 @@ impl OsWatch {
             }
         };
         let (own_changes, disturbance) = Default::default();
-        Ok(Self { claim, subdirs, means, own_changes, disturbance })
+        let (location, vetted) = (std::path::absolute(location)?, Instant::now().into());
+        Ok(Self { claim, subdirs, means, location, vetted, own_changes, disturbance })
     }
 
     /// The subdirectory that holds `path`, and the rest of the path.
@@ -140,6 +147,17 @@ impl OsWatch {
         ))
     }
 
+    fn vet_if_due(&self) {
+        let vetted = self.vetted.try_lock().filter(|at| at.elapsed() >= VET_EVERY);
+        let Some(mut vetted) = vetted else { return };
+        *vetted = Instant::now();
+        if let Err(unfit) = power_loss::vet(&self.location)
+            && unfit.kind() == io::ErrorKind::InvalidInput
+        {
+            self.disturbance.note(unfit.to_string());
+        }
+    }
+
     fn note_lost(&self, path: &Path, is_removed: bool) {
         let what = format!("{} was removed, moved or replaced while in use", path.display());
         if path == Name::Lock.path() && is_removed {
@@ -167,6 +185,7 @@ impl OsWatch {
 
 impl Watch for OsWatch {
     fn look(&self) -> Option<&str> {
+        self.vet_if_due();
         if let Err(lost) = self.claim.check() {
             // With no queue, the loss of the other files may show only later.
             if matches!(self.means, Means::Queue(_)) && self.claim.is_in_place() {
