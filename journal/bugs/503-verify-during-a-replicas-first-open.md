@@ -13,4 +13,7 @@ just then, it went on doing so. The fixes of 468 and 499 caused it.
 **Test.** `upgrade::interrupted::a_gap_that_a_release_left_for_a_pin_is_no_damage_at_any_step_of_the_upgrade` verifies a store of 0.2.0 before each changing call of its first open.
 `wrong/verify-during-a-replicas-first-open` now runs the real 0.2.0. It showed the fault before the fix and holds after it, also with `crash`.
 
-**Cost.** Format 2 does not say which release wrote it. So a segment that a store of 0.3.0 lost behind a pin is excused too, with a warning at the upgrade.
+**Cost.** Format 2 does not say which release wrote it. So a segment that a store of 0.3.0 lost behind a pin was excused too.
+
+**Stores of 0.3.0.** Only that release made `runs`, so where that file is, an unmarked gap is now a lost segment. The upgrade removes the file only after its manifest.
+`the_same_gap_is_a_lost_segment_in_a_store_of_a_release_that_marked_its_gaps` fails without that. Some replicas of 0.3.0 have no `runs`, and are still excused, with a warning. To refuse every such gap would bring this bug back.

@@ -29,7 +29,7 @@ pub(crate) fn mark_gap(files: &Files, number: u64) -> Result<()> {
 /// Fails if history starts where it does because a segment was lost. `generation` is the newest.
 pub(crate) fn check_gap(files: &Files, generation: u64) -> Result<()> {
     // Asked first, since the upgrade marks a gap before it publishes its manifest.
-    let is_upgraded = Manifest::read(files, generation)?.version >= MARKS_GAPS;
+    let is_upgraded = marks_gaps(files, Manifest::read(files, generation)?.version);
     match unmarked_gap(files)? {
         Some(lost) if is_upgraded || !is_behind_a_pin(files, lost)? => Err(missing(lost)),
         _ => Ok(()),
@@ -40,7 +40,7 @@ pub(crate) fn check_gap(files: &Files, generation: u64) -> Result<()> {
 /// pin does.
 pub(crate) fn adopt_gap(files: &Files, version: u32) -> Result<()> {
     match unmarked_gap(files)? {
-        Some(gap) if version < MARKS_GAPS && is_behind_a_pin(files, gap)? => {
+        Some(gap) if !marks_gaps(files, version) && is_behind_a_pin(files, gap)? => {
             tracing::warn!(
                 segment = gap,
                 "this segment was lost, or an earlier release dropped it"
@@ -49,6 +49,11 @@ pub(crate) fn adopt_gap(files: &Files, version: u32) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Of the two releases that wrote format 2, the one that kept a list of runs marked its gaps.
+fn marks_gaps(files: &Files, version: u32) -> bool {
+    version >= MARKS_GAPS || matches!(files.size(Name::Runs), Ok(Some(_)))
 }
 
 /// Logs a segment that is lost.

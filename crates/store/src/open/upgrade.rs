@@ -29,8 +29,6 @@ pub(super) fn upgrade(files: &Files, space: &SpaceGuard, layout: &mut Layout) ->
         return Ok(());
     }
     adopt_gap(files, old.version)?;
-    // Nothing reads it, so it does no harm if it stays.
-    files.remove(Name::Runs).ok();
     if old.version < COPIES_RULES
         && let Some(rules) = logged_rules(files, &layout.checkpointed)
     {
@@ -56,6 +54,8 @@ pub(super) fn upgrade(files: &Files, space: &SpaceGuard, layout: &mut Layout) ->
         published = new.publish_alone(files);
     }
     published?;
+    // Until now it said that gaps are marked. It does no harm if it stays.
+    files.remove(Name::Runs).ok();
     tracing::info!(from = old.version, to = VERSION, "upgraded the store's format");
     layout.manifest = new;
     Ok(())

@@ -170,3 +170,17 @@ fn a_gap_that_a_release_left_for_a_pin_is_no_damage_at_any_step_of_the_upgrade()
         assert_sound(&World::new(5).machine_with(state), &format!("step {step}"));
     }
 }
+
+#[test]
+fn the_same_gap_is_a_lost_segment_in_a_store_of_a_release_that_marked_its_gaps() {
+    let disk = disk_with("0.2.0-pinned", "store");
+    disk.write(Name::Runs.path(), b"");
+    for state in states_during(&disk, |env| drop(Store::open_in(env, options()).unwrap())) {
+        let numbers = Vec::from_iter(state.names().into_iter().map(Name::segment_number));
+        let has_gap = numbers.windows(2).any(|pair| pair[0] > 0 && pair[0] + 1 < pair[1]);
+        let world = World::new(5);
+        let env = world.machine_with(state).process().read_only_env();
+        let snapshot = Observer::open_in(env, Default::default()).unwrap().snapshot().unwrap();
+        assert_eq!(audit::verify(&snapshot, |_| ()).unwrap().damage.is_empty(), !has_gap);
+    }
+}
