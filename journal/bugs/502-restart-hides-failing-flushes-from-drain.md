@@ -13,4 +13,7 @@ Found by: the tester of the last fixes
 
 **What failed.** A flush or a trial at each start was ruled out: opening and closing a sound store must write nothing.
 
-**Cost.** A trial writes 4 KiB. A disk that takes that and fails larger files is found again only at the next flush.
+**Cost.** A trial writes 4 KiB.
+
+**A disk that passes trials.** One that took 4 KiB and failed tables lost its trial's file, so a restart still forgot it. That file now stays while flushes fail, and an open that finds it flushes its largest log.
+`health::nor_on_a_disk_that_passes_trials` fails without that.

@@ -7,7 +7,8 @@
 //! After a batch has failed, its shards start new files. So the folders and the commit log's end
 //! are all that the next would need, and those are tried until they pass.
 //!
-//! The top folder keeps the file of a trial until one has passed, so a restart forgets no failure.
+//! The top folder keeps the file of a trial until one has passed and flushes work, so a restart
+//! forgets no failure.
 
 mod hangs;
 
@@ -22,6 +23,7 @@ use self::hangs::Hangs;
 use crate::disk::Files;
 use crate::env::Pool;
 use crate::format::{Dir, Name};
+use crate::governor::Backlog;
 use crate::shared::{Part, Shared};
 use crate::{DiskHealth, Error, Event};
 
@@ -57,6 +59,7 @@ struct Rounds {
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Suspicion {
     failed_work: DiskHealth,
+    fails_flushes: bool,
     closed_folder: Option<Dir>,
     is_detached: bool,
 }
@@ -123,16 +126,18 @@ impl Health {
     fn end_round(self: &Arc<Self>, began: Rounds, suspicion: Suspicion) {
         let suspicion = Suspicion {
             failed_work: self.shared.governor.failed_work(self.shared.now()),
+            fails_flushes: self.shared.governor.disk_fails(Backlog::Logs),
             ..suspicion
         };
         let (now, has_failed) = (self.shared.now(), self.shared.governor.ends_in_failure());
         let needs_trial = began.asked > began.answered
             || has_failed
+            || began.suspicion.fails_flushes != suspicion.fails_flushes
             || began.verdict.is_faulty()
             || ![began.suspicion, Suspicion::default()].contains(&suspicion)
             || (began.ended.is_none() && self.shared.files.is_on_trial(Dir::Top));
         let (verdict, error) =
-            needs_trial.then(|| try_folders(&self.shared.files)).flatten().unzip();
+            needs_trial.then(|| try_folders(&self.shared.files, suspicion)).flatten().unzip();
         let verdict = verdict.unwrap_or_default();
         if has_failed && error.is_none() && self.shared.writer.lock().try_end().is_ok() {
             self.shared.governor.note_passed_trial(now);
@@ -170,7 +175,7 @@ fn look(files: &Files, sample: Option<Name>) -> Suspicion {
 }
 
 /// The worst failure of a trial of every folder.
-fn try_folders(files: &Files) -> Option<(DiskHealth, Error)> {
+fn try_folders(files: &Files, suspicion: Suspicion) -> Option<(DiskHealth, Error)> {
     // A disk that is full, and a directory that is no longer the store's, are told in other ways.
     let is_fault = |error: &Error| {
         error.is_disk_failure()
@@ -183,7 +188,8 @@ fn try_folders(files: &Files) -> Option<(DiskHealth, Error)> {
         Some((DiskHealth::without(dir), begun.and(ended).err().filter(is_fault)?))
     };
     let worst = Dir::ALL.into_iter().filter_map(failure).max_by_key(|(health, _)| *health);
-    if worst.is_none() {
+    // A disk may take a trial's small file, and fail a table.
+    if worst.is_none() && !suspicion.fails_flushes {
         // If it stays, it only costs the next open a trial.
         files.end_trial(Dir::Top).ok();
     }

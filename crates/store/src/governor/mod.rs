@@ -150,6 +150,10 @@ impl Governor {
         self.flushes_fail.load(Ordering::Relaxed)
     }
 
+    pub fn disk_fails(&self, backlog: Backlog) -> bool {
+        self.disk_fails[backlog as usize].load(Ordering::Relaxed)
+    }
+
     pub fn note_disk_fails(&self, backlog: Backlog, fails: bool) {
         self.disk_fails[backlog as usize].store(fails, Ordering::Relaxed);
     }
@@ -173,14 +177,13 @@ impl Governor {
 
     /// What the store's own work says of the disk.
     pub fn failed_work(&self, now: Duration) -> DiskHealth {
-        let fails = |backlog: Backlog| self.disk_fails[backlog as usize].load(Ordering::Relaxed);
         let failed = self.failed_batch.load(Ordering::Relaxed);
         let is_recent = failed > 0 && now < Duration::from_micros(failed) + FAILURE_LASTS;
         if is_recent || self.ends_in_failure() {
             DiskHealth::FailsCommits
-        } else if fails(Backlog::Logs) {
+        } else if self.disk_fails(Backlog::Logs) {
             DiskHealth::FailsFlushes
-        } else if fails(Backlog::Replay) {
+        } else if self.disk_fails(Backlog::Replay) {
             DiskHealth::FailsCheckpoints
         } else {
             DiskHealth::Sound

@@ -8,6 +8,7 @@ use super::Maintenance;
 use super::policy::Budget;
 use crate::Error;
 use crate::catalog::Catalog;
+use crate::format::Dir;
 
 impl Maintenance {
     /// Has the largest logs of the `durable` catalog flushed until the rest fit. A crash brings back
@@ -36,6 +37,17 @@ impl Maintenance {
                 self.planner.lock().flushes.request(*shard);
                 self.poke();
             }
+        }
+    }
+
+    /// Has the largest log flushed if the last run left its disk on trial, to see whether that works.
+    pub fn flush_if_on_trial(self: &Arc<Self>, durable: &Catalog) {
+        let bytes = |shard: &_| self.shared.tree(*shard).cold_bytes();
+        if self.shared.files.is_on_trial(Dir::Top)
+            && let Some(shard) = durable.written().map(|(shard, _)| shard).max_by_key(bytes)
+        {
+            self.planner.lock().flushes.request(shard);
+            self.poke();
         }
     }
 

@@ -123,6 +123,7 @@ impl Opening {
             core.maintenance.redo_flushes(&tail.durable);
             core.maintenance.flush_unreadable(&core.recovery.damaged);
         }
+        core.maintenance.flush_if_on_trial(&tail.durable);
         core.maintenance.flush_uncopied_rules(&tail.durable);
         core.shared.recheck_suspects();
         core.recovery.damaged.iter().for_each(|error| core.report(error));

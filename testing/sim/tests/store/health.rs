@@ -46,9 +46,19 @@ fn a_failed_commit_counts_until_another_is_saved_and_for_a_while_at_least() {
 
 #[test]
 fn a_restart_forgets_no_failing_flush_and_a_mended_disk_leaves_no_trace() {
+    restart_while_flushes_fail(true);
+}
+
+#[test]
+fn nor_on_a_disk_that_passes_trials() {
+    restart_while_flushes_fail(false);
+}
+
+fn restart_while_flushes_fail(fails_trials: bool) {
     let mut rig = idle();
     let fail_flushes = |rig: &Rig| {
-        rig.process.set_hook(|call| match call.kind {
+        rig.process.set_hook(move |call| match call.kind {
+            _ if call.path.ends_with("trial") && !fails_trials => Fault::None,
             CallKind::Write if call.path.starts_with("tables") => Fault::Fail,
             _ => Fault::None,
         })
