@@ -1,20 +1,15 @@
-# 935. Pools observer shows an unreturned root
+# 935. A pool's observer shows a root that no caller has
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P4, P45.
+**How it showed.** The only client's last root had seq 4. After an expiry or a letter, the observer showed seq 5 as fresh.
 
-**Trigger:** any expiry or letter in a pool. Plain use.
+**Cause.** The pool's own commits used `commit_async`, whose completion counts as a return.
 
-**Seen:** 3 of 3, and 2 of 2 with `letter`. The only client's last root has seq 4, or 3. The observer shows seq 5, as fresh. That root is saved, but no receipt has it.
+**Fix.** They use `Store::commit_own`, which returns no root. So do a move's `take_over`, and the catalogue's lists of voters. That needed the fix of bug 1003, since handed-over receipts had waited for a returned root.
 
-**Control:** holds with neither.
+**Test.** `copying::an_observer_does_not_show_the_root_of_a_letter_s_delivery`, and `wrong/pools-observer-shows-an-unreturned-root`, also with `letter`.
 
-**Cause:** `commit` in crates/groups/src/host.rs uses `commit_async`, which counts as a return.
-
-**The finder's proposal:** use `Store::forward` and report no delivery. Do the same for `take_over`, and for such commits that come from other partitions. A quiet pool's observers are then stale after each letter, until a client commits. So settle K65 with it.
-
-**Elsewhere:** moves, splits, founding and reconciling.
-
-Expected to fail: wrong/pools-observer-shows-an-unreturned-root
+**Cost.** After a letter, a move or its founding, a quiet partition's observers are stale until a client commits there. `backup --dir` and `dump --dir` then refuse, and name an empty commit. Seven tests and three scripts now send one.
+Scheduled backups and reads with `--addr` are unchanged. To let those tools ask for the root through a lock was weighed, but other observers would then again show a root that no client has.

@@ -1,20 +1,18 @@
-# 966. Expiry leaves a quiet store unreadable
+# 966. An expiry leaves a quiet store's directory unreadable
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P13, P43.
+**How it showed.** A key expired, and no commit followed for the length of `--history`. `get --dir` and `backup --allow-stale` then failed beside a healthy node.
 
-**Trigger:** a key expires, and no commit follows for the length of `--history`: an hour by default, 5 s in the script.
+**Cause.** The last returned root goes with history.
 
-**Seen:** 3 of 3. Beside a healthy node, `get --dir` and `backup --allow-stale` both fail. No answer is wrong. 0.3.0 passes.
+**Why it cannot stay.** Let R be the last returned root, and let an expiry then delete a key of R. An observer may show no later root, and may not go back. A backup of R has that key's value.
+But once history has passed the expiry, no reader may get that value (bug 472). So from then on no root can be copied until a caller commits. Of the three promises, the read gives way.
 
-**Control:** holds with no expiry.
+**Fix.** The refusal stays, and now names the way out: any commit, even an empty one, which writes nothing.
 
-**Cause:** the store ends its pin on the last returned root, and `kept_by` in crates/store/src/observer/pin.rs then refuses.
+**Test.** `promise/expiry-leaves-a-quiet-store-unreadable` required the read. It now requires that refusal, and that both tools work after the empty commit.
 
-**The finder's proposal:** keep that pin until a later root is returned, a purge, or a full disk. But expired values then outlive history on a quiet store, which was bug 472, so one of the two must give way. Or let the tools send the node an empty commit, which writes nothing and returns the root to them. That needs a connection.
-
-**Elsewhere:** crashes and hang-ups; pools, once K17 is fixed.
-
-Expected to fail: promise/expiry-leaves-a-quiet-store-unreadable
+**What is left.** The proof does not cover a crash or a hang-up whose unreturned commits delete nothing. The root goes there too, because the older manifest and records that lead to it may hold values that were deleted before it.
+To keep it would need a checkpoint at exactly that root. That was not built, and so the observers' storms still excuse a refusal of a stale root.

@@ -45,6 +45,10 @@ class Pool:
         run("cluster", "auto", *self.at, "--balance", "off", "--linger", linger)
         return self
 
+    def return_root(self, partition: int) -> None:
+        """Lets observers show the pool's own commits too."""
+        run("apply", *self.at, "--partition", partition, stdin='{"ops":[]}\n')
+
     def group_in(self, partition: int, stem: str = "g") -> str:
         names = (f"{stem}{n}" for n in itertools.count())
         return next(it for it in names if self.locate(it) == partition)

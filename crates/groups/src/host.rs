@@ -82,7 +82,7 @@ impl Host {
         };
         let outcome = piece.map(|piece| match piece {
             Some(piece) => store.take_over(commit, piece).left_future(),
-            None => store.commit_async(commit).right_future(),
+            None => store.commit_own(commit).right_future(),
         });
         async {
             outcome?.await.map(|receipt| Reply::Commit(receipt.seq)).map_err(|error| match error {

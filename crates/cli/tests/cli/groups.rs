@@ -41,6 +41,12 @@ impl Pool {
         self.call("apply").input(input).run().lines()
     }
 
+    /// Lets observers show all that `partition` has saved, by an empty commit, unless it is down.
+    fn return_root(&self, partition: usize) {
+        let apply = self.call(&format!("apply --partition={partition} --timeout=5s"));
+        apply.input(r#"{"ops":[]}"#).run();
+    }
+
     /// Waits until the node has let go of its port.
     fn kill(&self, index: usize) {
         self.cluster.signal(index, Signal::KILL);
@@ -294,6 +300,7 @@ fn a_restored_partition_serves_only_what_a_reconcile_gives_it() {
     let (dir, backups) =
         (Path::new(pool.cluster.nodes[1]["dir"].as_str().unwrap()), pool.dir.path().join("b"));
     eventually("a backup has that", || {
+        pool.return_root(1);
         let made = shardroot(["backup", "--to"]).args([&backups]).dir(dir).run().success().last();
         (made["seq"] == pool.last("status --partition=1")["seq"]).then_some(())
     });

@@ -108,7 +108,7 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
             }
         }
         let commit = Commit::new().when(shard, key.clone(), unchanged);
-        let saved = store.commit_async(commit.put(shard, key, latest.encode_to_vec())).await;
+        let saved = store.commit_own(commit.put(shard, key, latest.encode_to_vec())).await;
         saved.map_err(|error| Status::unavailable(error.to_string()))?;
     }
     Ok(latest.clone())

@@ -68,8 +68,9 @@ impl Pin {
         }
         Err(Error::Unavailable(
             "the last root that a commit returned is no longer kept: later commits had no caller, \
-             as with an expiry or a crash, and history has passed them. Read from the node itself, \
-             or use `backup --durable` if it is down"
+             as with an expiry, a letter or a crash, and history has passed them. Send the node any \
+             commit, even an empty one, or read from the node itself, or use `backup --durable` if \
+             it is down"
                 .into(),
         ))
     }

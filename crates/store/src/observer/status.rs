@@ -76,7 +76,8 @@ impl fmt::Display for Stale {
             }
             Stale::Silent => {
                 "the node is paused, overloaded or cut off from its partition, or no caller has had \
-                 its last root, as after an expiry; read from the node itself"
+                 its last root, as after an expiry or a letter; send it an empty commit, or \
+                 read from the node itself"
             }
             Stale::Behind => "this reader took too long; try again",
             Stale::Unreadable => "the directory is damaged or half removed; `verify` says how",

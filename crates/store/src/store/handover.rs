@@ -56,7 +56,7 @@ impl Store {
         (seq, pieces)
     }
 
-    /// As [`commit_async`](Self::commit_async), and saves `piece` with the commit, which must
+    /// As [`commit_own`](Self::commit_own), and saves `piece` with the commit, which must
     /// [put a key at](Commit::put_at) the `seq` that came with the piece. Save the pieces in order, and
     /// the last no later than the copy's deed. Retries get those receipts once this root or a later
     /// one has been returned.
@@ -71,7 +71,10 @@ impl Store {
             .lock()
             .adopt_verdicts(piece.copy(), std::mem::take(&mut piece.unsaved));
         let (pipeline, (sender, receiver)) = (&self.core.pipeline, oneshot::channel());
-        let callback = Callback::Call(Box::new(|outcome| sender.send(outcome).is_ok()));
+        let callback = Callback::Call(Box::new(|outcome| {
+            drop(sender.send(outcome));
+            false
+        }));
         pipeline.admit(pipeline.prepare(&mut commit, None, callback).map(|it| it.carrying(piece)));
         outcome(receiver)
     }

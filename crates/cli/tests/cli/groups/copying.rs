@@ -11,7 +11,10 @@ impl Pool {
         let dir = self.cluster.nodes[0]["dir"].as_str().unwrap();
         let place = self.dir.path().join("saved").display().to_string();
         let seq = self.last("status --partition=0")["seq"].as_u64();
-        let backup = || shardroot(["backup", "--dir", dir, "--to", &place]).run().lines().pop();
+        let backup = || {
+            self.return_root(0);
+            shardroot(["backup", "--dir", dir, "--to", &place]).run().lines().pop()
+        };
         eventually("a backup has that", || backup().filter(|it| it["seq"].as_u64() >= seq));
         (dir, place)
     }
@@ -87,4 +90,20 @@ fn an_append_uses_no_deleted_number_after_a_move() {
     let append = json!({"group": "a", "ops": [{"op": "append", "prefix": "m/", "value": ""}]});
     let appended = &pool.apply(&[append])[0]["appended"][0];
     assert!(appended.as_str() > Some(&key(5000)), "{appended}");
+}
+
+#[test]
+fn an_observer_does_not_show_the_root_of_a_letter_s_delivery() {
+    let pool = Pool::start(1);
+    let send = json!([{"group": "b", "ops": [{"op": "put", "key": "k", "value": "v"}]}]);
+    let receipt = &pool.apply(&[json!({"group": "a", "ops": [], "send": send})])[0];
+    let home = pool.home_of("b");
+    let returned = if home == pool.home_of("a") { &receipt["root_seq"] } else { &json!(0) };
+    eventually("it arrives", || (pool.last("get --group=b k")["value"] == "v").then_some(()));
+    eventually("the observer is stale", || {
+        let dir = pool.cluster.nodes[home]["dir"].as_str().unwrap();
+        let seen = shardroot(["observe"]).dir(dir).run().last();
+        assert!(seen["seq"] == *returned || seen["seq"] == 0, "{seen}");
+        (seen["stale"] == true).then_some(())
+    });
 }

@@ -35,7 +35,10 @@ impl Pool {
         let dir = Path::new(node["dir"].as_str().unwrap());
         let seq = self.last(&format!("status --partition={at}"))["seq"].as_u64();
         std::fs::create_dir_all(self.dir.path().join("b")).unwrap();
-        let backup = || shardroot(["backup", "--to"]).args([&place]).dir(dir).run().lines().pop();
+        let backup = || {
+            self.return_root(at);
+            shardroot(["backup", "--to"]).args([&place]).dir(dir).run().lines().pop()
+        };
         eventually("a backup has that", || backup().filter(|it| it["seq"].as_u64() >= seq));
         move || {
             self.kill(at);

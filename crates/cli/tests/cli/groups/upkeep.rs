@@ -37,6 +37,7 @@ impl Pool {
     }
 
     fn observe(&self, node: usize, words: &str) -> Call {
+        self.return_root(node);
         shardroot(words.split(' ')).dir(self.cluster.nodes[node]["dir"].as_str().unwrap())
     }
 }
