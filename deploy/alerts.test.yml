@@ -139,3 +139,15 @@ tests:
           - exp_labels: {job: shardroot, instance: stuck, severity: ticket}
             exp_annotations:
               summary: "stuck has ended no checkpoint for 10 minutes, and its commits will stop. Its log says why."
+  - name: A revocation list passes its next update
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_revocation_list_due_seconds{job="shardroot",instance="a"}', values: "150x5"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ShardrootRevocationListOutdated, exp_alerts: []}
+      - eval_time: 3m
+        alertname: ShardrootRevocationListOutdated
+        exp_alerts:
+          - exp_labels: {job: shardroot, instance: a, severity: ticket}
+            exp_annotations:
+              summary: "A revocation list of a is past its next update, and may lack revocations. Renew it."

@@ -44,7 +44,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Restart it, or replace it."
 
       - alert: ShardrootNodeNotReady
-        expr: shardroot_ready == 0 unless on (job, instance) (shardroot_node_info and on (job, addr) shardroot_spare)
+        expr: shardroot_ready == 0 unless on (job, instance) (shardroot_node_info and on (job, addr) shardroot_spare == 1)
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -146,6 +146,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace its files."
+
+      - alert: ShardrootRevocationListOutdated
+        expr: shardroot_revocation_list_due_seconds < time()
+        labels: {severity: ticket}
+        annotations:
+          summary: "A revocation list of {{ $labels.instance }} is past its next update, and may lack revocations. Renew it."
 
       - alert: ShardrootCertificatesRefused
         expr: shardroot_certificates_refused == 1

@@ -1,14 +1,14 @@
 # 995. Forked child accepts a restore
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promises:** P327 ("in all clients derived from this one too"), P71, P62. Not admitted: python.md says only that a child gets its own connections. Compare the fixed `rust-fork-accepts-a-restore`.
+**How it showed.** After a restore, a Python client said so, but in a forked child it read the value from before its own saved commit.
 
-**Trigger:** a Python client saves commits. The store is restored from an older backup. The process forks (a new worker), and the child uses the same client.
+**Cause.** The child built its client from the settings alone.
 
-**Seen (3 of 3):** the parent gets `Invalid`; the child reads the value from before the client's own saved commit, with no error. **Control** (the child used it before the restore): `Invalid`.
+**Fix.** It starts from a copy of what the parent knew: the cluster, its map and members, each store's origin and highest `seq`, and each range's revival. The parent publishes that copy at each change, since a fork may come while its thread holds a lock. Revivals moved there too, so Rust's `fork()` now shares them.
 
-**Cause:** `Links.current` (python/src/shardroot/_link.py) builds the child's `Link` from the settings alone. By reading, it also forgets the cluster (P324), revivals of ranges (P177), and the members that it had learned (P42).
+**Test.** Its script, which CI runs.
 
-Expected to fail: wrong/forked-child-accepts-a-restore
+**Cost.** A copy of the known cluster whenever a map is fetched, or a node says something new.

@@ -82,6 +82,12 @@ impl Client {
         Self::open(self.route().fleet.fork(), Arc::default(), named)
     }
 
+    /// A client for a forked child, on the current runtime, which knows what this one knew.
+    pub(crate) fn inherit(&self, config: Config) -> Self {
+        let partition = config.partition;
+        Self::open(self.route().fleet.inherit(config, Handle::current()), Arc::default(), partition)
+    }
+
     /// Saves `commit`. It is queued by this call, whether or not the future is awaited, and applies
     /// at most once and after the commits queued before it, through any failover.
     ///

@@ -60,6 +60,12 @@ impl Fleet {
         Self::knowing(self.seeds.clone(), self.config.clone(), self.runtime.clone(), shared)
     }
 
+    /// The same for a forked child, which has a runtime and TLS files of its own.
+    pub fn inherit(&self, config: Config, runtime: Handle) -> Arc<Self> {
+        let copied = (self.known.inherit().into(), self.unnamed.inherit().into());
+        Self::knowing(self.seeds.clone(), config, runtime, copied)
+    }
+
     fn knowing(
         seeds: Vec<String>,
         config: Config,

@@ -79,11 +79,20 @@ type Done<T> = Box<dyn FnOnce(Result<T, Fault>) + Send>;
 impl Hosted {
     /// See [`Client::new`]. Its queue has no bound but that of overload, since each caller waits.
     pub fn start(addrs: Vec<String>, config: Config) -> Result<Self> {
+        Self::host(config, |config| Client::new(addrs, config))
+    }
+
+    /// Starts anew in a forked child. It refuses whatever store its parent would have.
+    pub fn start_in_child(&self, config: Config) -> Result<Self> {
+        Self::host(config, |config| Ok(self.client().inherit(config)))
+    }
+
+    fn host(config: Config, client: impl FnOnce(Config) -> Result<Client>) -> Result<Self> {
         let failed = |error| Error::Failed(format!("the client cannot start: {error}"));
         let runtime = Builder::new_current_thread().enable_all().build().map_err(failed)?;
         let client = {
             let _entered = runtime.enter();
-            Client::new(addrs, Config { queue_bytes: usize::MAX, ..config })?
+            client(Config { queue_bytes: usize::MAX, ..config })?
         };
         let (stop, stopped) = oneshot::channel();
         let work = move || {
@@ -193,7 +202,7 @@ impl<T> Unforked<T> {
         Self { value: Some(value), process: std::process::id() }
     }
 
-    /// The value. A binding starts anew in a child, and never calls this there.
+    /// The value. A binding starts anew in a child, and there only copies from this.
     pub fn get(&self) -> &T {
         self.value.as_ref().expect("only the drop takes it")
     }

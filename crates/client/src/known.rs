@@ -3,20 +3,30 @@
 //! An address may pass to another cluster, so a node is believed only once it is shown to be of the
 //! cluster that first served this client. A stranger's answer changes nothing here.
 
+mod heritable;
+
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
+use rangemap::RangeMap;
+use shardroot_groups::Positions;
 use shardroot_wire::pb;
 
+use self::heritable::Heritable;
 use crate::search::serves;
 use crate::{Error, Result, Seq};
 
 #[derive(Default)]
-pub(crate) struct Known(Mutex<Cluster>);
+pub(crate) struct Known {
+    cluster: Heritable<Cluster>,
+    /// The `revived` that each position's range first had.
+    revivals: Heritable<RangeMap<u64, Seq>>,
+}
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Cluster {
     /// 0 while no node has given one, as lone nodes do not.
     nonce: u64,
@@ -57,16 +67,48 @@ pub(crate) enum Kin {
 }
 
 impl Known {
+    /// A copy for a forked child, which must wait for none of its parent's locks.
+    pub fn inherit(&self) -> Self {
+        let mut cluster = self.cluster.inherit();
+        for seen in cluster.seen.values_mut() {
+            let (origin, rollback) = (seen.origin.clone(), seen.rollback.clone());
+            // They only hasten a search. An unlock might have to wake a thread that is gone.
+            let addrs = seen.addrs.try_lock().map(|it| MutexGuard::leak(it).clone());
+            let addrs = addrs.unwrap_or_default().into();
+            *seen = Arc::new(Seen { origin, seq: seen.seq().into(), rollback, addrs });
+        }
+        Self { cluster: Heritable::new(cluster), revivals: Heritable::new(self.revivals.inherit()) }
+    }
+
     pub fn seen(&self, partition: u32) -> Arc<Seen> {
-        self.0.lock().seen.entry(partition).or_default().clone()
+        let mut cluster = self.cluster.lock();
+        if let Entry::Vacant(entry) = cluster.seen.entry(partition) {
+            entry.insert(Arc::default());
+            self.cluster.publish(&cluster);
+        }
+        cluster.seen[&partition].clone()
+    }
+
+    /// Notes that the range which serves `positions` was last `revived` then. Gives those that were
+    /// first seen otherwise, and so may have lost commits.
+    pub fn note_revival(&self, positions: &Positions, revived: Seq) -> Positions {
+        let mut revivals = self.revivals.lock();
+        let seen = || positions.intervals().flat_map(|it| revivals.overlapping(it));
+        let lost: Positions = seen().filter(|it| *it.1 != revived).map(|it| it.0.clone()).collect();
+        let new = positions.without(&seen().map(|it| it.0.clone()).collect());
+        if !new.is_empty() {
+            revivals.extend(new.intervals().map(|interval| (interval, revived)));
+            self.revivals.publish(&revivals);
+        }
+        lost.common(positions)
     }
 
     /// Judges a node by what it says of itself, and learns from it if it is ours.
     pub fn meet(&self, info: &pb::NodeInfo) -> Kin {
-        let mut cluster = self.0.lock();
+        let mut cluster = self.cluster.lock();
         let kin = cluster.judge(info);
         if kin == Kin::Ours {
-            cluster.learn(info);
+            self.learn(&mut cluster, info);
         }
         kin
     }
@@ -74,21 +116,34 @@ impl Known {
     /// Whether `map` has one of our nodes, other than its own, where we know it to be. If so, this
     /// learns from its node.
     pub fn recognizes(&self, info: &pb::NodeInfo, map: &pb::PartitionMap) -> bool {
-        let mut cluster = self.0.lock();
+        let mut cluster = self.cluster.lock();
         let is_ours = map.partitions.iter().any(|partition| {
             let heard = cluster.members.get(&partition.id).cloned();
             let ours = heard.unwrap_or_else(|| mapped(&cluster.map, partition.id));
             partition.members.iter().any(|it| it.addr != info.addr && ours.contains(&it.addr))
         });
         if is_ours {
-            cluster.learn(info);
+            self.learn(&mut cluster, info);
         }
         is_ours
     }
 
+    fn learn(&self, cluster: &mut MutexGuard<'_, Cluster>, info: &pb::NodeInfo) {
+        // Most answers are no news, and a copy has every partition.
+        let facts = |it: &Cluster, of| {
+            let partition = (it.members.get(of).cloned(), it.stores.get(of).cloned());
+            (it.nonce, it.generations.get(of).copied(), partition)
+        };
+        let before = facts(cluster, &info.partition);
+        cluster.learn(info);
+        if facts(cluster, &info.partition) != before {
+            self.cluster.publish(cluster);
+        }
+    }
+
     /// Keeps the later of each partition's placements, and gives the result.
     pub fn merge(&self, other: pb::PartitionMap) -> Arc<pb::PartitionMap> {
-        let mut cluster = self.0.lock();
+        let mut cluster = self.cluster.lock();
         other.partitions.iter().for_each(|it| cluster.note_generation(it.id, it.generation));
         let map = Arc::make_mut(&mut cluster.map);
         map.version = map.version.max(other.version);
@@ -107,16 +162,17 @@ impl Known {
         }
         map.retired.extend(other.retired);
         map.partitions.retain(|partition| !map.retired.contains_key(&partition.id));
+        self.cluster.publish(&cluster);
         cluster.map.clone()
     }
 
     /// What tells the cluster from others, or 0 if no node has said.
     pub fn nonce(&self) -> u64 {
-        self.0.lock().nonce
+        self.cluster.lock().nonce
     }
 
     pub fn map(&self) -> Arc<pb::PartitionMap> {
-        self.0.lock().map.clone()
+        self.cluster.lock().map.clone()
     }
 
     /// The addresses that the map gives for `partition`.
@@ -126,18 +182,18 @@ impl Known {
 
     /// Nodes of an earlier generation than this must not answer for `partition`.
     pub fn generation(&self, partition: u32) -> u64 {
-        self.0.lock().generations.get(&partition).copied().unwrap_or_default()
+        self.cluster.lock().generations.get(&partition).copied().unwrap_or_default()
     }
 
     /// The members of the partition that was last heard from.
     pub fn recent(&self) -> Vec<String> {
-        let cluster = self.0.lock();
+        let cluster = self.cluster.lock();
         cluster.members.get(&cluster.recent).cloned().unwrap_or_default()
     }
 
     /// Whether `addr` is a node's own name, as a proxy's address is not.
     pub fn is_member(&self, addr: &String) -> bool {
-        let cluster = self.0.lock();
+        let cluster = self.cluster.lock();
         let mut mapped = cluster.map.partitions.iter().flat_map(|it| &it.members);
         cluster.members.values().any(|it| it.contains(addr)) || mapped.any(|it| it.addr == *addr)
     }

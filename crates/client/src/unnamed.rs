@@ -21,6 +21,11 @@ pub(crate) struct Unnamed {
 }
 
 impl Unnamed {
+    /// A copy for a forked child. It takes no lock.
+    pub fn inherit(&self) -> Self {
+        Self { confirmed: self.is_confirmed().into(), ..Self::default() }
+    }
+
     pub fn is_confirmed(&self) -> bool {
         self.confirmed.load(Relaxed)
     }

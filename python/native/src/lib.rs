@@ -76,16 +76,20 @@ impl Core {
         partition: Option<u32>,
         timeout: f64,
         tls: Option<Files>,
+        parent: Option<&Core>,
     ) -> PyResult<Self> {
         answers::classes(py)?;
         let tls = tls.map(|files| py.detach(|| without_signals(|| files.load()))?);
         let timeout = Duration::try_from_secs_f64(timeout.max(0.0)).unwrap_or(Duration::MAX);
         let config = Config { partition, timeout, tls: tls.transpose()?, ..Config::default() };
-        let hosted =
-            without_signals(|| Hosted::start(addrs, config))?.map_err(|error| match error {
-                Error::Invalid(why) => PyValueError::new_err(why),
-                error => PyOSError::new_err(error.to_string()),
-            })?;
+        let start = || match parent {
+            Some(parent) => parent.hosted.start_in_child(config),
+            None => Hosted::start(addrs, config),
+        };
+        let hosted = without_signals(start)?.map_err(|error| match error {
+            Error::Invalid(why) => PyValueError::new_err(why),
+            error => PyOSError::new_err(error.to_string()),
+        })?;
         Ok(Self { hosted: hosted.into(), group: None })
     }
 

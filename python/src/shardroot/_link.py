@@ -55,9 +55,9 @@ class Waiter(asyncio.Future[None]):
 class Link:
     """One process's Rust client, and the tasks that wait for it. A forked child makes its own."""
 
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: Settings, parent: Self | None) -> None:
         self._process, self._bell = this_process(), Bell()
-        self._first = Core(*settings)
+        self._first: Core = Core(*settings, parent._first if parent else None)
         self._cores = {settings[1]: self._first}
         self._tags = count(LAST_TAG + 1)
         self._waiters: dict[int, Waiter] = {}
@@ -93,6 +93,9 @@ class Link:
             self._bell.ring(LAST_TAG)
 
     def _wake(self) -> None:
+        # A forked child that turns its parent's loop shares the bell's pipe.
+        if self._process != this_process():
+            return
         try:
             for tag in self._bell.take():
                 if waiter := self._waiters.get(tag):
@@ -129,7 +132,8 @@ class Links:
         if self._is_closed:
             raise ValueError("the client is closed")
         if (link := self._by_process.get(process := this_process())) is None:
-            link = self._by_process.setdefault(process, Link(self._settings))
+            parent = [None, *self._by_process.values()][-1]
+            link = self._by_process.setdefault(process, Link(self._settings, parent))
             # At exit, a daemon thread or a later handler may still be using it.
             weakref.finalize(self, link.close).atexit = False
         return link

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use super::router::Router;
 use super::routes::Way;
 use crate::fleet::ask;
+use crate::known::Known;
 use crate::{Cause, Client, Error, Result, Seq};
 
 /// How long a hint has to lead somewhere before all partitions are asked.
@@ -39,7 +40,6 @@ pub(super) struct Knowledge {
     /// Those of the map, once that has come.
     partitions: Option<Vec<u32>>,
     plain: BTreeSet<u32>,
-    revivals: RangeMap<u64, Seq>,
     /// A position's tenures only rise, so a lower one is from a late answer or an old disk.
     tenures: RangeMap<u64, Seq>,
     /// Those whose `revived` has changed.
@@ -163,6 +163,7 @@ impl Seeker {
     }
 
     fn hear(&mut self, heard: Heard) {
+        let shared = &self.router.client.route().fleet.known;
         let mut state = self.router.state.lock();
         let (known, mut failure) = (&mut state.knowledge, None);
         match heard {
@@ -184,12 +185,12 @@ impl Seeker {
             }
             Heard::Ranges(partition, Ok(list)) => {
                 known.trouble.clear();
-                let ways = known.learn(partition, list);
+                let ways = known.learn(shared, partition, list);
                 state.routes.learn(ways);
             }
             // Like a plain one, it will never hold a group.
             Heard::Ranges(partition, Err(error)) if error == Error::retired() => {
-                known.learn(partition, pb::RangeList { plain: true, ..<_>::default() });
+                known.learn(shared, partition, pb::RangeList { plain: true, ..<_>::default() });
                 known.partitions = None;
             }
             Heard::Map(Err(Error::Unavailable(why)))
@@ -264,7 +265,7 @@ impl Knowledge {
     }
 
     /// Takes in what `partition` holds, and gives its ways.
-    fn learn(&mut self, partition: u32, mut list: pb::RangeList) -> Vec<Way> {
+    fn learn(&mut self, shared: &Known, partition: u32, mut list: pb::RangeList) -> Vec<Way> {
         self.plain.extend(list.plain.then_some(partition));
         let (ours, mut ways) = (self.hinted(Some(partition)), Vec::new());
         ours.intervals().for_each(|interval| self.hints.remove(interval));
@@ -289,13 +290,8 @@ impl Knowledge {
             };
             self.hints.extend(hinted.intervals().map(|interval| (interval, hint)));
             if range.state() == RangeState::Owned && !range.stale {
-                let seen = positions.intervals().flat_map(|it| self.revivals.overlapping(it));
-                let lost: Positions =
-                    seen.filter(|it| *it.1 != range.revived).map(|it| it.0.clone()).collect();
-                self.rolled_back.add(&lost.common(&positions));
+                self.rolled_back.add(&shared.note_revival(&positions, range.revived));
                 let positions = positions.without(&self.rolled_back);
-                self.revivals
-                    .extend(positions.intervals().map(|interval| (interval, range.revived)));
                 ways.extend((!positions.is_empty()).then_some(Way {
                     partition,
                     tenure: range.tenure,

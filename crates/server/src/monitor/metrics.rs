@@ -109,12 +109,14 @@ fn labels(outcome: &str, cause: String) -> [(&'static str, String); 2] {
     [("outcome", outcome.into()), ("cause", cause)]
 }
 
-/// A gauge that is 1 for each of these sets of labels.
-fn ones<const N: usize>(
-    all: impl IntoIterator<Item = [(&'static str, String); N]>,
-) -> Family<[(&'static str, String); N], Gauge> {
+type Labels<const N: usize> = [(&'static str, String); N];
+
+/// A gauge that is 1 or 0 for each of these sets of labels.
+fn flags<const N: usize>(
+    all: impl IntoIterator<Item = (Labels<N>, bool)>,
+) -> Family<Labels<N>, Gauge> {
     let family = Family::<_, Gauge>::default();
-    all.into_iter().for_each(|labels| _ = family.get_or_create(&labels).set(1));
+    all.into_iter().for_each(|(labels, flag)| _ = family.get_or_create(&labels).set(flag.into()));
     family
 }
 
@@ -137,14 +139,19 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     registry.register(
         "node_info",
         "The release, the store's id and the node's name",
-        ones([about]),
+        flags([(about, true)]),
     );
     if info.partition == crate::cluster::map::CATALOGUE {
-        let retired =
-            service.replica.map().retired.into_keys().map(|it| [("number", it.to_string())]);
-        registry.register("retired", "1 for each partition that has been retired", ones(retired));
-        let spares = service.ready_spares().into_iter().map(|it| [("addr", it)]);
-        registry.register("spare", "1 for each spare that could be used now", ones(spares));
+        let retired = service
+            .replica
+            .map()
+            .retired
+            .into_keys()
+            .map(|it| ([("number", it.to_string())], true));
+        registry.register("retired", "1 for each partition that has been retired", flags(retired));
+        let spares =
+            service.spares().into_iter().map(|(addr, is_ready)| ([("addr", addr)], is_ready));
+        registry.register("spare", "1 for each spare that could be used now", flags(spares));
     }
 
     let is_ready = matches!(timeout(READY_WAIT, service.ready()).await, Ok(Ok(())));
@@ -160,6 +167,8 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     gauges.extend(service.controller_gauges());
     let expiry = service.tls.as_ref().and_then(Tls::expiry);
     gauges.extend(expiry.map(|at| ("certificate_expiry_seconds", "As a Unix time", at as f64)));
+    let due = service.tls.as_ref().and_then(Tls::lists_due);
+    gauges.extend(due.map(|at| ("revocation_list_due_seconds", "As a Unix time", at as f64)));
     gauges.extend(service.tls.as_ref().map(|tls| {
         ("certificates_refused", "1 if it keeps an earlier set", flag(tls.has_refused_files()))
     }));

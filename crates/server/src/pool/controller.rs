@@ -85,9 +85,10 @@ impl Service {
             .then_some(standing.term)
     }
 
-    /// The addresses of the spares that could be used now, if the controller runs here.
-    pub(crate) fn ready_spares(&self) -> Vec<String> {
-        self.pooling.desk.overview.borrow().iter().flat_map(|it| it.1.ready.clone()).collect()
+    /// Each spare's address, and whether it could be used now, if the controller runs here.
+    pub(crate) fn spares(&self) -> Vec<(String, bool)> {
+        let Some((_, view)) = &*self.pooling.desk.overview.borrow() else { return vec![] };
+        view.roster.spares.keys().map(|addr| (addr.clone(), view.ready.contains(addr))).collect()
     }
 
     /// The names, meanings and values of the controller's metrics, if it runs here.

@@ -8,6 +8,7 @@ use shardroot_client::{Commit, Expect, pb};
 use shardroot_server::certs::Authority;
 use shardroot_server::{Access, Backups, Config, Listener, Lone, Node, Replica, Standing, Tls};
 use shardroot_store::Store;
+use shardroot_wire::pb::controller_client::ControllerClient;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -59,8 +60,11 @@ async fn metrics_count_what_happened() {
 #[tokio::test]
 async fn every_metric_in_the_alert_rules_exists() {
     let dir = tempfile::tempdir().unwrap();
-    let files = Authority::open(dir.path()).unwrap().issue(Access::Peer, &[]).unwrap();
-    let config = Config { tls: Some(Tls::load(files).unwrap()), ..monitored() };
+    let authority = Authority::open(dir.path()).unwrap();
+    let [files, lost] =
+        [Access::Peer, Access::Read].map(|role| authority.issue(role, &[]).unwrap());
+    let tls = Tls::load_with_crl(files, Some(authority.revoke(&[lost.cert]).unwrap()));
+    let config = Config { tls: Some(tls.unwrap()), ..monitored() };
     let (to, period) = (dir.path().to_str().unwrap().into(), Duration::from_hours(1));
     let backups = Some(Backups { to, period, keep: period, rate: None });
     let store = tempfile::tempdir().unwrap();
@@ -70,7 +74,11 @@ async fn every_metric_in_the_alert_rules_exists() {
     eventually("the schedule has begun", has_begun).await;
     let other = tempfile::tempdir().unwrap();
     let catalogue = serve(monitored(), Catalogue(open_store(&other))).await;
-    let has_looked = async || fetch(&catalogue, "/metrics").await.contains("shardroot_moves");
+    let add = vec![pb::Host { addr: node.addr().to_string(), zone: "z".into(), id: 0 }];
+    let channel = shardroot_wire::dial(&catalogue.addr().to_string(), None).unwrap();
+    let enrolment = pb::SparesRequest { add, remove: Vec::new() };
+    ControllerClient::new(channel).change_spares(enrolment).await.unwrap();
+    let has_looked = async || fetch(&catalogue, "/metrics").await.contains("shardroot_spare{");
     eventually("the controller has looked", has_looked).await;
     let metrics = fetch(&node, "/metrics").await + &fetch(&catalogue, "/metrics").await;
 
@@ -93,7 +101,7 @@ impl Replica for Catalogue {
     }
 
     fn standing(&self) -> Standing {
-        let (partition, role) = (shardroot_groups::CATALOGUE, shardroot_wire::pb::Role::Leader);
+        let (partition, role) = (shardroot_groups::CATALOGUE, pb::Role::Leader);
         Standing { partition, role, ..Standing::default() }
     }
 
@@ -101,8 +109,12 @@ impl Replica for Catalogue {
         Ok(())
     }
 
-    fn cluster_map(&self) -> shardroot_wire::pb::ClusterMap {
-        shardroot_wire::pb::ClusterMap { cluster: None, placements: vec![Default::default()] }
+    fn map(&self) -> pb::PartitionMap {
+        pb::PartitionMap { retired: [(1, 0)].into(), ..Default::default() }
+    }
+
+    fn cluster_map(&self) -> pb::ClusterMap {
+        pb::ClusterMap { cluster: None, placements: vec![Default::default()] }
     }
 }
 

@@ -383,6 +383,27 @@ async fn an_intermediate_among_the_authorities_is_trusted_only_until_it_expires(
     connect(&rig, Some(&serving)).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_root_that_has_expired_vouches_for_nobody() {
+    let site = Site::new();
+    let (serving, calling) = (site.files(Access::Peer), site.files(Access::Read));
+    let first = fs::read_to_string(&serving.ca).unwrap();
+    let own_key = rcgen::KeyPair::from_pem(&fs::read_to_string(&calling.key).unwrap()).unwrap();
+    for days in [1, -1] {
+        let (mut root, key) =
+            (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+        root.distinguished_name.push(rcgen::DnType::CommonName, "second");
+        root.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        root.not_after = time::OffsetDateTime::now_utc() + time::Duration::days(days);
+        fs::write(&serving.ca, first.clone() + &root.self_signed(&key).unwrap().pem()).unwrap();
+        let mut own = rcgen::CertificateParams::default();
+        own.distinguished_name.push(rcgen::DnType::OrganizationalUnitName, "read");
+        let own = own.signed_by(&own_key, &rcgen::Issuer::new(root, key));
+        fs::write(&calling.cert, own.unwrap().pem()).unwrap();
+        assert_eq!(connect(&node(&serving).await, Some(&calling)).await.is_ok(), days > 0);
+    }
+}
+
 /// Which certificate expires: the node's, or an intermediate in its own file or in the authorities'.
 #[derive(PartialEq)]
 enum Brief {

@@ -115,9 +115,14 @@ impl Tls {
         self.current().grants.as_ref().map_or(Ok(()), |it| it.check(right, group))
     }
 
-    /// When that or an intermediate next expires, as a Unix time, or when one did that it needs.
+    /// When that or an authority next expires, as a Unix time, or when one did that it needs.
     pub fn expiry(&self) -> Option<i64> {
         self.current().expiry()
+    }
+
+    /// When the first revocation list is due for renewal, as a Unix time.
+    pub fn lists_due(&self) -> Option<i64> {
+        self.current().lists_due
     }
 
     /// Whether an earlier set is in use, because the files do not make a valid one, or hang.

@@ -12,6 +12,8 @@ pub(super) struct Revoked {
     pub lists: Vec<CertificateRevocationListDer<'static>>,
     /// No list is of a known authority, as after that was removed, or in a wrong file.
     pub is_foreign: bool,
+    /// The earliest next update.
+    pub due: Option<i64>,
 }
 
 impl Revoked {
@@ -36,7 +38,7 @@ pub(super) fn parse(file: &[u8], issuers: &[CertificateDer<'_>]) -> Result<Revok
         return Err("no revocation list in PEM or DER form".into());
     }
     let issuers = Vec::from_iter(issuers.iter().flat_map(|der| parse_x509_certificate(der)));
-    let (mut seen, mut is_foreign) = (HashSet::new(), true);
+    let (mut seen, mut is_foreign, mut dates) = (HashSet::new(), true, Vec::new());
     for der in &lists {
         let (_, list) = parse_x509_crl(der).map_err(|error| error.to_string())?;
         let name = list.issuer();
@@ -45,6 +47,7 @@ pub(super) fn parse(file: &[u8], issuers: &[CertificateDer<'_>]) -> Result<Revok
                 "the list of {name} is of version 1, or has no next update: with OpenSSL, set crlnumber"
             ));
         }
+        dates.extend(list.next_update().map(|it| it.timestamp()));
         // A handshake looks at only one list for each name.
         if !seen.insert(name.as_raw().to_vec()) {
             return Err(format!("there are two lists of {name}: keep only the newer"));
@@ -56,5 +59,5 @@ pub(super) fn parse(file: &[u8], issuers: &[CertificateDer<'_>]) -> Result<Revok
             return Err(format!("an authority called {name} did not sign the list of that name"));
         }
     }
-    Ok(Revoked { lists, is_foreign })
+    Ok(Revoked { lists, is_foreign, due: dates.into_iter().min() })
 }

@@ -29,6 +29,8 @@ pub(super) struct Set {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub has_foreign_crl: bool,
+    /// When the first of the revocation lists is due for renewal. It stays in force after that.
+    pub lists_due: Option<i64>,
     pub grants: Option<Grants>,
     chain: Vec<CertificateDer<'static>>,
     of_callers: Arc<dyn ClientCertVerifier>,
@@ -51,7 +53,7 @@ impl Set {
         let revoked = paths.crl.as_deref().map_or(Ok(Revoked::default()), parse)?;
         let (now, until) = (UnixTime::now(), trusted_until(&listed, &revoked));
         for (authority, &until) in listed.iter().zip(&until) {
-            // A trust anchor has no dates and meets no list, so an intermediate must stop being one.
+            // A trust anchor has no dates and meets no list, so an authority must stop being one.
             if !has_passed(until, now) {
                 roots.add(authority.clone()).map_err(|error| blame(&files.ca, error))?;
             }
@@ -69,7 +71,7 @@ impl Set {
     }
 
     fn new(
-        (roots, Revoked { lists, is_foreign }): (Arc<RootCertStore>, Revoked),
+        (roots, Revoked { lists, is_foreign, due }): (Arc<RootCertStore>, Revoked),
         (parsed_at, trusted_until, issuers_end): (UnixTime, Vec<i64>, Vec<i64>),
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
@@ -118,17 +120,18 @@ impl Set {
             trusted_until,
             issuers_end,
             has_foreign_crl: is_foreign,
+            lists_due: due,
         })
     }
 
     /// Whether the same files would now make another set. The clock may have gone either way.
     pub fn is_outdated(&self) -> bool {
         let now = UnixTime::now();
-        self.intermediates_end().any(|end| has_passed(end, self.parsed_at) != has_passed(end, now))
+        self.authorities_end().any(|end| has_passed(end, self.parsed_at) != has_passed(end, now))
     }
 
-    /// When each of its intermediates ends, in its own file or listed.
-    fn intermediates_end(&self) -> impl Iterator<Item = i64> {
+    /// When each intermediate of its own file ends, and each listed authority.
+    fn authorities_end(&self) -> impl Iterator<Item = i64> {
         expiries(&self.chain[1..]).chain(self.listed_end())
     }
 
@@ -139,7 +142,7 @@ impl Set {
 
     /// When the first expires of its certificate and the intermediates that it uses.
     pub fn first_end(&self) -> i64 {
-        let in_use = self.intermediates_end().filter(|&end| !has_passed(end, self.parsed_at));
+        let in_use = self.authorities_end().filter(|&end| !has_passed(end, self.parsed_at));
         in_use.fold(expiries(&self.chain).next().unwrap_or(0), i64::min)
     }
 
@@ -161,7 +164,7 @@ impl Set {
         }
         if self.listed_end().any(|end| has_passed(end, self.parsed_at)) {
             let ca = files.ca.display();
-            tracing::warn!(%ca, "an intermediate has expired, so what it signed is not trusted");
+            tracing::warn!(%ca, "an authority has expired, so what it signed is not trusted");
         }
         if expiries(&self.chain[1..]).any(|end| has_passed(end, self.parsed_at)) {
             let cert = files.cert.display();
@@ -169,12 +172,11 @@ impl Set {
         }
     }
 
-    /// When its own certificate or an intermediate next expires, or when one did if it no longer passes.
+    /// When its own certificate or an authority next expires, or when one did if it no longer passes.
     pub fn expiry(&self) -> Option<i64> {
         let (now, leaf) = (UnixTime::now(), expiries(&self.chain).next());
         let passes = self.verify(&self.chain, None, now).is_ok();
-        let others =
-            self.intermediates_end().filter(|&expires| !passes || !has_passed(expires, now));
+        let others = self.authorities_end().filter(|&expires| !passes || !has_passed(expires, now));
         leaf.map(|leaf| others.fold(leaf, i64::min))
     }
 
@@ -271,24 +273,22 @@ fn issuers(certificate: &X509Certificate<'_>, listed: &[CertificateDer<'_>]) -> 
     found.into_iter().map(|(at, _)| at).collect()
 }
 
-/// One that others of `listed` have issued lasts until it expires or is revoked, or the last of those
-/// has ended.
+/// Each lasts until it expires or is revoked, or the last of those of `listed` that issued it has ended.
 fn trusted_until(listed: &[CertificateDer<'_>], revoked: &Revoked) -> Vec<i64> {
-    let issued = Vec::from_iter(listed.iter().enumerate().filter_map(|(at, der)| {
-        let (_, own) = parse_x509_certificate(der).ok()?;
-        let expires =
-            if revoked.names(&own) { REVOKED } else { own.validity().not_after.timestamp() };
-        (own.issuer() != own.subject()).then(|| (at, expires, issuers(&own, listed)))
-    }));
-    let mut until = vec![i64::MAX; listed.len()];
+    let (mut until, mut issued) = (vec![i64::MAX; listed.len()], Vec::new());
+    for (at, der) in listed.iter().enumerate() {
+        let Ok((_, own)) = parse_x509_certificate(der) else { continue };
+        until[at] = own.validity().not_after.timestamp();
+        if own.issuer() != own.subject() {
+            until[at] = if revoked.names(&own) { REVOKED } else { until[at] };
+            issued.push((at, issuers(&own, listed)));
+        }
+    }
     // Each round carries the dates at least one step down.
     for _ in listed {
-        for (at, expires, issuers) in &issued {
-            if let Some(above) = issuers.iter().map(|&issuer| until[issuer]).max() {
-                until[*at] = above.min(*expires);
-            } else if *expires == REVOKED {
-                until[*at] = REVOKED;
-            }
+        for (at, issuers) in &issued {
+            let above = issuers.iter().map(|&issuer| until[issuer]).max();
+            until[*at] = until[*at].min(above.unwrap_or(i64::MAX));
         }
     }
     until
