@@ -4,6 +4,8 @@
 //! queues a report before the call that made the change returns. An empty queue after a record's
 //! sync therefore proves that no change was complete before that sync ended.
 
+#![expect(clippy::disallowed_methods, reason = "only the real disk has this watch")]
+
 use std::ffi::CStr;
 use std::io;
 use std::mem::MaybeUninit;
