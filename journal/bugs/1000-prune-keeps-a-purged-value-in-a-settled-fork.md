@@ -1,11 +1,14 @@
 # 1000. A prune after a purge keeps the value in a settled fork
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
-- **Promise:** P220.
-- **Trigger:** Backups fork. A value is deleted and purged. The new backup is the `--take-over`, and `prune --keep 1` follows.
-- **Seen:** The prune exits 0 and lists one backup as kept. Two packs in `fork-1` have the value. By reading, they go only after another backup and prune, and an idle store makes none. 3 of 3 runs; the control held once.
-- **Cause:** `fork::prune` (crates/backup/src/fork.rs) removes a branch only if `settled < oldest`, though all of the branch is older than the settling backup.
+**How it showed.** After a purge, a `--take-over` and `prune --keep 1`, the value was still in `fork-1`.
 
-Expected to fail: secure/prune-keeps-a-purged-value-in-a-settled-fork
+**Cause.** A branch went only with the backup that settled it, and an idle store makes no later one.
+
+**Fix.** It goes with the backups before that one, as the other copy's do.
+
+**Test.** `either_copy_settles_a_fork_and_the_branch_is_pruned_with_the_backups_before`, which used to require the later removal.
+
+**Cost.** A rejected copy is kept for one backup less.

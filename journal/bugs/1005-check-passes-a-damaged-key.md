@@ -1,11 +1,14 @@
 # 1005. `backup check` passes a damaged key object
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
-- **Promise:** P237.
-- **Trigger:** One flipped bit in `keys/a`.
-- **Seen:** `check` prints `ok` and exits 0. Every backup then hangs on `keys/b`. Only a later backup or a `rekey` mends it, and the place of a retired partition gets no backup. 3 of 3 runs; the control held once.
-- **Cause:** `Place::unlock` (crates/backup/src/key.rs) passes over a bad copy, and `check` never reads both.
+**How it showed.** `backup check` passed with a bit flipped in `keys/a`.
 
-Expected to fail: promise/check-passes-a-damaged-key
+**Cause.** It read only as far as the first good copy.
+
+**Fix.** It reports each copy that is missing or damaged.
+
+**Test.** `either_copy_of_a_places_key_will_do_and_the_next_backup_mends_the_other`.
+
+**Cost.** One small read for each copy.

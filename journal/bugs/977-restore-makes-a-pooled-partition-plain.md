@@ -1,20 +1,16 @@
 # 977. Restore makes a pooled partition plain
 
-Status: open
+Status: fixed
 Found by: the tester of backups
 
-**Promise:** P253, P255, P257.
+**How it showed.** A pool was restored to a time before one partition was added. That one came back plain, so it could neither take groups nor retire.
 
-**Trigger:** plain use. A pool is restored with `--at` a time before one partition was added, or before that one's first backup. The command demands machines for it, and `--accept-data-loss`, and says that it "starts empty".
+**Cause.** Only `cluster init --groups` made an empty partition pooled.
 
-**Seen:** 3 of 3 runs. The restore exits 0, and `cluster status --check` passes. But that partition is plain. It takes no move, and `cluster retire` refuses it too, so its machines can be neither used nor removed. Its plain backups then hide the pooled ones from `dump --from --at`: see `group-dump-to-a-time-gives-the-copy-it-left`.
+**Fix.** A partition that starts empty takes its kind and shard count from its last backup. With none, it is pooled if all the others are.
 
-**Control:** a time after the partition was added holds.
+**Test.** Script in CI: promise/restore-makes-a-pooled-partition-plain
 
-**Cause:** `init_as` in `crates/cli/src/admin/init.rs` takes `are_pooled` from `topology.groups`, which a restore never sets.
+**Cost.** One more record is read for such a partition.
 
-**The finder's proposal:** record in the map whether each partition is pooled, or take it, and the shard count, from that partition's later backups.
-
-**Elsewhere:** `add-partition --recreate P --accept-data-loss` without `--groups` takes `are_pooled` from the flag too.
-
-Expected to fail: promise/restore-makes-a-pooled-partition-plain
+**What is left.** The map does not record the kind. So `add-partition --recreate` with no seed still goes by `--groups`, and a mixed cluster's partition with no backup is a guess.

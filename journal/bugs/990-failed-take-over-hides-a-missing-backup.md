@@ -1,11 +1,14 @@
 # 990. A failed `--take-over` makes a restore fall back in silence
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
-- **Promise:** P83, P248.
-- **Trigger:** The newest scheduled record is missing. A `backup --take-over` fails, since the bucket denies its packs.
-- **Seen:** Before it the restore refuses. After it the restore exits 0 with the older backup. 3 of 3 runs; the control held once.
-- **Cause:** `Attempt::run` calls `Lease::cede` (crates/backup/src/lease.rs) before it copies, and that writes `covered: None`.
+**How it showed.** The newest scheduled record was missing. After a `--take-over` had failed, a restore gave the older backup and exited with 0.
 
-Expected to fail: lose/failed-take-over-hides-a-missing-backup
+**Cause.** The take-over cleared the lease, which alone knew of that backup.
+
+**Fix.** It first writes the missing number to `leases/newest`, and fails if it cannot.
+
+**Test.** `a_take_over_that_fails_does_not_hide_a_missing_record`.
+
+**Cost.** One more reading of the lease in a take-over.

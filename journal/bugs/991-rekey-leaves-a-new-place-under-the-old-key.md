@@ -1,11 +1,18 @@
 # 991. `rekey` exits 0, and a partition backs up under the old key
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
-- **Promise:** P247.
-- **Trigger:** The key is changed as the manual says, while the first backup of a partition is retrying its `keys/a` (S3 answers 503, which is retried for three minutes).
-- **Seen:** `rekey` exits 0. Backups of that partition then succeed, also of later commits. Once the old key is removed, none of them restores: "no key in --backup-key opens". 3 of 3 runs; the control held once.
-- **Cause:** `rekey` (crates/backup/src/key.rs) gives `false` for a place with no key yet, though it has a lease, and the command needs only one success. `prepare_key` has already read the old file, and never wraps the key again. A fix: `rekey` creates the key of such a place with `put_new`, or fails.
+**How it showed.** `rekey` exited with 0 while a partition's first backup was retrying `keys/a`. Once the old key was gone, none of its backups restored.
 
-Expected to fail: lose/rekey-leaves-a-new-place-under-the-old-key
+**Cause.** The backup had read the key file before the change, and `rekey` found no key to change.
+
+**Fix.** A backup that has written a key object reads the key file again. If the first key has changed, it rekeys its own place.
+
+**Test.** Script in CI: lose/rekey-leaves-a-new-place-under-the-old-key
+
+**Cost.** None in other backups.
+
+**Not chosen.** To have `rekey` create the key misses a place that it cannot list yet.
+
+**What is left.** A process that is killed between that write and the reading leaves the place under the old key. `rekey` prints each place that it changed, and would not have printed that one.

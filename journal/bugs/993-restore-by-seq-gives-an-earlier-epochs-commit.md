@@ -1,11 +1,14 @@
 # 993. `restore --seq` gives a dropped commit if the newest record is missing
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
-- **Promise:** P260, P248, P83.
-- **Trigger:** A partition is recreated from an earlier root, and uses a `seq` again. The record of its one scheduled backup goes missing.
-- **Seen:** A plain restore refuses. `--seq` exits 0, with the commit that the recreation dropped. 3 of 3 runs; the control held once.
-- **Cause:** `Route::find` (crates/backup/src/restore.rs) calls `Covered::expect_none_after` only without `--seq`, so the old line passes for the newest.
+**How it showed.** The one backup of a recreated partition lost its record. `restore --seq` gave a commit that the recreation had dropped.
 
-Expected to fail: wrong/restore-by-seq-gives-an-earlier-epochs-commit
+**Cause.** Only a restore of the newest root looked for a missing record.
+
+**Fix.** `--seq` looks too, unless the lease shows that the missing backup is of the same epoch.
+
+**Test.** `a_seq_is_not_taken_from_an_earlier_epoch_while_the_newest_record_is_missing`.
+
+**Cost.** Such a restore must name its `--backup`.

@@ -131,9 +131,13 @@ impl Attempt<'_> {
             progress.history = None;
         }
         if self.scope.take_over {
-            // The lease may be alone in knowing for how long the earlier owner stayed idle.
+            // The lease may be alone in knowing for how long the earlier owner stayed idle, or that
+            // it made a later backup.
             if let Some(last) = &scene.last {
                 self.note_current(last, Covered::known_for(place, last)?, Duration::ZERO);
+                if Covered::leased_after(place, &place.list(crate::lease::DIR)?, last)?.is_some() {
+                    made::note_missing(place, last.number + 1)?;
+                }
             }
             Lease::cede(place, scene.owner, scene.snapshot.info().epoch)?;
         }

@@ -217,6 +217,11 @@ fn check_once(
     {
         found.push(Damage::of(error, [newest.number + 1])?);
     }
+    found.extend(place.bad_key_copies()?.into_iter().map(|object| Damage {
+        object,
+        detail: "this copy of the key is missing or wrong: a backup or a rekey mends it".into(),
+        backups: BTreeSet::new(),
+    }));
     let size = |uses: &Uses| uses.keys().filter_map(|pack| stock.0.get(pack)).sum();
     let bytes = size(&uses);
     uses.retain(|pack, _| !sound.contains(pack));

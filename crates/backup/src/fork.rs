@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::record::{Numbers, Record};
 use crate::{Error, Place, Result, lease, pack, record};
 
 /// Each fork of a place by its number. Only the last can be open.
@@ -88,10 +89,10 @@ pub fn branches(place: &Place) -> Result<Vec<String>> {
     Ok(Forks::list(place)?.0.into_keys().map(branch).collect())
 }
 
-/// Removes the branches of forks that were settled before backup `oldest`.
+/// Removes the branches of forks that were settled by backup `oldest`, or before.
 pub fn prune(place: &Place, oldest: u64) -> Result<()> {
     let mut forks = Forks::list(place)?.0;
-    forks.retain(|_, fork| fork.settled.is_some_and(|it| it < oldest));
+    forks.retain(|_, fork| fork.settled.is_some_and(|it| it <= oldest));
     forks.into_keys().try_for_each(|fork| remove(place, &format!("{}/", branch(fork))))
 }
 
@@ -150,8 +151,25 @@ impl Forks {
         })
     }
 
-    pub fn was_settled_by(&self, backup: u64) -> bool {
-        self.0.values().any(|fork| fork.settled == Some(backup))
+    /// Whether the line that begins with backup `first` may come from a rival of the copy that made
+    /// `found`. A partition that is recreated from a branch begins its line before any take-over.
+    pub fn may_have_displaced(&self, place: &Place, found: &Record, first: u64) -> Result<bool> {
+        for (&fork, it) in self.0.iter().filter(|(_, it)| it.settled >= Some(first)) {
+            let name = branch(fork);
+            if it.settled == Some(first)
+                || place.list(&format!("{name}/{}", record::DIR))?.is_empty()
+            {
+                return Ok(true);
+            }
+            let branch = place.inside(&name)?;
+            let Some(&oldest) = Numbers::list(&branch)?.kept.first() else { return Ok(true) };
+            if lease::if_whole(Record::read(&branch, oldest))?
+                .is_none_or(|it| it.info == found.info)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The fork that no take-over has settled.

@@ -164,11 +164,15 @@ impl Place {
             // Of two first backups, one saves its key and both read that.
             self.put_new(&copies(0)[0], Keys(vec![Key(random())]).under(&keys))?;
         }
-        let (own, stored) = self.unlock(&keys)?;
-        for copy in &Vec::from_iter((0..own.0.len()).flat_map(copies)) {
-            if self.read_key(copy)?.is_none() {
-                self.put(copy, seal(&stored).into())?;
-            }
+        let (mut own, stored) = self.unlock(&keys)?;
+        let bad = self.bad_key_copies()?;
+        bad.iter().try_for_each(|copy| self.put(copy, seal(&stored).into()))?;
+        // Those writes may have been slow, and a rekey meanwhile cannot have replaced them.
+        if let Some(source) = self.ring.source.as_ref().filter(|_| !has_key || !bad.is_empty())
+            && let now = source()?
+            && now.0[0].0 != keys.0[0].0
+        {
+            own = self.change_key(&Keys([now.0, keys.0].concat()))?;
         }
         // This user may have the right to write only in its own place.
         if let Some(Err(error)) = destination.map(|it| it.mark()) {
@@ -176,6 +180,27 @@ impl Place {
         }
         *self.ring.own.lock() = Some(own.into());
         Ok(())
+    }
+
+    /// The copies of its keys that are missing or damaged.
+    pub(crate) fn bad_key_copies(&self) -> Result<Vec<String>> {
+        let rekeys = if self.is_encrypted() { self.rekeys()? } else { None };
+        let all = rekeys.into_iter().flat_map(|last| 0..=last).flat_map(copies);
+        let if_bad = |copy: String| self.read_key(&copy).map(|it| it.is_none().then_some(copy));
+        all.filter_map(|copy| if_bad(copy).transpose()).collect()
+    }
+
+    /// Draws another key of its own, and puts them all under the first of `keys`.
+    fn change_key(&self, keys: &Keys) -> Result<Keys> {
+        let mut own = self.unlock(keys)?.0;
+        let rekeys = own.0.len();
+        own.0.insert(0, Key(random()));
+        // Of two changes at once, one saves its key and both read that.
+        self.put_new(&copies(rekeys)[0], own.under(keys))?;
+        let own = self.unlock(keys)?.0;
+        let stored = own.under(keys);
+        (0..own.0.len()).rev().flat_map(copies).try_for_each(|it| self.put(&it, stored.clone()))?;
+        self.remove_drafts(DIR, |_| true).map(|()| own)
     }
 
     /// Says that it was opened with a key and has none, or the other way round.
@@ -254,17 +279,7 @@ pub fn rekey(place: &Place) -> Result<bool> {
     if !place.has_key()? {
         return Ok(false);
     }
-    let (stored, rekeys) = loop {
-        let mut own = place.unlock(&keys)?.0;
-        let rekeys = own.0.len();
-        own.0.insert(0, Key(random()));
-        let stored = own.under(&keys);
-        if place.put_new(&copies(rekeys)[0], stored.clone())? {
-            break (stored, rekeys);
-        }
-    };
-    let mut others = (0..=rekeys).rev().flat_map(copies).skip(1);
-    others.try_for_each(|copy| place.put(&copy, stored.clone()))?;
+    place.change_key(&keys)?;
     for branch in fork::branches(place)? {
         if !place.list(&format!("{branch}/{DIR}"))?.is_empty() {
             rekey(&place.inside(&branch)?)?;

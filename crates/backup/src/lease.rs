@@ -173,7 +173,8 @@ impl Covered {
         Err(Error::damaged(record::name(newest.number + 1), detail))
     }
 
-    fn leased_after(
+    /// What the lease says of a later backup than `newest`.
+    pub(crate) fn leased_after(
         place: &Place,
         listed: &[(String, u64)],
         newest: &Record,

@@ -23,6 +23,11 @@ pub fn note(place: &Place, number: u64) {
     }
 }
 
+/// Notes that the record `number` has gone missing, for a caller that removes the only other sign.
+pub fn note_missing(place: &Place, number: u64) -> Result<()> {
+    place.put(NOTE, seal(&number).into())
+}
+
 /// 0 if there is no whole note, as in a place of release 0.4.0.
 pub fn newest(place: &Place) -> Result<u64> {
     Ok(if_whole(place.get(NOTE))?.and_then(|bytes| unseal(&bytes)).unwrap_or(0))

@@ -134,7 +134,8 @@ impl Search<'_> {
         let found = onward.next().expect("the target is in one of the records");
         // A restore or a recovery ends a line. A copy that takes over may have run beside it.
         for rival in onward.filter(|it| it.line == it.number) {
-            let may_have = rival.info == found.info || self.forks.was_settled_by(rival.number);
+            let may_have = rival.info == found.info
+                || self.forks.may_have_displaced(self.place, found, rival.number)?;
             if may_have && !self.agrees(rival, (found, seq), in_flight)? {
                 return Err(Error::Invalid(format!(
                     "another copy of the store took the place over with backup {}, and is not known \

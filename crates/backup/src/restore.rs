@@ -171,7 +171,15 @@ impl Route {
         let (mut covered, mut newest) = (Vec::new(), None);
         for &number in candidates.filter(|&&number| target.backup.is_none_or(|it| it == number)) {
             let covering = Record::read(place, number)?;
-            if (target.backup, target.seq) == (None, None) {
+            // Within an epoch, a missing backup has the same commit for each earlier `seq`.
+            let is_same_epoch = || {
+                let later = Covered::leased_after(place, &notes, &covering)?;
+                Ok::<_, Error>(later.is_some_and(|it| it.info == covering.info))
+            };
+            if target.backup.is_none()
+                && newest.is_none()
+                && !(target.seq.is_some() && is_same_epoch()?)
+            {
                 Covered::expect_none_after(place, &notes, &covering)?;
             }
             let (end, seq) = (covering.head, target.seq.unwrap_or(covering.head.seq));

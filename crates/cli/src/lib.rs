@@ -14,6 +14,7 @@ pub mod output;
 pub mod progress;
 pub mod remote;
 pub mod runtime;
+mod scratch;
 mod text;
 mod writer;
 

@@ -72,15 +72,16 @@ fn a_fork_stands_while_both_copies_go_on_backing_up() {
 }
 
 #[test]
-fn either_copy_settles_a_fork_and_the_branch_is_pruned_with_that_backup() {
+fn either_copy_settles_a_fork_and_the_branch_is_pruned_with_the_backups_before() {
     for winner in ["original", "clone"] {
         let (subject, place) = forked(&["real"]);
         let dir = subject.path("store");
         roll_back(&dir, &subject.path(winner));
+        put(&dir, "settled");
         back_up(&dir, &place, true).unwrap();
         assert_eq!(restored(&place, None).unwrap(), head(&dir));
-        for left in [1, 0] {
-            prune(&place, keep(1), false).unwrap();
+        for (kept, left) in [(3, 1), (2, 0)] {
+            prune(&place, keep(kept), false).unwrap();
             assert_eq!(list(&branch(&subject)).unwrap().len(), left);
             put(&dir, "later");
             back_up(&dir, &place, false).unwrap();
@@ -210,4 +211,33 @@ fn a_sound_store_goes_on_in_its_place_whatever_it_has_forgotten() {
     // It reports a gap at best.
     back_up(&subject.path("store"), &place, false).unwrap_err();
     assert_eq!(restored(&place, None).unwrap(), head(&subject.path("store")));
+}
+
+#[test]
+fn a_time_gives_no_rejected_root_though_the_take_over_came_later_in_its_line() {
+    let (subject, place) = forked(&["real"]);
+    let (revived, forked_at) = (subject.path("revived"), idle_moment());
+    roll_back(&subject.path("store"), &subject.path("clone"));
+    back_up(&subject.path("store"), &place, false).unwrap();
+    restore(&branch(&subject), Target::default(), &revived, &Work::default()).unwrap();
+    back_up(&revived, &place, true).unwrap();
+    // As if that was killed before it could note so, or was a recreated partition's first.
+    std::fs::remove_file(subject.path("place/leases/settled-1-3")).unwrap();
+    put(&revived, "later");
+    back_up(&revived, &place, true).unwrap();
+    assert_invalid(Target::at(&place, forked_at), "took the place over");
+}
+
+#[test]
+fn a_seq_is_not_taken_from_an_earlier_epoch_while_the_newest_record_is_missing() {
+    let (subject, place) = scene();
+    let [dir, revived] = ["store", "revived"].map(|it| subject.path(it));
+    restore(&place, Target::default(), &revived, &Work::default()).unwrap();
+    for (dir, key, takes_over) in [(&dir, "dropped", false), (&revived, "kept", true)] {
+        put(dir, key);
+        back_up(dir, &place, takes_over).unwrap();
+    }
+    std::fs::remove_file(subject.path("place/backups/0000000003.backup")).unwrap();
+    let found = Target { seq: Some(4), backup: None }.find(&place);
+    assert!(matches!(found, Err(shardroot_backup::Error::Damaged { .. })));
 }

@@ -94,6 +94,11 @@ fn either_copy_of_a_places_key_will_do_and_the_next_backup_mends_the_other() {
         save(&mut subject, seed, &place).unwrap();
         fs::write(subject.path("place/keys").join(copy), "bad").unwrap();
         restores(&subject, &under(&subject, &[1])).unwrap();
+        let damage = check(&place, &Work::default()).unwrap().damage;
+        assert_eq!(
+            Vec::from_iter(damage.into_iter().map(|it| it.object)),
+            [format!("keys/{copy}")]
+        );
     }
     fs::remove_dir_all(subject.path("place/keys")).unwrap();
     assert_invalid(save(&mut subject, 4, &place), "has lost its folder");
@@ -134,4 +139,14 @@ fn the_old_key_opens_no_later_backup_even_with_the_objects_that_it_opened() {
     files(&keys).into_iter().for_each(|it| fs::remove_file(it).unwrap());
     fs::write(keys.join("a"), kept).unwrap();
     assert!(restores(&subject, &under(&subject, &[1])).is_err());
+}
+
+#[test]
+fn a_new_key_leaves_no_draft_that_the_old_one_opens() {
+    let mut subject = Subject::new(1, 16);
+    let [old, both] = [&[1][..], &[2, 1]].map(|keys| under(&subject, keys));
+    save(&mut subject, 1, &old).unwrap();
+    let draft = subject.path("place/keys/b#7");
+    fs::rename(subject.path("place/keys/b"), &draft).unwrap();
+    assert!(rekey(&both).unwrap() && !draft.exists());
 }

@@ -281,3 +281,21 @@ fn a_replica_that_was_filled_after_a_purge_copies_no_history_that_would_outlast_
     prune(&place, keep(1), false).unwrap();
     assert!(!holds(&subject.path("place"), &secret));
 }
+
+#[test]
+fn a_take_over_that_fails_does_not_hide_a_missing_record() {
+    let mut subject = Subject::new(1, 2);
+    let place = subject.folder();
+    subject.work(3);
+    subject.backup(&place);
+    subject.work(3);
+    // Only the lease knows of a second backup, as in a place of release 0.4.0.
+    lease(subject.snapshot(), &place);
+    let (packs, aside) = (subject.path("place/packs"), subject.path("aside"));
+    std::fs::rename(&packs, &aside).unwrap();
+    std::os::unix::fs::symlink("nowhere", &packs).unwrap();
+    subject.try_backup(&place, Scope { take_over: true, ..Scope::default() }).unwrap_err();
+    std::fs::remove_file(&packs).and_then(|()| std::fs::rename(aside, packs)).unwrap();
+    assert_eq!(Lease::read(&place).unwrap().0, 2);
+    assert!(matches!(subject.try_restore(&place, None), Err(Error::Damaged { .. })));
+}

@@ -8,13 +8,14 @@ use prost::Message;
 use rayon::prelude::*;
 use shardroot_backup::{Error, Found, Lease, Moment, Place, Target, Work, extract};
 use shardroot_groups::Positions;
-use shardroot_groups::records::{Site, Survey};
+use shardroot_groups::records::{Site, State, Survey};
 use shardroot_server::cluster::map;
 use shardroot_store::format::Label;
 use shardroot_store::observer::Snapshot;
-use shardroot_store::{DEEDS_SHARD, ShardId};
+use shardroot_store::{DEEDS_SHARD, Info, ShardId};
 use shardroot_wire::pb::{ClusterMap, Description, Head, Placement, Seat};
-use tempfile::TempDir;
+
+use crate::scratch::Scratch;
 
 /// What a cluster's nodes keep under their `--backup-to`.
 pub struct Archive {
@@ -101,8 +102,10 @@ impl Archive {
     pub fn check_empty(&self, retired: &[u32], at: Option<Moment>) -> Result<()> {
         for &number in retired.iter().filter(|_| at.is_some()) {
             let last = map::placement(&self.map, number).and_then(|it| it.retired);
+            let Some(found) = self.root(number, at, &[])?.0 else { continue };
+            // Only the store and epoch that were retired count to that `seq`.
             ensure!(
-                self.root(number, at, &[])?.0.is_none_or(|found| Some(found.head.seq) >= last),
+                Some(found.head.seq) >= last && Some(found.info) == self.last_store(number)?,
                 "partition {number} was retired after that time: give a topology with all {} partitions",
                 self.map.placements.len()
             );
@@ -110,8 +113,17 @@ impl Archive {
         Ok(())
     }
 
+    /// The store of partition `number`, as its last backup has it.
+    pub fn last_store(&self, number: u32) -> Result<Option<Info>> {
+        let Some(place) = Place::of_partition(&self.from, number)? else { return Ok(None) };
+        let found = Target::last_left(&place)?.map_or(Ok(None), |last| last.find(&place))?;
+        Ok(found.map(|it| it.info))
+    }
+
     /// Whether `roots`, which are of all partitions, lack a complete copy of some of a pool's positions.
     pub fn lacks_positions(&self, roots: &[(u32, Found)]) -> Result<bool> {
+        // A copy that was sealed for a partition which is left out may be long out of date.
+        let is_left_behind = |state: &State| matches!(state, State::Sealed(to) if roots.iter().all(|it| it.0 != to.target.partition));
         let complete = |&(partition, found): &(u32, Found)| {
             let place = Place::of_partition(&self.from, partition)?;
             let place = place.with_context(|| format!("{} has changed meanwhile", self.from))?;
@@ -121,15 +133,18 @@ impl Archive {
             let parts = Survey::new(site, found.head.seq, &entries)?.parts;
             Ok(parts
                 .iter()
-                .filter(|it| it.tenure().is_some())
+                .filter(|it| it.tenure().is_some() && !is_left_behind(&it.value.state))
                 .map(|it| &it.value.positions)
                 .collect())
         };
         let pooled = roots.par_iter().filter(|(_, found)| found.info.is_pooled());
         let held = pooled.map(complete).collect::<Result<Vec<Positions>>>()?;
         let held: Positions = held.iter().collect();
-        // A pool that was not founded yet has none.
-        Ok(!held.is_empty() && !held.covers(&Positions::all()))
+        // A pool that was not founded yet has none, but only all of its partitions can show that.
+        let is_pool = roots.iter().any(|(_, found)| found.info.is_pooled());
+        let may_be_founded =
+            !held.is_empty() || (is_pool && roots.len() < self.map.placements.len());
+        Ok(may_be_founded && !held.covers(&Positions::all()))
     }
 
     /// The root `head` of partition `number`, if its backups still cover that.
@@ -205,12 +220,10 @@ pub fn read_shards(
     place: &Place,
     found: &Found,
     shards: Range<ShardId>,
-) -> Result<(Snapshot, TempDir)> {
+) -> Result<(Snapshot, Scratch)> {
     // A backup that ends meanwhile must not change the root.
     let target = Target { backup: Some(found.backup), seq: Some(found.head.seq) };
-    let mut private = tempfile::Builder::new();
-    private.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
-    let dir = private.tempdir().context("cannot make a temporary folder: set TMPDIR")?;
+    let dir = Scratch::new()?;
     Ok((extract(place, target, shards, dir.path(), &Work::default())?, dir))
 }
 

@@ -294,7 +294,7 @@ pub async fn create(
     fleet: &Fleet,
     map: &mut ClusterMap,
     founders: &[(u32, &Description)],
-    shards: Shards,
+    shards_for: impl Fn(u32) -> Shards,
     twin: bool,
     patience: Patience,
 ) -> Result<()> {
@@ -303,6 +303,7 @@ pub async fn create(
     // then changed nothing.
     for group in <[_; 2]>::from(founders.split_at(founders.len().min(1))) {
         let creations = stream::iter(group).map(|&(partition, founder)| {
+            let shards = shards_for(partition);
             // A later generation starts one anyway.
             let is_first = map::placement(map, partition).is_some_and(|it| it.generation == 0);
             let shared = founder.seed.and_then(|seed| seed.store).filter(|_| twin && is_first);

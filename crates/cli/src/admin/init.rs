@@ -1,5 +1,7 @@
 //! Creates a cluster from a topology.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_server::cluster::map::CATALOGUE;
 use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
@@ -20,17 +22,27 @@ pub async fn init(
     let machines = topology.partitions.concat();
     let nodes = create::meet(fleet, &topology.cluster, &machines, patience.timeout.0).await?;
     let witnesses = catalogue::check(fleet, topology, patience).await?;
-    init_as(fleet, topology, &nodes, &witnesses, plan(topology), overrides, patience).await
+    init_as(
+        fleet,
+        topology,
+        &nodes,
+        &witnesses,
+        (plan(topology), BTreeMap::new()),
+        overrides,
+        patience,
+    )
+    .await
 }
 
 /// The same, from what `nodes` were seen to hold, with the map `planned` unless an earlier run has given out its own.
-/// Only `witnesses` may still know of that.
+/// Only `witnesses` may still know of that. The partitions in `pooled` hold groups whatever the topology
+/// says, in that many shards.
 pub async fn init_as(
     fleet: &Fleet,
     topology: &Topology,
     nodes: &[Description],
     witnesses: &[Description],
-    planned: ClusterMap,
+    (planned, pooled): (ClusterMap, BTreeMap<u32, u32>),
     overrides: Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
@@ -82,6 +94,10 @@ pub async fn init_as(
     if earlier.is_some_and(|earlier| earlier != map) {
         fleet.spread(&map).await;
     }
+    let shards = |number| match pooled.get(&number) {
+        Some(&count) => Shards { usual: Some(count), are_pooled: true, ..shards },
+        None => shards,
+    };
     create::create(fleet, &mut map, &founders, shards, overrides.renumber, patience).await?;
     if !topology.catalogue.is_empty() {
         catalogue::add(fleet, &mut map, &topology.catalogue, false, patience).await?;

@@ -60,6 +60,11 @@ impl Restore<'_> {
         );
         seeding::accept(&losses, self.accept_data_loss)?;
         for (number, found) in &roots {
+            ensure!(
+                !found.info.is_pooled() || !self.topology.catalogue.is_empty(),
+                "partition {number} holds groups, which need a catalogue: give the topology a \
+                 `catalogue`"
+            );
             let shards = found.info.shards;
             ensure!(
                 self.topology.shards.is_none_or(|it| it == shards),
@@ -84,7 +89,7 @@ impl Restore<'_> {
         let mut nodes = block_on(self.meet())?;
         let mut roots = self.plan_roots(&nodes)?;
         block_on(self.check_old_nodes_are_gone(&nodes, &roots))?;
-        let mut checked = Vec::new();
+        let (pooled, mut checked) = (self.empty_and_pooled(&roots)?, Vec::new());
         // A restore may take hours, and a node that has finished may lose its disk meanwhile.
         for round in 0.. {
             let restores = self.lacking(&nodes, &mut roots)?;
@@ -109,9 +114,16 @@ impl Restore<'_> {
             // The roots were checked for each partition, which the seeds' labels could only repeat.
             let overrides = Overrides { renumber: true, accept_data_loss: true };
             let (fleet, patience) = (self.fleet, self.patience);
-            let mut map =
-                init::init_as(fleet, topology, &nodes, &[], self.plan(), overrides, patience)
-                    .await?;
+            let mut map = init::init_as(
+                fleet,
+                topology,
+                &nodes,
+                &[],
+                (self.plan(), pooled),
+                overrides,
+                patience,
+            )
+            .await?;
             let serves = |reports: &[Report]| reports.iter().all(Report::serves);
             let created = map::partitions(&map)
                 .iter()
@@ -222,9 +234,28 @@ impl Restore<'_> {
         if roots.len() < live || !self.archive.lacks_positions(&found)? {
             return Ok(());
         }
-        let loss = "no partition would have a copy of some groups, as when they moved between those \
-                    partitions' roots: run this on empty directories, with --at a time that all cover";
-        seeding::accept(&[loss.into()], self.accept_data_loss)
+        let all = 0..self.topology.partitions.len() as u32;
+        let rootless = all.filter(|number| found.iter().all(|it| it.0 != *number));
+        let others = String::from_iter(rootless.map(|it| format!(", or were in partition {it}")));
+        let loss = format!(
+            "no partition would have a copy of some groups, as when they moved between those \
+             partitions' roots{others}: run this on empty directories, with --at a time that the \
+             backups of all cover"
+        );
+        seeding::accept(&[loss], self.accept_data_loss)
+    }
+
+    /// The shard count of each partition that starts empty, and is of the pool. One with no backup at
+    /// all is, if all the others are.
+    fn empty_and_pooled(&self, roots: &Roots) -> Result<BTreeMap<u32, u32>> {
+        let stores = || roots.values().flatten().map(|found| found.info);
+        let usual = stores().next().filter(|_| stores().all(|it| it.is_pooled()));
+        let mut pooled = BTreeMap::new();
+        for (&number, _) in roots.iter().filter(|(_, found)| found.is_none()) {
+            let store = self.archive.last_store(number)?.or(usual);
+            pooled.extend(store.filter(|it| it.is_pooled()).map(|it| (number, it.shards)));
+        }
+        Ok(pooled)
     }
 
     /// Beside a drill the original goes on making backups, so a second run finds later ones.

@@ -101,6 +101,9 @@ pub fn check_store(
         (Some(_), _) => return Ok(()),
         (None, Some(twin)) => format!("partition {}", twin.partition),
         (None, None) if seats.iter().any(is_unlike) => "another store".into(),
+        (None, None) if recreated && seed.seq > 0 && !seats.iter().any(has_it) => {
+            "a store with no label, which may be another's".into()
+        }
         (None, None) => return Ok(()),
     };
     bail!(

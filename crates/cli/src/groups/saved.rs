@@ -9,9 +9,9 @@ use shardroot_groups::Observed;
 use shardroot_groups::records::{Part, Saved, State};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{DEEDS_SHARD, Group, Head};
-use tempfile::TempDir;
 
 use crate::admin::archive::{Archive, check_label, read_shards};
+use crate::scratch::Scratch;
 
 /// A group's shards, as one partition's backup has them.
 pub struct Extract {
@@ -19,7 +19,7 @@ pub struct Extract {
     pub part: Saved<Part>,
     pub partition: Option<u32>,
     pub head: Head,
-    _dir: TempDir,
+    _dir: Scratch,
 }
 
 /// What one partition's backups say of a group at a time.

@@ -135,7 +135,7 @@ async fn add_before(
         judges.reserve(&fleet, &map, &plan).await?;
     }
     let twin = args.overrides.renumber;
-    create::create(&fleet, &mut map, &[(number, founder)], shards, twin, args.patience).await?;
+    create::create(&fleet, &mut map, &[(number, founder)], |_| shards, twin, args.patience).await?;
     create::await_witnesses(&fleet, &mut map, args.patience).await?;
     judges.hear(&fleet, &mut map).await;
     let placement = map::placement(&map, number).expect("it was just created");
