@@ -1,16 +1,16 @@
 # 1022. A dump hangs on a silent node
 
-Status: open
-Found by: the tester of the fixes of epochs
+Status: fixed
+Found by: the tester of the fixes of feeds
 
-**Promise:** a paused or cut-off node costs only time (P59). I found no promise about a dump's timeout.
+**How it showed.** `dump` ran on for ever once its node was paused.
 
-**Trigger:** the node is paused during `dump --addr`, plain or with `--group`.
+**Cause.** A dump has a connection of its own, whose line is dropped once the dump has opened. Hyper then takes the connection for idle, and sends no ping.
 
-**Seen:** with `--timeout 3s` it still runs after 25 to 30 s: plain 3 of 3, group 2 of 2. 0.4.0 does the same.
+**Fix.** `Line::dial_for_stream` pings also then, and closes the connection once no byte has come for the client's timeout. All dumps and snapshots use it.
 
-**Control:** the node is killed, and the dump exits 1.
+**Test.** Its script, which CI runs.
 
-**Cause:** see `silent-node-stalls-a-feeds-snapshot.md`.
+**Cost.** One ping a second while a dump waits.
 
-Expected to fail: stuck/dump-hangs-on-a-silent-node
+**Wrong guesses.** The finder proposed a ping's timeout alone. On a slow link its answer waits behind 2 MiB of the dump, so sound dumps would have failed.

@@ -124,7 +124,13 @@ impl Fleet {
 
     /// A connection for one stream that its caller reads at its own pace. On a shared one, a few such
     /// would fill the window, and many would use up the calls.
-    pub fn dial(&self, addr: &str) -> Result<Line> {
+    pub fn dial_for_stream(&self, addr: &str) -> Result<Line> {
+        let _runtime = self.runtime.enter();
+        Line::dial_for_stream(addr, self.config.tls.as_ref(), self.config.timeout)
+            .map_err(|error| Error::Invalid(error.to_string()))
+    }
+
+    fn dial(&self, addr: &str) -> Result<Line> {
         let _runtime = self.runtime.enter();
         Line::dial(addr, self.config.tls.as_ref())
             .map_err(|error| Error::Invalid(error.to_string()))

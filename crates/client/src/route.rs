@@ -310,7 +310,7 @@ impl Route {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let apart = |node: Node| Ok(Node { line: self.fleet.dial(&node.addr)?, ..node });
+        let apart = |node: Node| Ok(Node { line: self.fleet.dial_for_stream(&node.addr)?, ..node });
         self.retry_on(self.reader(0), is_named, apart, call).await
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
@@ -37,6 +37,8 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_AFTER: Duration = Duration::from_secs(1);
 /// How long [`dial`] waits for the answer to a ping.
 pub const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same where a caller watches the bytes instead.
+const BULK_PING_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A channel, and the signs of life that its calls do not show until a whole message has come.
 #[derive(Clone)]
@@ -85,6 +87,32 @@ impl Line {
         let line =
             Self::with(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW, Arc::default(), adjust)?;
         Ok((line, cut.drop_guard()))
+    }
+
+    /// One for a long answer, which outlives the line. Its connection is closed once the node has
+    /// sent no byte for `patience`. A ping's own limit would not do: on a slow link, it waits behind the answer.
+    pub fn dial_for_stream(addr: &str, tls: Option<&Tls>, patience: Duration) -> io::Result<Self> {
+        let cut = CancellationToken::new();
+        let adjust = |it: Endpoint| {
+            it.keep_alive_while_idle(true)
+                .keep_alive_timeout(BULK_PING_TIMEOUT)
+                .executor(Tasks(cut.clone()))
+        };
+        let line =
+            Self::with(addr, tls, Some(CONNECT_TIMEOUT), STREAM_WINDOW, Arc::default(), adjust)?;
+        let received = Arc::downgrade(&line.received);
+        tokio::spawn(async move {
+            // It counts its own pauses, since the node is not to blame while this side stands still.
+            let (mut last, mut silence) = (0, Duration::ZERO);
+            while silence < patience.max(PING_AFTER + PING_TIMEOUT) {
+                sleep(PING_AFTER).await;
+                let Some(now) = received.upgrade().map(|it| it.load(Relaxed)) else { return };
+                silence = if now == last { silence + PING_AFTER } else { Duration::ZERO };
+                last = now;
+            }
+            cut.cancel();
+        });
+        Ok(line)
     }
 
     /// How many bytes its connections have received.
@@ -180,7 +208,7 @@ pub fn dial_peer_for_bulk(
     tls: Option<&Tls>,
     received: Arc<AtomicU64>,
 ) -> io::Result<Channel> {
-    let adjust = |it: Endpoint| it.keep_alive_timeout(Duration::from_secs(300));
+    let adjust = |it: Endpoint| it.keep_alive_timeout(BULK_PING_TIMEOUT);
     Ok(Line::with(addr, tls, Some(CONNECT_TIMEOUT), PEER_STREAM_WINDOW, received, adjust)?.channel)
 }
 

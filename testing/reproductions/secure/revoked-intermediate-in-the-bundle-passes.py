@@ -63,6 +63,4 @@ _, addr = serve(TMP / "store", "--shards", 4, *tls("root/peer"), "--tls-crl", TM
 need(writes("middle/write"), "the certificate does not work at first")
 revoke(middle.serial_number)
 refused = within(6, lambda: not writes("middle/write"), 0.3)
-log = (TMP / "serve.log").read_text().splitlines()
-warned = any("crl.pem" in it and ("WARN" in it or "ERROR" in it) for it in log)
-verdict(refused or warned, f"under a revoked intermediate: refused {refused}, warned {warned}")
+verdict(refused, f"a certificate under a revoked intermediate is refused: {refused}")
