@@ -197,3 +197,8 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in speed, taken together |
 | [closing-losses](closing-losses.md) | What format 3 and its fixes cost, their records under faults, and the tests that got weaker |
 | [second-reading](second-reading.md) | The tests and promises that got weaker since then, by a reader who wrote none |
+| [leases](leases.md) | How nodes that are cut off stop before a forced recovery serves |
+| [born-in-groups](born-in-groups.md) | Where an identity is judged, and when it needs `born` |
+| [kept-letters](kept-letters.md) | A sender keeps a letter until its receiver cannot lose it |
+| [copied-stores](copied-stores.md) | What an open does about a store that was copied or linked |
+| [leads](leads.md) | What testers tried without a find, and what they left |

@@ -1,0 +1,47 @@
+# Leads
+
+What testers tried after 0.4.0 without a find, and what they left. Their finds are [bugs](bugs) 984 and up.
+None of their checkers was tried against a planted bug. Those of one store and of the operator's tools were deleted by mistake.
+
+## One store
+
+**Held,** on loop devices with a volatile cache, under ext4, XFS and btrfs:
+
+- 1,919 rounds on lone stores, with 1.96 million saved commits. 550 faults on three copies, where three of 22 runs could not be judged.
+- 450 power cuts while the helper process ran. So the one failure of `a_sync_by_the_node_covers_what_its_helper_copied` is still not traced.
+- 45 cuts of a log beside the helper, at and near page bounds. Each that took data was noticed at the next commit.
+- Failed writes on btrfs and a restart with no remount. A disk that another program keeps full, through three restarts.
+
+**Seen, and not traced:** 36 observers' dumps failed with EIO around disk faults. On btrfs, 5 of 50 first opens after failed writes failed. One XFS image would not mount again.
+
+**Left:** a helper that cannot die (`Process::drop`); `note_suspects`; an `.aside` whose log is missing; an unsynced copy as a replica's directory or a seed.
+
+## The operator's tools
+
+**Held,** on tmpfs, with kills and no power cuts:
+
+- Two storms on a mock S3: 207 restores matched a model. 86 others were refused beside prunes and purges, and were not judged.
+- 125 purges of a pool under faults, 60 dumps with `--at`, and ages through eight restores and recreations. `rekey` and restores on SeaweedFS.
+
+**Seen, with no script:** a prune empties a settled `fork-1` that another store has taken over. A restore beside a live old catalogue is not refused.
+
+**Left:** leases are not authenticated in an encrypted place; `dump --from` after a recreation; `Schedule::beat` trusts the lease's `seq`; `--take-over` from a lagging follower;
+full destinations; the runbooks of `salvage`, `drain`, `replace` and growth.
+
+## The record, moves and clients
+
+**Held:** 81,000 commits against a model, with 12,300 repeats, 8,150 letters, 1,150 moves and 142 faults. 1.34 million commits under overload and elections.
+Every call under each role and two limited certificates. 564 forks under gevent, eventlet and threads.
+
+**Seen once:** `cluster reconcile` beside moves and kills told clients `rolled_back`, with no recovery. Perhaps `reconcile_all` doubts a sealed range. Seven tries did not repeat it.
+One storm with new epochs failed to resume a feed, probably by bug 969.
+
+**Left:** `held_bytes` in `Router::submit` falls only once nothing waits; ranges of several shards; races of retirement; TypeScript under overload; most promises outside groups and clients.
+
+## The fixes of epochs and feeds
+
+**Held:** two rolling upgrades of a pool from 0.4.0 under faults, with 27,145 saved commits.
+
+**Seen once:** a storm failed 96 checks after a restore whose backup was 2 s older than the checker allows for. Only some were traced to that.
+
+**Left:** a survivor whose last term is beyond `TERMS_KEPT`; a listed intermediate beneath a revoked one that is not listed; `compact` by a map that lacks a new partition.
