@@ -103,7 +103,10 @@ class DeleteRange:
 
 @dataclass(frozen=True)
 class Expire:
-    """In the change feed: the keys that begin with `pattern` and are older than `before_seq` go."""
+    """In the change feed: the keys that begin with `pattern` and are older than `before_seq` go.
+
+    Those that its own commit puts stay.
+    """
 
     shard: int
     pattern: bytes

@@ -16,6 +16,4 @@ need(len(dump.stdout.read(100_000)) == 100_000, "the dump did not begin")
 node.send_signal(signal.SIGKILL if "control" in sys.argv else signal.SIGSTOP)
 threading.Thread(target=dump.stdout.read, daemon=True).start()
 ended = within(30, lambda: dump.poll() is not None)
-verdict_now(
-    ended, f"30 s later, with a timeout of 3 s, its exit status is {dump.poll()}"
-)
+verdict_now(ended, f"30 s later, with a timeout of 3 s, its exit status is {dump.poll()}")

@@ -42,9 +42,7 @@ while time.monotonic() < began + WAIT:
         silent = list(keys)[: 3 if "control" in sys.argv else 4]
         for group in silent:
             pool.children[groups.index(group)].send_signal(signal.SIGSTOP)
-    if silent and all(
-        len(keys.get(it, ())) == KEYS for it in groups if it not in silent
-    ):
+    if silent and all(len(keys.get(it, ())) == KEYS for it in groups if it not in silent):
         verdict(
             True,
             f"the healthy partitions' keys came in {time.monotonic() - began:.0f} s",

@@ -31,9 +31,7 @@ def sender() -> int:
     """The node from which this process has received the most on one connection."""
     text = launch.call(["ss", "-tinpOH"]).stdout
     own = (line for line in text.splitlines() if f"pid={os.getpid()}," in line)
-    most = max(
-        own, key=lambda line: sum(map(int, re.findall(r"bytes_received:(\d+)", line)))
-    )
+    most = max(own, key=lambda line: sum(map(int, re.findall(r"bytes_received:(\d+)", line))))
     return pool.addrs.index(most.split()[4])
 
 
