@@ -1,14 +1,16 @@
-# 1014. Former partitions outage fails a moved groups request
+# 1014. A former partition's outage fails a moved group's request
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promises:** P72, P102.
+**How it showed.** A group moved, and the partition that it had left died. A client's next commit waited out its timeout there, and was refused.
 
-**Trigger:** a client used a group. The group moves, and later its former partition dies. The client then commits.
+**Cause.** The router looked for another way only after a request had failed.
 
-**Seen (3 of 3):** it waits its whole timeout, and is `Refused(unreachable)`, though the group's partition is healthy and the commit was never sent. **Control:** saved at once.
+**Fix.** A lane that has found no node for 2 s, or half its timeout, gives groups' reads and unsent commits back to the router, which asks every partition.
 
-**Cause:** `Router::send` (client/src/groups/router.rs) leaves a request in the old way's lane, and looks for another way only after its timeout. Not 952: no map is needed here, and the dead partition is not 0.
+**Test.** `promise/former-partitions-outage-fails-a-moved-groups-request` and its control hold.
 
-Expected to fail: promise/former-partitions-outage-fails-a-moved-groups-request
+**Cost.** In a longer outage, each client with requests for that partition polls the others.
+
+**What is left.** A commit that was sent on a connection which then stays silent must still wait for its timeout, since only that partition knows what became of it.

@@ -42,6 +42,7 @@ pub(crate) struct Query {
     /// What picks their replica.
     pub shard: ShardId,
     began: Instant,
+    is_routed: bool,
 }
 
 pub(crate) struct Request {
@@ -52,6 +53,8 @@ pub(crate) struct Request {
     is_timed: bool,
     /// Whether another lane has the same request.
     is_hedge: bool,
+    /// Whether a router has chosen its partition.
+    is_routed: bool,
 }
 
 impl Request {
@@ -70,7 +73,7 @@ impl Request {
             }
         });
         let (query, queued) = (self.query.clone(), Instant::now());
-        Request { query, done, queued, is_timed: self.is_timed, is_hedge: true }
+        Request { query, done, queued, is_timed: self.is_timed, is_hedge: true, is_routed: false }
     }
 }
 
@@ -87,7 +90,7 @@ impl Queries {
 impl Lane<Queries> {
     pub fn query(
         &self,
-        Query { query, cost, began, .. }: Query,
+        Query { query, cost, began, is_routed, .. }: Query,
         is_timed: bool,
         is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
@@ -98,7 +101,7 @@ impl Lane<Queries> {
         }
         let (done, queued) = (Box::new(done), Instant::now());
         self.push(
-            Request { query, done, queued, is_timed, is_hedge: false },
+            Request { query, done, queued, is_timed, is_hedge: false, is_routed },
             cost,
             is_named,
             began,
@@ -127,12 +130,18 @@ impl Query {
             Some(group) => group.lanes.iter().flatten().chain(&group.name).fold(0, mix),
             None => reads.first().map_or(0, Read::shard),
         };
-        Ok(Self { query: EncodedQuery::new(reads, group), cost, shard, began: Instant::now() })
+        Ok(Self {
+            query: EncodedQuery::new(reads, group),
+            cost,
+            shard,
+            began: Instant::now(),
+            is_routed: false,
+        })
     }
 
     /// The same, with its group's `tenure`.
     pub fn under(&self, tenure: Seq) -> Self {
-        Self { query: self.query.under(tenure), ..*self }
+        Self { query: self.query.under(tenure), is_routed: true, ..*self }
     }
 }
 
@@ -223,6 +232,10 @@ impl Traffic for Queries {
             readers.spread.reach(self.replica, queued, Instant::now());
         }
         result
+    }
+
+    fn may_go_back(slot: &Slot<Request>) -> bool {
+        slot.request.is_routed
     }
 
     fn abandon(slot: Slot<Request>, error: &Error) {

@@ -56,6 +56,8 @@ pub(crate) struct Request {
     foreign: bool,
     /// Whether it may change nothing, as when a condition fails.
     may_be_void: bool,
+    /// Whether a router has chosen its partition.
+    is_routed: bool,
     /// Its time has run out, and only its identity is left.
     is_hollow: bool,
     /// The term and the fence of its last attempt, unless an earlier one went to a later leader.
@@ -128,11 +130,20 @@ impl Lane<Commits> {
             let error = unsaved(foreign, Cause::Overloaded, TOO_FAST.into());
             return done(Err(Unsaved { error, identity: commit.identity(), stopped_by: None }));
         }
-        let (Prepared { commit, cost, began, is_empty, may_be_void }, done) =
+        let (Prepared { commit, cost, began, is_routed, is_empty, may_be_void }, done) =
             (commit, Box::new(done));
         let (is_hollow, sent_under) = (false, (0, 0));
-        let request =
-            Request { commit, is_empty, foreign, may_be_void, is_hollow, sent_under, caller, done };
+        let request = Request {
+            commit,
+            is_empty,
+            foreign,
+            may_be_void,
+            is_routed,
+            is_hollow,
+            sent_under,
+            caller,
+            done,
+        };
         self.push(request, cost, is_named, began);
     }
 }
@@ -305,6 +316,10 @@ impl Traffic for Commits {
 
     fn is_hollow(request: &Request) -> bool {
         request.is_hollow
+    }
+
+    fn may_go_back(slot: &Slot<Request>) -> bool {
+        slot.request.is_routed && slot.sends == 0
     }
 
     fn shed(Slot { mut request, .. }: Slot<Request>) {

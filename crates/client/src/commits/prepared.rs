@@ -15,6 +15,7 @@ pub(crate) struct Prepared {
     pub(super) commit: EncodedCommit,
     pub cost: usize,
     pub began: Instant,
+    pub is_routed: bool,
     pub(super) is_empty: bool,
     pub(super) may_be_void: bool,
 }
@@ -35,6 +36,7 @@ impl Prepared {
             commit: commit.into(),
             cost,
             began: Instant::now(),
+            is_routed: false,
             is_empty: parts == 1,
             may_be_void,
         })

@@ -16,7 +16,7 @@ use super::routes::{Fate, Out, Routes, Ticket, WayId};
 use super::seeker::{self, Knowledge};
 use crate::commits::{Caller, Prepared, Unsaved, is_lane_name};
 use crate::identity::Home;
-use crate::lane::TOO_FAST;
+use crate::lane::{TOO_FAST, stranded};
 use crate::reads::Query;
 use crate::{
     Bytes, Cause, Client, Commit, CommitError, Error, Group, Identity, Read, Reads, Receipt,
@@ -203,6 +203,7 @@ impl Router {
         match &ticket.request.job {
             Job::Commit { commit, caller, .. } => {
                 let (mut commit, caller) = (commit.under(tenure), caller.clone());
+                commit.is_routed = true;
                 if self.is_loader.load(Relaxed) {
                     commit.began = Instant::now();
                     client.route().is_loader.store(true, Relaxed);
@@ -212,7 +213,7 @@ impl Router {
             }
             Job::Read { query, .. } => {
                 client.readers().submit(query.under(tenure), true, move |answers| {
-                    if answers.as_ref().is_err_and(Error::is_moved) {
+                    if answers.as_ref().is_err_and(|it| it.is_moved() || *it == stranded()) {
                         return router.settle(way, false, Fate::Moved(ticket));
                     }
                     if let Err(Error::Unavailable(_)) = answers {
@@ -242,6 +243,10 @@ impl Router {
             && (matches!(error, Refused(..)) || ticket.name.is_some())
         {
             return self.settle(way, true, Fate::Moved(ticket));
+        }
+        // Its tenure may not have ended, so a later commit on its way may yet run.
+        if outcome.as_ref().is_err_and(|it| it.stopped_by == Some(stranded())) {
+            return self.settle(way, true, Fate::Superseded(ticket));
         }
         let fate = match outcome.as_ref().map_err(|unsaved| &unsaved.error) {
             Err(Refused(Cause::Moved, _)) => return self.settle(way, true, Fate::Moved(ticket)),
