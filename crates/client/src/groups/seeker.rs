@@ -44,6 +44,8 @@ pub(super) struct Knowledge {
     tenures: RangeMap<u64, Seq>,
     /// Those whose `revived` has changed.
     rolled_back: Positions,
+    /// When each partition last said what it holds.
+    heard: HashMap<u32, Instant>,
     trouble: String,
 }
 
@@ -122,8 +124,9 @@ impl Seeker {
         let (now, timeout) = (Instant::now(), self.router.client.route().fleet.config.timeout);
         self.fail(|_, knowledge, submitted| {
             (now.duration_since(submitted) >= timeout).then(|| {
+                let silent = knowledge.silent_since(submitted);
                 Error::Unavailable(format!(
-                    "no partition served this group in {timeout:?}{}: see `shardroot ranges`",
+                    "no partition served this group in {timeout:?}{silent}{}: see `shardroot ranges`",
                     knowledge.trouble
                 ))
             })
@@ -258,6 +261,13 @@ impl Drop for Seeker {
 }
 
 impl Knowledge {
+    /// A clause that names the first few pooled partitions which have not answered since `then`.
+    fn silent_since(&self, then: Instant) -> String {
+        let pooled = self.partitions.iter().flatten().filter(|it| !self.plain.contains(it));
+        let silent = pooled.filter(|it| self.heard.get(it).is_none_or(|at| *at < then));
+        silent.take(5).map(|it| format!(", and partition {it} gave no answer")).collect()
+    }
+
     /// The positions whose hint is `partition`, or that have any.
     fn hinted(&self, partition: Option<u32>) -> Positions {
         let hints = self.hints.iter().filter(|(_, to)| partition.is_none_or(|it| it == **to));
@@ -266,6 +276,7 @@ impl Knowledge {
 
     /// Takes in what `partition` holds, and gives its ways.
     fn learn(&mut self, shared: &Known, partition: u32, mut list: pb::RangeList) -> Vec<Way> {
+        self.heard.insert(partition, Instant::now());
         self.plain.extend(list.plain.then_some(partition));
         let (ours, mut ways) = (self.hinted(Some(partition)), Vec::new());
         ours.intervals().for_each(|interval| self.hints.remove(interval));
