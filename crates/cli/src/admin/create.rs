@@ -418,13 +418,19 @@ pub async fn settled(
 
 /// A placement, as commands print it.
 pub fn placement_json(placement: &Placement) -> Value {
-    let nodes = placement.hosts.iter().map(|host| json!({"addr": host.addr, "zone": host.zone}));
+    let nodes = placement
+        .hosts
+        .iter()
+        .map(|host| json!({"addr": host.addr, "zone": host.given_zone().unwrap_or_default()}));
     json!({"partition": Number(placement.partition), "nodes": nodes.collect::<Value>()})
 }
 
 /// The same for people, on one line.
 pub fn placement_text(placement: &Placement) -> String {
-    let nodes = placement.hosts.iter().map(|host| format!("  {} ({})", host.addr, host.zone));
+    let nodes = placement
+        .hosts
+        .iter()
+        .map(|host| format!("  {} ({})", host.addr, host.given_zone().unwrap_or("no zone")));
     format!("{}:{}", map::name(placement.partition), nodes.collect::<String>())
 }
 

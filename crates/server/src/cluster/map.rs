@@ -119,7 +119,13 @@ pub(super) fn for_clients(mut map: ClusterMap) -> pb::PartitionMap {
         id: partition,
         generation,
         version,
-        members: hosts.into_iter().map(|it| pb::Member { addr: it.addr, zone: it.zone }).collect(),
+        members: hosts
+            .into_iter()
+            .map(|it| pb::Member {
+                zone: it.given_zone().unwrap_or_default().into(),
+                addr: it.addr,
+            })
+            .collect(),
     };
     let retired =
         map.placements.iter().filter_map(|it| Some((it.partition, it.retired?))).collect();
