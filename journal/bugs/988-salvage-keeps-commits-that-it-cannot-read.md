@@ -1,11 +1,16 @@
 # 988. Salvage keeps commits that it cannot read
 
-Status: open
+Status: fixed
 Found by: the tester of one store
 
-**Promise.** P269: after `salvage` the store "goes on from the last commit before the damage".
-**Trigger.** A lone node under enough load that a checkpoint leaves some logs to later ones loses power. One sector is garbled, in a record that the manifest covers but whose copies it still needs.
-**Seen.** 6 of 7: `salvage` offers the very last `seq`, so it seems to cost nothing, and exits 0. Then 20 to 64 of 256 shards cannot be read, not even a key that was in a table before the load. One run held, probably since those logs had reached the disk. Control (a record after the checkpoint) 4 of 4.
-**Cause.** `Salvage::begin` (store/src/image/salvage.rs) skips a covered record that it cannot read. Neither it nor `accept_loss` checks that the logs then lead to their roots. It should at least name the shards before the operator accepts, and leave a way to their sound keys.
+**How it showed.** After a power loss, a record was garbled whose copies the manifest still relied on. `salvage` offered the very last `seq` and exited with 0. Then up to 64 of 256 shards could not be read at all.
 
-Expected to fail: lose/salvage-keeps-commits-that-it-cannot-read
+**Cause.** It skipped that record, and never checked that the logs had its parts.
+
+**Fix.** It reads each unsynced log with its copies. A shard with a gap goes back to its last entry before that, and the root is computed anew. The command names each such shard and `seq` before the operator accepts. Clients with later commits lose their receipts, so no retry hears that a lost commit was saved.
+
+**Test.** `a_salvage_takes_each_shard_that_lost_a_copy_back_to_a_state_that_it_had`.
+
+**Cost.** In this case a commit over several shards can be kept in part.
+
+**Wrong guess.** That the whole store could go back to before the record. Other shards' tables already hold later commits, and the manifest from before them may be gone.

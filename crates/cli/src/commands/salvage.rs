@@ -35,15 +35,31 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         true => format!("They reach at least seq {seen}"),
         false => "Nothing says how many there are".into(),
     };
+    let setbacks = salvage.setbacks().clone();
+    let shards =
+        Vec::from_iter(setbacks.iter().map(|(shard, seq)| format!("shard {shard} to seq {seq}")));
+    let earlier = match shards.is_empty() {
+        true => String::new(),
+        false => format!(
+            " Some shards go further back, while the others keep their parts of the same commits: {}.",
+            shards.join(", ")
+        ),
+    };
     ensure!(
         args.accept_data_loss,
         "the store can go on from seq {}, in a new epoch. All later commits are then lost, also \
-         those that were confirmed as saved. {reach}. Copy the directory, and unless a backup has \
-         more, add --accept-data-loss",
+         those that were confirmed as saved. {reach}.{earlier} Copy the directory, and unless a \
+         backup has more, add --accept-data-loss",
         head.seq
     );
     salvage.accept_loss()?;
-    out.line_as(&json!({"seq": head.seq, "root": head.root.to_string()}), || {
-        format!("The store goes on from seq {}, in a new epoch. Now run `verify`", head.seq)
-    })
+    out.line_as(
+        &json!({"seq": head.seq, "root": head.root.to_string(), "setbacks": setbacks}),
+        || {
+            format!(
+                "The store goes on from seq {}, in a new epoch.{earlier} Now run `verify`",
+                head.seq
+            )
+        },
+    )
 }

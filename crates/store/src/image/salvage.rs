@@ -1,6 +1,9 @@
 //! The override for a lone store whose commit log is damaged: go on from the last root that whole
 //! records lead to, with a new log and in a new epoch.
 
+mod setbacks;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::install::{Destination, epoch_after, next_table};
@@ -13,7 +16,7 @@ use crate::format::record::{ALIGN, Place};
 use crate::format::{Dir, Name, sectors};
 use crate::layout::{Copies, Layout};
 use crate::log::{MarkKey, Reader, list_segments, write_again};
-use crate::{Error, Head, Result, Seq};
+use crate::{Error, Head, Result, Seq, ShardId};
 
 /// What can be kept of a store that does not open. It holds the writer's lock, and has changed nothing.
 pub struct Salvage {
@@ -24,6 +27,7 @@ pub struct Salvage {
     copies: Copies,
     reader: Reader,
     highest_seen: Seq,
+    setbacks: BTreeMap<ShardId, Seq>,
 }
 
 /// What to do about bytes that cannot be read now, and may yet be sound.
@@ -76,7 +80,18 @@ impl Salvage {
         kept.overview.info.epoch = epoch_after(env, kept.overview.info.epoch);
         // As after a restore, observers of the new epoch start from its first root.
         kept.overview.last_returned = None;
-        Ok(Self { destination, manifest, checkpointed, kept, copies, reader, highest_seen })
+        let setbacks = BTreeMap::new();
+        let mut salvage = Self {
+            destination,
+            manifest,
+            checkpointed,
+            kept,
+            copies,
+            reader,
+            highest_seen,
+            setbacks,
+        };
+        salvage.set_shards_back(unreadable).map(|()| salvage)
     }
 
     /// The root that the store would go on from.
@@ -89,8 +104,15 @@ impl Salvage {
         self.highest_seen
     }
 
-    /// Drops every commit after [`head`](Self::head), saved or not. After a crash or an error, the
-    /// store is either still refused or salvaged.
+    /// The shards that would also lose changes from before [`head`](Self::head), each with the `seq`
+    /// that it would go back to. Other shards keep their parts of those commits.
+    pub fn setbacks(&self) -> &BTreeMap<ShardId, Seq> {
+        &self.setbacks
+    }
+
+    /// Drops every commit after [`head`](Self::head), saved or not, and makes the
+    /// [`setbacks`](Self::setbacks). After a crash or an error, the store is either still refused
+    /// or salvaged.
     pub fn accept_loss(self) -> Result<()> {
         let Self { destination, manifest, checkpointed, kept, copies, reader, .. } = self;
         let files = &destination.files;
@@ -101,7 +123,8 @@ impl Salvage {
                     continue;
                 }
                 let file = files.open(log.extent(shard).file, Mode::Create)?;
-                for copy in copies.of(shard).filter(|copy| copy.log == log.first_seq) {
+                let own = copies.of(shard).filter(|copy| copy.log == log.first_seq);
+                for copy in own.filter(|copy| copy.offset < log.len) {
                     file.write(&sectors::read(files, copy.source)?, copy.offset)?;
                 }
                 file.sync()?;

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Rng, Survival};
-use shardroot_store::Options;
 use shardroot_store::disk::{Files, PageCache};
 use shardroot_store::format::Name;
 use shardroot_store::format::manifest::Manifest;
-use shardroot_store::image::{self, Source};
+use shardroot_store::format::sectors::file_offset;
+use shardroot_store::image::{self, Salvage, Source};
 use shardroot_store::layout::Layout;
 use shardroot_store::observer::{Observer, Snapshot};
+use shardroot_store::{Commit, Identity, Options, Scan, Store, audit};
 
 use crate::{Context, on_log, put_in, roomy_options, strike_once};
 
@@ -249,4 +250,45 @@ fn lose_pages_while_logs_wait(seed: u64) {
 #[test]
 fn pages_that_are_lost_while_a_log_waits_are_written_again() {
     (0..8).into_par_iter().for_each(lose_pages_while_logs_wait);
+}
+
+#[test]
+fn a_salvage_takes_each_shard_that_lost_a_copy_back_to_a_state_that_it_had() {
+    for checkpoints in [2, 7] {
+        let mut rig = Rig::opened(1, options());
+        load(&rig, checkpoints);
+        let id = Some(Identity::new("app", 1));
+        let wide = Commit {
+            id,
+            ..(1..SHARDS).fold(Commit::new(), |it, shard| it.put(shard, "wide", "v"))
+        };
+        rig.store().commit(wide.clone()).unwrap();
+        cover_the_rest(&rig);
+        rig.power_loss(Survival::Nothing);
+        let env = rig.machine.process().env();
+        let layout = Layout::open(&Arc::new(Files::new(env.disk.clone(), 4))).unwrap();
+        let first_copy = |shard| Some((shard, layout.copies.of(shard).next()?));
+        let mut with_narrow = (1..SHARDS).filter(|&shard| layout.copies.of(shard).count() > 1);
+        let (hit, copy) = with_narrow.find_map(first_copy).unwrap();
+        for bit in 0..8 {
+            rig.disk().flip_bit(copy.source.file.path(), file_offset(copy.source.offset), bit);
+        }
+
+        let salvage = Salvage::begin(&env).unwrap();
+        let (head, setbacks) = (salvage.head(), salvage.setbacks().clone());
+        salvage.accept_loss().unwrap();
+        let store = Store::open_in(env.clone(), options()).unwrap();
+        assert_eq!(store.head(), head);
+        for shard in 0..SHARDS {
+            let found = store.scan(Scan::all(shard)).unwrap().entries;
+            let version = found.first().map_or(0, |it| it.version);
+            assert_eq!(setbacks.get(&shard), (shard == hit).then_some(&version));
+            assert_eq!(version == 0, shard == hit && copy.offset == 0);
+        }
+        store.commit(wide).expect_err("a part of it is lost");
+        store.commit(put_in(0..SHARDS)).unwrap();
+        store.close().unwrap();
+        let observer = Observer::open_in(env, Default::default()).unwrap();
+        assert_eq!(audit::verify(&observer.snapshot().unwrap(), drop).unwrap().damage, []);
+    }
 }
