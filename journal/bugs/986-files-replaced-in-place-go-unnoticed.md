@@ -1,11 +1,18 @@
 # 986. Files replaced in place go unnoticed
 
-Status: open
+Status: fixed
 Found by: the tester of one store
 
-**Promise.** P75: a store whose files are replaced stops saying saved. P1.
-**Trigger.** An older copy is written over a live store in place, skipping equal files (as `rsync --inplace` would, or a `cp` of one segment), while it has records past its checkpoint.
-**Seen.** 3 of 3: 5 of 5 later commits are called saved. After a kill the store does not open ("saved record 6 is not at byte ..."), and those commits lie behind the hole. Control 3 of 3. With `all` (so `lock` is written too) nothing is called saved, 1 of 1. If a checkpoint had covered all records before the copy, the later commits survived (1 run).
-**Cause.** disk/src/disk/watch.rs sees an overwrite only through MODIFY on `lock`, which is empty and never differs. A segment has a fixed length, so `check_not_shortened` passes. Possible fixes, not tried: IN_CLOSE_WRITE on the folders, or reading the last record's header back at an append.
+**How it showed.** An older copy was written over a live store in place, as by `rsync --inplace`. Later commits were called saved, and lay behind a hole.
 
-Expected to fail: lose/files-replaced-in-place-go-unnoticed
+**Cause.** An overwrite showed only through `lock`, which never differs and so was skipped. A segment's length never changes.
+
+**Fix.** Each append first reads back one sector of the last saved record. If that is now blank, or another record's, the store stops. A flipped bit or a garbled sector still counts as damage, which a replica repairs while it runs.
+
+**Test.** `nothing_is_saved_after_an_older_commit_log_is_written_over_it_in_place`.
+
+**Cost.** One cached read of 512 bytes for each batch, and one at an open.
+
+**Not built.** inotify's `IN_CLOSE_WRITE` cannot tell the store's own handles from another program's. Reading back the very last record would take a failed sync for an overwrite.
+
+**What is left.** Commits that the copy itself writes over are gone. A table or a shard's log that alone is overwritten at its full length shows as damage when it is read.

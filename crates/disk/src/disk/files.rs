@@ -177,8 +177,13 @@ impl Files {
         if len == 0 || file.size()? >= len {
             return Ok(());
         }
-        let what = format!("{} was shortened while in use", file.name.path().display());
-        Err(self.disturbance.get_or_init(|| Error::Unavailable(self.cannot_write(&what))).clone())
+        Err(self.disturbed(file.name, "shortened"))
+    }
+
+    /// Notes a disturbance that the watch cannot see: `how` something else has changed a file.
+    pub fn disturbed(&self, name: Name, how: &str) -> Error {
+        let what = format!("{} was {how} while in use", name.path().display());
+        self.disturbance.get_or_init(|| Error::Unavailable(self.cannot_write(&what))).clone()
     }
 
     /// Has `copier` write all of `overwrites`, and says true. Otherwise any part of them may have

@@ -131,13 +131,16 @@ fn a_shard_that_was_never_written_has_no_file() {
     assert_eq!(shards, [5, 65_535].into());
 }
 
-/// The calls of one commit, and the calls and bytes of the checkpoint after it.
+/// The calls of one commit besides its read of one sector, and the calls and bytes of the
+/// checkpoint after it.
 fn work(shards: u32, carry_limit: u64) -> (usize, usize, u64) {
     let rig = quiet_store(shards, carry_limit, (0..shards).step_by(shards.div_ceil(2048) as usize));
     let dirty = [0, shards / 4, shards / 2];
     rig.store().commit(put_in(dirty)).unwrap();
     rig.settle();
-    let (_, commit) = rig.process.trace(|| rig.store().commit(put_in(dirty)).unwrap());
+    let (_, mut commit) = rig.process.trace(|| rig.store().commit(put_in(dirty)).unwrap());
+    let read_back = commit.extract_if(.., |call| crate::on_commit_log(call, CallKind::Read));
+    assert_eq!(Vec::from_iter(read_back.map(|call| call.range.end - call.range.start)), [512]);
     let ((), checkpoint) = rig.process.trace(|| rig.store().checkpoint().unwrap());
     assert_eq!(shards_touched(&[&commit[..], &checkpoint].concat()), dirty.into());
     let lists_shards = |call: &Call| call.kind == CallKind::List && *call.path == *Dir::Logs.path();
