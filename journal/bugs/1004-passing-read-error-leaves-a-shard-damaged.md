@@ -1,11 +1,16 @@
 # 1004. Passing read error leaves a shard damaged
 
-Status: open
+Status: fixed
 Found by: the tester of one store
 
-**Promise.** Guarantee 5 (it recovers by itself once the disk works), and P50 (`verify` reports no damage on a sound store).
-**Trigger.** A lone node on ext4 restarts after a power loss, and the device fails reads for 3 s over its first checkpoint. Default settings, a real block device.
-**Seen.** 3 of 3: for the 10 s watched after reads work again, the shard's reads fail with "damaged: it ends before byte 25080; repair it from a peer or restore a backup". After a clean stop `verify` exits 1. One more start has all 200 keys. An operator who takes the advice loses commits for nothing. Control 3 of 3.
-**Cause.** `Mender::step` (store/src/checkpoint/mend.rs) sets the copies aside at the first failed read, and the checkpoint moves the tree off them. Only an open calls `put_back` (checkpoint/aside.rs). Neither `reread` nor `ColdLog` nor `Layout` (observers, `verify`, backups) knows of `.aside` files.
+**How it showed.** Reads failed for 3 s over the first checkpoint after a power loss. Until the next start, the shard was "damaged" to the node and to `verify`, though nothing was lost.
 
-Expected to fail: promise/passing-read-error-leaves-a-shard-damaged
+**Cause.** The checkpoint set the log's copies aside, and only an open knew of such files.
+
+**Fix.** The node, observers, `verify`, backups and images read the parts that are set aside in place of those bytes of the log.
+
+**Test.** `commits_that_were_set_aside_are_read_as_soon_as_their_log_can_be`.
+
+**Cost.** One listing of the store's top folder when a log fails its checks, or is read for a peer.
+
+**Not built.** Putting them back on a timer would leave false damage until it fires, and in a store that was killed before.

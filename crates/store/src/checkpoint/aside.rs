@@ -7,7 +7,8 @@
 
 use crate::catalog::Catalog;
 use crate::disk::{Files, Handle, Mode};
-use crate::format::{Dir, Name, seal, unseal};
+use crate::format::aside::{decode, list};
+use crate::format::{Dir, Name, seal};
 use crate::{Result, Seq, ShardId};
 
 /// Bytes of a log, each run with its offset.
@@ -33,19 +34,19 @@ pub(super) fn remove_flushed(files: &Files, checkpointed: &Catalog) -> Result<bo
     Ok(!left.is_empty())
 }
 
-/// Moves them to each log that takes them. The others go on showing as damaged.
+/// Moves them to each log that takes them. The others stay, and readers turn to them.
 pub(crate) fn put_back(files: &Files) -> Result<()> {
-    let put_back = |shard, name: Name| {
+    let put_back = |shard, last| {
+        let name = Name::Aside(shard, last);
         let bytes = files.open(name, Mode::Read)?.read_all()?;
-        let (first_seq, runs): (Seq, Runs) =
-            unseal(&bytes).ok_or_else(|| name.damaged("it is not whole"))?;
-        let log = files.open(Name::Log { shard, first_seq }, Mode::Write)?;
+        let (log, runs) = decode(shard, last, &bytes)?;
+        let log = files.open(log, Mode::Write)?;
         runs.iter().try_for_each(|(offset, run)| write_run(&log, run, *offset))?;
         log.sync()?;
         files.remove(name)
     };
     for (shard, last) in list(files)? {
-        if let Err(error) = put_back(shard, Name::Aside(shard, last)) {
+        if let Err(error) = put_back(shard, last) {
             tracing::warn!(shard, %error, "some commits stay set aside from their log");
         }
     }
@@ -59,9 +60,4 @@ pub(super) fn write_run(log: &Handle, run: &[u8], offset: u64) -> Result<()> {
         size if size < offset => Err(log.name().damaged(format!("it ends early at byte {size}"))),
         _ => log.write(run, offset),
     }
-}
-
-fn list(files: &Files) -> Result<impl Iterator<Item = (ShardId, Seq)>> {
-    let key = |name| if let Name::Aside(shard, last) = name { Some((shard, last)) } else { None };
-    Ok(files.list(Dir::Top)?.into_iter().filter_map(key))
 }

@@ -292,9 +292,7 @@ impl Snapshot {
             )));
         }
         self.checked(match log {
-            Some((shard, log)) if view.needs_copies(shard, log, &range) => {
-                view.read_mended(shard, log, range)
-            }
+            Some((shard, log)) => view.read_mended(shard, log, range),
             _ => self.files().read(Extent { file, offset, len }),
         })
     }

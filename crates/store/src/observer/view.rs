@@ -9,7 +9,7 @@ use super::source::Source;
 use crate::catalog::{Catalog, LogFile, ShardState};
 use crate::disk::{Files, Handle, Mode};
 use crate::format::manifest::Manifest;
-use crate::format::{Extent, Name, entry, sectors};
+use crate::format::{Extent, Name, aside, entry, sectors};
 use crate::layout::Copies;
 use crate::{Error, Head, Result, Root, ShardId};
 
@@ -97,26 +97,33 @@ impl View {
     /// a failed sync, and then their copies stand in.
     pub fn read_log(&self, shard: ShardId, log: &LogFile, start: LogPlace) -> Result<Vec<u8>> {
         let range = start.offset..log.len;
-        let checked = |bytes: Vec<u8>| check_log(&bytes, shard, log, start).map(|()| bytes);
-        match read_extents(self.source.files(), &[log.extent(shard)], range.clone())
-            .and_then(checked)
-        {
-            Err(Error::Damaged { .. }) if self.needs_copies(shard, log, &range) => {
-                self.read_mended(shard, log, range).and_then(checked)
-            }
-            read => read,
+        let (files, mut extents) = (self.source.files(), vec![log.extent(shard)]);
+        let read = |extents: &[Extent]| {
+            let bytes = read_extents(files, extents, range.clone())?;
+            check_log(&bytes, shard, log, start).map(|()| bytes)
+        };
+        let mut found = read(&extents);
+        if matches!(found, Err(Error::Damaged { .. })) && self.needs_copies(shard, log, &range) {
+            extents = self.copies()?.extents(shard, &[*log]);
+            found = read(&extents);
         }
+        found.or_else(|error| aside::read_again(files, shard, &extents, error, read))
     }
 
     /// Whether `range` of a log file has bytes that only the commit log is sure to have.
-    pub fn needs_copies(&self, shard: ShardId, log: &LogFile, range: &Range<u64>) -> bool {
+    fn needs_copies(&self, shard: ShardId, log: &LogFile, range: &Range<u64>) -> bool {
         let synced = self.base.manifest.synced_len(&self.base.catalog, (shard, log.first_seq));
         range.start.max(synced) < range.end.min(log.carried_end)
     }
 
     /// `range` of a log file, as recovery would leave it.
     pub fn read_mended(&self, shard: ShardId, log: &LogFile, range: Range<u64>) -> Result<Vec<u8>> {
-        read_extents(self.source.files(), &self.copies()?.extents(shard, &[*log]), range)
+        let extents = match self.needs_copies(shard, log, &range) {
+            true => self.copies()?.extents(shard, &[*log]),
+            false => vec![log.extent(shard)],
+        };
+        let files = self.source.files();
+        read_extents(files, &aside::overlay(files, shard, &extents)?, range)
     }
 
     pub fn copies(&self) -> Result<&Copies> {

@@ -1,6 +1,7 @@
 //! The bytes on disk, as `docs/reference/format.md` describes them. For tools that copy or check a
 //! store; the files' format is stable, and these types are not.
 
+pub mod aside;
 pub mod batch;
 mod digest;
 pub mod entry;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::log::Log;
 use crate::disk::Files;
-use crate::format::{Extent, entry, sectors};
+use crate::format::{Extent, aside, entry, sectors};
 use crate::{Error, Result, Root, Seq, ShardId};
 
 /// After a crash it may lie in thousands of copies, so not even those are listed until it is read.
@@ -33,9 +33,11 @@ impl ColdLog {
     /// only a power loss or a failed sync leaves the files without them.
     pub(super) fn read(&self, files: &Files, shard: ShardId, after: Seq) -> Result<Log> {
         let whole = Vec::from_iter(self.logs.iter().map(|&(whole, _)| whole));
-        self.read_from(&whole, files, shard, after).or_else(|error| match (self.locate)() {
-            extents if extents == whole => Err(error),
-            extents => self.read_from(&extents, files, shard, after),
+        let read = |extents: &[Extent]| self.read_from(extents, files, shard, after);
+        read(&whole).or_else(|error| {
+            let extents = (self.locate)();
+            let mended = if extents == whole { Err(error) } else { read(&extents) };
+            mended.or_else(|error| aside::read_again(files, shard, &extents, error, read))
         })
     }
 

@@ -406,3 +406,46 @@ fn a_salvage_drops_nothing_for_read_errors_wherever_they_start() {
         assert!(kept.is_err(), "after {sound_reads} sound reads it would keep {kept:?} of 5");
     }
 }
+
+fn has_asides(node: &Node) -> bool {
+    node.machine.disk().names().iter().any(|name| matches!(name, Name::Aside(..)))
+}
+
+/// A power loss took shard 0's second commit from its log, and reads failed over the next checkpoint.
+fn set_aside_by_a_passing_error() -> Node {
+    let options = roomy_options(2, 1 << 20);
+    let mut node = Node::new(options.clone());
+    node.store.commit(put_in([0])).unwrap();
+    node.store.checkpoint().unwrap();
+    node.store.commit(put_in([0])).unwrap();
+    let log = first_in(&node, Dir::Logs);
+    node.machine.power_loss(Survival::Nothing);
+    crash_with_a_bad_inode(&mut node, log, options);
+    node.store.commit(put_in([1])).unwrap();
+    node.store.checkpoint().unwrap();
+    node.process.clear_hook();
+    assert!(has_asides(&node));
+    node
+}
+
+#[test]
+fn commits_that_were_set_aside_are_read_as_soon_as_their_log_can_be() {
+    let node = set_aside_by_a_passing_error();
+    let observer = node.observer();
+    assert_eq!(audit::verify(&observer.snapshot().unwrap(), drop).unwrap().damage, []);
+    assert_eq!(observer.scan(Scan::all(0)).unwrap().value.entries[0].version, 2);
+    assert_eq!(node.store.scan(Scan::all(0)).unwrap().entries[0].version, 2);
+    node.world.run_for(MINUTE);
+    assert!(node.store.damage().is_empty());
+}
+
+#[test]
+fn commits_that_were_put_back_outlive_a_power_loss() {
+    let mut node = set_aside_by_a_passing_error();
+    for _ in 0..2 {
+        node.machine.power_loss(Survival::Nothing);
+        node.reopen();
+        assert!(!has_asides(&node));
+    }
+    assert_eq!(node.store.scan(Scan::all(0)).unwrap().entries[0].version, 2);
+}
