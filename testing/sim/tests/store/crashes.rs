@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, CallKind, Fault, Rig, Survival};
-use shardroot_store::disk::Mode;
+use shardroot_store::disk::{Files, Mode};
 use shardroot_store::env::Pool;
 use shardroot_store::format::{Dir, Name};
 use shardroot_store::{Cause, Commit, CommitError, Options};
@@ -262,4 +262,15 @@ fn a_write_back_that_failed_under_the_last_writer_fails_no_checkpoint() {
     rig.power_loss(Survival::Nothing);
     rig.open().unwrap();
     assert!(rig.store().get(1, "key").unwrap().is_some());
+}
+
+#[test]
+fn a_published_file_outlives_a_power_loss() {
+    let mut rig = Rig::opened(1, roomy_options(6, 0));
+    rig.close().unwrap();
+    for bytes in [b"first", b"later"] {
+        Files::new(rig.machine.process().env().disk, 1).publish(Name::Replica, bytes).unwrap();
+        rig.machine.power_loss(Survival::Nothing);
+        assert_eq!(rig.disk().read(Name::Replica.path()), Some(bytes.to_vec()));
+    }
 }
