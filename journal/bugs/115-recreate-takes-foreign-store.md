@@ -13,5 +13,5 @@ in a plain `add-partition` too. `--renumber` overrides both.
 **Test.** `a_partition_is_not_recreated_from_another_s_store`, which fails with the binary of 5e87bd0.
 `lose/recreate-takes-a-foreign-store` exits 0.
 
-**Cost.** `add-partition` surveys the cluster once. A store with no label, of another cluster, cannot be told once all of the lost
-partition's nodes are gone. Nothing is then left to compare it with, and the manual says so.
+**Cost.** `add-partition` surveys the cluster once. A store with no label cannot be told once all of the lost partition's nodes are gone.
+It used to pass then, and now needs `--renumber`, even if it is the right one: `a_store_with_no_label_seeds_a_lost_partition_only_on_the_operators_word`.

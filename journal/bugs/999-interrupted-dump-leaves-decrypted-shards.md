@@ -1,11 +1,16 @@
 # 999. An interrupted `dump --from` leaves decrypted shards behind
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
-- **Promise:** P243, in spirit: the manual says that the shards go into `TMPDIR`, but not that they stay. The folder has mode 700, so this is minor.
-- **Trigger:** Ctrl-C during `dump --from --group`.
-- **Seen:** A folder stays in `TMPDIR` with plain values, also of other groups. No purge reaches it. 3 of 3 runs; the control held once.
-- **Cause:** `read` (crates/cli/src/groups/saved.rs) relies on the drop of a `TempDir`, which no signal runs.
+**How it showed.** After Ctrl-C during `dump --from`, a folder with plain values stayed in `TMPDIR`.
 
-Expected to fail: secure/interrupted-dump-leaves-decrypted-shards
+**Cause.** Only a drop removed it, and no signal runs one.
+
+**Fix.** SIGINT and SIGTERM remove it before the command exits. For any other end, a shell waits on a pipe from the command, and removes it then. `cluster restore` uses the same folder.
+
+**Test.** Script in CI: secure/interrupted-dump-leaves-decrypted-shards
+
+**Cost.** One `sh` for each folder. Either signal now ends the command with 130.
+
+**What failed.** With the shell alone, the folder was still being removed when the command's caller looked.

@@ -22,6 +22,9 @@ use crate::{
     Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, history, inherit, made,
 };
 
+/// One in so many backups uses no shared pack that has anything dead, so that deleted values go with
+/// no purge. It is a day at the default period.
+const REPACK_EVERY: u64 = 96;
 /// A full backup that has copied nothing for this many microseconds is given up, and prunes take its packs.
 const FULL_PATIENCE: u64 = 86_400_000_000;
 
@@ -369,7 +372,7 @@ impl Attempt<'_> {
             false => pack.backup == newest + 1,
         };
         held.add_lists(progress.unfinished.read(self.place, stock, ours, full)?);
-        if scene.was_purged {
+        if scene.was_purged || scene.number().is_multiple_of(REPACK_EVERY) {
             progress.before_purge.take_if(|(mark, _)| *mark != scene.purge);
             let all = || (scene.purge, stock.0.keys().copied().collect());
             let (_, old) = progress.before_purge.get_or_insert_with(all);

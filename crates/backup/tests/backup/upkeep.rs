@@ -299,3 +299,22 @@ fn a_take_over_that_fails_does_not_hide_a_missing_record() {
     assert_eq!(Lease::read(&place).unwrap().0, 2);
     assert!(matches!(subject.try_restore(&place, None), Err(Error::Damaged { .. })));
 }
+
+#[test]
+fn a_deleted_value_leaves_a_shared_pack_with_no_purge() {
+    let (mut subject, secret) = (Subject::new(1, 64), noise(7, 600));
+    let place = subject.folder();
+    let others = (1..64).fold(Commit::new(), |all, shard| all.put(shard, "stays", "v"));
+    subject.commit(others.put(0, "secret", secret.clone()));
+    subject.store.compact(None).unwrap();
+    backup(subject.snapshot(), &place, NO_HISTORY, &Work { jobs: 1, ..Work::default() }).unwrap();
+    subject.commit(Commit::new().delete(0, "secret"));
+    subject.store.compact(Some(0)).unwrap();
+    for n in 0..96 {
+        subject.commit(Commit::new().put(2, "busy", noise(n, 8)));
+        subject.try_backup(&place, NO_HISTORY).unwrap();
+    }
+    prune(&place, keep(1), false).unwrap();
+    assert!(!holds(&subject.path("place"), &secret));
+    subject.try_restore(&place, None).unwrap();
+}

@@ -352,3 +352,13 @@ fn nothing_goes_on_without_silent_nodes_that_no_lease_stops_unless_each_is_named
     run(&recreate, &[]).fails_with(&format!("--off {}", rig.addr(3)));
     run(&recreate, &[3]).success();
 }
+
+#[test]
+fn a_store_with_no_label_seeds_a_lost_partition_only_on_the_operators_word() {
+    let (mut rig, staging) = (two_of(3), two_of(2));
+    rig.kill(1);
+    seed(&rig, 2, &staging.path(1));
+    fs::remove_file(rig.path(2).join("label")).unwrap();
+    recreate(&rig, &[2]).run().fails_with("no label");
+    recreate(&rig, &[2]).args(["--renumber"]).run().success();
+}
