@@ -1,6 +1,6 @@
 # 413. A link under 100 kB/s was taken for a dead one, and carried entries again
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the core, as a lead about 58
 
 **How it showed.** At 512 kbit/s, commits of 3 MB took 5.4 MB and 85 s to reach a follower. At 256 kbit/s, one of two commits of 600 kB had come after
@@ -19,14 +19,11 @@ Script in CI: stuck/entries-are-sent-again-at-512-kbit-a-second
 **Cost.** More frames for large entries. 500 commits of 1 MB on three nodes took 1.8 to 2.7 s, against 1.8 to 2.5 s, in three runs each of a debug build on
 a loaded machine.
 
-**What is left.** The waste remains on still slower links: a tester saw 800 kB take 0.93 MB at 256 kbit/s, 1.5 MB at 160 and 1.9 MB at 128. At 128 kbit/s
-a commit of 400 kB had not come after 800 kB, in 5 runs of 5 of the second script. At 4 Mbit/s it came after 423 kB. The cause was not traced, and no fix
-was tried.
+**On slower links** the waste remained: at 128 kbit/s a commit of 400 kB had not come after 800 kB. `ss` showed why. The link of heartbeats shares a queue of 1.5 s with the entries, so its ping
+timed out, and dialling it again also dropped the entries' link, whose socket went on sending what it held.
 
-256 kbit/s is at the edge, so the first script shows what is left now and then. On a heavily loaded machine its commit had not come after 900 kB in 6 runs of 32.
-It stays as it was, as an expected failure.
+**Second fix.** Only an idle link of entries is dropped because heartbeats stopped. A busy one is judged as of when an echoed heartbeat was sent, and gets eight of the queue's round trips more.
 
-Known issue: a link of about 256 kbit/s or less to a follower may carry large entries twice or more, so the follower catches up far more slowly than the link allows. Give it a faster link.
+**What failed.** With only the present round trip added, 2 runs of 8 still failed. Judging by the heartbeat's time left 1 of 16. The longest queue is now remembered until the next acknowledgement.
 
-Expected to fail: stuck/entries-are-sent-again-under-256-kbit-a-second (race)
-Expected to fail: stuck/entries-are-sent-again-under-100-kb-a-second (race)
+**Test.** `stuck/entries-are-sent-again-under-256-kbit-a-second` and `stuck/entries-are-sent-again-under-100-kb-a-second`.

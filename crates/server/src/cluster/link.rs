@@ -90,8 +90,6 @@ impl Links {
             return;
         }
         if self.dialled.get(&(to, traffic)).is_none_or(|link| link.task.is_finished()) {
-            // Whatever broke the heartbeats' link may have broken the other in silence.
-            self.redial(to);
             let hello = Hello { vouches: vouches(), ..super::hello(&self.seat, to, &addr) };
             let link = Dialled::open(self.shared.clone(), addr, hello, traffic == Traffic::Entries);
             self.dialled.insert((to, traffic), link);

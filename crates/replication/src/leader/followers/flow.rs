@@ -15,6 +15,8 @@ use crate::{NodeId, Output};
 pub(super) const REDIAL: u32 = 5;
 pub(super) const GIVE_WAY: u32 = 10;
 const MOST_DOUBLINGS: u32 = 6;
+/// How many round trips TCP may need to deliver a frame, once a full queue drops its packets.
+const RECOVERY_TRIPS: u32 = 8;
 
 /// How a leader's entries fare with one follower.
 #[derive(Default)]
@@ -27,6 +29,16 @@ pub(super) struct Flow {
     written: Duration,
     /// When it was last dialled again, and how often since it last acknowledged more.
     redialled: (Duration, u32),
+    /// When it last echoed.
+    echoed: Option<Duration>,
+    /// A round that is being timed, and since when.
+    timed: Option<(u64, Duration)>,
+    /// The last two times. One long one is an outage, and two are a queue.
+    trips: [Duration; 2],
+    /// The longest such queue since it last acknowledged more. TCP's timers remember it as long.
+    queue: Duration,
+    /// It has echoed a round of this time. An echo that was held up says nothing of later.
+    known_at: Duration,
 }
 
 pub(super) fn doubled(span: Duration, times: u32) -> Duration {
@@ -41,11 +53,25 @@ impl Flow {
     /// It has acknowledged more, or has nothing to acknowledge.
     pub fn advance(&mut self, now: Duration) {
         (self.reached, self.written, self.redialled) = (now, now, Default::default());
+        self.queue = Duration::ZERO;
     }
 
     /// This node was not running, which says nothing about its follower.
     pub fn forgive_stall(&mut self, now: Duration) {
         self.reached = now;
+    }
+
+    /// Times the way from the last round that was `sent` to its echo.
+    pub fn time_trip(&mut self, now: Duration, sent: u64, echo: &Echo) {
+        if let Some((_, since)) = self.timed.take_if(|(round, _)| echo.round >= *round) {
+            (self.trips, self.known_at) = ([now - since, self.trips[0]], since);
+            self.queue = self.queue.max(self.trips[0].min(self.trips[1]));
+        }
+        if echo.round < sent {
+            self.timed.get_or_insert((sent, now));
+        } else {
+            (self.trips, self.known_at) = (Default::default(), now);
+        }
     }
 
     /// Takes note of an echo from `id`, and dials it again if entries have stopped reaching it.
@@ -62,15 +88,21 @@ impl Flow {
         let is_writing = echo.last.index > node.matched(id) && !node.lacks(echo.last);
         let received = Some(fitness.received);
         let before = self.fitness.replace(fitness).map(|it| it.received);
+        let was_silent = self.echoed.replace(now).is_some_and(|last| now >= last + patience);
         if !feed.is_open() || !is_awaited {
             self.advance(now);
+            // Whatever stopped the heartbeats may have broken the idle link in silence.
+            if was_silent {
+                node.outbox.push(Output::Redial(id));
+            }
         } else if is_writing {
             self.reached = now;
         } else if received != before {
             (self.reached, self.written) = (now, now);
         }
         let (redialled, times) = self.redialled;
-        if now >= self.reached.max(redialled) + doubled(patience, times) {
+        let queued = RECOVERY_TRIPS * self.queue;
+        if self.known_at >= self.reached.max(redialled) + doubled(patience, times) + queued {
             self.redialled = (now, times + 1);
             node.outbox.push(Output::Redial(id));
         }

@@ -176,6 +176,7 @@ impl Followers {
         let trusted = node.peers.get(from).is_some_and(|peer| peer.trusted);
         let Some(tracked) = self.tracked.get_mut(&from) else { return false };
         tracked.ages.hear(node.log(), tracked.feed.is_open(), dating);
+        tracked.flow.time_trip(now, rounds.sent(), echo);
         tracked.flow.watch(node, from, &tracked.feed, echo, fitness);
         tracked.round = tracked.round.max(echo.round);
         tracked.gauge.hear(echo);
