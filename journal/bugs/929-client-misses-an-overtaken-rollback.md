@@ -1,20 +1,17 @@
 # 929. Client misses an overtaken rollback
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P327, P62.
+**How it showed.** A lone node started on a snapshot, and another caller committed first. A client's condition on a version then passed for another commit's value.
 
-**Trigger:** a lone node starts on a snapshot of its disk. Another caller commits before this client's next look, as on any busy node.
+**Cause.** A request named only the highest `seq` that its client had seen.
 
-**Seen:** 3 of 3. The client gets no error. Its condition on a version passes for another commit's value, which it replaces.
+**Fix.** Each batch of outcomes or answers names the store's `seq` and its *line*, which backups already used. The client sends the highest back, and a store that did not pass through it refuses.
+A node's description is no source of these, since nothing checks the node first.
 
-**Control:** with no other commit, the client is refused.
+**What was not built.** Roots are in every answer already, but a store can check one only while its history lasts.
 
-**Cause:** the request's `Header` has only `seen_seq`.
+**Test.** `fleet::faults::a_rollback_that_later_commits_have_overtaken_fails_clients_and_cursors`.
 
-**The finder's proposal:** name the run that gave that `seq` too. The store lists each run's first `seq` in that run's first record, and refuses a `seq` beyond the run's end, or a run that it never had. An open writes nothing. It changes the protocol, and the list is bounded.
-
-**Elsewhere:** feed cursors, as in K7.
-
-Expected to fail: wrong/client-misses-an-overtaken-rollback
+**Cost.** About 15 bytes in each batch, both ways. A caller with only unary calls gets no line.

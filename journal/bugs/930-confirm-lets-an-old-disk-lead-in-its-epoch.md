@@ -1,20 +1,17 @@
 # 930. Confirm lets an old disk lead in its epoch
 
-Status: open
+Status: fixed
 Found by: the tester of stated limits
 
-**Promise:** P71, P34, P158.
+**How it showed.** A sole voter started on an old copy of its disk, and was confirmed. Two commits had one `seq`, and a feed resumed past the second.
 
-**Trigger:** with no catalogue, a sole voter starts on an old copy of its disk, and gets the `cluster confirm` that it asks for at every start.
+**Cause.** A cursor named only the store and the epoch.
 
-**Seen:** 3 of 3. Two confirmed commits have seq 2. A feed resumes from its cursor with exit 0, and skips a new commit.
+**Fix.** A cursor also names the line of its `seq`, and nodes and observers refuse one that the store did not follow that far. Clients are refused as in 929.
+On the network the line is a field of its own, since 0.4.0 cannot parse it.
 
-**Control:** holds on the node's own disk.
+**What was not built.** A new epoch at each `confirm` would end every client and cursor, though nearly all confirmations are true and lose nothing.
 
-**Cause:** the confirmed election (crates/replication/src/election) keeps the epoch, and a cursor names only the store and epoch.
+**Test.** `fleet::faults::a_rollback_that_later_commits_have_overtaken_fails_clients_and_cursors`. It has a lone node, and the script a confirmed one.
 
-**The finder's proposal:** a confirmation starts a new epoch, as a forced recovery does. Fix K6 first, so that true members keep their commits. Clients must then restart after each confirmation. The loss itself rests on the operator's word.
-
-**Elsewhere:** 32 is the same for a lone node.
-
-Expected to fail: wrong/confirm-lets-an-old-disk-lead-in-its-epoch
+**Cost.** Release 0.4.0 cannot read a cursor that this one has printed. A cursor that a program makes from a `seq`, and a feed of groups, have no line.

@@ -96,7 +96,9 @@ def growth(scenario: Scenario, victim: int | None) -> None:
     scenario.load()
     sleep(8)
     (first,) = rig.nodes
-    before = rig.run("dump", *rig.target(), "--cursor")[0]["cursor"].partition("@")[2]
+    before = (
+        rig.run("dump", *rig.target(), "--cursor")[0]["cursor"].partition("@")[2].split(".")[:2]
+    )
     scenario.plan = replace(scenario.plan, replicas=3)
     new = [scenario.new_node() for _ in range(2)]
     scenario.start(new)
@@ -126,7 +128,7 @@ def growth(scenario: Scenario, victim: int | None) -> None:
         fault()
         scenario.heal()
         scenario.progress()
-    after = rig.run("dump", *rig.target(), "--cursor")[0]["cursor"].partition("@")[2]
+    after = rig.run("dump", *rig.target(), "--cursor")[0]["cursor"].partition("@")[2].split(".")[:2]
     rig.fact("Growth: the epoch stays", found=after, expected=before)
     scenario.drain()
     scenario.finish()

@@ -51,8 +51,9 @@ impl Client {
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
     /// it names the epoch, so it is the thing to keep. `None` until the client has had an answer.
     pub fn cursor(&self, seq: Seq) -> Option<Cursor> {
-        let pb::Header { store_id, epoch, .. } = self.route().header()?;
-        parse_cursor(&format!("{seq}@{store_id}.{epoch:x}")).ok()
+        let pb::Header { store_id, epoch, seen, .. } = self.route().header()?;
+        let line = seen.filter(|seen| seen.seq >= seq && seq > 0).map_or(0, |seen| seen.line);
+        parse_cursor(&format!("{seq}@{store_id}.{epoch:x}.{line:x}")).ok()
     }
 
     /// Fetches and checks the proof that a shard's root is part of the latest global root.
@@ -97,7 +98,10 @@ impl Watch {
         // The stream is past this batch, so it is kept only if the cursor is too.
         let open = self.open.take();
         self.route.seen.check()?;
-        let (cursor, changes) = (parse_cursor(&batch.cursor)?, parse(batch)?);
+        let cursor = Cursor { line: batch.line, ..parse_cursor(&batch.cursor)? };
+        let changes = parse(batch)?;
+        let Cursor { seq, line, .. } = cursor;
+        self.route.seen.reach((line != 0).then_some(pb::Waypoint { seq, line }));
         self.route.seen.saw(cursor.seq);
         (self.cursor, self.open) = (cursor, open);
         Ok((changes, cursor))
@@ -159,8 +163,9 @@ async fn open(
         Ok(Node { line: Line::clone(place.lock().insert(line)), ..node })
     };
     let call = |node: Node| async move {
-        let (header, cursor) = (route.header(), cursor.to_string());
-        let request = pb::WatchRequest { header, cursor, ..request.clone() };
+        let (header, line) = (route.header(), cursor.line);
+        let cursor = Cursor { line: 0, ..cursor }.to_string();
+        let request = pb::WatchRequest { header, cursor, line, ..request.clone() };
         let mut batches = node.rpc().watch(request).await?.into_inner();
         let first = batches.message().await?.ok_or(Error::Unavailable("the feed ended".into()))?;
         Ok((first, (node, batches, place.lock().take().expect("each call follows a connect"))))

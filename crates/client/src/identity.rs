@@ -27,7 +27,7 @@ impl Home {
     /// The one that `id` names.
     pub fn named_by(id: Option<&Identity>) -> Result<Option<Self>, CommitError> {
         let Some(text) = id.and_then(|id| id.home.as_deref()) else { return Ok(None) };
-        let parsed = text.parse().ok().and_then(|Cursor { seq, origin }| {
+        let parsed = text.parse().ok().and_then(|Cursor { seq, origin, .. }| {
             Some(Self { partition: seq.try_into().ok()?, origin: origin? })
         });
         let why = || format!("{text:?} is no identity's `home`: give it as the client made it");
@@ -35,7 +35,7 @@ impl Home {
     }
 
     fn text(self) -> Box<str> {
-        Cursor { seq: self.partition.into(), origin: Some(self.origin) }.to_string().into()
+        Cursor::at(self.origin, self.partition.into()).to_string().into()
     }
 }
 

@@ -138,6 +138,8 @@ impl Client {
             let head = parse_head(node.rpc().read(request).await?.into_inner().head.as_ref())?;
             route.seen.saw(head.seq);
             let cursor = self.cursor(head.seq).ok_or(Malformed("a store needs an id"))?;
+            // Callers take its origin for other `seq`s.
+            let cursor = Cursor { line: 0, ..cursor };
             let pb::NodeInfo { shards, fence, .. } = node.info;
             Ok(Leader { addr: node.addr, head, cursor, shards, fence })
         };

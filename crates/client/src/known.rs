@@ -51,6 +51,8 @@ pub(crate) struct Seen {
     pub origin: OnceLock<(String, u64)>,
     /// The highest `seq` in any answer.
     seq: AtomicU64,
+    /// The highest from a store that was first asked whether it had passed the one before.
+    pub waypoint: Mutex<Option<pb::Waypoint>>,
     /// Set once the store was found without that `seq`. Later commits may hide that, and cannot undo it.
     rollback: OnceLock<Error>,
     /// Addresses worth asking, the likeliest leader first.
@@ -75,7 +77,8 @@ impl Known {
             // They only hasten a search. An unlock might have to wake a thread that is gone.
             let addrs = seen.addrs.try_lock().map(|it| MutexGuard::leak(it).clone());
             let addrs = addrs.unwrap_or_default().into();
-            *seen = Arc::new(Seen { origin, seq: seen.seq().into(), rollback, addrs });
+            let waypoint = seen.waypoint.try_lock().and_then(|it| *MutexGuard::leak(it)).into();
+            *seen = Arc::new(Seen { origin, seq: seen.seq().into(), waypoint, rollback, addrs });
         }
         Self { cluster: Heritable::new(cluster), revivals: Heritable::new(self.revivals.inherit()) }
     }
@@ -258,6 +261,13 @@ impl Seen {
 
     pub fn saw(&self, seq: Seq) {
         self.seq.fetch_max(seq, Relaxed);
+    }
+
+    pub fn reach(&self, reached: Option<pb::Waypoint>) {
+        let mut held = self.waypoint.lock();
+        if reached.map(|it| it.seq) > held.map(|it| it.seq) {
+            *held = reached;
+        }
     }
 
     pub fn note_rollback(&self, error: Error) {

@@ -206,6 +206,7 @@ impl Traffic for Queries {
         route: &Route,
     ) -> Result<()> {
         let (mut result, readers, mut reached) = (Ok(()), self.readers(), None);
+        route.seen.reach(answers.reached);
         for pb::Reply { tag, result: reply } in answers.replies {
             let reads = match reply {
                 Some(pb::reply::Result::Response(response)) => Ok(Reads::try_from(response)?),

@@ -101,6 +101,7 @@ impl Route {
             store_id,
             epoch,
             seen_seq,
+            seen: *self.seen.waypoint.lock(),
             generation,
             relayed: false,
             group: None,

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use futures_channel::oneshot;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use shardroot_tree::retention::RULES_SHARD;
 
-use crate::catalog::{Ages, Catalog, Info};
+use crate::catalog::{Ages, Catalog, Info, Lines};
 use crate::disk::Files;
 use crate::env::{Env, Pool};
 use crate::format::manifest::Manifest;
@@ -49,6 +49,8 @@ pub(crate) struct Shared {
     pub next_table: AtomicU64,
     /// The last saved root.
     pub visible: AtomicCell<Head>,
+    /// They reach at least that far, as the catalog's may not.
+    pub lines: RwLock<Lines>,
     /// The ledger's last returned `seq`, for those that must not wait for its lock.
     pub returned: AtomicU64,
     pub ledger: Mutex<Ledger>,

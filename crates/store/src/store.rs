@@ -289,6 +289,16 @@ impl Store {
         self.core.visible.load()
     }
 
+    /// The [line](crate::catalog::Lines) of the saved commit `seq`, or 0 if that is not known.
+    pub fn line_of(&self, seq: Seq) -> u64 {
+        if seq <= self.head().seq { self.core.lines.read().of(seq) } else { 0 }
+    }
+
+    /// False if it lacks commit `seq`, or gave that `seq` anew after a copy in `line` had.
+    pub fn may_have_passed(&self, seq: Seq, line: u64) -> bool {
+        seq <= self.head().seq && (line == 0 || self.core.lines.read().may_have_passed(seq, line))
+    }
+
     /// The shard count.
     pub fn shards(&self) -> u32 {
         self.core.info.shards

@@ -11,13 +11,15 @@ use crate::{Error, Result, Seq};
 /// The epoch of a store that was never restored or forced to recover.
 const FIRST_EPOCH: u64 = 1;
 
-/// Where a feed resumes. As text it is `SEQ`, or `SEQ@STORE.EPOCH`.
+/// Where a feed resumes. As text it is `SEQ`, `SEQ@STORE.EPOCH` or `SEQ@STORE.EPOCH.LINE`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
     /// The last commit that was seen.
     pub seq: Seq,
     /// Whose `seq` that is. With none, only a store that is in its first epoch takes it.
     pub origin: Option<Origin>,
+    /// The run of a writer that gave that `seq` or went on from it, or 0. It shows a rollback.
+    pub line: u64,
 }
 
 /// One line of history: within it, a `seq` always means the same commit.
@@ -38,13 +40,13 @@ impl From<Info> for Origin {
 impl Cursor {
     /// Starts after `seq` of the store and epoch that `origin` names.
     pub fn at(origin: impl Into<Origin>, seq: Seq) -> Self {
-        Self { seq, origin: Some(origin.into()) }
+        Self { seq, origin: Some(origin.into()), line: 0 }
     }
 
     /// Starts after a bare `seq`. A store that was ever restored or forced to recover refuses any
     /// but 0, since it cannot tell which of its histories is meant.
     pub fn after(seq: Seq) -> Self {
-        Self { seq, origin: None }
+        Self { seq, origin: None, line: 0 }
     }
 
     /// Fails if this lies beyond `head`, which must be the store's latest `seq`.
@@ -57,6 +59,14 @@ impl Cursor {
              partition, or was rolled back; check the target, or start again from a dump",
             self.seq
         )))
+    }
+
+    /// The error of a store that has given this `seq` to another commit.
+    pub fn rolled_back(self) -> Error {
+        Error::Invalid(format!(
+            "the cursor {self} is of commits that the store has lost: it was rolled back; start \
+             again from a dump"
+        ))
     }
 
     /// The same place, tied to the store `info`, unless it is another's.
@@ -76,7 +86,7 @@ impl Cursor {
                     Self::at(info, self.seq)
                 )));
             }
-            _ => return Ok(Self::at(info, self.seq)),
+            _ => return Ok(Self { origin: Some(info.into()), ..self }),
         };
         Err(Error::Invalid(format!("the cursor {self} {problem}; start again from a dump")))
     }
@@ -85,7 +95,9 @@ impl Cursor {
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.seq)?;
-        self.origin.map_or(Ok(()), |Origin { id, epoch }| write!(formatter, "@{id:x}.{epoch:x}"))
+        let Some(Origin { id, epoch }) = self.origin else { return Ok(()) };
+        write!(formatter, "@{id:x}.{epoch:x}")?;
+        if self.line == 0 { Ok(()) } else { write!(formatter, ".{:x}", self.line) }
     }
 }
 
@@ -98,9 +110,11 @@ impl FromStr for Cursor {
                 return text.parse().ok().map(Cursor::after);
             };
             let (id, epoch) = origin.split_once('.')?;
+            let (epoch, line) = epoch.split_once('.').unwrap_or((epoch, "0"));
+            let line = u64::from_str_radix(line, 16).ok()?;
             let id = u128::from_str_radix(id, 16).ok()?;
             let epoch = u64::from_str_radix(epoch, 16).ok()?;
-            Some(Cursor { seq: seq.parse().ok()?, origin: Some(Origin { id, epoch }) })
+            Some(Cursor { seq: seq.parse().ok()?, origin: Some(Origin { id, epoch }), line })
         };
         parse().ok_or_else(|| {
             Error::Invalid(format!("`{text}` is neither a seq nor a cursor that a feed gave"))

@@ -15,7 +15,7 @@ pub fn parse_positions(text: &str) -> Result<Positions, Malformed> {
 
 /// The store and the `seq` that a `cursor` of `partition` names.
 pub fn parse_site(partition: u32, cursor: &str) -> Result<(Site, Seq), Malformed> {
-    let Cursor { seq, origin } = parse_cursor(cursor)?;
+    let Cursor { seq, origin, .. } = parse_cursor(cursor)?;
     Ok((Site { partition, origin: origin.ok_or(Malformed("a cursor needs its epoch"))? }, seq))
 }
 

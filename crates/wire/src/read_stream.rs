@@ -97,6 +97,11 @@ pub fn put_failure(out: &mut Vec<u8>, tag: u64, status: Status) {
     message::encode(1, &pb::Reply { tag, result }, out);
 }
 
+/// Appends [`pb::AnswerBatch::reached`].
+pub fn put_reached(out: &mut Vec<u8>, reached: &pb::Waypoint) {
+    message::encode(12, reached, out);
+}
+
 /// Appends a whole reply to a query of one get, which found `value`.
 pub fn put_value_reply(out: &mut Vec<u8>, tag: u64, head: &Head, value: &[u8], version: u64) {
     let len = value_len(value, version);

@@ -191,7 +191,8 @@ fn dump_dir(snapshot: &Snapshot, args: &Args, out: Output) -> Result<()> {
         last => last?,
     };
     let (info, status) = (snapshot.info(), snapshot.status());
-    let at = Some(Cursor::at(info, status.head.seq));
+    let line = snapshot.catalog().overview.lines.of(status.head.seq);
+    let at = Some(Cursor { line, ..Cursor::at(info, status.head.seq) });
     out.line(&args.first_line(status.into(), at, info.shards, (last.is_none(), last.as_ref())))?;
     let shards = ranges.shards_left();
     let bar = progress::beside_results(progress::items("shards", shards as u64));
@@ -223,6 +224,8 @@ async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
         true => client.dump_with_ages(&args.selection()).await?,
         false => client.dump().await?,
     };
+    // Its answer gives the cursor a line.
+    client.read(Vec::new()).await?;
     let (at, shards) = (client.cursor(dump.head.seq), client.shards().await?);
     let mut next = dump.next().await?;
     let ending = (next.is_none(), dump.last_key.as_ref());

@@ -241,6 +241,7 @@ impl Traffic for Commits {
         window: &mut Window<Request>,
         route: &Route,
     ) -> Result<()> {
+        route.seen.reach(answers.reached);
         for pb::Saved { root, root_seq, positions, seqs, ahead } in answers.saved {
             let (root, ahead) = (parse_root(&root)?, pb::Ahead::parse(ahead));
             route.seen.saw(root_seq);

@@ -116,9 +116,9 @@ impl Service {
         // The store may have been replaced meanwhile.
         let store = self.serving(header)?;
         let (seq, seen) = (store.head().seq, header.seen_seq);
-        if seq < seen {
+        if !has_all_seen(&store, header) {
             let mut status = Status::failed_precondition(format!(
-                "this store is at seq {seq}, but the caller has seen {seen}: it was rolled back \
+                "this store is at seq {seq}, but lacks what the caller has seen up to {seen}: it was rolled back \
                  and has lost saved commits; bring back the newer disk, or restore a backup, \
                  then make a new client"
             ));
@@ -135,7 +135,7 @@ impl Service {
         if let Some(why) = self.replica.bar_to_commits() {
             return Err(Status::unavailable(why));
         }
-        if store.head().seq < header.seen_seq {
+        if !has_all_seen(&store, header) {
             // A new leader may be behind for a moment. After a barrier, it has no such excuse.
             return self.for_reads(header).await;
         }
@@ -196,6 +196,17 @@ impl Service {
         }
         Ok(store.in_epoch(info.epoch))
     }
+}
+
+fn has_all_seen(store: &Store, header: &pb::Header) -> bool {
+    header.seen_seq <= store.head().seq
+        && header.seen.is_none_or(|seen| store.may_have_passed(seen.seq, seen.line))
+}
+
+/// Covers every answer that `store` has given.
+pub(super) fn reached(store: &Store) -> pb::Waypoint {
+    let seq = store.head().seq;
+    pb::Waypoint { seq, line: store.line_of(seq) }
 }
 
 /// A store's id as the protocol carries it.

@@ -120,7 +120,8 @@ impl Stream for Replies {
 
 impl Replies {
     fn pack(&self, outcomes: Vec<(u64, Outcome)>) -> pb::OutcomeBatch {
-        let mut batch = pb::OutcomeBatch::default();
+        let reached = self.service.replica.store().as_ref().map(super::admit::reached);
+        let mut batch = pb::OutcomeBatch { reached, ..<_>::default() };
         for (position, outcome) in outcomes {
             self.service.metrics.count_commit(&outcome);
             match outcome {

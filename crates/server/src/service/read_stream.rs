@@ -140,7 +140,9 @@ impl Service {
                 match outlet.unread.take_large(memory, len).await {
                     Ok(taken) => (room, room_for) = (Some(taken), len),
                     Err(no_room) => {
-                        return outlet.send_small(memory, lone_reply(*tag, Err(no_room), 0)).await;
+                        return outlet
+                            .send_small(memory, lone_reply(store, *tag, Err(no_room), 0))
+                            .await;
                     }
                 }
             }
@@ -151,9 +153,11 @@ impl Service {
                 room = outlet.unread.try_take_large(memory, len);
             }
             match room {
-                Some(room) => return outlet.send(lone_reply(*tag, answer, len), room).await,
+                Some(room) => return outlet.send(lone_reply(store, *tag, answer, len), room).await,
                 None if len > SMALL_ANSWER => later = Later::WithRoomFor(len),
-                None => return outlet.send_small(memory, lone_reply(*tag, answer, len)).await,
+                None => {
+                    return outlet.send_small(memory, lone_reply(store, *tag, answer, len)).await;
+                }
             }
         }
     }

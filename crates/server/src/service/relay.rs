@@ -147,6 +147,7 @@ impl Service {
             store_id: id_text(&info),
             epoch: info.epoch,
             seen_seq: store.head().seq,
+            seen: Some(super::admit::reached(store)),
             generation: standing.generation,
             relayed: true,
             group: None,

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use futures_util::FutureExt;
-use shardroot_store::{Bytes, Memory, Read, Reads};
+use shardroot_store::{Bytes, Memory, Read, Reads, Store};
 use shardroot_wire::read_stream::{
-    put_failure, put_response, put_value_reply, response_len, start_reply,
+    put_failure, put_reached, put_response, put_value_reply, response_len, start_reply,
 };
 use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
 
 use super::Sender;
+use super::admit::reached;
 use super::queries::{Cleared, Query};
 use super::read_line::Origin;
 use super::read_stream::Later;
@@ -30,8 +31,8 @@ const UNREAD_PER_STREAM: usize = 8 << 20;
 const RECENT_SCANS: usize = 32;
 /// About what a reply takes, among gets and a few pages.
 const USUAL_REPLY: usize = 1000;
-/// The most that a reply adds to its response: a tag and two lengths, each with its key.
-const REPLY_OVERHEAD: usize = 33;
+/// The most that a reply adds to its response: a tag, two lengths and a waypoint, with their keys.
+const REPLY_OVERHEAD: usize = 55;
 
 /// Where a stream's replies go, and what those on their way may hold.
 pub(super) struct Outlet {
@@ -76,9 +77,15 @@ fn put_reply(out: &mut Vec<u8>, tag: u64, answer: Result<Reads, Status>, len: us
 }
 
 /// A message of that reply alone.
-pub(super) fn lone_reply(tag: u64, answer: Result<Reads, Status>, len: usize) -> Framed {
+pub(super) fn lone_reply(
+    store: &Store,
+    tag: u64,
+    answer: Result<Reads, Status>,
+    len: usize,
+) -> Framed {
     let mut framed = Framed::with_capacity(len + REPLY_OVERHEAD);
     put_reply(framed.buffer(), tag, answer, len);
+    put_reached(framed.buffer(), &reached(store));
     framed
 }
 
@@ -108,7 +115,8 @@ impl Outgoing {
             let Some(room) = to.outlet.unread.try_take_large(to.store.memory(), len) else {
                 return query.answer_later(Later::WithRoomFor(len));
             };
-            let (outlet, reply) = (to.outlet.clone(), lone_reply(query.tag(), answer, len));
+            let (outlet, reply) =
+                (to.outlet.clone(), lone_reply(query.store(), query.tag(), answer, len));
             return to.outlet.soon(async move { outlet.send(reply, room).await });
         }
         let (at, may_repeat) = (self.place(to), is_new && answer.is_ok());
@@ -155,8 +163,9 @@ impl Outgoing {
 }
 
 impl Message {
-    fn send(self) {
+    fn send(mut self) {
         if self.framed.len() > 0 {
+            put_reached(self.framed.buffer(), &reached(&self.to.store));
             let (outlet, memory) = (self.to.outlet.clone(), self.to.store.memory().clone());
             self.to.outlet.soon(async move { outlet.send_small(&memory, self.framed).await });
         }

@@ -29,6 +29,8 @@ pub struct Feed {
     cursor: Cursor,
     status: Status,
     track: Option<Track>,
+    /// The cursor has a line that has not been found in the store yet.
+    is_unproven: bool,
     /// When it was made, on the monotonic clock.
     opened: Duration,
     /// The `seq`s of recent roots, oldest first, each with the last time that it was current.
@@ -49,6 +51,8 @@ struct Track {
     at: Option<Position>,
     /// Where that record starts, if the cursor may be in it.
     start: Option<Place>,
+    /// The line of the last record that the cursor was moved into.
+    line: u64,
 }
 
 impl Feed {
@@ -75,8 +79,16 @@ impl Feed {
     ) -> Result<Self> {
         sieve.check(info.shards)?;
         let (cursor, opened) = (from.within(info)?, upstream.now());
-        let mut feed =
-            Self { upstream, sieve, cursor, status, track: None, opened, recent: VecDeque::new() };
+        let mut feed = Self {
+            upstream,
+            sieve,
+            cursor,
+            status,
+            track: None,
+            is_unproven: from.line != 0,
+            opened,
+            recent: VecDeque::new(),
+        };
         // A cursor that is too old is refused now, and not at the first read.
         feed.step(|track, cursor, head, _| {
             (cursor < head).then(|| track.record_after(cursor, head)).transpose()?;
@@ -108,6 +120,14 @@ impl Feed {
             let (mut changes, mut bytes, mut read) = (Vec::new(), 0, 0);
             while cursor < head && bytes <= max_bytes && read <= most_read {
                 let stored = track.record_after(cursor, head)?;
+                // So one cursor's line serves for each of these commits.
+                if !changes.is_empty()
+                    && most_read < u64::MAX
+                    && stored.record.summary.line != track.line
+                {
+                    break;
+                }
+                track.line = stored.record.summary.line;
                 read += stored.memory();
                 if !stored.record.parts.iter().any(|part| sieve.has_shard(part.shard)) {
                     cursor = stored.record.header.seq;
@@ -137,6 +157,7 @@ impl Feed {
                 return Ok((None, cursor));
             }
             let stored = track.record_after(cursor, head)?;
+            track.line = stored.record.summary.line;
             let batch = batch_of(track.source.files(), &stored.record, &stored.copies)?;
             Ok((Some((stored.record.clone(), batch)), stored.record.header.seq))
         })
@@ -187,13 +208,12 @@ impl Feed {
             if lag_is_over && self.status.stale.is_none() {
                 self.cursor.check_reached(head)?;
             }
+            if self.is_unproven && self.cursor.seq <= head {
+                Track::new(source.clone()).check_line(self.cursor, head)?;
+                self.is_unproven = false;
+            }
             let kept = self.track.take().filter(|track| Arc::ptr_eq(&track.source, &source));
-            let mut track = kept.unwrap_or_else(|| Track {
-                reader: source.reader(),
-                source,
-                at: None,
-                start: None,
-            });
+            let mut track = kept.unwrap_or_else(|| Track::new(source));
             if track.at.is_none() && tip.head.seq == self.cursor.seq {
                 track.at = Some(tip);
             }
@@ -201,6 +221,7 @@ impl Feed {
             if cursor != self.cursor.seq {
                 // This fails if the records may have come from a directory that was swapped in.
                 self.sight()?;
+                self.cursor.line = track.line;
             }
             (self.cursor.seq, self.track) = (cursor, Some(track));
             Ok(found)
@@ -250,6 +271,25 @@ impl Upstream {
 }
 
 impl Track {
+    fn new(source: Arc<Source>) -> Self {
+        Self { reader: source.reader(), source, at: None, start: None, line: 0 }
+    }
+
+    /// Fails if the store, which is at `head`, has given the `seq` of `cursor` to another commit.
+    fn check_line(mut self, cursor: Cursor, head: Seq) -> Result<()> {
+        let overview = &self.source.overview;
+        let (mut lines, mut at) = (overview.lines.clone(), overview.position.head);
+        while at.seq < cursor.seq || !lines.may_have_passed(cursor.seq, cursor.line) {
+            if at.seq >= head {
+                return Err(cursor.rolled_back());
+            }
+            let stored = self.record_after(at.seq, head)?;
+            lines.advance(at, stored.record.summary.line);
+            at = stored.record.summary.head;
+        }
+        Ok(())
+    }
+
     /// The record of the commit after `cursor`, which is below `head`.
     fn record_after(&mut self, cursor: Seq, head: Seq) -> Result<Arc<Stored>> {
         loop {

@@ -73,6 +73,7 @@ impl Opening {
             forest: Forest::new(files.clone(), options.memory),
             trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
             next_table: AtomicU64::new(next_table),
+            lines: ledger.catalog.overview.lines.clone().into(),
             visible: ledger.saved().head.into(),
             returned: AtomicU64::new(ledger.returned()),
             ledger: Mutex::new(ledger),

@@ -105,7 +105,11 @@ impl Pipeline {
         let was_silent = !ledger.knows_returned()
             || ledger.waiting_since().is_some_and(|since| since + RETURN_TIME < now);
         for flight in flights {
-            ledger.save(flight.record.expect("a durable batch has its record"), now);
+            let record = flight.record.expect("a durable batch has its record");
+            if record.summary.commits > 0 {
+                self.shared.lines.write().advance(ledger.saved().head, record.summary.line);
+            }
+            ledger.save(record, now);
         }
         if count > 0 {
             self.releaser.stamp_saved(&mut ledger, Duration::ZERO);

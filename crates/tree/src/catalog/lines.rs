@@ -35,7 +35,7 @@ pub enum Lineage {
 
 impl Lines {
     /// Notes that the commits after `last` are in `line`.
-    pub(super) fn advance(&mut self, last: Head, line: u64) {
+    pub fn advance(&mut self, last: Head, line: u64) {
         if self.recent.last().map_or(0, |last| last.1) != line {
             self.origin.get_or_insert(last);
             let recent = Arc::make_mut(&mut self.recent);
@@ -48,6 +48,15 @@ impl Lines {
     /// forgotten.
     pub fn of(&self, seq: Seq) -> u64 {
         self.recent.iter().rfind(|&&(before, _)| before < seq).map_or(0, |&(_, line)| line)
+    }
+
+    /// Whether it may have followed `line` as far as `seq`, which it has reached. That may be in an
+    /// earlier line. Line 0 says nothing.
+    pub fn may_have_passed(&self, seq: Seq, line: u64) -> bool {
+        match self.recent.iter().rposition(|&(_, own)| own == line) {
+            Some(at) => self.recent.get(at + 1).is_none_or(|&(end, _)| seq <= end),
+            None => line == 0 || (self.recent.len() == KEPT && self.of(seq) == 0),
+        }
     }
 
     /// How the store stands to `earlier`, a root with a lower `seq` whose last commit is in `line`.

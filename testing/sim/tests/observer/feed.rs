@@ -94,7 +94,7 @@ fn a_cursor_of_another_store_or_epoch_is_refused() {
         (Origin { id: id ^ 1, epoch }, "another store"),
         (Origin { id, epoch: epoch ^ 1 }, "another epoch"),
     ] {
-        let error = observer.feed(Cursor { seq: 0, origin: Some(origin) }, &[]).err().unwrap();
+        let error = observer.feed(Cursor::at(origin, 0), &[]).err().unwrap();
         assert!(error.to_string().contains(words), "{error}");
     }
     assert!(["", "-1", "4@", "4@ff", "4@ff.x"].iter().all(|text| text.parse::<Cursor>().is_err()));

@@ -233,3 +233,61 @@ fn a_store_too_damaged_to_open_is_fetched_again() {
     rig.start(leader);
     rig.check(traffic);
 }
+
+#[test]
+fn a_rollback_that_later_commits_have_overtaken_fails_clients_and_cursors() {
+    for is_rolled_back in [false, true] {
+        let mut rig = Rig::blank(0, &["--shards=8"]);
+        rig.start_alone(0);
+        rig.put(0, 0, "first").run().success();
+        rig.take(0).stop(Signal::TERM);
+        super::rig::copy_dir(&rig.path(0), &rig.path("copy"));
+        rig.start_alone(0);
+        let put = r#"{"ops":[{"op":"put","shard":1,"key":"k","value":"v"}]}"#;
+        let clients = [put, r#"{"get":{"shard":1,"key":"k"}}"#].map(|request| {
+            let mut client = rig.call_at(0, &["apply"]).spawn();
+            let mut input = client.stdin();
+            let mut ask = move || {
+                std::io::Write::write_all(&mut input, format!("{request}\n").as_bytes()).unwrap()
+            };
+            ask();
+            client.line();
+            crate::support::signal(client.pid(), Signal::STOP);
+            (client, ask)
+        });
+        let targets =
+            [format!("--addr={}", rig.addr(0)), format!("--dir={}", rig.path(0).display())];
+        let run = |args: &[&str], target| crate::support::shardroot(args).args([target]).run();
+        let mut cursors = Vec::new();
+        for target in &targets {
+            for args in [&["dump", "--cursor"][..], &["watch", "--from=1", "--no-follow"]] {
+                let first = || run(args, target).lines().into_iter().find(|it| it["seq"] == 2);
+                cursors.push(
+                    eventually("the commit shows", first)["cursor"].as_str().unwrap().to_owned(),
+                );
+            }
+        }
+        rig.take(0).stop(Signal::KILL);
+        if is_rolled_back {
+            std::fs::remove_dir_all(rig.path(0)).unwrap();
+            std::fs::rename(rig.path("copy"), rig.path(0)).unwrap();
+        }
+        rig.start_alone(0);
+        (0..2).for_each(|_| drop(rig.put(0, 0, "later").run().success()));
+        for (client, mut ask) in clients {
+            crate::support::signal(client.pid(), Signal::CONT);
+            ask();
+            let answer = client.line().to_string();
+            assert_eq!(answer.contains("rolled back"), is_rolled_back, "{answer}");
+        }
+        for (cursor, target) in cursors.iter().flat_map(|it| targets.iter().map(move |to| (it, to)))
+        {
+            let feed = run(&["watch", "--no-follow", "--from", cursor], target);
+            if is_rolled_back {
+                feed.fails_with("rolled back")
+            } else {
+                feed.success()
+            };
+        }
+    }
+}

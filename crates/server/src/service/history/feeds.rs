@@ -40,11 +40,17 @@ impl Service {
         request: pb::WatchRequest,
     ) -> Result<ReceiverStream<Result<Bytes, Status>>, Status> {
         let mut from = shardroot_wire::parse_cursor(&request.cursor)?;
+        from.line = from.line.max(request.line);
         let header = request.header.clone().unwrap_or_default();
         let (form, sieve) = Form::of(&request, &self.serving(&header)?)?;
         let opened = async {
             let (view, head) = self.view(&header).await?;
             from.check_reached(head).map_err(status_of)?;
+            let store = self.serving(&header)?;
+            from.within(store.info()).map_err(status_of)?;
+            if !store.may_have_passed(from.seq, from.line) {
+                return Err(status_of(from.rolled_back()));
+            }
             Ok((self.open_feed(&view, from, sieve).await?, view))
         };
         let opened = match opened.await {
@@ -65,8 +71,12 @@ impl Service {
                 return Err(ended);
             }
             let ask = |mut copy: Copy, header| {
-                let request =
-                    pb::WatchRequest { header, cursor: from.to_string(), ..request.clone() };
+                let request = pb::WatchRequest {
+                    header,
+                    cursor: text(from),
+                    line: from.line,
+                    ..request.clone()
+                };
                 async move { copy.watch(request).await }
             };
             let store = service.for_reads(&header).await?;
@@ -79,7 +89,7 @@ impl Service {
 
     async fn open_feed(&self, view: &View, from: Cursor, sieve: Sieve) -> Result<Feed, Status> {
         let observer = view.observer.clone();
-        self.read_history(move || observer.sifted_feed(from, sieve)).await
+        self.read_history(move || observer.sifted_feed(Cursor { line: 0, ..from }, sieve)).await
     }
 
     /// The store's memory and head, if `view` still shows it and this copy keeps up. Otherwise a copy
@@ -98,7 +108,17 @@ impl Service {
     }
 }
 
+/// A cursor's line travels apart, since release 0.4.0 cannot parse it.
+fn text(cursor: Cursor) -> String {
+    Cursor { line: 0, ..cursor }.to_string()
+}
+
 impl Following<'_> {
+    /// `cursor`, with the line of its `seq`.
+    fn at(&self, cursor: Cursor) -> Result<Cursor, Status> {
+        Ok(Cursor { line: self.service.serving(self.header)?.line_of(cursor.seq), ..cursor })
+    }
+
     /// Sends the feed until it fails.
     async fn run(mut self, mut feed: Feed) -> Result<Infallible, Status> {
         loop {
@@ -119,9 +139,9 @@ impl Following<'_> {
                 let next = move || {
                     let batch = form.batch(feed.advance(CHUNK_BYTES)?);
                     let has_changes = !(batch.changes.is_empty() && batch.notes.is_empty());
-                    let cursor = feed.cursor().to_string();
+                    let (cursor, line) = (text(feed.cursor()), feed.cursor().line);
                     Ok((
-                        frame(&pb::ChangeBatch { cursor, after_seq, ..batch }),
+                        frame(&pb::ChangeBatch { cursor, line, after_seq, ..batch }),
                         (has_changes, feed),
                     ))
                 };
@@ -129,14 +149,18 @@ impl Following<'_> {
                 (batch, (has_changes, feed)) = self.service.build(&memory, next).await?;
                 news = has_changes.then_some(batch);
             }
-            let cursor = feed.cursor();
+            let cursor = self.at(feed.cursor())?;
             let is_caught_up = cursor.seq >= head || feed.is_caught_up();
             let is_seated = seat.as_ref().is_some_and(|&(_, from)| cursor.seq >= from);
             // A seat goes on from what was sent, so that must not lag.
             let is_due = Instant::now() >= heartbeat || (is_seated && cursor != *self.sent);
             if news.is_some() || is_due {
-                let empty =
-                    pb::ChangeBatch { cursor: cursor.to_string(), after_seq, ..<_>::default() };
+                let empty = pb::ChangeBatch {
+                    cursor: text(cursor),
+                    line: cursor.line,
+                    after_seq,
+                    ..<_>::default()
+                };
                 news.unwrap_or_else(|| Parcel::of(&empty, &memory)).send(self.sender).await?;
                 (*self.sent, heartbeat) = (cursor, Instant::now() + HEARTBEAT);
             }
@@ -158,9 +182,10 @@ impl Following<'_> {
         let Dealt { changes, charge, through, is_last } = dealt;
         let (after, (memory, _)) =
             (self.sent.seq, self.service.vouch_for(&self.view, self.header).await?);
-        let cursor = Cursor { seq: through.max(after), ..*self.sent };
+        let cursor = self.at(Cursor { seq: through.max(after), ..*self.sent })?;
         let rest = pb::ChangeBatch {
-            cursor: cursor.to_string(),
+            cursor: text(cursor),
+            line: cursor.line,
             after_seq: Some(after),
             ..<_>::default()
         };
