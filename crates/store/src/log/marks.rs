@@ -5,8 +5,8 @@
 //! gets a *mark* with its `seq`. No mark is ever past the durable records: a rollback takes the
 //! mark back before it voids the record.
 //!
-//! A mark that is not whole, or cannot be read, says nothing. A commit can then go unnoticed only
-//! if its record is lost too.
+//! A mark that is not whole says nothing. A commit can then go unnoticed only if its record is lost
+//! too. One that cannot be read may be sound, so it keeps a writer out, though no reader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -14,6 +14,7 @@ use crate::catalog::{Catalog, ShardState};
 use crate::checkpoint::put_back;
 use crate::disk::{Files, Mode};
 use crate::env::Env;
+use crate::error::Flaw;
 use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name, sectors};
 use crate::garbage::Garbage;
@@ -53,6 +54,15 @@ pub(super) fn repair(
     votes_alone: Option<VotesAlone>,
 ) -> Result<Repaired> {
     let mut remains = layout.read_to_end()?;
+    if let Some((mark, _)) = layout.marks.iter().find(|(_, seq)| seq.is_none())
+        && votes_alone.is_none()
+    {
+        return Err(mark.damaged(Flaw::Unreadable(
+            "it may say that the commit log has lost its end; try again, or remove this file to \
+             trust that log"
+                .into(),
+        )));
+    }
     if remains.written && votes_alone.is_some_and(|it| ends_alone_with_no_stamps(layout, it)) {
         layout.reader.check_none_begun(&layout.last())?;
     }

@@ -82,6 +82,20 @@ fn a_mark_that_fails_refuses_its_commit_and_keeps_the_one_before() {
     }
 }
 
+#[test]
+fn a_mark_that_cannot_be_read_keeps_the_store_closed_until_it_can() {
+    let mut rig = Rig::opened(1, roomy_options(4, 0));
+    rig.store().commit(put_in([1])).unwrap();
+    rig.kill();
+    rig.process.set_hook(|call| match (call.kind, call.name()) {
+        (CallKind::Read, Some(Name::Mark { .. })) => Fault::Fail,
+        _ => Fault::None,
+    });
+    assert!(rig.open().is_err_and(|error| error.is_unreadable()));
+    rig.process.clear_hook();
+    rig.open().unwrap();
+}
+
 /// Makes `disk` as a crash before its last record's sync would have left it, but for that record.
 pub fn unmark(disk: &SimDisk) {
     let marks = disk.names().into_iter().filter(|name| matches!(name, Name::Mark { .. }));
