@@ -1,6 +1,6 @@
 # 384. A file that could not be opened was no damage
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the core
 Last fix tried by: the tester of the store's fixes, who only read it
 
@@ -25,6 +25,7 @@ nor sync its carried parts. Such a cut now stays owed and holds up no manifest, 
 **Manifests and segments.** A manifest or a file of pages with a bad inode is now read from [its twin](../twins.md), and left when its generation goes. A segment with one is damage,
 which a replica repairs and `salvage` passes. Three tests named `*bad_inode*` fail without that. None was run on a real file system.
 
-Known issue: a bad inode on an old segment of the commit log keeps later history from expiring. A shard's log with one may be repaired only after its peers have flushed that shard. Check the file system, or replace the disk.
+**History.** An old segment with a bad inode kept all later history from expiring, since it could be neither sized nor removed. History now passes it as it does a pinned one, behind a marked gap.
+`unreadable::history_expires_past_a_segment_with_a_bad_inode` was the expected failure. It was not run on a real file system.
 
-Expected to fail: testing/sim/tests/store/unreadable.rs::history_expires_past_a_segment_with_a_bad_inode
+**What is left.** A shard's log with a bad inode is repaired only after its peers have flushed that shard, which the refusal asks for with `compact`.

@@ -18,7 +18,8 @@ has the name that the next batch needs for that shard. A dump that went on witho
 **Cost.** With no reserve, a disk that another program fills can stop deletes.
 
 **Since then.** Readers take a `watermark` with a bad inode for no node, so the store can be read and backed up. A dump needs shard 0's log only if that has a load.
+A purge leaves an earlier mark that it cannot remove: `erasure::a_purge_goes_on_though_the_mark_of_the_last_has_a_bad_inode` fails without that.
 
-Known issue: a bad inode on `lock`, `watermark` or a log that a torn commit had started keeps a node closed. One on the mark of a purge fails the next purge. Check the file system.
+Known issue: a bad inode on `lock`, `watermark` or a log that a torn commit had started keeps a node closed. Check the file system.
 
 Expected to fail: testing/sim/tests/store/unreadable.rs::a_store_opens_though_its_watermark_has_a_bad_inode

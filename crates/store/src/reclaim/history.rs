@@ -95,7 +95,10 @@ impl Reclaimer {
             kept.pop_front();
             kept_bytes -= self.size_of(retained, name)?;
             self.start_of(retained, manifest, name.segment_number())?;
-            if retained.is_segment_pinned(name) {
+            // One with a bad inode cannot be removed, and is passed in the same way.
+            if retained.is_segment_pinned(name)
+                || self.shared.files.size(name).is_err_and(|it| it.is_unreadable())
+            {
                 overdue.push_back(name);
                 continue;
             }
@@ -141,7 +144,8 @@ impl Reclaimer {
         if let Some(&size) = retained.sizes.get(&segment.segment_number()) {
             return Ok(size);
         }
-        let size = self.shared.files.size(segment)?.unwrap_or(0).max(segment.segment_size());
+        let size =
+            self.shared.files.removable_size(segment)?.unwrap_or(0).max(segment.segment_size());
         retained.sizes.insert(segment.segment_number(), size);
         Ok(size)
     }

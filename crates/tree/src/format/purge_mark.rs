@@ -13,10 +13,11 @@ pub fn read(files: &Files) -> Result<Option<u64>> {
 
 /// Replaces the directory's mark.
 pub fn write(files: &Files, mark: u64) -> Result<()> {
-    let mut earlier = marks(files)?;
+    let earlier = marks(files)?;
     files.open(Name::Purged(mark), Mode::Create)?;
     files.sync_dir(Dir::Top)?;
-    earlier.try_for_each(|mark| files.remove(Name::Purged(mark)))?;
+    // One that cannot be removed only adds to the sum.
+    earlier.for_each(|mark| drop(files.remove(Name::Purged(mark))));
     files.sync_dir(Dir::Top)
 }
 

@@ -66,3 +66,19 @@ fn a_table_that_a_failed_flush_could_not_remove_fails_a_purge_until_it_is_gone()
     node.process.clear_hook();
     assert_eq!(purge_key(&node, 1), []);
 }
+
+#[test]
+fn a_purge_goes_on_though_the_mark_of_the_last_has_a_bad_inode() {
+    use shardroot_sim::Fault;
+    use shardroot_store::format::{Name, purge_mark};
+
+    let node = Node::new(crate::roomy_options(1, 0));
+    node.store.commit(crate::put_in([0])).unwrap();
+    node.store.purge(None).unwrap();
+    let files = shardroot_store::disk::Files::new(node.process.env().disk, 1);
+    let mark = || purge_mark::read(&files).unwrap().map(Name::Purged);
+    let bad = mark();
+    node.process.set_hook(move |call| if call.name() == bad { Fault::Fail } else { Fault::None });
+    node.store.purge(None).unwrap();
+    assert_ne!(mark(), bad);
+}

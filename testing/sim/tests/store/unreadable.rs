@@ -295,7 +295,6 @@ fn a_store_is_read_though_its_watermark_has_a_bad_inode() {
 }
 
 #[test]
-#[should_panic(expected = "history does not expire")]
 fn history_expires_past_a_segment_with_a_bad_inode() {
     let options = Options { segment_bytes: 16 << 10, ..roomy_options(1, 0) };
     let mut node = Node::new(Options { history: Some(1 << 30), ..options.clone() });
