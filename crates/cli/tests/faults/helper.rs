@@ -63,6 +63,23 @@ fn a_sync_by_the_node_covers_what_its_helper_copied() {
 }
 
 #[test]
+fn power_loss_amid_copies_loses_nothing_and_leaves_no_trace() {
+    let Some(mount) = Mount::ext4() else { return };
+    let (dir, mut load) = (mount.path().join("store"), Load::new(8));
+    for _ in 0..4 {
+        let (mut node, _) = busy_node(&dir, &mut load);
+        load.run_until_fault(node.call(["apply", "--in-flight", "400"]).spawn(), |client| {
+            support::signal(node.process.pid(), Signal::STOP);
+            mount.cut_power();
+            node.process.stop(Signal::KILL);
+            client.stop(Signal::KILL);
+        });
+        mount.restart();
+        load.audit(&dir);
+    }
+}
+
+#[test]
 fn a_node_answers_while_its_helper_waits_for_a_frozen_disk() {
     let Some(mount) = Mount::ext4() else { return };
     let (dir, mut load) = (mount.path().join("store"), Load::new(6));
