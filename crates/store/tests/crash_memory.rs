@@ -76,3 +76,29 @@ fn read_after_a_crash(carry_limit: u64, filler: Filler) -> (World, Store) {
     }
     (world, store)
 }
+
+#[test]
+fn a_log_does_not_grow_with_each_crash() {
+    let world = World::new(1);
+    let options = Options { shards: Some(SHARDS), memory: MEMORY, ..Options::creating() };
+    let (machine, mut keys) = (world.machine(), 0..);
+    for life in 0..8 {
+        let process = machine.process();
+        let store = Store::open_in(process.env(), options.clone()).unwrap();
+        let logs = store.storage_stats().log_bytes;
+        assert!(logs <= MEMORY, "{logs} bytes of log in life {life}");
+        // The first checkpoint comes before any flush.
+        process.set_hook(|call| match call.kind {
+            CallKind::Write if call.path.starts_with("tables") => Fault::Full,
+            _ => Fault::None,
+        });
+        world.run_for(Duration::from_millis(700));
+        process.clear_hook();
+        for _ in 0..50 {
+            let key = keys.next().unwrap().to_string();
+            store.commit(Commit::new().put(0, key, vec![7; 16 << 10])).unwrap();
+            world.run_for(Duration::from_millis(100));
+        }
+        process.kill();
+    }
+}

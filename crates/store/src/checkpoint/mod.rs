@@ -37,6 +37,8 @@ const MOST_TURNS: u64 = 4;
 /// After a crash, the commits that were replayed age only once a checkpoint has them. So the first
 /// comes this soon, in case the next crash does too.
 const AFTER_REPLAY: Duration = Duration::from_millis(500);
+/// It takes about this long, since the flushes that are done again count only from the one after it.
+const RUN_AFTER_REPLAY: Duration = Duration::from_millis(500);
 /// How often pins and history are looked at.
 const RECLAIM_GAP: Duration = Duration::from_secs(1);
 
@@ -242,8 +244,8 @@ impl Checkpointer {
         let follows_crash = std::mem::take(&mut schedule.has_replayed);
         schedule.was_busy = requests.is_empty() && !self.shared.is_idle();
         // It should end well before the next one is due. The first after a crash comes early, which
-        // says nothing of that, and must leave the cores to the commits that have queued up.
-        let time = if follows_crash { LONGEST_RUN } else { gap.mul_f64(0.7).min(LONGEST_RUN) };
+        // says nothing of that.
+        let time = if follows_crash { RUN_AFTER_REPLAY } else { gap.mul_f64(0.7).min(LONGEST_RUN) };
         let time = time.min(self.part_of_age());
         let deadline = schedule.was_busy.then(|| now + time);
         let turns = if schedule.was_busy { self.turns(gap, now) } else { 1 };

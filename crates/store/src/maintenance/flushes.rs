@@ -125,13 +125,17 @@ impl Flushes {
             self.request(shard);
         }
         let is_resting = |shard: &&ShardId| self.stage(**shard) == Stage::Resting;
-        let shard = self.urgent.iter().find(is_resting).copied().or_else(|| {
-            let heads = self.resting.values().filter_map(|queue| queue.first());
-            let ripest = heads.max_by_key(|(since, shard)| {
-                u128::from(self.logs[shard].weight) * u128::from(self.clock - since + 1)
-            });
-            ripest.filter(|_| self.backlog() - self.leaving > limit).map(|&(_, shard)| shard)
-        })?;
+        // After a crash thousands are urgent, and the largest must not wait for the next crash.
+        let largest = self.resting.values().rev().flatten().next().map(|(_, shard)| shard);
+        let largest = largest.filter(|shard| self.urgent.contains(shard));
+        let shard =
+            largest.or_else(|| self.urgent.iter().find(is_resting)).copied().or_else(|| {
+                let heads = self.resting.values().filter_map(|queue| queue.first());
+                let ripest = heads.max_by_key(|(since, shard)| {
+                    u128::from(self.logs[shard].weight) * u128::from(self.clock - since + 1)
+                });
+                ripest.filter(|_| self.backlog() - self.leaving > limit).map(|&(_, shard)| shard)
+            })?;
         self.urgent.remove(&shard);
         self.change(shard, |log| log.stage = Stage::Chosen);
         self.chosen += 1;

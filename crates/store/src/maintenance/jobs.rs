@@ -31,6 +31,7 @@ impl Maintenance {
 
     fn flush(&self, shard: ShardId, seq: Seq, booking: &mut Booking) -> Locked<'_> {
         let tree = self.shared.tree(shard);
+        let cold_bytes = tree.cold_bytes();
         let flushed = self.write_tables(shard, false, Backlog::Logs, Some(booking), |output| {
             tree.flush(&self.shared.forest, seq, output)
         });
@@ -46,6 +47,11 @@ impl Maintenance {
                 }
                 let has_ranges = run.tables.iter().any(|table| table.has_ranges);
                 self.install(&mut planner, shard, run.onto(&tree.tables().0), seq);
+                // A crash has undone this flush before. Until a checkpoint, the next would too, and
+                // so the log would grow with each.
+                if cold_bytes > planner.budget.one_log() / 2 {
+                    self.checkpointer.request(Box::new(drop));
+                }
                 if has_ranges {
                     self.drop_expired(&mut planner, shard);
                 }
