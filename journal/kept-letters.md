@@ -15,6 +15,8 @@ A letter had counted as done once it had arrived, and only couriers knew of it. 
 ## Wrong guesses
 
 - The first version had a purge delete kept letters at once. A restore in the next period then lost them, as in 905.
+- An erasure then still did, as if an erased group could not come back (1019).
+- A sender's record of arrivals was taken for proof, though its receiver had just gone back (1018).
 - To name them in `held_by` and fail would never end in a busy pool, since each rerun finds new ones. So the node lists them once, and waits for up to three of its backups' periods.
 - The first version kept the record of what had arrived, whose key has the receiver's name.
 

@@ -1,12 +1,14 @@
 # 1016. Routes stay old while the catalogue is down
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promise:** P105. Minor: routes are only hints.
+**How it showed.** 25 s after a move, `Routes` still gave the old owner.
 
-**Trigger:** a move ends, and the catalogue goes down. **Seen (3 of 3):** 25 s later `Routes` on the move's own source still gives the old owner. **Control:** up to date.
+**Cause.** A node kept its old routes when the catalogue did not answer.
 
-**Cause:** `Service::hints` (server/src/pool/queries.rs) keeps old routes when a fetch fails.
+**Fix.** It then asks each partition what it serves.
 
-Expected to fail: promise/routes-stay-old-while-the-catalogue-is-down
+**Test.** promise/routes-stay-old-while-the-catalogue-is-down.
+
+**Cost.** Meanwhile each node that is asked for routes calls every partition each 10 s.

@@ -1,14 +1,14 @@
-# 1017. `dump --dir --groups` exits 0 without letters that arrive while it waits (904 by another way)
+# 1017. A directory's dump drops letters that arrive meanwhile
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of letters
 
-**Promise.** groups.md: "No dump has waiting letters, so a dump of their sender fails. Stop the writes, and dump senders before their receivers."
+**How it showed.** `dump --dir --groups` exited with 0, and had 99,787 of 100,000 coins.
 
-**Trigger.** Plain use, no fault. Sender and receiver share a partition, the writes have stopped, and the last letters are in the queue.
+**Cause.** The fix of 904 waited on later roots for the letters, and printed the first, where receivers in the same dump lacked them.
 
-**Seen.** Exit 0, nothing on stderr, and the dump has 99,787 of 100,000 coins. Counts are in the results file.
+**Fix.** It takes new roots until one has no letter waiting for a group that it shows, or fails.
 
-**Cause.** `Dump::of_directory` (cli/src/groups/dump.rs) waits up to 2 s on newer snapshots (`now`), and then prints the first one (`groups`), where receivers in the same directory lack those letters.
+**Test.** `a_dump_of_a_directory_has_the_letters_between_its_groups`.
 
-Expected to fail: lose/directory-dump-drops-letters-that-arrive-meanwhile
+**Cost.** Under steady letters it needs `--without-letters`.

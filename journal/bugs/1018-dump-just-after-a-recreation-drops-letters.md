@@ -1,14 +1,16 @@
-# 1018. Just after a receiver's recreation, a dump of its sender exits 0 and the letter is in no dump (904 with 905)
+# 1018. A dump just after a recreation drops letters
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of letters
 
-**Promise.** cli.md: "A dump of groups fails while letters that they sent may not have arrived".
+**How it showed.** Within 2 s of its receiver's recreation a sender was dumped, and then the receiver. They had 170 of 200 coins.
 
-**Trigger.** The receiver's partition is recreated from a backup before the letter. Within about 2 s, with no writes, the sender is dumped and then the receiver.
+**Cause.** Dumps and erasures believed the sender's record of what had arrived.
 
-**Seen.** Both exit 0, with 170 of 200 coins. The cluster itself delivers the letter again a moment later. Counts are in the results file.
+**Fix.** That counts only if the receiver's partition answers from the store and epoch that it names. Otherwise a round runs first.
 
-**Cause.** `await_letters` and `first_waiting` believe the sender's `Delivered` record, which is stale until `watch_revivals` (every 2 s) has had a search and a round run. Only the dump from backups checks the receiver's mark. `drain`, for erasures, uses the same test.
+**Test.** `a_receiver_that_goes_back_behind_its_erasure_has_its_letters_before_their_sender_is_dumped`.
 
-Expected to fail: lose/dump-just-after-a-recreation-drops-letters
+**Cost.** A dump needs `--without-letters` while a receiver of its kept letters is down.
+
+**What is left.** `dump --dir` can ask nobody, and believes the record for those seconds.

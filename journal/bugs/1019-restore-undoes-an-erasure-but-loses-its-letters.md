@@ -1,14 +1,14 @@
-# 1019. A restore that undoes an erasure loses the letters before it (905 by another way)
+# 1019. A restore undoes an erasure, but loses its letters
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of letters
 
-**Promise.** restore.md: "A letter of that interval still applies once. If its receiver goes back to before it came, its sender delivers it again", and "A sender lets go of a letter once the receiver's newest scheduled backup has it."
+**How it showed.** A letter's receiver was erased, and the cluster restored to before that. The sender had its debit, and the receiver no letter.
 
-**Trigger.** A letter arrives, its receiver is erased (as in the recipe for one group), the sender is backed up, and the cluster is restored before the receiver's next backup.
+**Cause.** An erasure deleted the kept letters at once, though it was itself in no backup yet.
 
-**Seen.** The restore exits 0. The receiver is back with its old keys, and the sender has its debit: 70 + 100 of 200 coins, still so after 20 s. Counts are in the results file.
+**Fix.** It only notes in each outbox that its shard is to be compacted when they go. To wait for the backup would leave a group that is being restored empty for a period.
 
-**Cause.** `release_in` (server/src/pool/release.rs) skips `await_secured` if `is_erased`, though the erasure is no more secured than the letters are.
+**Test.** `a_receiver_that_goes_back_behind_its_erasure_has_its_letters_before_their_sender_is_dumped`, `an_erased_groups_letters_leave_the_files_when_they_go`.
 
-Expected to fail: lose/restore-undoes-an-erasure-but-loses-its-letters
+**Cost.** Without a purge, those letters stay for a backup's period and up to 15 minutes more.

@@ -8,7 +8,7 @@ Found by: the tester of the record
 **Cause.** The pool's rules would reach a sealed part, so they paused in every copy until each seal's target had answered.
 
 **Fix.** In a copy with such a seal they go group by group, over the positions that it serves. Other copies go on as usual, and the expirer asks no other partition.
-To save the move's outcome at its source would not do, since the target may go down before it has told that.
+To save the move's outcome at its source is not enough, since the target may go down before it has told that.
 
 **Test.** `the_pools_rules_hold_beside_a_part_that_may_thaw_and_spare_that`.
 

@@ -72,12 +72,11 @@ impl Client {
         self.retry(Want::LEADER, call).await
     }
 
-    /// Deletes the letters from or to `group` that this partition keeps though they have arrived, or only
-    /// those to it if it `is_erased`. It has no time limit, since it may wait for a backup.
-    pub async fn release(&self, group: &Group, is_erased: bool) -> Result<pb::Released> {
+    /// Deletes a group's letters that this partition keeps though they have arrived. It has no time
+    /// limit, since it may wait for a backup.
+    pub async fn release(&self, request: pb::ReleaseRequest) -> Result<pb::Released> {
         let (route, node) = (self.route(), self.retry(Want::LEADER, |it| async { Ok(it) }).await?);
-        let request =
-            pb::ReleaseRequest { header: route.header(), group: group.name.clone(), is_erased };
+        let request = pb::ReleaseRequest { header: route.header(), ..request };
         let response = GroupsClient::new(node.line.channel.clone()).release(request).await;
         Ok(response.map_err(|status| route.failure(status).at(&node.addr))?.into_inner())
     }

@@ -76,7 +76,7 @@ pub struct Call {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' docs cover their fields")]
 pub enum Ask {
-    /// Reads at one root. A lone scan of records is read to its end.
+    /// Reads at one root.
     Read(Vec<Read>),
     /// A commit, and what it does to a copy's clients.
     Commit { conditions: Vec<Condition>, ops: Vec<Op>, carry: Carry },

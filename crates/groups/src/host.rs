@@ -12,7 +12,7 @@ use crate::fleet::{Ask, Carry, Reply, Room};
 use crate::keys::{self, Copy};
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
-use crate::{Ages, Fault, Letters, Outbox, Positions, Result, read_whole, records};
+use crate::{Ages, Fault, Letters, Outbox, Positions, Result, records};
 
 /// About the most that one reply has of a feed.
 const CHANGES_BYTES: usize = 512 << 10;
@@ -33,12 +33,7 @@ impl Host {
     /// Answers all but a commit, and may wait for the disk. It knows of no other replica and no backup.
     pub fn answer(&self, store: &Store, ask: Ask) -> Result<Reply> {
         Ok(match ask {
-            Ask::Read(reads) => Reply::Read(match &reads[..] {
-                [Read::Scan(records)] if records.shard == DEEDS_SHARD => {
-                    read_whole(store, records.clone())?
-                }
-                reads => store.read(reads)?,
-            }),
+            Ask::Read(reads) => Reply::Read(store.read(&reads)?),
             Ask::Changes { after, copy, positions } => {
                 self.changes(store, after, copy, &positions)?
             }
@@ -56,7 +51,7 @@ impl Host {
             Ask::Digest { copy, span, budget } => Reply::Digest(digest(store, copy, span, budget)?),
             Ask::Strained => Reply::Strained(false),
             Ask::Listings(positions) => {
-                let mut found = read_whole(store, Catalogue::scan())?;
+                let mut found = store.read(&[Read::Scan(Catalogue::scan())])?;
                 self.sieve.lock().sift(&mut found, &positions)?;
                 Reply::Read(found)
             }
@@ -132,7 +127,7 @@ impl Host {
         if !store.info().is_pooled() {
             return Survey::new(site, 0, &[]);
         }
-        Survey::of(site, &read_whole(store, Survey::scan())?)
+        Survey::of(site, &store.read(&[Read::Scan(Survey::scan())])?)
     }
 
     /// What keeps values in `store` that their groups may have deleted elsewhere. Ask before a purge.

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardroot_types::{Commit, DEEDS_SHARD, Read, Scan, Seq, limits};
+use shardroot_types::{Commit, DEEDS_SHARD, Op, Read, Scan, Seq, limits};
 
 use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Reply, reply};
 use crate::keys::Copy;
-use crate::records::{self, Pace, Part, Saved, Site, Stage, State, Survey, ages_key};
+use crate::records::{self, Pace, Part, Saved, Site, Stage, State, Survey, ages_key, linger_key};
 use crate::{Fault, Fleet, Pool, Positions, Result};
 
 /// A hold that has stood for between one and two of these has lost its reconcile.
@@ -34,8 +34,16 @@ impl<F: Fleet> Pool<F> {
     /// Serves again what `partition` has sealed for a move that was cancelled. It needs no catalogue.
     /// It says whether any seal still waits for its target's word.
     pub async fn thaw(&self, partition: u32) -> Result<bool> {
+        self.thaw_for(partition, |_| true).await
+    }
+
+    /// The same for the moves to some partitions.
+    async fn thaw_for(&self, partition: u32, is_target: impl Fn(u32) -> bool) -> Result<bool> {
         let (survey, mut waits) = (self.survey(partition).await?, false);
         for part in &survey.parts {
+            if !matches!(&part.value.state, State::Sealed(by) if is_target(by.target.partition)) {
+                continue;
+            }
             match self.fate(&part.value).await {
                 Ok(Some(Fate::Thaws)) => {
                     let deed = Part { state: State::Owned, ..part.value.clone() };
@@ -46,6 +54,22 @@ impl<F: Fleet> Pool<F> {
             }
         }
         Ok(waits)
+    }
+
+    /// Thaws for moves to `target`, and says whether all seals of `site` up to `version` are decided.
+    /// That is saved, so that the next leader knows it though the target is down.
+    pub async fn decide_seals(&self, site: Site, target: u32, version: Seq) -> Result<bool> {
+        let key = Bytes::from(format!("t/{target}"));
+        let (_, known) = self.record::<(Site, Seq)>(site.partition, key.clone()).await?;
+        if known.is_some_and(|it| it.value.0 == site && it.value.1 >= version) {
+            return Ok(true);
+        }
+        if self.thaw_for(site.partition, |it| it == target).await? {
+            return Ok(false);
+        }
+        self.commit(site, Commit::new().record(key, &(site, version)), Carry::Nothing)
+            .await
+            .map(|_| true)
     }
 
     /// Lists `partition`, opens the moves that were booked for it, drops the copies that are safe
@@ -149,11 +173,16 @@ impl<F: Fleet> Pool<F> {
 
     /// Drops `part` once its positions' owners cannot lose their deeds. It says whether it is in doubt.
     async fn drop_if_safe(&self, survey: &Survey, part: &Saved<Part>) -> Result<bool> {
-        let linger = match self.fate(&part.value).await? {
+        let mut linger = match self.fate(&part.value).await? {
             Some(Fate::Goes(linger)) => linger,
             fate => return Ok(matches!(fate, Some(Fate::Lost))),
         };
         let Part { positions, copy, state, .. } = &part.value;
+        if let State::Left(tenure) = state {
+            let (_, own) =
+                self.record(survey.site.partition, linger_key(*copy, Some(*tenure))).await?;
+            linger = own.map_or(linger, |it| it.value);
+        }
         // A take is no older than its seal, so until then nobody else need be asked.
         if matches!(state, State::Sealed(_)) {
             let ages = reply!(self.ask(survey.site, Ask::Ages).await?, Reply::Ages(ages) => ages);
@@ -195,8 +224,10 @@ impl<F: Fleet> Pool<F> {
         if first == *positions
             && others.iter().all(|other| other.value.copy != *copy || other == part)
         {
+            let Scan { shard, start, end, .. } = Scan::prefix(DEEDS_SHARD, linger_key(*copy, None));
             (commit, carry) = (
                 commit
+                    .op(Op::DeleteRange { shard, start, end, before_seq: None })
                     .delete(DEEDS_SHARD, ages_key(*copy))
                     .delete(DEEDS_SHARD, crate::rules::mark(*copy)),
                 Carry::Forget(copy.number),

@@ -40,8 +40,6 @@ mod rules;
 mod scales;
 mod spread;
 mod weights;
-#[cfg(feature = "host")]
-mod whole;
 
 pub use ages::Ages;
 pub use catalogue::{Catalogue, Listing};
@@ -60,5 +58,3 @@ pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};
 pub use spread::Spread;
 pub use weights::{Weight, Weights};
-#[cfg(feature = "host")]
-pub use whole::read_whole;

@@ -139,6 +139,18 @@ impl Observed {
         Ok(matches!(stage, Some(Stage::Copying(it)) if it.pass == Pass::Follow))
     }
 
+    /// An outbox with a letter that may not have arrived, whose receiver it shows too.
+    pub fn waits_within(&self) -> Result<Option<Outbox>> {
+        for outbox in self.outboxes(None)? {
+            if self.part_at(Position::of(&outbox.to)).is_some()
+                && !self.has_delivered(&outbox, Seq::MAX)?
+            {
+                return Ok(Some(outbox));
+            }
+        }
+        Ok(None)
+    }
+
     fn awaits_reconcile(&self) -> bool {
         let mut parts = self.survey.parts.iter().map(|it| &it.value);
         parts.any(|part| part.state == State::Owned && self.survey.is_stale(part))

@@ -86,6 +86,8 @@ struct Delivered {
     first: Arrival,
     last: Arrival,
     has_stubs: bool,
+    /// The receiver was erased after it had the letters up to this id, so those must leave the files too.
+    erased: Option<Seq>,
 }
 
 /// The receiver had the letters up to `id` by its store's `seq`.

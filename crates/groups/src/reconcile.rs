@@ -11,7 +11,7 @@ use shardroot_types::{Commit, DEEDS_SHARD, Seq};
 use crate::edits::Edits;
 use crate::fleet::Carry;
 use crate::opening::no_shards;
-use crate::records::{HOLD, Hold, Part, Saved, State, Survey};
+use crate::records::{HOLD, Hold, Pace, Part, Saved, State, Survey, linger_key};
 use crate::{Fault, Fleet, Pool, Positions, Result};
 
 /// What a reconcile decided for some positions.
@@ -211,6 +211,11 @@ fn verdict(survey: &Survey, scope: &Positions, wins: &[&Win<'_>], revived: Seq) 
             commit = commit.cancel(part, booked, "its range was reconciled after a recovery");
             carry = Carry::Forget(part.value.copy.number);
             continue;
+        }
+        if let State::Sealed(by) = &part.value.state
+            && by.pace.linger > Pace::default().linger
+        {
+            commit = commit.record(linger_key(part.value.copy, Some(by.tenure)), &by.pace.linger);
         }
         let state = State::Left(part.tenure().expect("it is complete"));
         let mut left = Part { origin: survey.site.origin, state, ..part.value.clone() };

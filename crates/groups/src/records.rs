@@ -12,6 +12,8 @@
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
 //! | `d/COPY/FIRST` | The [`struct@Copy`] of a dropped part, until every replica has compacted its shards |
+//! | `l/COPY/TENURE` | The linger of a seal that a reconcile has ended, if that is above the default |
+//! | `t/PARTITION` | Its own site, and a `seq` up to which no seal for that target can thaw |
 //! | `a/COPY` | The ages that came with a copy. The version is the `seq` of its take |
 
 use std::num::NonZeroU64;
@@ -341,6 +343,11 @@ impl Survey {
 /// The key of the [`Ages`](crate::Ages) that came with `copy`.
 pub fn ages_key(copy: Copy) -> Bytes {
     format!("a/{:x}", copy.number).into()
+}
+
+/// The key of the linger of what `copy` has left at `tenure`, or what all of those begin with.
+pub(crate) fn linger_key(copy: Copy, tenure: Option<Seq>) -> Bytes {
+    format!("l/{:x}/{}", copy.number, tenure.map(|it| it.to_string()).unwrap_or_default()).into()
 }
 
 /// The entries of a lone scan, which no store cuts short. To act on only some would take the rest for

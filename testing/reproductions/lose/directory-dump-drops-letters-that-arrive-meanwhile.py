@@ -7,6 +7,7 @@ begins once they have arrived.
 
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from pools import Pool
 
@@ -25,6 +26,17 @@ def has_received(coins):
     return int(run("get", *pool.at, "--group", receiver, "coins")[0]["value"]) >= coins
 
 
+def dump():
+    """A directory shows deliveries only once a caller has had a later root."""
+    touch = "put", *pool.at, "--group", sender, "seen", ""
+    run(*touch)
+    flags = "--dir", pool.dirs[0], "--groups", "--allow-stale"
+    dumping = ThreadPoolExecutor().submit(call, "dump", *flags)
+    while not dumping.done():
+        run(*touch)
+    return dumping.result()
+
+
 run("apply", *pool.at, stdin=lines([add(sender, COINS), add(receiver, 0)]))
 for turn in range(1, 4):
     run("apply", *pool.at, stdin=lines([add(sender, -1, send=[add(receiver, 1)])] * LETTERS))
@@ -32,7 +44,7 @@ for turn in range(1, 4):
     need(within(60, lambda due=due: has_received(due), 0), "the letters do not arrive")
     if "control" in sys.argv:
         time.sleep(1.5)
-    done = call("dump", "--dir", pool.dirs[0], "--groups")
+    done = dump()
     if done.returncode:
         need("letters" in done.stderr, f"the dump failed: {done.stderr}")
         continue

@@ -97,7 +97,18 @@ impl Dump {
         observe: impl Fn() -> Result<Snapshot>,
         shows_sealed: bool,
     ) -> Result<()> {
-        let snapshot = observe()?;
+        let (mut snapshot, began) = (observe()?, Instant::now());
+        // A receiver in this very dump must have its letters at this root.
+        while self.group.is_none()
+            && !self.without_letters
+            && let Some(outbox) = Observed::new(snapshot.clone(), shows_sealed)?.waits_within()?
+        {
+            if began.elapsed() >= PATIENCE[0] {
+                return refuse(outbox);
+            }
+            std::thread::sleep(PATIENCE[1]);
+            snapshot = observe()?;
+        }
         let (head, groups) =
             (snapshot.status().into(), Observed::new(snapshot.clone(), shows_sealed)?);
         if !self.without_letters {

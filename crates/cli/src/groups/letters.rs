@@ -56,16 +56,25 @@ pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<()
     }
 }
 
-/// Has their senders delete those that have arrived, or only those to `group` if it `is_erased`. It gives
-/// the positions of all who ever wrote to it.
+/// Has their senders delete those that have arrived: now, or in their time if `group` `is_erased`. It
+/// gives the positions of all who ever wrote to it.
 pub async fn release(client: &Client, group: &Group, is_erased: bool) -> Result<Positions> {
     let _spinner = crate::progress::spinner("waiting until its letters are backed up");
+    let request = pb::ReleaseRequest { group: group.name.clone(), is_erased, ..<_>::default() };
+    let senders = ask_all(client, &request).await?;
+    if !is_erased {
+        ask_all(client, &pb::ReleaseRequest { converts_marks: true, ..request }).await?;
+    }
+    Ok(senders)
+}
+
+async fn ask_all(client: &Client, request: &pb::ReleaseRequest) -> Result<Positions> {
     let (mut rest, mut senders, mut cause) = (Positions::all(), Positions::default(), None);
     for tried in 0..TRIES {
         tokio::time::sleep(PAUSE * tried * tried).await;
         let map = client.map().await?;
         let live = map.partitions.iter().filter(|it| it.version > 0);
-        let asks = live.map(async |it| client.partition(it.id).release(group, is_erased).await);
+        let asks = live.map(async |it| client.partition(it.id).release(request.clone()).await);
         for reply in join_all(asks).await {
             match reply {
                 Ok(pb::Released { held_by: Some(why), .. }) => bail!("{why}"),

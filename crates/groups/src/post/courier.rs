@@ -12,6 +12,7 @@ use shardroot_types::{
 
 use super::book::Book;
 use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox};
+use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
 use crate::{Fault, Fleet, Pool, Position, Result, Seat, Translator, keys};
@@ -212,13 +213,21 @@ impl<F: Fleet> Round<'_, F> {
         // Another store's `seq`s say nothing of this one's backups.
         let mut after = before.filter(|it| it.site == self.to.0);
         let moved = before.filter(|_| after.is_none()).map(|it| (it.revived, it.last.id));
-        let mut commit = Commit::new();
+        let (mut commit, mut erased) = (Commit::new(), before.and_then(|it| it.erased));
         if let Some(record) = after {
             let secured = self.courier.secured(self.to.0).await;
             if let Some(safe) = [record.last, record.first].iter().find(|it| it.seq <= secured) {
                 commit.ops.push(self.outbox.release(seat.copy, safe.id));
-                after =
-                    (*safe != record.last).then_some(Delivered { first: record.last, ..record });
+                if erased.is_some() {
+                    let key = format!("{}{:x}/letters", records::DROPPED, seat.copy.number);
+                    commit = commit.record(key, &keys::Copy { shards: 1, ..seat.copy });
+                    erased.take_if(|id| *id <= safe.id);
+                }
+                after = (*safe != record.last).then_some(Delivered {
+                    first: record.last,
+                    erased,
+                    ..record
+                });
                 if record.has_stubs {
                     // The next release tries again.
                     self.drop_old_stubs().await.ok();
@@ -231,7 +240,7 @@ impl<F: Fleet> Round<'_, F> {
             let has_stubs = after.is_some_and(|it| it.has_stubs)
                 || self.known.keys().any(|key| key.starts_with(&stubs));
             let first = after.map_or(last, |it| it.first);
-            after = Some(Delivered { revived, site: self.to.0, first, last, has_stubs });
+            after = Some(Delivered { revived, site: self.to.0, first, last, has_stubs, erased });
         }
         if after == before && before.is_some() == self.version.is_some() {
             return Ok(());

@@ -129,6 +129,15 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         }))
     }
 
+    /// What has their shard compacted once those are deleted, since their receiver has been erased.
+    pub fn condemn(&self, outbox: &Outbox) -> Result<Option<Commit>> {
+        let (shard, key) = (self.copy.first_shard, outbox.record(self.copy));
+        Ok(self.delivered(outbox)?.map(|Saved { value, version }| {
+            let record = records::encode(&Delivered { erased: Some(value.last.id), ..value });
+            Commit::new().when(shard, key.clone(), Expect::Version(version)).put(shard, key, record)
+        }))
+    }
+
     /// Whether a copy of the `receiver` of `outbox` has every letter that this one counts as arrived.
     pub fn are_in(
         &self,
@@ -147,6 +156,12 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         while let Some(Item { key, .. }) = self.first(rest.clone())? {
             rest.start = past_names(&key);
             all.extend(keys::hex(&key[marks.len()..rest.start.len() - 1]).map(Position));
+        }
+        let named = self.copy.own_key(Position::of(receiver), receiver, &[NAMED_MARK]);
+        let mut rest = Scan::prefix(self.copy.first_shard, named);
+        while let Some(Item { key, .. }) = self.first(rest.clone())? {
+            rest.start = past_names(&key);
+            all.extend(names_in(&key).map(|(.., sender)| Position::of(&sender)));
         }
         Ok(all)
     }

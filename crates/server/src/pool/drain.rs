@@ -1,10 +1,11 @@
 //! Waits for letters to arrive, before a dump or an erasure.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_groups::keys::Copy;
-use shardroot_groups::records::{Part, Saved};
+use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{Host, Letters, Outbox, Positions};
 use shardroot_store::{Deed, Seq, Store};
 use shardroot_wire::pb;
@@ -15,6 +16,8 @@ use crate::service::{Service, blocking};
 
 /// How long one request waits for letters to arrive, and how often it looks.
 const PATIENCE: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(10)];
+/// How long a receiver's partition gets to answer.
+const SILENCE: Duration = Duration::from_secs(2);
 /// A reply names so many outboxes.
 const NAMED: usize = 4;
 
@@ -50,9 +53,9 @@ impl Service {
     }
 
     /// Gives the letters of `outboxes` up to the id `last` time to arrive. It returns those that still
-    /// have any, each with its first.
+    /// have any, each with its first. One counts as arrived only while the store that took it stands.
     pub(super) async fn await_letters(
-        &self,
+        self: &Arc<Self>,
         store: &Store,
         copy: Copy,
         mut outboxes: Vec<Outbox>,
@@ -62,14 +65,22 @@ impl Service {
         loop {
             let store = store.clone();
             let look = blocking(move || {
-                let (letters, mut waiting) = (Letters::new(copy, |it| store.scan(it)), Vec::new());
+                let letters = Letters::new(copy, |it| store.scan(it));
+                let (mut waiting, mut arrived) = (Vec::new(), Vec::new());
                 for outbox in outboxes {
-                    let first = letters.first_waiting(&outbox)?.filter(|id| *id <= last);
-                    waiting.extend(first.map(|id| (outbox, id)));
+                    // A round between these two reads can only make it look again.
+                    let kept = letters.kept(&outbox)?;
+                    match letters.first_waiting(&outbox)?.filter(|id| *id <= last) {
+                        Some(id) => waiting.push((outbox, id)),
+                        None => arrived.extend(kept.map(|it| (it.site, (outbox, it.last)))),
+                    }
                 }
-                Ok(waiting)
+                Ok((waiting, arrived))
             });
-            let waiting = look.await?;
+            let (mut waiting, mut arrived) = look.await?;
+            let sites = self.sites(arrived.iter().map(|it| it.0.partition).collect()).await;
+            arrived.retain(|it| !sites.contains(&it.0));
+            waiting.extend(arrived.into_iter().map(|it| it.1));
             if waiting.is_empty() || Instant::now() >= deadline {
                 return Ok(waiting);
             }
@@ -77,6 +88,15 @@ impl Service {
             self.pooling.due.add(outboxes.clone());
             sleep(PATIENCE[1]).await;
         }
+    }
+
+    /// The stores and epochs of those `partitions` that answer.
+    async fn sites(self: &Arc<Self>, partitions: BTreeSet<u32>) -> Vec<Site> {
+        self.surveys(partitions.into_iter().collect(), SILENCE)
+            .await
+            .iter()
+            .map(|it| it.site)
+            .collect()
     }
 }
 

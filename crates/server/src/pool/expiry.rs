@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use shardroot_groups::fleet::Carry;
-use shardroot_groups::records::{Part, Saved, Site, State};
+use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{Expirer, Fault, Host};
 use shardroot_store::{Bytes, Commit, Group, Retention, Seq, Store};
 use shardroot_wire::pb;
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tonic::Status;
 
 use super::deeds::View;
-use super::keeper::{led, note};
+use super::keeper::{Decided, led, note};
 use crate::service::{Service, blocking};
 
 /// The pause after a slice of work, and while there is no rule.
@@ -30,8 +30,7 @@ const STALLED: &str = "groups' keys cannot expire yet";
 pub(super) struct News {
     /// The groups whose rules commits may have changed.
     pub changed: Mutex<HashSet<Bytes>>,
-    /// No seal of this store up to this version can thaw.
-    pub decided: Mutex<Option<(Site, Seq)>>,
+    pub decided: Decided,
 }
 
 /// What a leader has found out under one fence.
@@ -87,10 +86,8 @@ async fn slice(
     view: Arc<View>,
     mut term: Term,
 ) -> Result<(Term, bool), Fault> {
-    let decided = service.pooling.expiry.decided.lock().filter(|it| it.0 == view.survey.site);
-    let may_thaw = move |part: &Saved<Part>| {
-        matches!(part.value.state, State::Sealed(_)) && decided.is_none_or(|it| part.version > it.1)
-    };
+    let (news, site) = (service.pooling.expiry.clone(), view.survey.site);
+    let may_thaw = move |part: &Saved<Part>| news.decided.awaited(site, part).is_some();
     let reader = store.clone();
     let find = blocking(move || {
         let found = term.expirer.find(&reader, &view.survey, may_thaw)?;

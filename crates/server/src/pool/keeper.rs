@@ -2,11 +2,16 @@
 //!
 //! Each task waits for different partitions, so none may hold up another.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shardroot_groups::records::State;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use shardroot_groups::records::{Part, Saved, Site, State};
 use shardroot_groups::{Fault, Patience};
+use shardroot_store::Seq;
 use shardroot_wire::pb;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -21,6 +26,19 @@ const TICK: Duration = Duration::from_millis(200);
 const SEALED_POLL: Duration = Duration::from_millis(25);
 /// How often it lists its store, and how often at first while any copy there is not serving.
 const LIST_EVERY: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
+
+/// By target, the store and the `seq` up to which no seal of that store can thaw.
+#[derive(Default)]
+pub(super) struct Decided(Mutex<HashMap<u32, (Site, Seq)>>);
+
+impl Decided {
+    /// The target whose word `part` of `site` waits for, if it is a seal that may thaw.
+    pub fn awaited(&self, site: Site, part: &Saved<Part>) -> Option<u32> {
+        let State::Sealed(by) = &part.value.state else { return None };
+        let known = self.0.lock().get(&by.target.partition).copied();
+        known.is_none_or(|it| it.0 != site || it.1 < part.version).then_some(by.target.partition)
+    }
+}
 
 /// Runs for as long as the node does.
 pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
@@ -86,24 +104,36 @@ async fn carry_on(service: &Arc<Service>) {
     }
 }
 
+/// Each target is asked apart from the others, so that a silent one holds up only its own seals.
 async fn thaw(service: &Arc<Service>) {
-    let (pool, mut news) = (service.pool(), service.pooling.news.subscribe());
-    let decided = &service.pooling.expiry.decided;
+    let (pool, mut news) = (&service.pool(), service.pooling.news.subscribe());
+    let (decided, mut asked) = (&service.pooling.expiry.decided, HashSet::new());
+    let mut asks = FuturesUnordered::new();
     loop {
-        let mut pause = TICK;
         if let Some(View { survey, .. }) = led(service).await.as_deref() {
-            let seals = survey.parts.iter().filter(|it| matches!(it.value.state, State::Sealed(_)));
-            let latest = seals.map(|seal| (survey.site, seal.version)).max_by_key(|it| it.1);
-            if latest.is_some() && latest != *decided.lock() {
-                match note("a range cannot serve again yet", pool.thaw(survey.site.partition).await)
+            let mut parts = Vec::from_iter(&survey.parts);
+            parts.sort_by_key(|it| std::cmp::Reverse(it.version));
+            for part in parts {
+                if let Some(target) = decided.awaited(survey.site, part)
+                    && asked.insert(target)
                 {
-                    Some(false) => *decided.lock() = latest,
-                    Some(true) => pause = SEALED_POLL,
-                    None => {}
+                    let (site, seq) = (survey.site, part.version);
+                    asks.push(async move {
+                        let is_decided = pool.decide_seals(site, target, seq).await;
+                        match note("a range cannot serve again yet", is_decided) {
+                            Some(true) => decided.0.lock().extend([(target, (site, seq))]),
+                            Some(false) => sleep(SEALED_POLL).await,
+                            None => sleep(TICK).await,
+                        }
+                        target
+                    });
                 }
             }
         }
-        timeout(pause, news.changed()).await.ok();
+        tokio::select! {
+            Some(target) = asks.next() => asked.retain(|it| *it != target),
+            _ = timeout(TICK, news.changed()) => {}
+        }
     }
 }
 

@@ -5,8 +5,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use shardroot_groups::fleet::{Call, Reply};
+use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
 use shardroot_store::observer::Origin;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
@@ -34,6 +36,18 @@ pub(super) struct Links(pub Arc<Service>);
 impl Service {
     pub(super) fn pool(self: &Arc<Self>) -> Pool<Links> {
         Pool(Links(self.clone()))
+    }
+
+    /// Those of the pooled `partitions` that answer `within` this time.
+    pub(super) async fn surveys(
+        self: &Arc<Self>,
+        partitions: Vec<u32>,
+        within: Duration,
+    ) -> Vec<Survey> {
+        let pool = self.pool();
+        let asks =
+            Vec::from_iter(partitions.into_iter().map(|it| timeout(within, pool.survey(it))));
+        join_all(asks).await.into_iter().flatten().flatten().collect()
     }
 
     pub(super) fn channel_to(&self, addr: &str) -> Result<Channel, Status> {

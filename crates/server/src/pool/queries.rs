@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shardroot_groups::keys::{self, Copy};
-use shardroot_groups::records::{Part, State};
-use shardroot_groups::{Ages, Host, Letters};
+use shardroot_groups::records::{Part, State, Survey};
+use shardroot_groups::{Ages, Fleet, Host, Letters, Positions};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::{Malformed, pb, status_of};
@@ -18,12 +18,12 @@ use super::check_plain;
 use super::deeds::PLAIN;
 use crate::service::{Service, blocking};
 
-/// How long routes are kept, and how long if the catalogue did not answer or had none.
+/// How long routes are kept, and how long if there were none.
 const KEPT_FOR: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
 const CATALOGUE_WAIT: Duration = Duration::from_millis(500);
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// The catalogue's routes, and when to fetch them again. An idle node fetches none.
+/// The catalogue's routes or else each partition's own, and when to fetch them again. An idle node fetches none.
 #[derive(Default)]
 pub(super) struct Hints(Mutex<(pb::RouteList, Option<Instant>)>);
 
@@ -32,10 +32,16 @@ impl Service {
         let (routes, due) = &mut *self.pooling.hints.0.lock().await;
         if due.is_none_or(|due| due <= Instant::now()) {
             let fetched = timeout(CATALOGUE_WAIT, self.pool().hints()).await;
-            let listings =
-                fetched.ok().and_then(Result::ok).map(|it| it.listings).unwrap_or_default();
-            *due = Some(Instant::now() + KEPT_FOR[usize::from(listings.is_empty())]);
-            routes.positions.extend(listings.iter().map(|(at, it)| (*at, it.serves.to_string())));
+            let served: Vec<(u32, Positions)> = if let Ok(Ok(catalogue)) = fetched {
+                catalogue.listings.into_iter().map(|(at, it)| (at, it.serves)).collect()
+            } else {
+                let surveys = self.surveys(self.pool().0.partitions(), CATALOGUE_WAIT).await;
+                let served = |it: &Survey| it.deeds().map(|it| &it.value.positions).collect();
+                surveys.iter().map(|it| (it.site.partition, served(it))).collect()
+            };
+            let is_empty = served.iter().all(|it| it.1.is_empty());
+            *due = Some(Instant::now() + KEPT_FOR[usize::from(is_empty)]);
+            routes.positions.extend(served.iter().map(|(at, it)| (*at, it.to_string())));
             routes.positions.retain(|_, positions| !positions.is_empty());
         }
         routes.clone()

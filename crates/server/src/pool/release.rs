@@ -1,11 +1,13 @@
-//! Deletes kept letters ahead of their time, for an erasure or a purge.
+//! Deletes kept letters ahead of their time, for a purge or a compaction.
 //!
-//! Even so, none goes while its receiver may still lose it, unless that has been erased.
+//! Even so, none goes while its receiver may still lose it. An erasure does not wait for that, and
+//! leaves it to the couriers.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{Host, Kept, Letters, Outbox, Position, Positions};
@@ -24,12 +26,15 @@ const PATIENCE: (u32, Duration) = (3, Duration::from_secs(15));
 const POLL: Duration = Duration::from_millis(200);
 /// The most outboxes whose letters one commit deletes.
 const BATCH: usize = 256;
+/// How many outboxes' records it changes at once, and how often it tries one that a courier changes too.
+const AT_ONCE: usize = 32;
+const TRIES: usize = 16;
 
 impl Service {
     /// Answers `Groups.Release`.
     pub(super) async fn release(
         self: &Arc<Self>,
-        pb::ReleaseRequest { header, group, is_erased }: pb::ReleaseRequest,
+        pb::ReleaseRequest { header, group, is_erased, converts_marks }: pb::ReleaseRequest,
     ) -> Result<pb::Released, Status> {
         let store = self.for_reads(&header.unwrap_or_default()).await?;
         let Some(view) = self.deeds.last(&store) else { return Ok(<_>::default()) };
@@ -39,7 +44,7 @@ impl Service {
             let (own, part, name) = (under(&store, deed), deed.value.clone(), group.clone());
             let find =
                 move || Letters::new(part.copy, |it| own.scan(it)).unname(&part.positions, &name);
-            for commit in blocking(find).await? {
+            for commit in if converts_marks { blocking(find).await? } else { Vec::new() } {
                 self.commit_under(site, deed, commit).await?;
             }
             if deed.value.positions.contains(Position::of(&group)) {
@@ -48,11 +53,54 @@ impl Service {
                     blocking(move || Letters::new(copy, |it| own.scan(it)).senders(&name)).await?;
             }
         }
+        let held_by = if converts_marks {
+            None
+        } else if is_erased {
+            self.condemn(&store, (site, &deeds), group).await.map(|()| None)?
+        } else {
+            self.release_in(&store, (site, &deeds), Some(group)).await?
+        };
         Ok(pb::Released {
-            held_by: self.release_in(&store, (site, &deeds), Some(group), is_erased).await?,
+            held_by,
             positions: Positions::from_iter(deeds.iter().map(|it| &it.value.positions)).to_string(),
             senders: senders.into_iter().map(|it| it.0).collect(),
         })
+    }
+
+    /// Has the kept letters from and to `group` leave the files when they go.
+    async fn condemn(
+        self: &Arc<Self>,
+        store: &Store,
+        (site, deeds): (Site, &[Saved<Part>]),
+        group: Bytes,
+    ) -> Result<(), Status> {
+        let mut tasks = Vec::new();
+        for deed in deeds {
+            let (own, part, name) = (under(store, deed), deed.value.clone(), group.clone());
+            let found = blocking(move || Host::outboxes(&own, &part, Some(&name))).await?;
+            let found = BTreeSet::from_iter(found).into_iter();
+            tasks.extend(found.map(|it| self.condemn_one(store, (site, deed), it)));
+        }
+        stream::iter(tasks).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
+    async fn condemn_one(
+        self: &Arc<Self>,
+        store: &Store,
+        (site, deed): (Site, &Saved<Part>),
+        outbox: Outbox,
+    ) -> Result<(), Status> {
+        let mut result = Ok(());
+        for _ in 0..TRIES {
+            let (own, copy, outbox) = (under(store, deed), deed.value.copy, outbox.clone());
+            let find = blocking(move || Letters::new(copy, |it| own.scan(it)).condemn(&outbox));
+            let Some(commit) = find.await? else { return Ok(()) };
+            result = self.commit_under(site, deed, commit).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
     }
 
     /// Deletes every letter that a pooled `store` keeps now, or else says what holds one.
@@ -62,16 +110,15 @@ impl Service {
     ) -> Result<Option<String>, Status> {
         let view = self.deeds.refresh(store, self.standing().partition).await?;
         let deeds = Vec::from_iter(view.survey.deeds().cloned());
-        self.release_in(store, (view.survey.site, &deeds), None, false).await
+        self.release_in(store, (view.survey.site, &deeds), None).await
     }
 
-    /// The same under `deeds`, for those from or to any `group`, or only to it if it `is_erased`.
+    /// The same under `deeds`, for those from or to any `group`.
     async fn release_in(
         self: &Arc<Self>,
         store: &Store,
         (site, deeds): (Site, &[Saved<Part>]),
         group: Option<Bytes>,
-        is_erased: bool,
     ) -> Result<Option<String>, Status> {
         let period = self.metrics.backups.state.lock().map_or(Duration::ZERO, |it| it.period);
         let (deadline, mut all) = (Instant::now() + PATIENCE.0 * period + PATIENCE.1, Vec::new());
@@ -79,8 +126,7 @@ impl Service {
         for deed in deeds {
             let (own, part, group) = (under(store, deed), deed.value.clone(), group.clone());
             let find = blocking(move || {
-                let mut found = BTreeSet::from_iter(Host::outboxes(&own, &part, group.as_deref())?);
-                found.retain(|it| !is_erased || Some(&it.to) == group.as_ref());
+                let found = BTreeSet::from_iter(Host::outboxes(&own, &part, group.as_deref())?);
                 let letters = Letters::new(part.copy, |it| own.scan(it));
                 let kept = |it: Outbox| Some(letters.kept(&it).transpose()?.map(|kept| (it, kept)));
                 found.into_iter().filter_map(kept).collect::<Result<Vec<_>, _>>()
@@ -93,7 +139,7 @@ impl Service {
                 let mut commit = Commit::new();
                 for (outbox, kept) in batch {
                     let at = (store, deed, outbox);
-                    if is_erased || self.await_secured(at, kept, &mut secured, deadline).await? {
+                    if self.await_secured(at, kept, &mut secured, deadline).await? {
                         commit.ops.extend(kept.release.clone());
                     } else {
                         held_by = Some(format!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardroot_groups::fleet::{Ask, Call};
 use shardroot_groups::records::{Pace, Part, Saved};
 use shardroot_groups::{Fault, Position, keys};
-use shardroot_store::{Cause, Commit, CommitError, Op};
+use shardroot_store::{Cause, Commit, CommitError, Op, Scan};
 
 use crate::storm::{Storm, Weather};
 
@@ -189,5 +189,45 @@ fn a_revival_passes_one_that_its_store_and_the_catalogue_have_forgotten() {
         let seq = storm.surveys()[0].seq;
         assert!(seq > last + (1 << 36), "{seq} does not leap past {last}");
         last = seq;
+    }
+}
+
+#[test]
+fn a_copy_keeps_its_linger_through_a_reconcile() {
+    let mut storm = founded();
+    let parts = storm.surveys()[0].parts.clone();
+    let positions = parts[0].value.positions.clone();
+    storm.finish(async move |pool| {
+        let pace = Pace { linger: Duration::from_secs(1000), ..Pace::default() };
+        pool.start(&positions, 1, pace).await.unwrap();
+        pool.carry_on(1).await.unwrap();
+    });
+    storm.partitions[0].back_up();
+    storm.partitions[0].restore();
+    storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+    storm.partitions[1].back_up();
+    let dropped = [600, 600].map(|seconds| {
+        storm.world.run_for(Duration::from_secs(seconds));
+        storm.finish(async |pool| pool.tidy(0, &mut Default::default()).await.unwrap());
+        parts.len() - storm.surveys()[0].parts.len()
+    });
+    assert_eq!(dropped, [0, 1]);
+}
+
+#[test]
+fn a_source_remembers_that_its_seal_is_decided() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    storm.finish(async move |pool| {
+        pool.start(&positions, 1, Default::default()).await.unwrap();
+        pool.carry_on(1).await.unwrap();
+    });
+    let (site, seq) = (storm.surveys()[0].site, storm.surveys()[0].seq);
+    for _ in 0..2 {
+        storm.finish(async move |pool| assert!(pool.decide_seals(site, 1, seq).await.unwrap()));
+        // Its target can now tell nothing.
+        let Scan { shard, start, end, .. } = Scan::prefix(0, "m/");
+        let forget = Op::DeleteRange { shard, start, end, before_seq: None };
+        storm.partitions[1].store.commit(Commit::new().op(forget)).unwrap();
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardroot_groups::records::{Site, encode};
-use shardroot_groups::{Courier, Letters, Outbox, Position, Positions, Seat};
+use shardroot_groups::{Courier, Fleet, Letters, Outbox, Pool, Position, Positions, Seat};
 use shardroot_store::{Bytes, Commit, Group, Scan, Seq, Store};
 
 use crate::races::founded;
@@ -87,4 +87,28 @@ fn no_letter_passes_one_that_a_full_disk_has_refused() {
         copy.all_shards().flat_map(keys).count()
     });
     assert_eq!(counts, [0, 1]);
+}
+
+#[test]
+fn an_erased_groups_letters_leave_the_files_when_they_go() {
+    let (mut storm, outbox) = (founded(), Outbox::new(b"a", b"b"));
+    let (sender, site, seat) = storm.home_of(b"a");
+    let letter = Commit::new().send(Group::new("b"), Commit::new().put(0, "k", "v").ops);
+    Tenant::new("a".into()).send(&sender, &seat, letter).unwrap();
+    storm.run_round();
+    let letters = Letters::new(seat.copy, |it| sender.scan(it));
+    sender.commit(letters.condemn(&outbox).unwrap().unwrap()).unwrap();
+    storm.partitions.iter_mut().for_each(|it| it.back_up());
+    storm.finish(async move |pool| {
+        let courier = Courier::new(Pool(pool.0.clone()));
+        for _ in 0..2 {
+            assert!(pool.dropped(site).await.unwrap().is_empty());
+            pool.0.sleep(Duration::from_secs(200)).await;
+            let round = courier.begin(site, &seat, &outbox).await.unwrap();
+            let letters = round.collect().await.unwrap();
+            round.deliver(letters).await.unwrap();
+        }
+        assert_eq!(pool.dropped(site).await.unwrap()[0].1.value.first_shard, seat.copy.first_shard);
+    });
+    assert_eq!(letters.outboxes_of(b"a").unwrap(), []);
 }

@@ -174,3 +174,37 @@ fn a_purge_takes_no_letter_that_a_copy_of_its_receiver_lacks() {
     let _node = pool.cluster.restart(follower);
     eventually("the purge ends", || purge().status.success().then_some(()));
 }
+
+#[test]
+fn a_receiver_that_goes_back_behind_its_erasure_has_its_letters_before_their_sender_is_dumped() {
+    let (pool, from, to) = two_groups();
+    pool.last(&format!("put --group={to} k v"));
+    let go_back = pool.save_point(1);
+    pool.apply(&vec![Pool::letter(&from, &to, "n"); 200]);
+    pool.last(&format!("erase --group={to}"));
+    let node = go_back();
+    let dump = || pool.call(&format!("dump --group={from}")).run().status.success();
+    eventually("they have come again", || dump().then_some(()));
+    assert_eq!(pool.last(&format!("get --group={to} n"))["value"], "200");
+
+    drop(node);
+    assert!(!dump(), "it may be recreated again");
+}
+
+#[test]
+fn a_dump_of_a_directory_has_the_letters_between_its_groups() {
+    let pool = Pool::start(1);
+    let group = pool.some_group_in(0);
+    pool.apply(&vec![Pool::letter(&group, &group, "n"); 500]);
+    let dir = pool.cluster.nodes[0]["dir"].as_str().unwrap();
+    let dump = || {
+        let dump = shardroot(["dump", "--groups", "--dir", dir]);
+        let dump = std::thread::spawn(|| dump.run());
+        while !dump.is_finished() {
+            pool.return_root(0);
+        }
+        dump.join().ok()
+    };
+    let ran = eventually("it is dumped", || dump().filter(|it| it.status.success()));
+    assert_eq!(ran.last()["value"], "500");
+}
