@@ -1,0 +1,14 @@
+# 1032. With no purge, an erased group's name stays on disk if it has just sent a letter (new with 905)
+
+Status: open
+Found by: the tester of the fixes of letters
+
+**Promise.** retention.md: "An erased group's name goes too". guides.md, for erasing with no purge: "For a whole group, `erase` does both". The first lies in the section on purges, so this is a weak find.
+
+**Trigger.** A group sends a letter, and is erased within 5 minutes. `erase` exits 0.
+
+**Seen.** With a history of 3 s, the name is in a table and manifests after 30 s (2 of 2). After 680 s it is still there, and in a new shard log too (1 of 1). With no letter it goes (1 of 1).
+
+**Cause.** With `is_erased`, `release_in` spares the letters *from* the group. Their later release writes the name again, and nothing compacts after it.
+
+Expected to fail: secure/erased-senders-name-stays-in-its-letters
