@@ -116,7 +116,7 @@ fn fast_commit_is_found_on_a_fresh_mount_even_if_the_kernel_does_not_tell_its_fe
 #[test]
 fn a_remount_under_a_running_node_stops_its_commits() {
     let Some(mount) = Mount::ext4_with("has_journal") else { return };
-    let node = Node::start(&mount.path().join("store"), &[]);
+    let node = Node::start(mount.path().join("store"), &[]);
     let put = || node.call(["put", "--shard", "1", "k", "v", "--timeout", "2s"]).run();
     crate::support::eventually("it saves", || put().status.success().then_some(()));
     let mut remount = std::process::Command::new("mount");
