@@ -44,7 +44,8 @@ impl Pipeline {
 
         let mut state = self.state.lock();
         // Also if they could not be voided: a replica must not take them for their replacements.
-        (state.synced_index, state.durable_index) = (keep, keep);
+        state.synced_index = keep;
+        state.durable_index = keep;
         match &voided {
             Ok(()) => state.ordered_index = keep,
             Err(error) => state.fail(error, true),
