@@ -2,7 +2,7 @@
 
 use shardroot_cluster_sim::{Arbiter, Cluster, ms};
 use shardroot_replication::{Request, Role};
-use shardroot_store::Head;
+use shardroot_store::{Commit, Head};
 
 use super::{DEAD, MEMBERS, Past, SPARE, VETERAN, assert_none_leads, grown, succeeded_with};
 
@@ -91,4 +91,61 @@ fn one_that_has_only_just_won_overwrites_no_member() {
         cluster.nodes[0].process.resume();
         assert_members_keep(&mut cluster, head);
     }
+}
+
+/// A known issue. Its entries have the same terms and indexes as theirs.
+#[test]
+#[should_panic(expected = "it takes the old disk's log for its own")]
+fn one_that_leads_in_the_members_own_term_is_told_apart() {
+    for seed in 0..4 {
+        let (mut cluster, old) = grown(seed, Arbiter::Operator);
+        let leader = cluster.await_health();
+        assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
+        crate::await_commit(&mut cluster);
+        cluster.stop_clients();
+        cluster.run_for(ms(3000));
+        let (head, term) =
+            (cluster.nodes[1].store().unwrap().head(), cluster.status().unwrap().term);
+        (1..3).for_each(|node| cluster.kill(node));
+        cluster.swap_disk(0, old);
+        cluster.history = Default::default();
+        cluster.start(0);
+        confirm(&mut cluster, 0);
+        cluster.wait_for("it to lead", |it| it.leader() == Some(0));
+        assert_eq!(cluster.status().unwrap().term, term);
+        while cluster.nodes[0].store().unwrap().head().seq < head.seq + 30 {
+            cluster.nodes[0].store().unwrap().submit(Commit::new().put(0, "k", "old disk"), drop);
+            cluster.run_for(ms(50));
+        }
+        (1..3).for_each(|node| cluster.start(node));
+        let says_so = |it: &Cluster| {
+            let why = it.nodes[1].status().and_then(|status| status.waiting);
+            why.is_some_and(|why| why.contains("holds saved commits"))
+        };
+        assert!(cluster.run_until(ms(10_000), says_so), "it takes the old disk's log for its own");
+        assert_members_keep(&mut cluster, head);
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an old log has been elected")]
+fn one_that_hears_them_too_late_stops_and_the_others_go_on() {
+    let (mut cluster, old) = grown(0, Arbiter::Operator);
+    cluster.stop_clients();
+    cluster.network.isolate(0);
+    cluster.swap_disk(0, old);
+    // Each start takes a higher term, so its term is not the one that gives way.
+    for _ in 0..5 {
+        cluster.kill(0);
+        cluster.start(0);
+        cluster.run_for(ms(2000));
+        cluster.history = Default::default();
+        confirm(&mut cluster, 0);
+        cluster.run_for(ms(500));
+    }
+    cluster.network.heal();
+    cluster.run_for(ms(300));
+    assert_none_leads(&mut cluster, &[0], 5000);
+    cluster.commit_nothing();
 }
