@@ -220,7 +220,7 @@ RULES = {
         [{"served": True}, {"result": {"value": None}}],
     ),
     "Epochs: a recreated partition's old node exits": Rule(
-        lambda f: f["exit"] == 1, [{"exit": None}]
+        lambda f: f["exit"] == 78, [{"exit": None}, {"exit": 1}]
     ),
     "Epochs: another partition goes on": Rule(
         lambda f: "seq" in f["result"], [{"result": {"error": "refused"}}]
