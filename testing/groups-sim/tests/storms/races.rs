@@ -231,3 +231,16 @@ fn a_source_remembers_that_its_seal_is_decided() {
         storm.partitions[1].store.commit(Commit::new().op(forget)).unwrap();
     }
 }
+
+#[test]
+fn a_lone_source_finds_a_move_that_a_recovered_catalogue_forgot() {
+    let mut storm = founded();
+    storm.finish(async |pool| pool.vouch(0).await.unwrap());
+    storm.catalogue.back_up();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    storm.finish(async move |pool| {
+        pool.start(&positions, 1, Default::default()).await.unwrap();
+    });
+    storm.catalogue.restore();
+    storm.finish(async |pool| assert!(matches!(pool.vouch(0).await, Err(Fault::Changed(_)))));
+}
