@@ -74,5 +74,5 @@ cluster.stop(0, 1, 2)
 problems += [f"{it} is damaged" for it in dirs if call("verify", "--dir", it).returncode]
 rig.BIN = released
 refusals = [call("observe", "--dir", it).stderr for it in dirs]
-problems += [f"the release says {it!r}" for it in refusals if "format version 3" not in it]
+problems += [f"the release says {it!r}" for it in refusals if "format version 4" not in it]
 verdict(not problems, f"{len(answered)} commits were answered {problems}")
