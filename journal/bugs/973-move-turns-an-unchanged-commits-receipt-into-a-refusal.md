@@ -1,20 +1,14 @@
-# 973. Move turns an unchanged commits receipt into a refusal
+# 973. A move turns an unchanged commit's receipt into a refusal
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**P119, P181:** "a move keeps receipts", and a repeat "gives the same receipt".
+**How it showed.** A commit under the caller's own identity changed nothing, and its group moved. The repeat was refused as `superseded`.
 
-**Trigger:** plain use, with no fault. A commit with your own identity changes nothing (`skip_unchanged`, or a conflict). Its group moves, as balancing does by itself. The caller repeats it. Issue 275 names only restarts, elections and drains.
+**Cause.** Such answers are only in the leader's memory, and a move took along only what records have.
 
-**Seen (3 of 3):** both repeats are `refused: superseded … send it as a new commit`, though one had a receipt. Following that advice overwrites a later value. The message also shows the internal name, `\x00copy …`.
+**Fix.** Each round of a move also carries the new answers, from the source's memory to the target's. They follow the piece that a record gets, so no format changes, and 0.4.0 skips them.
 
-**Control:** with no move, both get their first answers (2 of 2).
+**Test.** `test_with_born_a_groups_receipt_moves_and_its_conflict_never_runs`. `promise/move-turns-an-unchanged-commits-receipt-into-a-refusal`, which now sends `born`, and its control hold.
 
-**Cause:** such answers live only in `Ledger::verdicts` (`store/src/ledger.rs`). `Clients::hand_over` (`tree/src/catalog/handover.rs`) carries the used number, but not the verdict. So `Ledger::outcome_of` at the target says `superseded`.
-
-**The finder's proposal:** hand the copy's verdicts to the target's memory with the last piece. Until then, add moves to issue 275.
-
-**Elsewhere:** splits in place, and `retire`.
-
-Expected to fail: promise/move-turns-an-unchanged-commits-receipt-into-a-refusal
+**Cost.** They take room among the target's 32,768 latest answers. A restart or an election still forgets them (275).

@@ -90,7 +90,7 @@ def test_with_born_a_groups_receipt_moves_and_its_conflict_never_runs(pool, conn
     for to in 1, 0:
         move(pool, to)
         assert acme.commit(pay, paid) == receipt
-        with pytest.raises(Refused, match='client "bob"'):
+        with pytest.raises(Conflict):
             acme.commit(claim, claimed)
     assert [acme.get("", key).value for key in ("paid", "k")] == [b"100", b"later"]
     acme.commit(claim, acme.identity("bob", 2))

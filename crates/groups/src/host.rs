@@ -39,7 +39,8 @@ impl Host {
             }
             Ask::Clients { from, to, after } => {
                 let (seq, pieces) = store.hand_over(from, to, after);
-                Reply::Clients { seq, pieces: pieces.iter().map(records::encode).collect() }
+                let encode = |piece: &Handover| records::encode(&(piece, &piece.unsaved));
+                Reply::Clients { seq, pieces: pieces.iter().map(encode).collect() }
             }
             Ask::Ages => Reply::Ages(Ages::sample(|age| store.seq_older_than(age))),
             Ask::Room(shards) => Reply::Room(Room {
@@ -72,7 +73,14 @@ impl Host {
         let commit = Commit { conditions, ops, ..Commit::new() };
         let piece = match carry {
             Carry::Nothing => Ok(None),
-            Carry::Clients(piece) => records::decode(&piece).map(Some),
+            // Release 0.4.0 sends nothing after the piece.
+            Carry::Clients(bytes) => records::decode(&bytes)
+                .map(|(mut piece, unsaved): (Handover, _)| {
+                    piece.unsaved = unsaved;
+                    piece
+                })
+                .or_else(|_| records::decode(&bytes))
+                .map(Some),
             Carry::Forget(copy) => Ok(Some(Handover::forgetting(copy))),
         };
         let outcome = piece.map(|piece| match piece {
