@@ -87,7 +87,7 @@ class Judge:
                 decided = call.outcome in ("ok", "conflict")
                 # A caller's own `born` ends with its leader. Then no later commit has run under it.
                 if born(call) and call.outcome == "refused" and "`born`" in call.result["message"]:
-                    decided = last_ran.get(born(call), 0) < call.received
+                    decided = born(call) != "0" and last_ran.get(born(call), 0) < call.received
                 self.check("Replicated: planned restarts fail nothing", decided, call.result, call)
         for tag, calls in self.attempts.items():
             seq, first = self.seq_of.get(tag), None

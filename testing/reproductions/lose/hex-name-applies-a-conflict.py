@@ -25,7 +25,9 @@ from rig import (
 
 
 def applies(name):
-    stop(serve(TMP / name, "--shards", 4)[0])
+    node, addr = serve(TMP / name, "--shards", 4)
+    run("put", "--addr", addr, "--shard", 1, "open", "no number")
+    stop(node)
     one_core = ["taskset", "-c", min(os.sched_getaffinity(0))]
     node, addr = serve(TMP / name, "--fsync-delay", "800ms", wrap=one_core)
     clients = [
@@ -36,17 +38,11 @@ def applies(name):
         client.stdin.write(b'{"ops":[]}\n')
         need(next_line(client), "a client did not connect")
     guarded = {
-        "id": {
-            "client": name,
-            "n": 1,
-            "since": 0,
-            "born": run("status", "--addr", addr)[0]["fence"],
-        },
-        "if": [{"shard": 1, "key": "open", "value": "yes"}],
-        "ops": [put(1, "paid", "100")],
+        "id": {"client": name, "n": 1, "since": 0},
+        "ops": [{"op": "add", "shard": 1, "key": "open", "by": 1}, put(1, "paid", "100")],
     }
     # On one core, a batch needs 64 waiting commits for each batch that is being synced.
-    others, later = [{"ops": [put(1, "b", "")]}] * 63, [{"ops": [put(1, "open", "yes")]}] * 128
+    others, later = [{"ops": [put(1, "b", "")]}] * 63, [{"ops": [put(1, "open", "0")]}] * 128
     for client, requests in zip(
         clients, ([{"ops": [put(1, "a", "")]}], [guarded], others, later), strict=False
     ):

@@ -28,14 +28,13 @@ same = {
     "ops": [put(1, "title", "old")],
 }
 claim = {
-    "id": {"client": "bob", "n": 1, "born": born},
-    "if": [{"shard": 1, "key": "owner", "absent": True}],
-    "ops": [put(1, "owner", "bob")],
+    "id": {"client": "bob", "n": 1},
+    "ops": [{"op": "add", "shard": 1, "key": "owner", "by": 1}],
 }
 void = {
-    "id": {"client": "cy", "n": 1, "born": born},
-    "skip_unchanged": True,
-    "ops": [{"op": "delete", "shard": 1, "key": "none"}],
+    "id": {"client": "cy", "n": 1},
+    "if": [{"shard": 1, "key": "none", "absent": True}],
+    "ops": [],
 }
 apply({"ops": [put(1, "title", "old"), put(1, "owner", "eve")]})
 first = apply(same, claim, void)
