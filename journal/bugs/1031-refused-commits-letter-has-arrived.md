@@ -1,16 +1,16 @@
-# 1031. Refused commits letter has arrived
+# 1031. A refused commit's letter has arrived
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of backups
 
-**Promise:** P117, P19. restore.md: if only the sender goes back, "a retry of that commit under your own identity sends it no second time". guarantees.md: *refused* means not applied, "send it as a new commit".
+**How it showed.** A commit's letter arrived, and its sender's partition was recreated from an earlier backup. The retry was `Refused`, so its caller sent the letter again.
 
-**Trigger:** bug 936's case, with the identity that clients.md now says to make, `group.identity(name, n)`. A commit's letter arrives, its sender's partition is recreated from an earlier backup, and the caller retries.
+**Cause.** With `born` the retry is only looked up, and the new epoch took its lack of a receipt for proof. A group's `identity()` named no home.
 
-**Seen (b1b9a5fe):** the retry is `Refused: superseded … send it as a new commit`, though its letter has applied. The caller does so, and the receiver's counter is 2. Control (a bare identity): 1.
+**Fix.** It names one. Another store's or epoch's refusal of a commit with letters becomes *unknown*.
 
-**Cause:** the fixes of 901 and 936 exclude each other. The stub only stops a letter if the retry *runs* under the same name and number. With `born` it never runs after a recreation, and a commit with conditions must now have `born`. `GroupReader::identity` also gives no `home`, so 925's rule (another epoch's refusal becomes *unknown*) is not applied, though clients.md says that the identity has one.
+**Test.** `wrong/refused-commits-letter-has-arrived`, which now accepts *unknown*, and its control hold.
 
-**Proposal:** answer *unknown*, not *refused*, if a looked-up commit has letters and its range was revived since `born` (put the range's `revived` in `home`).
+**Cost.** An unsaved commit with letters is also *unknown* after a plain move. The message says that its group does not have it.
 
-Expected to fail: wrong/refused-commits-letter-has-arrived
+**What is left.** An identity that is put together by hand, as for `apply` or gRPC, has no home, and is still refused.

@@ -34,7 +34,7 @@ impl Home {
         parsed.map(Some).ok_or_else(|| CommitError::Invalid(why()))
     }
 
-    fn text(self) -> Box<str> {
+    pub fn text(self) -> Box<str> {
         Cursor::at(self.origin, self.partition.into()).to_string().into()
     }
 }

@@ -1,7 +1,7 @@
 """restore.md: if only a sender goes back, "a retry of that commit under your own identity sends it no
 second time" (P117, P19). This is bug 936's case, with the identity that the manual says to make.
 
-The retry is refused, and the caller does as the refusal says. The receiver's counter must be 1.
+If the retry is refused, the caller does as the refusal says. The receiver's counter must be 1.
 With `control` the identity is a bare one, which a commit with conditions may no longer have.
 """
 
@@ -12,7 +12,7 @@ import time
 from pools import Pool
 
 from rig import TMP, need, run, verdict, within
-from shardroot import Client, Commit, Identity, Refused
+from shardroot import Client, Commit, Identity, Refused, Unknown
 
 pool = Pool().form()
 name, receiver = pool.group_in(1, "s"), pool.group_in(0, "r")
@@ -40,6 +40,8 @@ sender, told = Client(pool.at[1]).group(name), "saved"
 need(sender.get("", "k"), "the sender is not back")
 try:
     sender.commit(commit, identity)
+except Unknown as error:
+    told = f"unknown ({error})"
 except Refused as error:
     told = f"refused ({error})"
     sender.commit(commit, sender.identity("api-7", 2))

@@ -188,15 +188,21 @@ impl GroupReader {
     /// before the first attempt.
     pub async fn identity(&self, name: impl Into<Bytes>, number: u64) -> Result<Identity> {
         let id = Identity::new(name, number);
-        Ok(Identity { born: Some(self.born().await?), ..id })
+        let (born, home) = self.birth().await?;
+        Ok(Identity { born: Some(born), home: home.map(Home::text), ..id })
     }
 
     /// The [`born`](Identity::born) for the group's commits. It lasts until its tenure ends, or its
     /// partition has a restart or an election.
     pub async fn born(&self) -> Result<u64> {
+        Ok(self.birth().await?.0)
+    }
+
+    async fn birth(&self) -> Result<(u64, Option<Home>)> {
         let steps = async {
             let Location { partition, tenure, .. } = self.locate().await?;
-            Ok(self.router.client.partition(partition).leader().await?.fence.wrapping_add(tenure))
+            let client = self.router.client.partition(partition);
+            Ok((client.leader().await?.fence.wrapping_add(tenure), Home::of(client.route())))
         };
         self.in_time(steps).await
     }
