@@ -1,16 +1,16 @@
 # 1030. Dumps after a move to a quiet partition miss the group
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of backups
 
-**Promise:** P7, P31, P107. Bug 931 is back, and wider than in 0.4.0.
+**How it showed.** Just after a move to a quiet partition, dumps of both directories with `--groups` exited with 0, were fresh, and lacked the group.
 
-**Trigger:** plain use. A group moves to a partition where no client commits just then. `cluster move` returns, a client commits at the source, and both directories are dumped with `--groups`, source first.
+**Cause.** The move's own commits return no root. So for a second the target showed its root from before the move, and the check of 931 saw no move.
 
-**Seen (b1b9a5fe):** after 4 of 4 moves, both dumps exit 0, neither is stale, and neither has the group. 0.4.0: 0 of 4. Control (a commit at the target too): 0 of 4. This is not 931's "what is left", where the target is read first and the move has not ended.
+**Fix.** `dump --groups` waits out that second before it looks. Its root then has all that was saved when the command began, or the directory is stale. `--sealed` and `--allow-stale` do not wait.
 
-**Cause:** the fix of 935 undoes that of 931. `Observed::awaits_take` needs the observer to see the move's `Pass::Follow` record. That and the take are the pool's own commits, which now return no root. So the target shows its root from before the move, as fresh, until a second has passed.
+**Test.** Script in CI: wrong/dumps-after-a-move-to-a-quiet-partition-miss-the-group
 
-**Proposal:** `dump --groups` could refuse, or wait out the second, if the directory has saved roots behind the one it shows.
+**Cost.** One second for each such dump. An observer is not told whether anything later is saved, so it cannot wait only then. The script of 931 now makes about 5 rounds in a move, from 150.
 
-Expected to fail: wrong/dumps-after-a-move-to-a-quiet-partition-miss-the-group
+**What is left.** A program that uses `Observed` must check `positions` itself.

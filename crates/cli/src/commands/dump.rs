@@ -17,6 +17,8 @@ use crate::json::{DumpSource, Field, HeadLine, key_mark};
 use crate::output::{Output, ReaderGone};
 use crate::{progress, runtime};
 
+/// A root that is not stale has all that was saved this long ago.
+const OBSERVER_LAG: Duration = Duration::from_secs(1);
 /// About how much of a shard's tables one thread reads at a time.
 const PART_BYTES: u64 = 1 << 20;
 
@@ -165,6 +167,10 @@ fn print(args: Args, out: Output) -> Result<()> {
         Place::Remote(remote) if has_groups => dump.of_cluster(remote, args.ages),
         Place::Dir(_) if has_groups && args.ages => bail!("a group's ages need --addr"),
         Place::Dir(dir) if has_groups => {
+            // Another directory may have shown a seal whose move this one does not show yet.
+            if args.groups && !args.sealed.sealed && !args.allow_stale {
+                std::thread::sleep(OBSERVER_LAG);
+            }
             dump.of_directory(|| observe(dir, &args), args.sealed.sealed)
         }
         Place::Dir(dir) => dump_dir(&observe(dir, &args)?, &args, out),
