@@ -1,11 +1,14 @@
 # 1040. Running node trusts a root that has expired
 
-Status: open
-Found by: the tester of the fixes of leases
+Status: fixed
+Found by: the tester of the fixes of leases and the store
 
-**Promise.** 1010; security.md: a connection ends once "its authority has expired".
-**Trigger.** The only root in a node's `ca.pem` expires while it runs. The caller has a longer-lived certificate of that root's key.
-**Seen.** 20 s later a new connection commits, and the log says nothing of an expiry. 3 of 3. After a restart (the control) the put fails.
-**Cause (read).** `Loaded::current` takes the new set only `if let Ok(set) = Set::parse(..)`. With no root left, `parse` fails, so the old set with the expired anchor stays. The fix's test keeps a second, valid root.
+**How it showed.** A running node went on trusting its only root after that had expired.
 
-Expected to fail: secure/running-node-trusts-a-root-that-has-expired
+**Cause.** The fix of bug 1010 made a new set of the same files. With no root left that failed, so the old set stayed.
+
+**Fix.** Files that are in use then make a set that trusts nobody.
+
+**Test.** Its script, which CI runs.
+
+**Cost.** None.

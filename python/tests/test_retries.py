@@ -55,7 +55,7 @@ def test_a_node_that_has_lost_what_was_seen_is_refused(node, connect, tmp_path):
     node.stop()
     node.dir = tmp_path / "old"
     node.start()
-    with pytest.raises(Error, match="has seen 2"):
+    with pytest.raises(Error, match="has seen up to 2"):
         client.get(0, "n")
     # It was saved once, so it must not be called refused, and must not run again here.
     with pytest.raises(Unknown):

@@ -74,7 +74,8 @@ fn a_crashed_nodes_directory_is_stale() {
     for command in [&["status"][..], &["get", "--shard=0", "k"], &["dump", "--allow-stale"]] {
         assert_eq!(shardroot(command).dir(&dir).run().success().lines()[0]["stale"], true);
     }
-    assert_eq!(shardroot(["dump"]).dir(&dir).run().fails_with("--allow-stale").stdout, "");
+    let refused = shardroot(["dump"]).dir(&dir).run().fails_with("--allow-stale").lines();
+    assert_eq!(Vec::from_iter(refused.iter().map(|line| &line["error"])), ["incomplete"]);
 }
 
 #[test]

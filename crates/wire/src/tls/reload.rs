@@ -64,12 +64,12 @@ fn follow(paths: &Paths, loaded: &Weak<Mutex<Loaded>>) {
 }
 
 impl Loaded {
-    /// The set to use now. Intermediates expire out of it even while the files hang.
+    /// The set to use now. Authorities expire out of it even while the files hang.
     pub fn current(&mut self, paths: &Paths) -> Arc<Set> {
         if self.dated_at.elapsed() >= GAP {
             self.dated_at = Instant::now();
             if self.set.is_outdated()
-                && let Ok(set) = Set::parse(paths, &self.pems)
+                && let Ok(set) = Set::as_of_now(paths, &self.pems)
             {
                 set.warn_of_gaps(&paths.files);
                 self.set = Arc::new(set);

@@ -10,7 +10,9 @@ use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use tokio_rustls::rustls::pki_types::{
+    CertificateDer, PrivateKeyDer, ServerName, TrustAnchor, UnixTime,
+};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
@@ -44,7 +46,19 @@ pub(super) struct Set {
 }
 
 impl Set {
-    pub fn parse(paths: &Paths, Pems { ca, cert, key, crl }: &Pems) -> io::Result<Self> {
+    pub fn parse(paths: &Paths, pems: &Pems) -> io::Result<Self> {
+        let set = Self::as_of_now(paths, pems)?;
+        if set.trusted_until.iter().all(|&end| has_passed(end, set.parsed_at)) {
+            return Err(blame(
+                &paths.files.ca,
+                "each of its authorities is revoked or has expired",
+            ));
+        }
+        Ok(set)
+    }
+
+    /// The same for files that are in use. If their last authority has ended, it trusts nobody.
+    pub fn as_of_now(paths: &Paths, Pems { ca, cert, key, crl }: &Pems) -> io::Result<Self> {
         let files = &paths.files;
         let (mut roots, listed) = (RootCertStore::empty(), certificates(&files.ca, ca)?);
         let chain = certificates(&files.cert, cert)?;
@@ -59,7 +73,13 @@ impl Set {
             }
         }
         if roots.is_empty() {
-            return Err(blame(&files.ca, "each of its authorities is revoked or has expired"));
+            // A verifier needs an anchor, and this one has no key to sign with.
+            let [subject, subject_public_key_info] = [Vec::new().into(), Vec::new().into()];
+            roots.roots.push(TrustAnchor {
+                subject,
+                subject_public_key_info,
+                name_constraints: None,
+            });
         }
         let key = PrivateKeyDer::from_pem_slice(key)
             .map_err(|error| blame(&files.key, format!("no private key in PEM form: {error}")))?;
