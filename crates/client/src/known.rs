@@ -191,7 +191,8 @@ impl Known {
     /// The members of the partition that was last heard from.
     pub fn recent(&self) -> Vec<String> {
         let cluster = self.cluster.lock();
-        cluster.members.get(&cluster.recent).cloned().unwrap_or_default()
+        let members = cluster.members.get(&cluster.recent).into_iter().flatten();
+        members.filter(|addr| !addr.is_empty()).cloned().collect()
     }
 
     /// Whether `addr` is a node's own name, as a proxy's address is not.
