@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
+use shardroot_tree::retention::RULES_SHARD;
+
 use super::{Salvage, Unreadable};
 use crate::catalog::{Clients, LogFile, RuleChanges};
 use crate::disk::Mode;
 use crate::format::{entry, sectors};
-use crate::retention::RULES_SHARD;
 use crate::{Result, Root, Seq, ShardId};
 
 impl Salvage {
