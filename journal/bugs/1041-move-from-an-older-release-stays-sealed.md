@@ -1,11 +1,14 @@
 # 1041. Move from an older release stays sealed
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of leases
 
-**Promise.** operations.md, Upgrade: "Partitions on either release work side by side". The recipe does not stop moves or the balancer.
-**Trigger.** A move is under way in a pool of 0.4.0, and its target is upgraded first. By reading, any move that the balancer begins from an old partition to an upgraded one does the same.
-**Seen.** 45 s later the range is still `sealed` and `incoming`, and the group takes no read or commit. 2 of 2. The control (target restarts on 0.4.0) holds.
-**Cause (read).** New with 927 (79cad225): `Mover::take` calls `pass_counts` after the seal. 0.4.0 does not know `Ask::HighestCount`, and that failure is retried without end.
+**How it showed.** The target of a move in a pool of 0.4.0 was upgraded first. 45 s later the range was still `sealed`, and its group took no request.
 
-Expected to fail: stuck/move-from-an-older-release-stays-sealed
+**Cause.** Since bug 927's fix, a mover asks its source for `HighestCount` after the seal. 0.4.0 cannot decode that, which passed for an outage and was retried without end.
+
+**Fix.** That failure is a refusal, so the move is cancelled and names the partition to upgrade. A mover also asks before it copies. To go on without the count was weighed, but an append could then use a number again.
+
+**Test.** `stuck/move-from-an-older-release-stays-sealed`, which needs 0.4.0's program.
+
+**Cost.** Nothing moves from a partition on 0.4.0 to an upgraded one. Each move makes one more call.

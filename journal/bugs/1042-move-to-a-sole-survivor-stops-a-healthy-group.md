@@ -1,11 +1,14 @@
 # 1042. Move to a sole survivor stops a healthy group
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of leases
 
-**Promise.** pool.md: once the target takes a range, "requests go on".
-**Trigger.** `cluster move` to a partition whose forced recovery left one voter, without `--one-copy`.
-**Seen.** The move exits 0. The group, which had three healthy copies, then takes no commit until the target has a second voter. 2 of 2. The source kept its sealed copy, so nothing was lost. The control holds.
-**Cause (read).** 1008's bar is only in `for_commits`. A move's commits pass it, and the move is not refused.
+**How it showed.** A group was moved to a partition whose forced recovery had left one voter. The move exited 0, and the group then took no commit.
 
-Expected to fail: stuck/move-to-a-sole-survivor-stops-a-healthy-group
+**Cause.** Bug 1008's fix bars only callers' commits, and a move's are the pool's own.
+
+**Fix.** The mover, which runs on the target's leader, cancels a move from another partition while its own waits for a second copy. That covers the controller's moves too.
+
+**Test.** `refusals::a_sole_survivor_that_takes_no_commits_takes_no_range`, and `stuck/move-to-a-sole-survivor-stops-a-healthy-group`.
+
+**Cost.** Such a move is booked before it is cancelled, though it copies and seals nothing.

@@ -1,11 +1,14 @@
 # 1043. Catalogue can never be backed up fresh
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of leases
 
-**Promise.** observers.md: send an empty commit "before each `backup --dir` of a pool's partition or of the catalogue".
-**Trigger.** Plain use of a healthy pool.
-**Seen.** `apply --partition catalogue` is a usage error, and by number the catalogue "takes no caller's commits". So its observers stay stale, and `backup --dir` fails with advice that cannot be followed.
-**Cause.** 935 (940b9d26) made all the catalogue's commits `commit_own`, so nothing can return a root there.
+**How it showed.** `backup --dir` of a healthy catalogue failed as stale, and advised an empty commit, which the catalogue refused.
 
-Expected to fail: promise/catalogue-can-never-be-backed-up-fresh
+**Cause.** Since bug 935's fix the cluster's own commits return no root, and the catalogue took no others.
+
+**Fix.** It takes an empty commit that names it, and `--partition` reads `catalogue`. To let its own commits return roots was weighed, but observers would again show roots that no caller has.
+
+**Test.** `groups::the_catalogue_takes_only_an_empty_commit_which_lets_it_be_backed_up`, and `promise/catalogue-can-never-be-backed-up-fresh`.
+
+**Cost.** That commit must come before each `backup --dir`, as for a pool's partition. It needs the address of a node of the catalogue: the first test gave a partition's, and the client did not find the way.

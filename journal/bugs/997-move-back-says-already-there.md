@@ -1,14 +1,14 @@
 # 997. Move back says already there
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promises:** P121, P122 (and the command's exit status, P351).
+**How it showed.** While a group was moving to partition 1, `cluster move --to 0` exited 0 with `already_there`. The group ended in 1.
 
-**Trigger:** plain use. `cluster move --group G --to 1` is under way (the command was interrupted). The operator thinks better of it, and runs `cluster move --group G --to 0`.
+**Cause.** `Pool::begin` saw that the target served the positions, and returned before it looked for other moves.
 
-**Seen (3 of 3):** exit 0 with `already_there`, and no word of the move. The group ends in partition 1. **Control** (first move has ended): it ends in 0.
+**Fix.** It first asks each partition that may have a copy. An operator's move elsewhere refuses it, and the controller's is cancelled. Then it checks that the positions are still served.
 
-**Cause:** `Pool::begin` (groups/src/opening.rs) returns `None` if the target serves the positions, before it looks for rival moves. By reading, the same holds while the controller moves it away. Compare the fixed `reversed-replace-says-done`.
+**Test.** `refusals::a_group_that_is_moving_away_is_not_already_there`, and `wrong/move-back-says-already-there`.
 
-Expected to fail: wrong/move-back-says-already-there
+**Cost.** There is no `already_there` while a partition that may have a copy is down.

@@ -36,6 +36,11 @@ pub trait Fleet {
     /// Every partition but the catalogue, plain ones too, in order.
     fn partitions(&self) -> Vec<u32>;
 
+    /// Whether this node is of `partition`, and callers' commits there wait for a second copy.
+    fn awaits_copy(&self, _partition: u32) -> bool {
+        false
+    }
+
     /// A monotonic time.
     fn now(&self) -> Duration;
 

@@ -165,6 +165,7 @@ impl<F: Fleet> Pool<F> {
 impl<F: Fleet> Mover<'_, F> {
     async fn run(&mut self) -> Result<()> {
         let source = self.source().await?;
+        self.check_ends().await?;
         if self.progress.value.feed == 0 {
             (self.progress.value.feed, self.fetched) = (source.seq, source.seq);
         }
@@ -173,6 +174,19 @@ impl<F: Fleet> Mover<'_, F> {
         let ages = self.pool.ages(self.booked.source, self.booked.from).await?;
         let (seal, sealed_at) = self.seal().await?;
         self.take(&seal, &ages, sealed_at).await
+    }
+
+    /// Refuses a target that would take no caller's commit, and a source that could not finish.
+    async fn check_ends(&self) -> Result<()> {
+        let to = self.target.site.partition;
+        // That begins only with an epoch, in which this mover's commits fail.
+        if to != self.booked.source.partition && self.pool.0.awaits_copy(to) {
+            return Err(Fault::Refused(format!(
+                "a forced recovery has left partition {to} one copy, so it takes no commits: \
+                 `cluster replace` a lost node first"
+            )));
+        }
+        self.highest_count().await.map(drop)
     }
 
     /// The source, if it still has the deed that the move began with, or the move's own seal.
@@ -316,11 +330,14 @@ impl<F: Fleet> Mover<'_, F> {
         self.pool.commit(self.target.site, commit, Carry::Nothing).await.map(drop)
     }
 
+    async fn highest_count(&self) -> Result<Seq> {
+        let ask = Ask::HighestCount(self.booked.from.all_shards());
+        Ok(reply!(self.pool.ask(self.booked.source, ask).await?, Reply::HighestCount(it) => it))
+    }
+
     /// Deleted keys are not copied, so only its `seq` can keep the target from using their numbers again.
     async fn pass_counts(&mut self) -> Result<()> {
-        let ask = Ask::HighestCount(self.booked.from.all_shards());
-        let count =
-            reply!(self.pool.ask(self.booked.source, ask).await?, Reply::HighestCount(it) => it);
+        let count = self.highest_count().await?;
         if count > self.progress.value.read {
             self.draft.extend(Commit::new().past(self.booked.id, count).ops);
         }

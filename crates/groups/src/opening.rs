@@ -68,7 +68,7 @@ impl<F: Fleet> Pool<F> {
     }
 
     /// Books and opens a move of `positions` to partition `to`, or finds the one that is under way.
-    /// There is none if they are served there already. One that is refused has changed nothing,
+    /// There is none if they are served there, and stay. One that is refused has changed nothing,
     /// but the controller's moves give way to it.
     pub async fn start(&self, positions: &Positions, to: u32, pace: Pace) -> Result<Option<Move>> {
         self.begin(positions, to, pace, None).await
@@ -90,9 +90,8 @@ impl<F: Fleet> Pool<F> {
             return Err(Fault::Refused(format!("the cluster has no partition {to}")));
         }
         let (catalogue, target) = (self.catalogue().await?, self.list(to).await?);
-        let served = Positions::from_iter(target.survey.deeds().map(|it| &it.value.positions));
-        if served.covers(positions) && order.is_none() {
-            return Ok(None);
+        if serves_all(&target.survey, positions) && order.is_none() {
+            return self.stay(positions, to, &catalogue.members(positions)).await.map(|()| None);
         } else if target.survey.retirement.is_some() {
             return Err(retiring(to));
         }
@@ -129,11 +128,38 @@ impl<F: Fleet> Pool<F> {
         source.check_settled().and(target.survey.check_settled())?;
         self.check_room(&target.survey, &booking).await?;
         for rival in rivals {
-            self.cancel(&rival.positions, rival.target.partition, "an operator's move came first")
-                .await?;
+            self.overrule(&rival).await?;
         }
         self.book(&target, &booking).await?;
         self.open(&booking).await.map(|()| Some(booking))
+    }
+
+    /// Succeeds only if `home` serves `positions`, and none of the `members` is taking any of them.
+    async fn stay(&self, positions: &Positions, home: u32, members: &[u32]) -> Result<()> {
+        let mut rivals = Vec::new();
+        for &partition in members {
+            match self.survey(partition).await {
+                Err(Fault::Plain(_)) => {}
+                survey => rivals.extend(survey?.incoming().map(|it| it.1.clone())),
+            }
+        }
+        rivals.retain(|it| it.target.partition != home && it.positions.overlaps(positions));
+        if let Some(rival) = rivals.iter().find(|it| !it.is_automatic) {
+            return Err(busy(rival));
+        }
+        for rival in rivals {
+            self.overrule(&rival).await?;
+        }
+        // A rival may have ended before it was seen, or cancelled.
+        if !serves_all(&self.survey(home).await?, positions) {
+            return Err(Fault::Unavailable(format!("{positions} has just left partition {home}")));
+        }
+        Ok(())
+    }
+
+    async fn overrule(&self, rival: &Move) -> Result<()> {
+        let why = "an operator's move came first";
+        self.cancel(&rival.positions, rival.target.partition, why).await.map(drop)
     }
 
     async fn find_deed(
@@ -261,6 +287,10 @@ impl<F: Fleet> Pool<F> {
 /// A new copy's shards: one for each `unit` of its `bytes`.
 pub(crate) fn shards_for(bytes: u64, unit: u64) -> u32 {
     bytes.div_ceil(unit).clamp(1, MOST_SHARDS) as u32
+}
+
+fn serves_all(survey: &Survey, positions: &Positions) -> bool {
+    Positions::from_iter(survey.deeds().map(|it| &it.value.positions)).covers(positions)
 }
 
 fn busy(Move { positions, target, .. }: &Move) -> Fault {

@@ -27,6 +27,11 @@ pub trait Replica: Send + Sync + 'static {
         None
     }
 
+    /// Whether a forced recovery has left one voter, so that callers' commits wait for a second.
+    fn awaits_copy(&self) -> bool {
+        false
+    }
+
     /// Whether a peer is fetching this node's store.
     fn is_source(&self) -> bool {
         false

@@ -3,6 +3,7 @@
 mod copying;
 mod letters;
 mod limits;
+mod refusals;
 mod safety;
 mod upkeep;
 
@@ -347,4 +348,18 @@ fn a_restored_partition_serves_only_what_a_reconcile_gives_it() {
         .fails_with("no partition served");
     assert_eq!(pool.last("cluster reconcile --accept-data-loss")["verdict"], "emptied");
     assert_eq!([get(&stays), get(&leaves)], [json!(null), json!("new")]);
+}
+
+#[test]
+fn the_catalogue_takes_only_an_empty_commit_which_lets_it_be_backed_up() {
+    let pool = Pool::start(1);
+    let [dir, addr] = ["dir", "addr"].map(|it| pool.cluster.catalogue[0][it].as_str().unwrap());
+    let call =
+        |words: &str| shardroot(words.split(' ')).args(["--partition=catalogue", "--addr", addr]);
+    call("put --shard=0 k v").run().fails_with("only empty commits");
+    eventually("it is backed up", || {
+        call("apply").input(r#"{"ops":[]}"#).run().success();
+        let backup = shardroot(["backup", "--to"]).args([pool.dir.path().join("b")]).dir(dir).run();
+        (backup.status.success() && backup.last()["seq"] != 0).then_some(())
+    });
 }

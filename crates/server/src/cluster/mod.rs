@@ -256,8 +256,12 @@ impl Replica for Member {
         inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
     }
 
+    fn awaits_copy(&self) -> bool {
+        self.0.view.borrow().awaits_copy
+    }
+
     fn bar_to_commits(&self) -> Option<&'static str> {
-        if self.0.view.borrow().awaits_copy {
+        if self.awaits_copy() {
             return Some(
                 "a forced recovery has left one copy, so commits wait for a second: `cluster \
                  replace` a lost node, or start it on an empty directory",

@@ -7,15 +7,15 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use shardroot_groups::fleet::{Call, Reply};
+use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
 use shardroot_store::observer::Origin;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
 use shardroot_wire::{dial_peer, trailers};
 use tokio::time::timeout;
-use tonic::Status;
 use tonic::transport::Channel;
+use tonic::{Code, Status};
 
 use crate::cluster::map;
 use crate::service::Service;
@@ -109,6 +109,15 @@ impl Fleet for Links {
                     leaders.lock().insert(partition, addr.into());
                     return answer;
                 }
+                // Release 0.4.0 cannot decode it, and has not kept the answer.
+                Err(status)
+                    if status.code() == Code::InvalidArgument
+                        && matches!(call.ask, Ask::HighestCount(_)) =>
+                {
+                    return Err(Fault::Refused(format!(
+                        "{addr} runs an older release: upgrade {name} first"
+                    )));
+                }
                 Err(status) => {
                     let leader = status.metadata().get(trailers::LEADER);
                     likeliest = leader.and_then(|it| it.to_str().ok()).map(Into::into);
@@ -123,6 +132,10 @@ impl Fleet for Links {
         // One that is being recreated exists, though it cannot answer yet.
         let exists = |it: &&pb::Partition| it.version > 0 || it.generation > 0;
         self.0.replica.map().partitions.iter().filter(exists).map(|it| it.id).collect()
+    }
+
+    fn awaits_copy(&self, partition: u32) -> bool {
+        self.0.standing().partition == partition && self.0.replica.awaits_copy()
     }
 
     fn now(&self) -> Duration {

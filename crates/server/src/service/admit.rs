@@ -174,7 +174,8 @@ impl Service {
                 map::name(standing.partition)
             )));
         }
-        if standing.partition == CATALOGUE && roles == [Role::Leader] {
+        if standing.partition == CATALOGUE && roles == [Role::Leader] && header.partition.is_none()
+        {
             let why = "this node is part of the catalogue, which takes no caller's commits";
             return Err(Status::failed_precondition(why));
         }

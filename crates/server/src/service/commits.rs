@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
+use shardroot_groups::CATALOGUE;
 use shardroot_store::{
     Bytes, Cause, Charge, Commit, CommitError, Outcome, Receipt, Recipient, Store, Stream, Use,
 };
@@ -81,6 +82,14 @@ impl Recipient for Message {
     }
 }
 
+/// A caller may have the catalogue return its root, for observers, but may change nothing there.
+fn check_meant(partition: Option<u32>, commit: &Commit) -> Result<(), CommitError> {
+    if partition == Some(CATALOGUE) && !(commit.ops.is_empty() && commit.letters.is_empty()) {
+        return Err(CommitError::Invalid("the catalogue takes only empty commits".into()));
+    }
+    Ok(())
+}
+
 impl Service {
     pub(super) async fn commit(
         self: &Arc<Self>,
@@ -95,6 +104,7 @@ impl Service {
         mark_identity(&mut commit, who);
         let (label, mut hold_back) = (Label::default(), PATIENCE);
         let header = request.header.unwrap_or_default();
+        check_meant(header.partition, &commit).map_err(|error| commit_status(&error))?;
         let outcome = match self.for_commits(&header).await {
             Ok(store) => {
                 let outcome =
@@ -194,6 +204,7 @@ impl Service {
             outbox.delivery.get_or_init(|| store.delivery());
             let fence = batch.head.fence.unwrap_or(*first_fence);
             let seen_seq = batch.head.header.as_ref().map_or(0, |header| header.seen_seq);
+            let meant = batch.head.header.as_ref().and_then(|header| header.partition);
             let (count, parts) = (batch.count(), batch.parts);
             let (at, cost) = (Instant::now(), queue::cost(bytes, count, parts - count));
             let room = store.memory().limit(Use::Commits);
@@ -215,7 +226,8 @@ impl Service {
                 if let Some(follows) = own.follow.get((position - first) as usize) {
                     follows.store(receipt_moves(commit), Relaxed);
                 }
-                let taken = taken.map_err(invalid).and_then(|()| placer.place(commit, seen_seq));
+                let taken = taken.map_err(invalid).and_then(|()| check_meant(meant, commit));
+                let taken = taken.and_then(|()| placer.place(commit, seen_seq));
                 let answer = |error| {
                     own.take(position, Err(error));
                     own.flush();
