@@ -1,20 +1,20 @@
-# 1020. A replaced survivor of an earlier recovery takes the partition (new with the fixes of 906, 926, 958)
+# 1020. A replaced survivor of an earlier recovery takes the partition
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of epochs
 
-**Promises:** P71 (old nodes get errors), P174, P1, P30.
+**How it showed.** A was forced on and died. B was then forced on, and A was replaced. When A booted, the three healthy members stopped serving. If A had only been paused, a new client read a saved key as absent. It came with the fixes of 906, 926 and 958.
 
-**Trigger:** one partition, no catalogue. B and C are down, and A is forced on. A dies. B is mended and forced on. A and C are replaced, the partition is healthy, and a commit is saved. Then A boots. It needs A's random era to be the higher: half of such cases.
+**Cause.** The eras of two recoveries that never met are in random order. The map preferred the higher, and told the replicas, which ended their own era.
 
-**Seen:**
-- A killed, then booted (2 of 2): the three healthy members stop serving ("a forced recovery has begun without this node's log"). `cluster status` lists the old A, B, C, and offers `cluster confirm A`. Stopping A does not help, nor does restarting all three. A third `force-recover --accept-data-loss` with A off did, with no loss. **0.4.0 holds** (1 of 1).
-- `paused`, where A was only suspended (1 of 1): a new client that is given only the three true members reads the saved key as absent, at the old seq. 0.4.0 gave an error there (1 of 1).
+**Fix.** A placement records when its leader wrote it, and when nodes left. A merge finds a recovery abandoned if a lower era replaced its leader afterward, and it has gained no node of its own. Copies pool such eras, and those lose to any other, so no replica is told of them. A replaced node in such an era exits with 78.
 
-**Control:** A stays off.
+**Test.** `a_recovery_whose_survivor_was_then_replaced_gives_way_for_good`, `a_recovery_stands_if_it_came_after_the_removal_or_has_gained_a_node`, and its script.
 
-**Cause (by reading):** eras of two recoveries that did not know of each other are in random order. `replica/mail.rs` knows that, and ignores the era in a hello from a node in `members.removed`. The map has no such check: A gossips its placement, `map::rank` prefers the higher era, and `brief_replica` -> `note_era` -> `yield_to_era` ends the true history for good. `is_removed` also no longer stops A, since its era is higher than its reporter's.
+**Wrong guess.** The map was not the only way. With that mended, the script's `paused` still failed: the survivor's heartbeats carried its term. A replica now takes a later era from no message of a node that it has removed.
 
-**Proposal:** a placement names the node that forced its era, and a member whose log has removed that node overrules it. Or draw eras from the clock, so that a later recovery outranks.
+**Not chosen.** To overrule any removed node would undo 958, where the recovery came after the removal. The two sides exchange nothing in either case, so only clocks tell them apart. Eras drawn from the clock would not mend 1021.
 
-Expected to fail: wrong/replaced-survivor-of-an-earlier-recovery-takes-the-partition
+**Cost.** Up to about 350 bytes in a placement. Wall clocks must agree to within the time between the recovery and the replacement.
+
+**What is left, by reasoning.** A survivor that was only paused answers those who call it until its next exchange of maps. A member whose map lacks the replacement still yields to it. So do all, if the recovery had gained a node.

@@ -27,6 +27,9 @@ impl Replica {
         {
             return self.node.greet(envelope.from);
         }
+        if self.may_be_abandoned(envelope.from, envelope.term) {
+            return;
+        }
         self.node.hear_tidings(&envelope);
         match body {
             Body::Hello(_) => unreachable!("handled above"),
@@ -54,6 +57,12 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// A node that this history has removed may have had a recovery that nobody went on from. Only
+    /// the map can tell.
+    fn may_be_abandoned(&self, from: NodeId, term: u64) -> bool {
+        era(term) > era(self.node.raft.term) && self.node.members.removed.contains(&from)
     }
 
     fn receive_as_follower(&mut self, from: NodeId, body: Body, batches: Vec<Bytes>) {
@@ -142,8 +151,7 @@ impl Replica {
             }
             self.inquiry.read_list_after(&self.node, from);
         }
-        // One that this history has removed may have had a recovery that nobody went on from.
-        if met != Met::Unproven && !self.node.members.removed.contains(&from) {
+        if met != Met::Unproven && !self.may_be_abandoned(from, hello.report.committed.term) {
             self.yield_to_era(era(hello.report.committed.term));
         }
         if hello.wants_reply || met == Met::Unproven {

@@ -5,7 +5,7 @@
 //! random. So a node makes and takes about one short call per period, in a fleet of any size.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::{StreamExt, stream};
 use shardroot_replication::era;
@@ -24,6 +24,8 @@ const PERIOD: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many of the nodes that have left a partition its placement names.
 const FORMER_NODES: usize = 3;
+/// How many of them it keeps the time of, to know an abandoned recovery by.
+const DEPARTURES: usize = 16;
 /// What a forced recovery adds to a placement's version. Clients know of no era, and may have heard
 /// of changes that its survivors missed.
 const ERA_LEAP: u64 = 1 << 10;
@@ -137,8 +139,8 @@ async fn pick(shared: &Arc<Shared>, seat: &Seat) -> Option<String> {
 }
 
 /// Keeps this partition's placement true while this node leads it. It ends, with the reason, only
-/// when the map shows that the partition's number now belongs to another, or that it has grown
-/// without this store.
+/// when the map shows that the partition's number now belongs to another, that it has grown
+/// without this store, or that it has gone on without this node's recovery.
 pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
     let (mut views, mut digests) = (shared.view.subscribe(), shared.map.digest.subscribe());
     loop {
@@ -155,6 +157,11 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
             let view = views.borrow_and_update();
             (view.leads.clone(), view.standing.term)
         };
+        if held.as_ref().is_some_and(|held| is_of_abandoned_recovery(seat, era(term), held)) {
+            return "this node was replaced after its forced recovery, and may hold saved commits \
+                    that its partition lacks: copy out what you need, then empty its directory"
+                .into();
+        }
         if let Some(placement) = leading.and_then(|it| correction(seat, era(term), it, held)) {
             announce(shared, seat, placement).await;
         }
@@ -163,6 +170,10 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
             _ = digests.changed() => {}
         }
     }
+}
+
+fn is_of_abandoned_recovery(seat: &Seat, era: u64, held: &Placement) -> bool {
+    held.abandoned.contains(&era) && held.departures.iter().any(|it| it.node == seat.id)
 }
 
 /// The placement that should follow `held`, if that is not what a leader of `era` knows to be true.
@@ -177,6 +188,10 @@ fn correction(
     let same = hosts.len() == held.hosts.len() && hosts.iter().all(|it| held.hosts.contains(it));
     let gone = held.hosts.iter().filter(|it| !hosts.contains(it)).map(|it| it.addr.clone());
     let former = gone.chain(held.former.iter().cloned()).take(FORMER_NODES).collect();
+    let micros = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let left = held.hosts.iter().filter(|old| hosts.iter().all(|it| it.id != old.id));
+    let left = left.map(|it| pb::Stamp { node: it.id, micros });
+    let departures = left.chain(held.departures).take(DEPARTURES).collect();
     let is_due = era > held.era || (era == held.era && (held.version == 0 || !same));
     is_due.then(|| Placement {
         partition: seat.partition,
@@ -188,6 +203,9 @@ fn correction(
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
         retired: None,
         unwitnessed: held.unwitnessed,
+        written: (era > 0).then_some(pb::Stamp { node: seat.id, micros }),
+        departures,
+        abandoned: held.abandoned,
     })
 }
 
@@ -465,6 +483,41 @@ mod tests {
         let mut map = ClusterMap::default();
         map::merge(&mut map, [recovered.clone(), lost]);
         assert_eq!(map.placements, [recovered]);
+    }
+
+    /// Node 1's recovery with `ids`, and a lower era that replaced node 1 `after` microseconds later.
+    fn rivals(ids: [u64; 3], after: i64) -> [Placement; 2] {
+        let seat = |id| Seat { id, ..Seat::default() };
+        let first = correction(&seat(2), 0, hosts([1, 2, 3]), None);
+        let recovery = correction(&seat(1), 7, hosts(ids), first.clone()).unwrap();
+        let mut other = correction(&seat(2), 0, hosts([2, 3, 4]), first).unwrap();
+        other.departures[0].micros = recovery.written.unwrap().micros.saturating_add_signed(after);
+        [recovery, other]
+    }
+
+    fn merged(placements: impl IntoIterator<Item = Placement>) -> Placement {
+        let mut map = ClusterMap::default();
+        map::merge(&mut map, placements);
+        map.placements.remove(0)
+    }
+
+    #[test]
+    fn a_recovery_whose_survivor_was_then_replaced_gives_way_for_good() {
+        let [recovery, other] = rivals([1, 2, 3], 1);
+        let kept = merged([recovery.clone(), other.clone()]);
+        assert_eq!(kept, Placement { abandoned: vec![7], ..other.clone() });
+        assert_eq!(kept, merged([other.clone(), recovery.clone()]));
+        let stops = |id| is_of_abandoned_recovery(&Seat { id, ..Seat::default() }, 7, &kept);
+        assert!(stops(1) && !stops(2));
+        let next = Placement { version: other.version + 1, departures: Vec::new(), ..other };
+        assert_eq!(merged([kept, next.clone(), recovery]).version, next.version);
+    }
+
+    #[test]
+    fn a_recovery_stands_if_it_came_after_the_removal_or_has_gained_a_node() {
+        for both in [rivals([1, 2, 3], -1), rivals([1, 2, 5], 1)] {
+            assert_eq!(merged(both.clone()), both[0]);
+        }
     }
 
     #[tokio::test]

@@ -3,7 +3,7 @@
 //! Each placement has one writer, its partition's leader, so copies merge placement by placement
 //! and agree whatever order they meet in. A node reads its copy once, and writes it when it changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -55,15 +55,40 @@ pub fn retired(partition: u32, generation: u64, last: u64) -> Placement {
 pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) {
     let mut merged = BTreeMap::new();
     for placement in map.placements.drain(..).chain(others) {
-        let is_later = |held: &Placement| match held.hosts == placement.hosts {
-            true => (rank(&placement), progress(&placement)) > (rank(held), progress(held)),
-            false => rank(&placement) > rank(held),
+        let kept = match merged.remove(&placement.partition) {
+            Some(held) => later(held, placement),
+            None => placement,
         };
-        if merged.get(&placement.partition).is_none_or(is_later) {
-            merged.insert(placement.partition, placement);
-        }
+        merged.insert(kept.partition, kept);
     }
     map.placements = merged.into_values().collect();
+}
+
+/// The one of two placements that stands. An abandoned recovery's gives way, whatever its rank.
+fn later(held: Placement, placement: Placement) -> Placement {
+    let is_later = match held.hosts == placement.hosts {
+        true => (rank(&placement), progress(&placement)) > (rank(&held), progress(&held)),
+        false => rank(&placement) > rank(&held),
+    };
+    let (high, low) = if is_later { (placement, held) } else { (held, placement) };
+    if high.generation != low.generation {
+        return high;
+    }
+    let mut abandoned = BTreeSet::from_iter(high.abandoned.iter().chain(&low.abandoned).copied());
+    abandoned.extend(is_abandoned(&high, &low).then_some(high.era));
+    let kept = if abandoned.contains(&high.era) { low } else { high };
+    Placement { abandoned: Vec::from_iter(abandoned), ..kept }
+}
+
+/// Whether an operator has gone on with `other` in place of `recovery`: that has gained no node of
+/// its own, and its leader was replaced afterward. The two sides never spoke, so only clocks can
+/// tell this from a recovery that was forced on a node which had been replaced before.
+fn is_abandoned(recovery: &Placement, other: &Placement) -> bool {
+    let left = |id| other.departures.iter().find(|it| it.node == id).map(|it| it.micros);
+    let is_known = |id| left(id).is_some() || other.hosts.iter().any(|it| it.id == id);
+    recovery.era > other.era
+        && recovery.written.is_some_and(|it| left(it.node) > Some(it.micros))
+        && recovery.hosts.iter().all(|host| is_known(host.id))
 }
 
 /// Finds a partition's placement.
@@ -101,9 +126,10 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for placement in &map.placements {
         let (generation, era, version, is_settled, mut rest) = rank(placement);
-        // Without these two, it is the digest that release 0.4.0 makes.
+        // Without these three, it is the digest that release 0.4.0 makes.
         rest.extend((era > 0).then_some(era));
         rest.extend((!is_settled).then_some(0));
+        rest.extend(&placement.abandoned);
         for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
         }
