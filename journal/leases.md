@@ -28,8 +28,7 @@ does not read, so a partition can still be upgraded one node at a time. It is en
 
 ## What is left
 
-All three were found by reasoning.
+Both were found by reasoning.
 
 - A recreation has no member to end a lease, so it rests on `--off`.
-- An operator on the side that is cut off can replace the survivor there. All members then answer, and the lease goes on.
 - A survivor believes that the others keep leases once its own log says so. For one round trip in a partition's life, theirs may not.

@@ -1,12 +1,16 @@
 # 1039. Recovery on a leaving node ends no lease
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of leases
 
-**Promise.** 911; failures.md: without `--off` the recovery waits for the missing nodes' lease to end, and "refuses if they may have none".
-**Trigger.** `cluster replace C D` is under way when the network parts: A, B, D on one side; C, the catalogue and the operator on the other. `force-recover --one-copy` on C, with no `--off`. Nobody gives a command on the far side, so this is not the case that leases.md admits.
-**Seen.** The recovery waits 77 s and exits 0. After that the far side gave 23 old values and confirmed 23 commits in 10 s, all lost. 2 of 2. The control (no replacement) holds. It takes two minutes.
-**Cause (read).** The far leader demotes C after 5 s, and `Membership::next` removes a leaving non-voter at once. `Inquiry::list_voters` waits for the catalogue only for promotions. All remaining members echo, so `Leader::renew_lease` goes on for ever. `check_leases` sees a list that has not removed C.
-**Fix?** List a removal in the catalogue before proposing it. To refuse when C's own seat is `leaving` is not enough, since C may lack that entry.
+**How it showed.** A node that was being replaced was cut off with the catalogue, and forced to recover without `--off`. After the wait, the far side gave 23 old values and confirmed 23 commits, all lost.
 
-Expected to fail: lose/recovery-on-a-leaving-node-ends-no-lease
+**Cause.** The far leader removed that node without the catalogue. All its remaining members echoed, so its lease never ended.
+
+**Fix.** A removal sets a flag in the membership, which a leader clears once the catalogue lists that removal. Until then echoes renew no lease. After that, the recovery is refused.
+
+**Test.** `leases::removing_a_node_that_is_cut_off_with_the_catalogue_renews_no_lease`.
+
+**Not chosen.** To list a removal before proposing it. The list would then name removals that may never be saved.
+
+**Cost.** One more entry for each removal, and a byte in the membership. A partition that removes a node while the catalogue is away stops within 70 s, as if that node were still an absent member.

@@ -1,10 +1,14 @@
 # 1044. Second recovery ignores one copy
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of leases
 
-**Promise.** failures.md: "run it again with `--off`", and "With `--one-copy` it commits at once too".
-**Seen.** The rerun with `--off --one-copy` exits 0, and commits stay refused. Once a recovery has ended, a rerun with `--one-copy` says "needs no recovery". So an operator who left it out, and has no second machine, cannot get commits back.
-**Cause (read).** `Replica::force` returns early during the wait, and drops `guards.awaits_copy`. Only a second voter clears it.
+**How it showed.** A rerun with `--one-copy` exited 0 during the wait for leases, and commits stayed refused. After the wait it said "needs no recovery".
 
-Expected to fail: promise/second-recovery-ignores-one-copy
+**Cause.** Only a recovery's first entry took the option.
+
+**Fix.** A leader whose commits wait for a second copy takes it from any later request, and clears the flag in the membership.
+
+**Test.** `leases::a_second_request_can_accept_one_copy`.
+
+**Cost.** None.

@@ -58,6 +58,11 @@ impl Inquiry {
             && *catalogue == node.config.process.catalogue()
     }
 
+    /// On a leader: whether the catalogue knows of every removal.
+    pub fn are_removals_listed(&self, node: &Node) -> bool {
+        self.is_listed(node) && self.list().is_some_and(|it| it.removed == node.members.removed)
+    }
+
     /// On a leader: the list that the catalogue holds in place of its own.
     pub fn outranked_by(&self) -> Option<&VoterList> {
         self.list().filter(|&list| self.offer.as_ref() != Some(list))

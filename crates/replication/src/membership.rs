@@ -92,6 +92,9 @@ pub(crate) struct Guards {
     pub awaits_leases: bool,
     /// That recovery left one voter, and callers' commits wait for a second.
     pub awaits_copy: bool,
+    /// The catalogue may not know of the last removal, and would let that node be forced to recover.
+    /// So the members' echoes renew no lease.
+    pub awaits_listing: bool,
 }
 
 /// An operator's sole right to restart a member.
@@ -283,6 +286,7 @@ impl Membership {
         let mut next = self.clone();
         next.seats.retain(|seat| seat.id() != gone);
         next.removed.insert(gone);
+        next.guards.awaits_listing = self.guards.leased;
         Some(next)
     }
 

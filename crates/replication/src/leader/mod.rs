@@ -43,6 +43,7 @@ pub(crate) struct Leader {
     renewal: (u64, Duration),
     /// By then the leases of any earlier era are over.
     leases_end: Option<Duration>,
+    is_one_copy_enough: bool,
 }
 
 impl Leader {
@@ -67,6 +68,7 @@ impl Leader {
             handover: None,
             renewal: (1, node.now),
             leases_end: None,
+            is_one_copy_enough: false,
         }
     }
 
@@ -175,9 +177,14 @@ impl Leader {
         node.renew_lease(node.now);
     }
 
+    /// An operator says that commits need not wait for a second voter.
+    pub fn accept_one_copy(&mut self) {
+        self.is_one_copy_enough = true;
+    }
+
     pub fn renew_lease(&mut self, node: &Node) {
         let (round, asked) = self.renewal;
-        if self.followers.rounds().all(|echoed| echoed >= round) {
+        if !node.members.guards.awaits_listing && self.followers.rounds().all(|it| it >= round) {
             node.renew_lease(asked);
             self.renewal = (self.rounds.next(false), node.now);
         }
@@ -208,7 +215,8 @@ impl Leader {
         // An empty disk may vote in a partition that is forming, so that must end before any commit.
         if forming || guards.awaits_leases {
             let leased = guards.leased || (catalogued && node.can_keep_leases());
-            let guards = Guards { leased, awaits_leases: false, ..guards };
+            let awaits_copy = guards.awaits_copy && !self.is_one_copy_enough;
+            let guards = Guards { leased, awaits_leases: false, awaits_copy, ..guards };
             let formed = Membership { forming: false, guards, ..node.members.clone() };
             let entry = Entry { context: formed.encode(), ..Entry::default() };
             assert!(node.raft.append_entry(&mut [entry]), "Raft was given no limit");
@@ -257,9 +265,11 @@ impl Leader {
         let Membership { catalogued, guards, .. } = *node.members;
         let leased =
             guards.leased || (node.can_keep_leases() && node.now < node.config.process.lease());
-        let is_news = (node.has_catalogue() && !catalogued) || leased != guards.leased;
+        let awaits_listing = guards.awaits_listing && !inquiry.are_removals_listed(node);
+        let awaits_copy = guards.awaits_copy && !self.is_one_copy_enough;
+        let guards = Guards { leased, awaits_listing, awaits_copy, ..guards };
+        let is_news = (node.has_catalogue() && !catalogued) || guards != node.members.guards;
         if is_news && !node.members.is_joint() {
-            let guards = Guards { leased, ..guards };
             let catalogued = Membership { catalogued: true, guards, ..node.members.clone() };
             return self.changes.propose(node, &catalogued);
         }

@@ -121,6 +121,14 @@ impl Replica {
 
     fn force(&mut self, guards: Guards, errand: &mut Errand) -> Progress {
         let (node, inquiry) = (&self.node, &self.inquiry);
+        let is_waived = node.members.guards.awaits_copy && !guards.awaits_copy;
+        if let Some(leader) = self.leader.as_mut().filter(|_| is_waived) {
+            leader.accept_one_copy();
+            if !node.members.guards.awaits_leases {
+                errand.begun = true;
+                return done_if(false);
+            }
+        }
         if let Some(leader) = self.leader.as_mut().filter(|_| node.members.guards.awaits_leases) {
             if !guards.awaits_leases {
                 leader.end_wait_for_leases(node);

@@ -340,3 +340,24 @@ fn lost_nodes_whose_map_shows_the_recovery_elect_nobody() {
     assert_eq!(cluster.leader(), None);
     assert!(cluster.nodes[leader].waiting().contains("a forced recovery has begun"));
 }
+
+#[test]
+fn the_heartbeats_of_a_survivor_that_was_replaced_depose_nobody() {
+    let mut cluster = Cluster::new(12);
+    // A catalogue would tell the others of the recovery before they could go on.
+    cluster.catalogue = None;
+    cluster.create();
+    let leader = cluster.await_health();
+    let survivor = (leader + 1) % 3;
+    force_alone(&mut cluster, leader, survivor);
+    let new = cluster.add_node();
+    let request = Request::Replace { old: id(survivor), new: cluster.nodes[new].config.me.clone() };
+    assert_eq!(cluster.request(leader, request), Ok(()));
+    cluster.start(new);
+    let status = move |cluster: &Cluster| cluster.nodes[leader].status().unwrap();
+    cluster.wait_for("the removal", |it| status(it).members.len() == 3);
+    cluster.run_for(ms(1000));
+    cluster.network.cuts.clear();
+    cluster.run_for(ms(5000));
+    assert_eq!(status(&cluster).role, Role::Leader);
+}

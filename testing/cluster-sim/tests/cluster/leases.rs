@@ -3,6 +3,7 @@
 use shardroot_cluster_sim::{Catalogue, Cluster, ms};
 use shardroot_replication::{Input, LEASE_WAIT, Request, Role};
 
+use crate::replacements::begin_to_replace;
 use crate::{assert_stopped, await_commit, loaded};
 
 const WAIT_THEM_OUT: Request = Request::ForceRecover { others_are_off: false, one_copy: false };
@@ -72,4 +73,30 @@ fn commits_stop_only_once_a_member_and_the_catalogue_have_both_been_away_for_a_m
     await_commit(&mut cluster);
     cluster.start(leader);
     cluster.finish();
+}
+
+#[test]
+fn removing_a_node_that_is_cut_off_with_the_catalogue_renews_no_lease() {
+    let (mut cluster, old, survivor) = split(5);
+    let new = begin_to_replace(&mut cluster, survivor);
+    cluster.network.cuts.extend([(new, survivor), (survivor, new), (new, Catalogue::PLACE)]);
+    cluster.start(new);
+    cluster.wait_for("the removal", |it| it.status().is_some_and(|it| it.members.len() == 3));
+    assert_eq!(cluster.request(survivor, WAIT_THEM_OUT), Ok(()));
+    assert!(cluster.run_until(LEASE_WAIT * 2, |it| leads(it, survivor)));
+    assert!(old.iter().all(|&node| !leads(&cluster, node)));
+}
+
+#[test]
+fn a_second_request_can_accept_one_copy() {
+    for others_are_off in [false, true] {
+        let (mut cluster, old, survivor) = split(6);
+        old.into_iter().for_each(|node| cluster.kill(node));
+        for (others_are_off, one_copy) in [(others_are_off, false), (true, true)] {
+            let request = Request::ForceRecover { others_are_off, one_copy };
+            assert_eq!(cluster.request(survivor, request), Ok(()));
+        }
+        assert!(cluster.run_until(ms(2000), |it| leads(it, survivor)));
+        assert!(!cluster.nodes[survivor].status().unwrap().awaits_copy);
+    }
 }

@@ -97,7 +97,7 @@ fn a_recovery_goes_on_from_a_replacement_that_is_half_way_through_its_replay() {
 }
 
 /// Records that a new machine, which is not started, is to take the place of `old`.
-fn begin_to_replace(cluster: &mut Cluster, old: usize) -> usize {
+pub(crate) fn begin_to_replace(cluster: &mut Cluster, old: usize) -> usize {
     let new = cluster.add_node();
     let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
     assert_eq!(cluster.request(cluster.leader().unwrap(), request), Ok(()));

@@ -53,7 +53,16 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     let placement = placement
         .with_context(|| format!("the cluster has no {}", name.trim_start_matches("the ")))?;
     let reports = fleet.survey_survivors(&placement).await;
-    if let Some((leader, _)) = fleet::leader(&reports) {
+    if let Some((leader, node)) = fleet::leader(&reports) {
+        // A leader accepts this only while its commits wait for a second copy.
+        let waiver = ForceRecoverRequest { others_are_off: false, one_copy: true };
+        if args.one_copy
+            && args.accept_data_loss
+            && node.members.iter().filter(|it| it.voter).count() == 1
+            && force(&fleet, &[node], waiver).await.is_ok()
+        {
+            return fleet.await_leader(&placement, args.patience).await;
+        }
         bail!("{name} needs no recovery: {} leads it", leader.addr);
     }
     if let Some(closed) = reports.iter().find(|report| report.is_closed()) {
