@@ -202,3 +202,5 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [kept-letters](kept-letters.md) | A sender keeps a letter until its receiver cannot lose it |
 | [copied-stores](copied-stores.md) | What an open does about a store that was copied or linked |
 | [leads](leads.md) | What testers tried without a find, and what they left |
+| [changed-tests](changed-tests.md) | The tests that the fixes after 0.4.0 changed, by a reader who wrote none |
+| [cost-after-0.4.0](cost-after-0.4.0.md) | What those fixes cost in speed, taken together |

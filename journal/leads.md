@@ -45,3 +45,10 @@ One storm with new epochs failed to resume a feed, probably by bug 969.
 **Seen once:** a storm failed 96 checks after a restore whose backup was 2 s older than the checker allows for. Only some were traced to that.
 
 **Left:** a survivor whose last term is beyond `TERMS_KEPT`; a listed intermediate beneath a revoked one that is not listed; `compact` by a map that lacks a new partition.
+
+## The other fixes
+
+**Held:** 60,000 outboxes for a paused partition; 35 kills of a lone store under failing writes; 25,801 commits with identities under faults; 240 damaged backups.
+
+**Left:** four silent partitions with letters of 1 MB; `erase` just after its receiver's recreation; kept letters that fill a sender's disk; the fixes of backups on S3.
+The command line cannot name a group with a NUL byte. About a third of the fixes were tried only by their own scripts, and the last ones by no tester.

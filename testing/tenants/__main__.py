@@ -34,7 +34,7 @@ from harness import launch
 REQUIRED = [
     *(
         f"Groups: {it}, {language}"
-        for it in ("receipts hold", "linearizable reads")
+        for it in ("receipts hold", "saved with born", "linearizable reads")
         for language in LANGUAGES
     ),
     *(f"Dumps: {it}" for it in ("node", "fresh", "backup", "backup at", "restored")),

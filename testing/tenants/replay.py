@@ -94,6 +94,8 @@ class Group:
                     self.check(
                         f"Groups: receipts hold, {language(call)}", first["seq"] == seq, call
                     )
+                    if "born" in call.request.get("id", ()):
+                        self.check(f"Groups: saved with born, {language(call)}", seq, call)
                     appends = [it for it in call.request["ops"] if it["op"] == "append"]
                     keys = [f"{it['prefix']}{first['seq']:020}" for it in appends]
                     self.check("Groups: appended keys", first.get("appended", []) == keys, call)

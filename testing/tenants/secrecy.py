@@ -3,8 +3,10 @@
 import base64
 import json
 import secrets
+import time
 
 import chat
+from replay import LAG
 
 from harness import launch
 
@@ -36,7 +38,12 @@ class Secret:
 
     def check_backups(self):
         pool, plain = self.pool, self.pool.home / "plain"
-        crew = pool.crews[pool.run("locate", f"--group={chat.SECRET}")[0]["partition"]]
+        number = pool.run("locate", f"--group={chat.SECRET}")[0]["partition"]
+        # The manual's step, since the move that brought the value returned no root.
+        empty = pool.command("apply", pool.addr(), f"--partition={number}")
+        launch.system(*empty, input='{"ops":[]}')
+        time.sleep(LAG["fresh"])
+        crew = pool.crews[number]
         launch.system(pool.binary, "backup", "--dir", crew[0].dir, "--to", plain, "--allow-stale")
         pool.check("Backups: the search finds a value in a plain one", self.holders(plain))
         pool.check("Backups: an encrypted one hides it", not self.holders(pool.place))

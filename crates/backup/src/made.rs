@@ -15,8 +15,8 @@ pub const NOTE: &str = "leases/newest";
 
 /// The backup stands even in a place that is now full, or takes no object twice.
 pub fn note(place: &Place, number: u64) {
-    // Without the first, there is nothing to fall back to.
-    if number > 1
+    // Without the first, there is nothing to fall back to. But a note may have outlived all records.
+    if (number > 1 || newest(place).is_ok_and(|noted| noted > number))
         && let Err(error) = place.put(NOTE, seal(&number).into())
     {
         tracing::warn!("a restore will not notice if this backup's record goes missing: {error}");

@@ -324,7 +324,9 @@ impl Ledger {
         let unsaved = |(key, seq): &((Bytes, u64), Seq)| {
             let Verdict { outcome, digest, .. } = self.verdicts.get(key)?;
             let name = key.0.slice_ref(Scope::split(&key.0).1);
-            Some((*seq, (name, key.1, outcome.clone(), *digest)))
+            // That the group has left is true only of this store.
+            let is_local = matches!(outcome, Err(CommitError::Refused(Cause::Moved, _)));
+            (!is_local).then(|| (*seq, (name, key.1, outcome.clone(), *digest)))
         };
         own.filter_map(unsaved).collect()
     }

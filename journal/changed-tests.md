@@ -1,0 +1,19 @@
+# A second reading of the tests that changed after 0.4.0
+
+A model that wrote none of these changes read them, from 98d22e3e to f286400d. It ran none of the tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `promises/judge.py` | A planned restart may refuse a commit whose `born` has ended (901) | **Weaker.** It hides that a handover now refuses conditional commits with a caller's own identity, and does not tie the refusal to a restart. The manual states that cost |
+| The script of 966 | Requires a refusal, where it required a read | **Weaker.** The brief promises the read. The first script is kept as the expected failure of 1045 |
+| `return_root`, in tests of pools | A commit comes before a directory is read (935) | **Weaker.** It hides that `backup --dir` and `dump --dir` refuse beside a healthy, quiet partition. The brief promises them. See 1045 |
+| `traffic.rs`, `strace.rs` | A second sync, a read of one sector, and 17 other calls for 14 (909, 986) | **Weaker,** by the cost of those fixes. The bound still does not grow with the shards. Only `strace.rs` lists the calls of a shard's first mark |
+| `steady.rs` | Logs that never left the cache do not count, and the limit is 6 for 8 | **Slightly weaker.** They go first by design, but now have no bound. A log synced before the trace can pass for one. No promise rests on it |
+| `maintenance`'s list of files | Leaves out marks | **Slightly weaker.** Marks that pile up would pass. The manual promises that space comes back |
+| `operators_word`, `Rig::off_for`, `FORCE` | Older recoveries get `--off`, and most `--one-copy` (911, 1008) | As strict, but they no longer run the default. `leases.rs` and `promise/default-recovery-waits-and-heals` do. No storm does |
+| `hex-name-applies-a-conflict`, `retry-runs-after-restart`, `retries.rs` | A failing `add` makes the conflict | As strict. The scripts first got `born`, which bypassed what they test, and were corrected |
+| `garbled.rs`, `damage.rs`, `flipped_bits.rs` | Forged tears remove the marks | As strict: the record alone must tell. Stricter on the highest `seq` and a blanked record |
+| `fleet/catalogue.rs` | "It is filled" counts from before the recovery | As strict. The old wait was a race, and the next step needs the list anyway |
+| The script of 983, and the models of `append` | One commit must do as two do | As strict together. Alone it would pass two equal wrong answers, but `append-counts-a-key-it-deleted` requires the exact keys |
+| Seven tests of reruns, `health.rs`, `seeds.rs`, `unreadable.rs`, `requests.rs`, `moves.py`, the storm of rules, planted bugs, workloads that send `born`, the scripts of 1017 and 1031 | A new trigger, flag or form of answer | As strict |
+| The storms of letters and revivals, `test_order.py`, `test_identities.py`, `healing.rs`, `handovers.rs`, `interruptions.rs`, `forks.rs`, `monitor.rs`, and tests of a lost map, a sole survivor, waiting letters, revocation and exit status 78 | An excuse is gone, or more is required | Stricter |

@@ -1,0 +1,16 @@
+# What the fixes after 0.4.0 cost
+
+`4483ac46` and `0c43588a` ran in turn, three times each, on 32 quiet cores. Each run was 12 s of `shardroot bench` at 25,000 commits a second,
+on pinned nodes with 4,096 shards and 1 ms added to every fsync. Both builds used thin LTO. No run had an error or a wrong answer.
+
+| Setting | Build | p50, ms | p99, ms | First node's CPU, µs a commit |
+|---|---|---|---|---|
+| A lone node, two cores | Before | 3.1, 3.0, 3.0 | 16, 14, 8 | 30, 28, 29 |
+| | After | **5.7, 5.5, 5.4** | **22, 17, 23** | 32, 30, 30 |
+| Three copies, one core each | Before | 4.6, 4.6, 4.7 | 30, 48, 77 | 23, 23, 24 |
+| | After | 4.7, 4.9, 4.8 | **70, 99, 91** | 24, 26, 25 |
+| Three copies, two cores, five reads a commit | Before | 3.9, 4.0, 3.9 | 44, 50, 37 | 50, 52, 51 |
+| | After | 4.0, 4.3, 4.0 | 41, 92, 39 | 51, 54, 52 |
+
+The lone node's median fits the second sync of [bug 909](bugs). No fix was timed by itself.
+The tail on one core was worse in each pair of runs, and that is not traced. Both builds' tails are far above the README's on this machine.
