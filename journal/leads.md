@@ -52,3 +52,9 @@ One storm with new epochs failed to resume a feed, probably by bug 969.
 
 **Left:** four silent partitions with letters of 1 MB; `erase` just after its receiver's recreation; kept letters that fill a sender's disk; the fixes of backups on S3.
 The command line cannot name a group with a NUL byte. About a third of the fixes were tried only by their own scripts, and the last ones by no tester.
+
+## The last record
+
+On `e88debd0`, 13 scenarios of `testing/promises` passed, two of three seeds of `testing/tenants`, and two of five storms of a pool. The failures were bugs 1048, 1049 and 1051.
+
+**Left:** `watch --group --no-follow` once exited 0 with a cursor ahead of its store; Rust clients that only dump or prove get no line; a salvage that sets back a pool's deeds.

@@ -1,7 +1,7 @@
 # 1046. A copy in place goes unnoticed if commits come meanwhile (the rest of 986; narrow)
 
 Status: open
-Found by: the tester of the fixes of record
+Found by: the tester of the last record
 
 **Promise.** As 986: the node stops saying saved, or keeps what it then calls saved.
 **Trigger.** A tool compares an old copy with the live store, more commits are saved, and it then writes only the blocks that differed.

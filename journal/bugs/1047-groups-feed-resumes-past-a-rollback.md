@@ -1,7 +1,7 @@
 # 1047. A feed of groups resumes past a rollback (the rest of 930)
 
 Status: open
-Found by: the tester of the fixes of record
+Found by: the tester of the last record
 
 **Promise.** clients.md:49: a rollback shows "also to a cursor that a feed or `shardroot dump` gave". Only the journal's Cost says that a feed of groups has no line. The manual and the known issues do not, and 930 is marked fixed.
 **Trigger.** A lone pooled node (with a catalogue) starts on an older copy of its directory, and new commits take the lost seqs.
