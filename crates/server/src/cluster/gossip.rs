@@ -244,6 +244,17 @@ pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
     }
 }
 
+/// Adds `news` to the map of the node in `seat`. Only the whole map says whose witness that node is.
+fn take_in(
+    file: &map::MapFile,
+    news: ClusterMap,
+    seat: Option<&Seat>,
+) -> std::io::Result<ClusterMap> {
+    let mut merged = file.absorb(news)?;
+    seat.inspect(|seat| bear_witness(&mut merged, seat));
+    file.absorb(merged)
+}
+
 /// Vouches for the new partitions in `map` that the node in `seat` is a witness of.
 fn bear_witness(map: &mut ClusterMap, seat: &Seat) {
     for at in 0..map.placements.len() {
@@ -371,9 +382,8 @@ impl Shared {
     ) -> Result<ClusterMap, Status> {
         let standing = self.view.borrow().standing.clone();
         map.placements.iter_mut().for_each(|placement| supply_era(placement, &standing));
-        self.seat.get().inspect(|seat| bear_witness(&mut map, seat));
         let shared = self.clone();
-        let merged = blocking(move || shared.map.absorb(map)).await;
+        let merged = blocking(move || take_in(&shared.map, map, shared.seat.get())).await;
         self.brief_replica();
         merged.map_err(|error| Status::internal(format!("cannot write the map: {error}")))
     }
@@ -551,5 +561,20 @@ mod tests {
         assert_eq!(heard([None, Some(true), Some(true)]), Some(2));
         assert_eq!(heard([None, Some(false), Some(true)]), None);
         assert_eq!(heard([Some(false), Some(false), Some(true)]), Some(1));
+    }
+
+    #[test]
+    fn a_witness_vouches_for_a_partition_that_announces_only_itself() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Arc::new(shardroot_store::disk::OsDisk::new(dir.path()));
+        let (file, seat) = (map::MapFile::open(disk).unwrap(), Seat::default());
+        let hear = |partition| {
+            let new =
+                Placement { partition, version: 1, unwitnessed: true, ..Placement::default() };
+            take_in(&file, ClusterMap { cluster: None, placements: vec![new] }, Some(&seat))
+                .unwrap()
+        };
+        hear(0);
+        assert!(hear(1).placements.iter().map(|it| it.unwitnessed).eq([true, false]));
     }
 }
