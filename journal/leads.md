@@ -58,3 +58,8 @@ The command line cannot name a group with a NUL byte. About a third of the fixes
 On `e88debd0`, 13 scenarios of `testing/promises` passed, two of three seeds of `testing/tenants`, and two of five storms of a pool. The failures were bugs 1048, 1049 and 1051.
 
 **Left:** `watch --group --no-follow` once exited 0 with a cursor ahead of its store; Rust clients that only dump or prove get no line; a salvage that sets back a pool's deeds.
+
+## The scripts that CI leaves out
+
+Each ran once, on a loaded machine, for at most four minutes. `stuck/second-recovery-seats-a-diverged-node` failed at its first recovery once in three runs, which is not traced.
+`promise/since-says-too-old-on-a-busy-node` could not tell, nor on 0.4.0.

@@ -12,6 +12,7 @@ Found by: the tester of one store
 **Test.** `nothing_is_saved_after_an_older_commit_log_is_written_over_it_in_place`.
 
 **Cost.** One cached read of 512 bytes for each batch, and one at an open.
+Commits now stall while reads of the commit log hang, by reading because of this: `stuck/hung-read-on-a-lone-node-passes-for-health` holds on 0.4.0, and can no longer set its scene.
 
 **Not built.** inotify's `IN_CLOSE_WRITE` cannot tell the store's own handles from another program's. Reading back the very last record would take a failed sync for an overwrite.
 
