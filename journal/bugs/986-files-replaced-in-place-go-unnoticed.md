@@ -7,13 +7,10 @@ Found by: the tester of one store
 
 **Cause.** An overwrite showed only through `lock`, which never differs and so was skipped. A segment's length never changes.
 
-**Fix.** Each append first reads back one sector of the last saved record. If that is now blank, or another record's, the store stops. A flipped bit or a garbled sector still counts as damage, which a replica repairs while it runs.
+**Fix.** The store reads back a segment that another program has written to, and stops if a record there is now blank, or another's: see 1046. A flipped bit or a garbled sector still counts as damage, which a replica repairs while it runs.
 
 **Test.** `nothing_is_saved_after_an_older_commit_log_is_written_over_it_in_place`.
 
-**Cost.** One cached read of 512 bytes for each batch, and one at an open.
-Commits now stall while reads of the commit log hang, by reading because of this: `stuck/hung-read-on-a-lone-node-passes-for-health` holds on 0.4.0, and can no longer set its scene.
-
-**Not built.** inotify's `IN_CLOSE_WRITE` cannot tell the store's own handles from another program's. Reading back the very last record would take a failed sync for an overwrite.
+**What failed.** The first fix read back a sector of the last saved record before each append. It missed a hole further back (1046), and stalled commits while reads hung (1057).
 
 **What is left.** Commits that the copy itself writes over are gone. A table or a shard's log that alone is overwritten at its full length shows as damage when it is read.

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -28,11 +29,15 @@ fn open() -> (TempDir, PathBuf, Store) {
     open_on(|disk| disk)
 }
 
+fn open_at(dir: &Path, disk: fn(OsDisk) -> OsDisk) -> Store {
+    let env = Env { disk: Arc::new(disk(OsDisk::new(dir))), ..Env::os(dir) };
+    Store::open_in(env, options()).unwrap()
+}
+
 fn open_on(disk: fn(OsDisk) -> OsDisk) -> (TempDir, PathBuf, Store) {
     let home = tempfile::tempdir().unwrap();
     let dir = home.path().join("volume/store");
-    let env = Env { disk: Arc::new(disk(OsDisk::new(&dir))), ..Env::os(&dir) };
-    let store = Store::open_in(env, options()).unwrap();
+    let store = open_at(&dir, disk);
     put(&store, 0).unwrap();
     store.compact(Some(0)).unwrap();
     put(&store, 1).unwrap();
@@ -104,6 +109,90 @@ fn harm_each_part(disk: fn(OsDisk) -> OsDisk) {
             }
             .unwrap();
             assert_stopped(&store, &format!("{part} {harm}"));
+        }
+    }
+}
+
+const BLOCK: usize = 4096;
+const DISKS: [fn(OsDisk) -> OsDisk; 2] = [|disk| disk, OsDisk::without_inotify];
+
+/// The blocks of `copy` that the files no longer have, each with its file and offset.
+fn differences(copy: &BTreeMap<PathBuf, Vec<u8>>) -> Vec<(fs::File, u64, &[u8])> {
+    let mut found = Vec::new();
+    for (path, theirs) in copy {
+        let ours = fs::read(path).unwrap();
+        let blocks = theirs.chunks(BLOCK).zip(ours.chunks(BLOCK)).zip((0..).step_by(BLOCK));
+        let open = || fs::File::options().write(true).open(path).unwrap();
+        found.extend(blocks.filter(|((a, b), _)| a != b).map(|((it, _), at)| (open(), at, it)));
+    }
+    found
+}
+
+/// Leaves the files open, as a tool does that has yet to finish.
+fn write_in_place(blocks: &[(fs::File, u64, &[u8])]) {
+    // An older kernel gives the writes of one tick the same time.
+    std::thread::sleep(Duration::from_millis(20));
+    blocks.iter().for_each(|(file, at, block)| file.write_all_at(block, *at).unwrap());
+}
+
+fn assert_overwritten(store: &Store, what: &str) {
+    put(store, 3).expect_err(what);
+    let why = store.check_directory().unwrap_err().to_string();
+    assert!(why.contains("was overwritten"), "{what}: {why}");
+}
+
+#[test]
+fn nothing_is_saved_after_an_older_commit_log_is_written_over_it_in_place() {
+    for disk in DISKS {
+        for meanwhile in ["nothing", "a restart", "commits", "a new segment"] {
+            let (_home, dir, mut store) = open_on(disk);
+            let older = contents(&dir.join("commits"));
+            put(&store, 2).unwrap();
+            let blocks = differences(&older);
+            match meanwhile {
+                "a restart" => {
+                    drop(store);
+                    store = open_at(&dir, disk);
+                }
+                "commits" => (0..3).for_each(|shard| _ = put(&store, shard).unwrap()),
+                "a new segment" => (0..300).for_each(|_| _ = put(&store, 0).unwrap()),
+                _ => {}
+            }
+            write_in_place(&blocks);
+            assert_overwritten(&store, meanwhile);
+        }
+    }
+}
+
+#[test]
+fn nor_after_the_records_of_a_copy_that_went_its_own_way() {
+    let (home, dir, store) = open();
+    drop(store);
+    let copy = home.path().join("copy");
+    assert!(Command::new("cp").arg("-a").args([&dir, &copy]).status().unwrap().success());
+    put(&Store::open(&copy, options()).unwrap(), 1).unwrap();
+    let moved = |(path, bytes): (PathBuf, _)| (dir.join(path.strip_prefix(&copy).unwrap()), bytes);
+    let theirs = contents(&copy.join("commits")).into_iter().map(moved).collect();
+    let store = Store::open(&dir, options()).unwrap();
+    put(&store, 2).unwrap();
+    let blocks = differences(&theirs);
+    put(&store, 2).unwrap();
+    write_in_place(&blocks);
+    assert_overwritten(&store, "another chain");
+}
+
+#[test]
+fn a_write_that_leaves_the_records_or_only_damages_one_stops_nothing() {
+    for disk in DISKS {
+        let (_home, dir, store) = open_on(disk);
+        let segments = contents(&dir.join("commits")).into_keys();
+        (0..300).for_each(|_| _ = put(&store, 0).unwrap());
+        for path in segments.take(2) {
+            let (bytes, garbled) = (fs::read(&path).unwrap(), [0xa5; BLOCK]);
+            for block in [&bytes[..BLOCK], &garbled, &bytes[..BLOCK]] {
+                write_in_place(&[(fs::File::options().write(true).open(&path).unwrap(), 0, block)]);
+                put(&store, 1).unwrap();
+            }
         }
     }
 }

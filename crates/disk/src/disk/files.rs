@@ -41,6 +41,8 @@ pub struct Files {
     /// The writer's lock owns it, so that it ends when the store is closed.
     watch: OnceLock<Weak<dyn Watch>>,
     disturbance: OnceLock<Error>,
+    /// Held while foreign writes are checked, so that no caller passes before the verdict.
+    checking: parking_lot::Mutex<()>,
     /// Held while the watermark's length changes.
     pub noting: parking_lot::Mutex<()>,
 }
@@ -84,6 +86,7 @@ impl Files {
             writes,
             watch,
             disturbance,
+            checking: Default::default(),
             noting,
         }
     }
@@ -168,6 +171,14 @@ impl Files {
         {
             self.disturbance.get_or_init(|| Error::Unavailable(self.cannot_write(what)));
         }
+        self.check_undisturbed()
+    }
+
+    /// Has `check` judge each segment that something else may have written to, as of the last
+    /// [look](Self::look_for_disturbance). It fails with what it has [noted](Self::disturbed).
+    pub fn check_foreign_writes(&self, check: impl FnMut(Name) -> Result<()>) -> Result<()> {
+        let _turn = self.checking.lock();
+        std::iter::from_fn(|| self.watch.get()?.upgrade()?.take_written()).try_for_each(check)?;
         self.check_undisturbed()
     }
 

@@ -18,6 +18,7 @@ mod relief;
 mod trial;
 mod unreadable;
 mod watch;
+mod write_times;
 
 use std::io;
 use std::ops::Range;
@@ -34,6 +35,7 @@ pub use os::OsDisk;
 pub use page_cache::PageCache;
 pub use power_loss::{accept_power_loss, check_outlives_power_loss, is_power_loss_accepted};
 
+use crate::names::Name;
 use crate::ring::{InTurn, Queue};
 
 /// Background writes go to the disk this many bytes at a time, since a record's sync can queue
@@ -147,6 +149,8 @@ pub trait Disk: Send + Sync {
 pub trait Watch: Send + Sync {
     /// Says what was removed, moved or replaced before this call, if anything was.
     fn look(&self) -> Option<&str>;
+    /// Takes a segment of the commit log that something else may have written to before the last look.
+    fn take_written(&self) -> Option<Name>;
 }
 
 /// An open file. Dropping it releases its locks.

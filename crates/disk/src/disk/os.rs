@@ -24,7 +24,7 @@ use super::claim::Claim;
 use super::copier::{self, Copier};
 use super::file_system::{self, FileSystem};
 use super::power_loss::{Doubt, check_outlives_power_loss};
-use super::watch::{Disturbance, OsWatch};
+use super::watch::{Disturbance, OsWatch, OwnUse, segment_at};
 use super::{Disk, File, Lock, Mode, PAGE, PageCache, Space, Watch, forks, liveness};
 use crate::names::{Dir, Name};
 use crate::ring::{OsQueue, Queue};
@@ -49,6 +49,10 @@ struct OsFile {
     sync_turn: Option<Arc<Mutex<()>>>,
     disturbance: Option<Arc<Disturbance>>,
     doubt: Option<Arc<Doubt>>,
+    /// If it is a watched segment, open for writing.
+    segment: Option<(Weak<OsWatch>, Name)>,
+    /// It comes after `file`, so that it lasts until that is closed.
+    closing: Option<OwnUse>,
 }
 
 impl OsDisk {
@@ -159,6 +163,10 @@ impl Disk for OsDisk {
                 watch.note_made(path);
             }
             file.disturbance = Some(watch.disturbance.clone());
+            if let Some(segment) = segment_at(path).filter(|_| mode != Mode::Read) {
+                watch.note_opened(segment);
+                file.segment = Some((Arc::downgrade(&watch), segment));
+            }
         }
         if mode == Mode::Write
             && self.claim.get().is_some_and(|claim| !claim.file_system.may_overlap_syncs())
@@ -375,6 +383,7 @@ impl File for OsFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
         self.check_may_change()?;
         self.doubt.iter().try_for_each(|doubt| doubt.settle())?;
+        let _own = self.own_use();
         Ok(retry_on_intr(|| pwrite(&self.file, bytes, offset))?)
     }
 
@@ -415,6 +424,7 @@ impl File for OsFile {
 
     fn punch(&self, range: Range<u64>) -> io::Result<()> {
         self.check_may_change()?;
+        let _own = self.own_use();
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match retry_on_intr(|| fallocate(&self.file, flags, range.start, range.end - range.start)) {
             Err(Errno::OPNOTSUPP) => self.write_zeros(range.start..range.end.min(self.size()?)),
@@ -500,13 +510,19 @@ impl Drop for OsFile {
             }
             forks::forget(self.file.as_raw_fd());
         }
+        self.closing = self.own_use();
     }
 }
 
 impl OsFile {
     fn new(file: fs::File, sync_delay: Duration) -> Self {
-        let (locker, sync_turn, disturbance, doubt) = Default::default();
-        Self { file, sync_delay, locker, sync_turn, disturbance, doubt }
+        let (locker, sync_turn, disturbance, doubt, segment, closing) = Default::default();
+        Self { file, sync_delay, locker, sync_turn, disturbance, doubt, segment, closing }
+    }
+
+    fn own_use(&self) -> Option<OwnUse> {
+        let (watch, segment) = self.segment.as_ref()?;
+        Some(watch.upgrade()?.own_use(*segment))
     }
 
     fn check_may_change(&self) -> io::Result<()> {

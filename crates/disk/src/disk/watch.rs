@@ -3,9 +3,14 @@
 //! A store has too many files to look at, so the kernel reports changes to their directories. It
 //! queues a report before the call that made the change returns. An empty queue after a record's
 //! sync therefore proves that no change was complete before that sync ended.
+//!
+//! It also names the segments of the commit log that others write to. A report does not say who
+//! wrote, so those that come during the store's own call on that file are discarded. A write that
+//! hides there still shows when its program closes the file. A segment may be named for no reason.
 
 #![expect(clippy::disallowed_methods, reason = "only the real disk has this watch")]
 
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::io;
 use std::mem::MaybeUninit;
@@ -21,6 +26,7 @@ use rustix::io::Errno;
 
 use super::census::Census;
 use super::claim::{Claim, refusal};
+use super::write_times::WriteTimes;
 use super::{Watch, power_loss};
 use crate::names::{Dir, Name};
 
@@ -47,14 +53,27 @@ pub(super) struct OsWatch {
     vetted: Mutex<Instant>,
     /// The paths that the store itself is removing or renaming. Held while the queue is read.
     own_changes: Mutex<Vec<PathBuf>>,
+    /// Locked after `own_changes`.
+    segments: Mutex<Segments>,
     pub disturbance: Arc<Disturbance>,
 }
+
+#[derive(Default)]
+struct Segments {
+    /// Those that the store itself is writing or closing.
+    in_own_use: Vec<Name>,
+    written_by_others: BTreeSet<Name>,
+}
+
+/// While it lasts, what happens to a segment's contents is taken for the store's own doing.
+pub(super) struct OwnUse(Arc<OsWatch>, Name);
 
 enum Means {
     Queue(Queue),
     /// A user may have only so many queues, and a lack of them must not keep a node from starting.
     Census {
         census: Mutex<Census>,
+        write_times: Mutex<WriteTimes>,
         why: io::Error,
     },
 }
@@ -95,12 +114,13 @@ impl OsWatch {
         let means = match queue {
             Ok(queue) => Means::Queue(queue),
             Err(why) => {
-                Means::Census { census: Census::take(claim.dir(), dirs(), is_needed)?.into(), why }
+                let census = Census::take(claim.dir(), dirs(), is_needed)?.into();
+                Means::Census { census, write_times: Mutex::default(), why }
             }
         };
-        let (own_changes, disturbance) = Default::default();
+        let (own_changes, segments, disturbance) = Default::default();
         let (location, vetted) = (std::path::absolute(location)?, Instant::now().into());
-        Ok(Self { claim, subdirs, means, location, vetted, own_changes, disturbance })
+        Ok(Self { claim, subdirs, means, location, vetted, own_changes, segments, disturbance })
     }
 
     /// The subdirectory that holds `path`, and the rest of the path.
@@ -123,6 +143,41 @@ impl OsWatch {
             own_changes.swap_remove(at);
         }
         result
+    }
+
+    pub fn own_use(self: Arc<Self>, segment: Name) -> OwnUse {
+        self.look_for_writes();
+        self.segments.lock().in_own_use.push(segment);
+        OwnUse(self, segment)
+    }
+
+    fn look_for_writes(&self) {
+        let own_changes = self.own_changes.lock();
+        match &self.means {
+            Means::Queue(queue) => self.read_queue(queue, &own_changes),
+            Means::Census { write_times, .. } => self.compare_times(write_times),
+        }
+    }
+
+    fn compare_times(&self, write_times: &Mutex<WriteTimes>) {
+        let written = write_times.lock().written(self.claim.dir());
+        written.into_iter().for_each(|segment| self.note_written(segment));
+    }
+
+    fn note_written(&self, segment: Name) {
+        let mut segments = self.segments.lock();
+        if !segments.in_own_use.contains(&segment) {
+            segments.written_by_others.insert(segment);
+        }
+    }
+
+    /// Hears that the store has opened `segment` for writing.
+    pub fn note_opened(&self, segment: Name) {
+        if let Means::Census { write_times, .. } = &self.means
+            && write_times.lock().note(self.claim.dir(), segment)
+        {
+            self.note_written(segment);
+        }
     }
 
     /// Hears that the store may have made the file at `path`.
@@ -179,9 +234,25 @@ impl OsWatch {
             } else if let Some(path) = queue.path_of(report.wd(), report.file_name())
                 && !own_changes.contains(&path)
             {
-                self.note_lost(&path, report.events().contains(ReadFlags::DELETE));
+                let is_write =
+                    report.events().intersects(ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE);
+                if !(is_write && path.starts_with(Dir::Commits.path())) {
+                    self.note_lost(&path, report.events().contains(ReadFlags::DELETE));
+                } else if let Some(segment) = segment_at(&path) {
+                    self.note_written(segment);
+                }
             }
         }
+    }
+}
+
+impl Drop for OwnUse {
+    fn drop(&mut self) {
+        let Self(watch, segment) = self;
+        watch.look_for_writes();
+        let in_own_use = &mut watch.segments.lock().in_own_use;
+        let at = in_own_use.iter().position(|it| it == segment).expect("`own_use` added it");
+        in_own_use.swap_remove(at);
     }
 }
 
@@ -199,12 +270,17 @@ impl Watch for OsWatch {
         let own_changes = self.own_changes.lock();
         match &self.means {
             Means::Queue(queue) => self.read_queue(queue, &own_changes),
-            Means::Census { census, .. } => {
+            Means::Census { census, write_times, .. } => {
+                self.compare_times(write_times);
                 let lost = census.lock().lost(self.claim.dir(), &own_changes);
                 lost.iter().for_each(|path| self.note_lost(path, false));
             }
         }
         self.disturbance.first.get().map(String::as_str)
+    }
+
+    fn take_written(&self) -> Option<Name> {
+        self.segments.lock().written_by_others.pop_first()
     }
 }
 
@@ -215,7 +291,9 @@ impl Queue {
         // `cp` overwrites files in place. No store writes to its lock, so that gives a copy away.
         watch(&Name::Lock.path(), WatchFlags::MODIFY)?;
         let changes = WatchFlags::DELETE | WatchFlags::MOVE;
-        let dirs = dirs.map(|dir| Ok((watch(dir.path(), changes)?, dir)));
+        let writes = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE;
+        let wanted = |dir| if dir == Dir::Commits { changes | writes } else { changes };
+        let dirs = dirs.map(|dir| Ok((watch(dir.path(), wanted(dir))?, dir)));
         Ok(Self { dirs: dirs.collect::<io::Result<_>>()?, inotify })
     }
 
@@ -228,6 +306,12 @@ impl Queue {
         let entry = entry.to_str().ok()?;
         is_needed(dir, entry).then(|| dir.path().join(entry))
     }
+}
+
+/// The segment of the commit log at `path`, if that is one.
+pub(super) fn segment_at(path: &Path) -> Option<Name> {
+    let entry = path.strip_prefix(Dir::Commits.path()).ok()?.to_str()?;
+    Name::parse(Dir::Commits, entry).filter(|name| matches!(name, Name::Segment { .. }))
 }
 
 /// Whether the store cannot do without `entry` of `dir`.

@@ -1,12 +1,11 @@
 //! Appends records to the commit log, and voids them.
 
-mod witness;
+mod overwrites;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::witness::Witnesses;
 use super::Segments;
 use crate::Result;
 use crate::disk::{Files, Handle, Mode};
@@ -35,7 +34,6 @@ pub(crate) struct Writer {
     uncarried: u64,
     open: Option<Arc<OpenSegment>>,
     buffer: Vec<u8>,
-    witnesses: Witnesses,
 }
 
 impl OpenSegment {
@@ -56,7 +54,6 @@ impl OpenSegment {
 impl Writer {
     pub fn new(files: Arc<Files>, segments: Arc<Segments>, salt: u64, last: Position) -> Self {
         Self {
-            witnesses: Witnesses::new(&files, &segments, &last),
             files,
             segments,
             salt,
@@ -105,10 +102,8 @@ impl Writer {
         let file = self.segment(place.segment)?;
         header.frame(self.salt, place, &mut self.buffer);
         self.files.check_not_shortened(file.file(), file.name().segment_size())?;
-        self.witnesses.check(&self.files, &self.segments, file.file(), vouched)?;
         self.touched = Place { offset: place.offset + len, ..place };
         file.file().write(&self.buffer, place.offset)?;
-        self.witnesses.add(header.index, place, &self.buffer);
 
         let extent = Extent { file: file.name(), offset: place.offset, len };
         let record = Record {
@@ -143,7 +138,6 @@ impl Writer {
     /// every step, since a second sync alone would prove nothing.
     pub fn void_after(&mut self, mut last: Position) -> Result<()> {
         last.end = last.end.max(self.floor);
-        self.witnesses.forget_after(last.index);
         if self.has_passed(&last) {
             // Its other lanes have yet to hear of the error that is being dealt with.
             self.open = None;

@@ -2,7 +2,6 @@
 
 use shardroot_sim::{CARRY_LIMITS, Rig};
 use shardroot_store::Commit;
-use shardroot_store::disk::Mode;
 use shardroot_store::format::{Dir, Name};
 
 use crate::{Context, put_in, roomy_options};
@@ -122,24 +121,4 @@ fn a_checkpoint_keeps_the_copies_of_a_log_that_was_shortened_after_its_last_appe
     assert!(why.contains("was shortened"), "{why}");
     drop(rig.close());
     rig.recover();
-}
-
-#[test]
-fn nothing_is_saved_after_an_older_commit_log_is_written_over_it_in_place() {
-    for restarts in [false, true] {
-        let mut rig = Rig::opened(1, roomy_options(6, 1 << 20));
-        rig.commit(put_in([1])).unwrap().unwrap();
-        let segment = first_in(&rig, Dir::Commits).path();
-        let older = rig.disk().read(&segment).unwrap();
-        rig.commit(put_in([2])).unwrap().unwrap();
-        if restarts {
-            rig.kill();
-            rig.open().unwrap();
-        }
-        let copier = rig.machine.process().env().disk.open(&segment, Mode::Write).unwrap();
-        assert_eq!(copier.write_at(&older, 0).unwrap(), older.len());
-        rig.store().commit(put_in([3])).unwrap_err();
-        let why = rig.store().check_directory().unwrap_err().to_string();
-        assert!(why.contains("was overwritten"), "{why}");
-    }
 }

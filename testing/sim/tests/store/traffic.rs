@@ -7,7 +7,7 @@ use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Rig, Survival};
 use shardroot_store::format::{Dir, Name};
 use shardroot_store::{Commit, Expect, Options, Scan, ShardId};
 
-use crate::{on_log, put_in, roomy_options};
+use crate::{on_commit_log, on_log, put_in, roomy_options};
 
 const RECORD_AND_MARK: [&str; 4] = ["Write record", "Sync record", "Write mark 3", "Sync mark 3"];
 
@@ -75,6 +75,14 @@ fn a_carried_commit_writes_its_shards_and_then_syncs_only_the_record() {
     assert_eq!(changes, [&shards[..], &RECORD_AND_MARK].concat());
 }
 
+/// A disk whose reads hang may still take writes.
+#[test]
+fn a_commit_reads_nothing_from_the_commit_log() {
+    let rig = quiet_store(16, CARRY_LIMITS[2], 3..16);
+    let (_, calls) = rig.process.trace(|| rig.store().commit(put_in([3])).unwrap());
+    assert!(!calls.iter().any(|call| on_commit_log(call, CallKind::Read)));
+}
+
 #[test]
 fn a_checkpoint_follows_within_ten_seconds_and_touches_only_dirty_shards() {
     for carry_limit in CARRY_LIMITS {
@@ -131,16 +139,13 @@ fn a_shard_that_was_never_written_has_no_file() {
     assert_eq!(shards, [5, 65_535].into());
 }
 
-/// The calls of one commit besides its read of one sector, and the calls and bytes of the
-/// checkpoint after it.
+/// The calls of one commit, and the calls and bytes of the checkpoint after it.
 fn work(shards: u32, carry_limit: u64) -> (usize, usize, u64) {
     let rig = quiet_store(shards, carry_limit, (0..shards).step_by(shards.div_ceil(2048) as usize));
     let dirty = [0, shards / 4, shards / 2];
     rig.store().commit(put_in(dirty)).unwrap();
     rig.settle();
-    let (_, mut commit) = rig.process.trace(|| rig.store().commit(put_in(dirty)).unwrap());
-    let read_back = commit.extract_if(.., |call| crate::on_commit_log(call, CallKind::Read));
-    assert_eq!(Vec::from_iter(read_back.map(|call| call.range.end - call.range.start)), [512]);
+    let (_, commit) = rig.process.trace(|| rig.store().commit(put_in(dirty)).unwrap());
     let ((), checkpoint) = rig.process.trace(|| rig.store().checkpoint().unwrap());
     assert_eq!(shards_touched(&[&commit[..], &checkpoint].concat()), dirty.into());
     let lists_shards = |call: &Call| call.kind == CallKind::List && *call.path == *Dir::Logs.path();
