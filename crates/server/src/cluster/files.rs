@@ -3,7 +3,7 @@
 //! They go through the store's disk, so they stay with the directory that it has claimed.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use prost::Message;
 use shardroot_store::disk::{Disk, Mode};
@@ -30,12 +30,22 @@ pub fn is_unreadable(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|cause| cause.is::<io::Error>())
 }
 
+fn draft_of(path: &Path) -> PathBuf {
+    path.with_extension("draft")
+}
+
+/// Makes the file that the next [`write()`] puts at `path`, and says where it is until then.
+pub fn begin(disk: &dyn Disk, path: &Path) -> io::Result<PathBuf> {
+    disk.claim()?;
+    disk.open(&draft_of(path), Mode::Create).map(|_| draft_of(path))
+}
+
 /// Makes `path` hold `message` durably, in one step. The directory must exist.
 pub fn write(disk: &dyn Disk, path: &Path, message: &impl Message) -> io::Result<()> {
     disk.claim()?;
     let body = message.encode_to_vec();
     let bytes = [blake3::hash(&body).as_bytes(), &body[..]].concat();
-    let draft = path.with_extension("draft");
+    let draft = draft_of(path);
     let file = disk.open(&draft, Mode::Create)?;
     let mut written = 0;
     while written < bytes.len() {

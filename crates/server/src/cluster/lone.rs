@@ -132,6 +132,7 @@ pub async fn grow(shared: Arc<Shared>, request: pb::GrowRequest) -> Result<(), S
     };
     // Its replica may restart before it has listed itself.
     lone_listing::check(&shared, seat, true).await?;
+    seat::outdate_copies(&shared, seat).await.map_err(status_of)?;
     let me = member(host_of(seat));
     blocking(move || Replica::enrol(&store, me, &new)).await.map_err(status_of)?;
     let _ = shared.enrolled.set(());

@@ -158,30 +158,48 @@ pub(super) async fn found_on(
 
 async fn name_directory(shared: &Shared, epoch: u64) -> Result<pb::Founder> {
     let dir = shared.dir().to_owned();
-    let Founder { directory, device, path, disk } =
-        blocking(move || origin_of(&dir, epoch)).await?;
-    Ok(pb::Founder { directory, device, path, disk })
+    blocking(move || origin_of(&dir, epoch)).await.map(to_wire)
+}
+
+fn to_wire(Founder { directory, device, path, disk }: Founder) -> pb::Founder {
+    pb::Founder { directory, device, path, disk }
 }
 
 fn founder(pb::Founder { directory, device, path, disk }: pb::Founder) -> Founder {
     Founder { directory, device, path, disk }
 }
 
-/// Whether the directory is another than the one in which `seat` last served alone.
+/// Whether the directory, or its seat's file, is another than the one with which `seat` last served alone.
 pub(super) async fn is_copied(shared: &Shared, seat: &Seat) -> bool {
     let (dir, Some(home)) = (shared.dir().to_owned(), seat.home) else { return false };
-    !blocking(move || is_origin(founder(home), &dir, 0)).await.unwrap_or(false)
+    let is_home = move || is_origin(founder(home), &dir, name_file(&dir.join(FILE))?);
+    !blocking(is_home).await.unwrap_or(false)
+}
+
+/// A hash that a rename of the file keeps, and no copy does.
+fn name_file(path: &Path) -> Result<u64> {
+    Ok(origin_of(path, 0)?.directory)
 }
 
 /// Records that `seat` serves alone in this directory. It serves without that too, as it must on a full disk.
 pub(super) async fn settle_in(shared: &Shared, seat: &Seat) {
-    let (home, disk) = (name_directory(shared, 0).await.ok(), shared.env.disk.clone());
-    let settled = Seat { home: home.or(seat.home), ..seat.clone() };
-    if settled != *seat
-        && let Err(error) = blocking(move || files::write(&*disk, Path::new(FILE), &settled)).await
+    if (seat.home.is_none() || is_copied(shared, seat).await)
+        && let Err(error) = outdate_copies(shared, seat).await
     {
         tracing::warn!("a copy of this directory may pass for it: {error}");
     }
+}
+
+/// Writes `seat` to a new file that names itself. An earlier one cannot, even if it is written over this.
+pub(super) async fn outdate_copies(shared: &Shared, seat: &Seat) -> Result<()> {
+    let (disk, seat, file) = (shared.env.disk.clone(), seat.clone(), Path::new(FILE));
+    let failed = move |error: std::io::Error| Error::Io { file: file.into(), source: error.into() };
+    blocking(move || {
+        let (dir, draft) = (disk.location(), files::begin(&*disk, file).map_err(failed)?);
+        let home = Some(to_wire(origin_of(dir, name_file(&dir.join(draft))?)?));
+        files::write(&*disk, file, &Seat { home, ..seat }).map_err(failed)
+    })
+    .await
 }
 
 pub(super) fn store_id(Info { id, epoch, shards }: Info) -> StoreId {

@@ -177,13 +177,37 @@ fn with_no_catalogue_a_copy_of_a_lone_nodes_directory_waits_to_be_confirmed_once
     fs::rename(rig.path(0), rig.path("original")).unwrap();
     copy_dir(&rig.path("original"), &rig.path(0));
     rig.start(0);
+    waits_as_a_copy(&rig);
+    rig.confirm(0);
+    rig.kill(0);
+    rig.start(0);
+    assert_eq!(rig.get(0, 0), "old");
+}
+
+#[test]
+fn with_no_catalogue_files_from_before_a_growth_that_are_copied_back_wait_too() {
+    let mut rig = Rig::blank(3, &[]);
+    rig.init(1, 1).run().success();
+    rig.put(0, 0, "old").run().success();
+    rig.kill(0);
+    copy_dir(&rig.path(0), &rig.path("copy"));
+    rig.start(0);
+    assert_eq!(rig.get(0, 0), "old");
+    add_replicas(&rig, 0, [1, 2]).run().success();
+    (0..3).for_each(|node| rig.kill(node));
+    // The seat is written over, and so keeps the inode that it has by now.
+    let mut find = std::process::Command::new("find");
+    find.arg(rig.path(0)).args(["-mindepth", "1", "!", "-name", "member", "-delete"]);
+    assert!(find.status().unwrap().success());
+    copy_dir(&rig.path("copy/."), &rig.path(0));
+    rig.start(0);
+    waits_as_a_copy(&rig);
+}
+
+fn waits_as_a_copy(rig: &Rig) {
     eventually("it says why it waits", || {
         let get = rig.call_at(0, &["get", "--timeout=1s", "--shard=1", "k"]).run();
         assert!(!get.status.success(), "the original may have grown since");
         get.stderr.contains("its directory is a copy").then_some(())
     });
-    rig.confirm(0);
-    rig.kill(0);
-    rig.start(0);
-    assert_eq!(rig.get(0, 0), "old");
 }
