@@ -2,7 +2,7 @@
 
 Two machines are down, and the third is forced on. It then dies, and one of the two is mended. That is
 forced on, and both others are replaced. Now the first survivor boots. It must not take the partition back.
-Each recovery draws its era, so this is tried until the first has drawn the higher.
+The second machine's clock is an hour slow during its recovery, so that the first has the higher era.
 With `control` the first survivor stays off.
 With `paused` it was suspended, and not off.
 """
@@ -11,10 +11,13 @@ import signal
 import sys
 import time
 
-from rig import TMP, Cluster, call, need, run, verdict, within
+from rig import TMP, Cluster, call, need, run, spawn, verdict, within
+
+from harness.clock import Clock
 
 FIRST, SECOND, DEAD, NEW = 0, 1, 2, (3, 4)
 is_paused = "paused" in sys.argv
+clock = Clock(TMP, -3600)
 
 
 def force(node: int) -> int:
@@ -42,7 +45,8 @@ for attempt in range(12):
     cluster.kill(DEAD)
     earlier = force(FIRST)
     cluster.children[FIRST].send_signal(signal.SIGSTOP if is_paused else signal.SIGKILL)
-    cluster.start(SECOND)
+    where = "--cluster", TMP.name, "--dir", dirs[SECOND], "--listen", addrs[SECOND]
+    cluster.children[SECOND] = spawn("serve", *where, *cluster.flags, wrap=clock.wrap)
     if earlier > force(SECOND):
         break
     for n in (FIRST, SECOND, *NEW):
@@ -50,6 +54,7 @@ for attempt in range(12):
 else:
     need(False, "the first recovery never drew the higher era")
 
+clock.shift(0)
 at = ("--addr", ",".join(addrs[n] for n in (SECOND, *NEW)))
 for old, new in zip((FIRST, DEAD), NEW, strict=True):
     run("cluster", "replace", addrs[old], addrs[new], "--addr", addrs[SECOND])

@@ -4,8 +4,10 @@
 //! nodes may be running after all, and each side takes up any higher term that it hears of. Were
 //! both to lead one term, Raft would take their different entries for the same.
 //!
-//! So the terms are cut into eras. A recovery moves to a later one, drawn at random, and only a log
+//! So the terms are cut into eras. A recovery moves to a later one of its own, and only a log
 //! that has its entry may lead there. Whoever has heard of it can never lead the old history again.
+
+use std::ops::Range;
 
 use super::Node;
 use crate::log::Position;
@@ -15,8 +17,15 @@ use crate::peers::Peer;
 /// A term's bits above these are its era.
 const ELECTION_BITS: u32 = 28;
 
-/// A recovery skips up to this many eras, so that two recoveries from one log differ.
+/// A recovery whose clock is of no use skips up to this many eras, so that two from one log differ.
 const MOST_SKIPPED: u64 = 1 << 24;
+
+/// The seconds since 1970 that have eras of their own: from 2025 to 2056.
+const DATED: Range<u64> = 1_735_689_600..2_735_689_600;
+
+/// Each has so many for each of so many seats.
+const PER_SEAT: u64 = 8;
+const SEATS: u64 = 8;
 
 /// The era of `term`. It is 0 until a recovery is forced, and rises with each.
 pub fn era(term: u64) -> u64 {
@@ -43,9 +52,20 @@ impl Node {
     /// The epoch of a forced recovery, and the first place that its entry could have. That is in a later
     /// era than this node's term, and than the term `listed`.
     pub fn draw_epoch(&self, listed: u64) -> (u64, Position) {
-        let next = era(self.raft.term.max(listed)) + 1 + (self.env.random)() % MOST_SKIPPED;
+        let (known, random) = (era(self.raft.term.max(listed)), (self.env.random)());
+        let dated = self.era_by_the_clock(random).filter(|&dated| dated > known);
+        let next = dated.unwrap_or(known + 1 + random % MOST_SKIPPED);
         let first = Position { term: dawn(next) + 1, index: self.last().index + 1 };
         (self.log_epoch() + next - era(self.last().term), first)
+    }
+
+    /// Of two recoveries that know nothing of each other, the later is the operator's last word, and
+    /// only a clock can give it the higher era.
+    fn era_by_the_clock(&self, random: u64) -> Option<u64> {
+        let second = self.env.clock.wall_micros() / 1_000_000;
+        let seat = self.members.seats.iter().take_while(|it| it.id() != self.me()).count() as u64;
+        let own = seat % SEATS * PER_SEAT + random % PER_SEAT;
+        DATED.contains(&second).then(|| (second - DATED.start) * SEATS * PER_SEAT + own)
     }
 
     /// Whether a forced recovery has begun that this log lacks, and so must not lead in.

@@ -160,7 +160,8 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
         ("members", "How many nodes its partition has", info.members.len().max(1) as f64),
         ("ready", "1 if it answers reads and has not stalled", flag(is_ready)),
         ("leader", "1 if it takes commits", flag(info.role() == Role::Leader)),
-        ("term", "Rises with each election", info.term as f64),
+        // A float would lose the elections beside the era of a forced recovery.
+        ("term", "Changes with each election", (info.term % (1 << 48)) as f64),
         ("queue_ratio", "How full the queue of commits is", service.queue_ratio()),
     ];
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));

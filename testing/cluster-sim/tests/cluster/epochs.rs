@@ -361,3 +361,21 @@ fn the_heartbeats_of_a_survivor_that_was_replaced_depose_nobody() {
     cluster.run_for(ms(5000));
     assert_eq!(status(&cluster).role, Role::Leader);
 }
+
+#[test]
+fn of_two_recoveries_that_never_met_the_later_has_the_higher_era() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::with(seed, shardroot_cluster_sim::Arbiter::Operator);
+        cluster.create();
+        (0..3).for_each(|node| cluster.kill(node));
+        let [first, second] = [seed as usize % 2, 1 - seed as usize % 2].map(|node| {
+            cluster.start(node);
+            cluster.run_for(ms(2000));
+            assert_eq!(cluster.request(node, crate::FORCE), Ok(()));
+            let term = cluster.status().unwrap().term;
+            cluster.kill(node);
+            term
+        });
+        assert!(first < second, "seed {seed}");
+    }
+}
