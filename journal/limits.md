@@ -3,25 +3,38 @@
 Most of the arguments have one form. Two runs look the same to every party that acts. A promise requires service in the first, so the same
 service is given in the second, where it is wrong. The blank end of a lone node's log is argued in `bugs/012`.
 
-## Old nodes that are cut off from a forced recovery or a recreation
+## Old nodes that are named as off
 
-A partition has nodes A, B and C, and a client that reaches only A and B. In the first run C is down. In the second, C is cut off and an operator
-forces it to recover, or recreates the partition elsewhere. A, B and the client get the same messages in both. In the first they must save commits, since
-a partition survives one lost node. So they save in the second too, into an epoch that has been given up.
+With a catalogue, a forced recovery or a recreation waits out the old nodes' [leases](leases.md). Without one it is refused, until an operator names them as off. What follows holds only if that word is false, or they are started again.
+
+A partition has nodes A, B and C, and a client that reaches only A and B. In the first run C is down. In the second, C is cut off and forced to recover. A, B and the client get the same messages in both.
+In the first they must save commits, since a partition survives one lost node. So they save in the second too. The same holds for the paused survivor of an earlier recovery, until it hears a peer.
+
+The catalogue is such a partition, with no other to lease from. So one that is recreated while it runs answers the nodes that reach only it. One that is recovered takes a first list only from a leader that a quorum has confirmed since (`bugs/1009`).
 
 | Challenge | Why it fails |
 |---|---|
 | Have the command fence the old nodes first | It is for nodes that do not answer. If they answer, it refuses |
 | Have the command wait out a lease | A and B are a majority, and renew any lease between themselves |
-| Have leaders hold a lease in another partition, or in the backup place | Commits must go on while the map's holders or the place are out of reach |
+| Have a lease need every member | One dead node would stop the partition for good |
 
-What can be done is done where a message does get through: an old node stops when it hears of the new epoch, and a client that has seen the new one takes no answer from the old.
+An old node stops when it hears of the new epoch, and a client that has seen the new one takes no answer from the old.
+
+## What a sole survivor still writes
+
+Until a second node votes, it saves no caller's commit or letter, and no rule that it alone would have. It does save a reconcile's verdicts, expiries, the notes of its outboxes, and the catalogue's records. All are made again after a loss, but for the catalogue's spares and settings.
+Those cannot wait, since a spare is how its second copy comes.
+
+## Snapshots of several directories
+
+A program reads the target's directory, a group then moves, and it reads the source's. The target's snapshot is that of a run with no move. The source's is that of a run in which the target is read second. Each must be given in that run,
+so both are given here, and neither has the group. No wait helps, since the move can begin after it. Only the program sees both, and their `positions` show it the gap.
 
 ## A lone node's disk from before its growth
 
 A copy is taken of a lone node's disk. In the first run the node never grows, and is started from the copy. In the second it grows to three, and is
 then started from the copy while its peers cannot reach it. The disk has the same bytes in both, and no message comes. A lone node must serve in the
-first, so it serves in the second, until a peer reaches it.
+first, so it serves in the second, until a peer reaches it. This needs a cluster with no catalogue, and the very inodes: a volume that is rolled back in place, or hard links that are moved back.
 
 | Challenge | Why it fails |
 |---|---|

@@ -12,4 +12,4 @@ A lone node that grows is left as it is: it had one copy before.
 
 **Test.** `fleet::membership::one_survivor_waits_until_an_operator_accepts_the_risk` required such a commit, and now forbids it.
 
-**Cost.** Commits are out for as long as a copy takes. A pool's own commits, such as a reconcile's or a delivery's, do not wait.
+**Cost.** Commits are out for as long as a copy takes. A pool's own commits did not wait (1055).

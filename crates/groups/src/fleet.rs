@@ -110,6 +110,13 @@ pub enum Ask {
 }
 
 impl Ask {
+    /// Whether it changes callers' keys in a range that is served, as a letter's delivery does.
+    pub fn is_delivery(&self) -> bool {
+        let Self::Commit { conditions, ops, .. } = self else { return false };
+        conditions.iter().any(|it| matches!(it.expect, Expect::Tenure(_)))
+            && ops.iter().filter_map(keys::of_op).any(|(_, key)| keys::lane_of(key).is_some())
+    }
+
     /// Whether it rests on a deed, sizes up a move's source, or changes a part and is no reconcile's verdict.
     pub fn is_step(&self) -> bool {
         let ops = match self {

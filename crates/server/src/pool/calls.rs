@@ -28,6 +28,9 @@ impl Service {
         if standing.role != pb::Role::Leader {
             return Err(self.redirect(Status::unavailable("this node does not lead")));
         }
+        if let Some(why) = self.replica.bar_to_commits().filter(|_| ask.is_delivery()) {
+            return Err(Status::unavailable(why));
+        }
         // A step would give an old disk's deed a new tenure.
         if ask.is_step() && self.serving(header)?.info().is_pooled() {
             self.await_vouching().await?;

@@ -128,6 +128,10 @@ impl Groups for Rpc {
         let pb::SetRetention { pattern, after_micros } = request.get_ref();
         let after = after_micros.map(Duration::from_micros);
         Who::of(&request).changes_rule("every group", pattern, after);
+        // Every partition gets the rule, but this may be the only one.
+        if let Some(why) = self.0.replica.bar_to_commits() {
+            return Err(Status::unavailable(why));
+        }
         self.0
             .pool()
             .retain(pattern, after)

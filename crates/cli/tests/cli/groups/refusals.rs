@@ -3,11 +3,8 @@
 use super::Pool;
 use crate::support::{eventually, shardroot};
 
-#[test]
-fn a_sole_survivor_that_takes_no_commits_takes_no_range() {
-    let pool = Pool::start(3);
-    pool.last("put --group=a k v");
-    let to = 1 - pool.home_of("a");
+/// Forces the partition `to` on with one node, and gives that one's address.
+fn leave_one_survivor(pool: &Pool, to: usize) -> &str {
     let [kept, lost @ ..] =
         [0, 1, 2].map(|n| pool.cluster.nodes[3 * to + n]["addr"].as_str().unwrap());
     pool.kill(3 * to + 1);
@@ -19,8 +16,32 @@ fn a_sole_survivor_that_takes_no_commits_takes_no_range() {
     // It is refused for as long as the survivor knows of a leader.
     eventually("it recovers", || shardroot(force.split(' ')).run().status.success().then_some(()));
     eventually("it is reconciled", || pool.states().is_empty().then_some(()));
+    kept
+}
+
+#[test]
+fn a_sole_survivor_that_takes_no_commits_takes_no_range() {
+    let pool = Pool::start(3);
+    pool.last("put --group=a k v");
+    let to = 1 - pool.home_of("a");
+    leave_one_survivor(&pool, to);
     pool.call(&format!("cluster move --group=a --to={to}")).run().fails_with("one copy");
     pool.last("put --group=a k w");
+}
+
+#[test]
+fn nor_does_it_take_a_letter_or_a_rule() {
+    let pool = Pool::start(3);
+    // Clients give a rule to this group's partition, which in a pool of one is the only one to keep it.
+    let to = pool.home_of("any");
+    let sender = (0..).map(|n| format!("s{n}")).find(|it| pool.home_of(it) != to).unwrap();
+    let kept = leave_one_survivor(&pool, to);
+    let ops = [serde_json::json!({"op": "put", "key": "k", "value": "v"})];
+    let send = [serde_json::json!({"group": "any", "ops": ops})];
+    pool.apply(&[serde_json::json!({"group": sender, "ops": [], "send": send})]);
+    let set = format!("retention set --addr={kept} --groups --keys=t/ --after=1h --timeout=3s");
+    shardroot(set.split(' ')).run().fails_with("one copy");
+    assert!(pool.last("get --group=any k")["value"].is_null());
 }
 
 #[test]
