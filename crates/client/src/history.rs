@@ -53,7 +53,8 @@ impl Client {
     pub fn cursor(&self, seq: Seq) -> Option<Cursor> {
         let pb::Header { store_id, epoch, seen, .. } = self.route().header()?;
         let line = seen.filter(|seen| seen.seq >= seq && seq > 0).map_or(0, |seen| seen.line);
-        parse_cursor(&format!("{seq}@{store_id}.{epoch:x}.{line:x}")).ok()
+        let cursor = parse_cursor(&format!("{seq}@{store_id}.{epoch:x}.{line:x}")).ok()?;
+        cursor.in_partition(partition_of(self.route())).ok()
     }
 
     /// Fetches and checks the proof that a shard's root is part of the latest global root.
@@ -99,7 +100,7 @@ impl Watch {
         let open = self.open.take();
         self.route.seen.check()?;
         let cursor = Cursor { line: batch.line, ..parse_cursor(&batch.cursor)? };
-        let changes = parse(batch)?;
+        let (cursor, changes) = (cursor.in_partition(partition_of(&self.route))?, parse(batch)?);
         let Cursor { seq, line, .. } = cursor;
         self.route.seen.reach((line != 0).then_some(pb::Waypoint { seq, line }));
         self.route.seen.saw(cursor.seq);
@@ -151,6 +152,11 @@ impl Watch {
     }
 }
 
+/// A store outside any cluster may yet become any partition.
+fn partition_of(route: &Route) -> Option<u32> {
+    (route.fleet.known.nonce() != 0).then_some(route.partition)
+}
+
 async fn open(
     route: Arc<Route>,
     is_named: bool,
@@ -164,7 +170,8 @@ async fn open(
     };
     let call = |node: Node| async move {
         let (header, line) = (route.header(), cursor.line);
-        let cursor = Cursor { line: 0, ..cursor }.to_string();
+        cursor.in_partition(partition_of(route)).map_err(Error::from)?;
+        let cursor = Cursor { line: 0, partition: None, ..cursor }.to_string();
         let request = pb::WatchRequest { header, cursor, line, ..request.clone() };
         let mut batches = node.rpc().watch(request).await?.into_inner();
         let first = batches.message().await?.ok_or(Error::Unavailable("the feed ended".into()))?;

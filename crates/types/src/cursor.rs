@@ -11,7 +11,8 @@ use crate::{Error, Result, Seq};
 /// The epoch of a store that was never restored or forced to recover.
 const FIRST_EPOCH: u64 = 1;
 
-/// Where a feed resumes. As text it is `SEQ`, `SEQ@STORE.EPOCH` or `SEQ@STORE.EPOCH.LINE`.
+/// Where a feed resumes. As text it is `SEQ`, `SEQ@STORE.EPOCH`, `SEQ@STORE.EPOCH.LINE` or
+/// `SEQ@STORE.EPOCH.pPARTITION`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
     /// The last commit that was seen.
@@ -20,6 +21,8 @@ pub struct Cursor {
     pub origin: Option<Origin>,
     /// The run of a writer that gave that `seq` or went on from it, or 0. It shows a rollback.
     pub line: u64,
+    /// With no line, it tells apart the partitions that release 0.2.0 split from one store.
+    pub partition: Option<u32>,
 }
 
 /// One line of history: within it, a `seq` always means the same commit.
@@ -40,13 +43,13 @@ impl From<Info> for Origin {
 impl Cursor {
     /// Starts after `seq` of the store and epoch that `origin` names.
     pub fn at(origin: impl Into<Origin>, seq: Seq) -> Self {
-        Self { seq, origin: Some(origin.into()), line: 0 }
+        Self { origin: Some(origin.into()), ..Self::after(seq) }
     }
 
     /// Starts after a bare `seq`. A store that was ever restored or forced to recover refuses any
     /// but 0, since it cannot tell which of its histories is meant.
     pub fn after(seq: Seq) -> Self {
-        Self { seq, origin: None, line: 0 }
+        Self { seq, origin: None, line: 0, partition: None }
     }
 
     /// Fails if this lies beyond `head`, which must be the store's latest `seq`.
@@ -67,6 +70,18 @@ impl Cursor {
             "the cursor {self} is of commits that the store has lost: it was rolled back; start \
              again from a dump"
         ))
+    }
+
+    /// The same place, tied to the store's `partition` if it has one, unless it is another's.
+    pub fn in_partition(self, partition: Option<u32>) -> Result<Self> {
+        match self.partition.zip(partition) {
+            Some((own, other)) if own != other => Err(Error::Invalid(format!(
+                "the cursor {self} belongs to partition {own}, and this is {other}: check the target"
+            ))),
+            _ => {
+                Ok(Self { partition: partition.filter(|_| self.line == 0 && self.seq > 0), ..self })
+            }
+        }
     }
 
     /// The same place, tied to the store `info`, unless it is another's.
@@ -97,7 +112,11 @@ impl fmt::Display for Cursor {
         write!(formatter, "{}", self.seq)?;
         let Some(Origin { id, epoch }) = self.origin else { return Ok(()) };
         write!(formatter, "@{id:x}.{epoch:x}")?;
-        if self.line == 0 { Ok(()) } else { write!(formatter, ".{:x}", self.line) }
+        match (self.line, self.partition) {
+            (0, None) => Ok(()),
+            (0, Some(partition)) => write!(formatter, ".p{partition}"),
+            (line, _) => write!(formatter, ".{line:x}"),
+        }
     }
 }
 
@@ -111,10 +130,18 @@ impl FromStr for Cursor {
             };
             let (id, epoch) = origin.split_once('.')?;
             let (epoch, line) = epoch.split_once('.').unwrap_or((epoch, "0"));
-            let line = u64::from_str_radix(line, 16).ok()?;
+            let (line, partition) = match line.strip_prefix('p') {
+                Some(partition) => (0, Some(partition.parse().ok()?)),
+                None => (u64::from_str_radix(line, 16).ok()?, None),
+            };
             let id = u128::from_str_radix(id, 16).ok()?;
             let epoch = u64::from_str_radix(epoch, 16).ok()?;
-            Some(Cursor { seq: seq.parse().ok()?, origin: Some(Origin { id, epoch }), line })
+            Some(Cursor {
+                seq: seq.parse().ok()?,
+                origin: Some(Origin { id, epoch }),
+                line,
+                partition,
+            })
         };
         parse().ok_or_else(|| {
             Error::Invalid(format!("`{text}` is neither a seq nor a cursor that a feed gave"))

@@ -171,16 +171,16 @@ fn print(args: Args, out: Output) -> Result<()> {
             if args.groups && !args.sealed.sealed && !args.allow_stale {
                 std::thread::sleep(OBSERVER_LAG);
             }
-            dump.of_directory(|| observe(dir, &args), args.sealed.sealed)
+            dump.of_directory(|| observe(&Observer::open(dir)?, &args), args.sealed.sealed)
         }
-        Place::Dir(dir) => dump_dir(&observe(dir, &args)?, &args, out),
+        Place::Dir(dir) => dump_dir(dir, &args, out),
         Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),
     }
 }
 
-fn observe(dir: &Path, args: &Args) -> Result<Snapshot> {
+fn observe(observer: &Observer, args: &Args) -> Result<Snapshot> {
     give_way();
-    let snapshot = Observer::open(dir)?.snapshot()?;
+    let snapshot = observer.snapshot()?;
     if let Some(stale) = snapshot.status().stale.filter(|_| !args.allow_stale) {
         let seq = snapshot.head().seq;
         bail!("the directory is stale: {stale}. To dump it at seq {seq}, add --allow-stale");
@@ -188,7 +188,9 @@ fn observe(dir: &Path, args: &Args) -> Result<Snapshot> {
     Ok(snapshot)
 }
 
-fn dump_dir(snapshot: &Snapshot, args: &Args, out: Output) -> Result<()> {
+fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
+    let observer = Observer::open(dir)?;
+    let snapshot = &observe(&observer, args)?;
     let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
     let last = match snapshot.last_key(&args.selection()) {
@@ -198,7 +200,9 @@ fn dump_dir(snapshot: &Snapshot, args: &Args, out: Output) -> Result<()> {
     };
     let (info, status) = (snapshot.info(), snapshot.status());
     let line = snapshot.catalog().overview.lines.of(status.head.seq);
-    let at = Some(Cursor { line, ..Cursor::at(info, status.head.seq) });
+    let at = Some(
+        Cursor { line, ..Cursor::at(info, status.head.seq) }.in_partition(observer.partition())?,
+    );
     out.line(&args.first_line(status.into(), at, info.shards, (last.is_none(), last.as_ref())))?;
     let shards = ranges.shards_left();
     let bar = progress::beside_results(progress::items("shards", shards as u64));

@@ -111,8 +111,9 @@ async fn watch_groups(args: &Args, remote: &Remote, lines: Lines) -> Result<()> 
 fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
     let observer = Observer::open(dir)?;
     args.check_shards(observer.info().shards)?;
+    let partition = observer.partition();
     let from = match args.cursor()? {
-        Some(from) => from,
+        Some(from) => from.in_partition(partition)?,
         None => Cursor::at(observer.info(), observer.seq_at(args.since_micros())?),
     };
     let (mut warned, mut early) = (None, args.early());
@@ -141,7 +142,7 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
                 observer.sifted_feed(Cursor { seq, ..feed.cursor() }, args.selection().into())?;
             continue;
         }
-        print(&mut lines, &changes, feed.cursor(), until, |seq| {
+        print(&mut lines, &changes, feed.cursor().in_partition(partition)?, until, |seq| {
             Some(feed.staleness_at(seq).is_some())
         })?;
         if is_caught_up {

@@ -299,3 +299,22 @@ fn an_only_voter_keeps_a_garbled_last_record_with_no_stamps() {
     assert!(matches!(open(true), Err(Error::Damaged { .. })), "it stepped back");
     open(false).unwrap();
 }
+
+/// The partitions that 0.2.0 split from one store share its id and epoch, and have no lines.
+#[test]
+fn a_cursor_with_no_line_names_its_partition() {
+    let (_turn, released) = (take_turn(), Released::unpack("0.2.0"));
+    let nodes = released.serve(&[]);
+    nodes.iter().for_each(|node| drop(node.line()));
+    let first = at_partition(&["dump", "--cursor"]).run().success().lines().remove(0);
+    let own = first["cursor"].as_str().unwrap();
+    let nameless = own.strip_suffix(".p0").unwrap().replace(&format!("{LAST}@"), "100@");
+    let targets = [format!("--addr={}", ADDRS[0]), format!("--dir={}", released.path(0).display())];
+    for target in &targets {
+        let watch = |from: &str| shardroot(["watch", "--until=101", target, "--from", from]).run();
+        for from in [&nameless, &format!("{nameless}.p0")] {
+            assert!(watch(from).success().last()["cursor"].as_str().unwrap().ends_with(".p0"));
+        }
+        watch(&format!("{nameless}.p1")).fails_with("belongs to partition 1");
+    }
+}

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use shardroot_groups::Positions;
-use shardroot_groups::feed::{Answer, Event, Feed, PoolCursor, Question, Source};
+use shardroot_groups::feed::{Answer, Event, Feed, Passed, PoolCursor, Question, Source, Waypoint};
 use shardroot_groups::records::Site;
 use shardroot_wire::pb::feeds_client::FeedsClient;
 use shardroot_wire::pb::sight::Outcome;
-use shardroot_wire::{Malformed, parse_all, parse_site, pb, repeated};
+use shardroot_wire::{parse_all, parse_site, pb, repeated};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -44,6 +45,8 @@ struct Nodes {
     group: Option<Group>,
     /// See [`PoolCursor::cluster`].
     cluster: Arc<AtomicU64>,
+    /// It has each answer's before the feed has that answer.
+    passed: Arc<Mutex<Passed>>,
     dumps: Arc<Semaphore>,
 }
 
@@ -62,7 +65,8 @@ impl Client {
         let is_new = after.is_none();
         let cursor = PoolCursor::new(group.as_ref(), after, snapshot)?;
         let (cluster, dumps) = (Arc::new(cursor.cluster().into()), Semaphore::new(DUMPS).into());
-        let nodes = Nodes { client: self.clone(), group, cluster, dumps };
+        let passed = Arc::new(cursor.passed().clone().into());
+        let nodes = Nodes { client: self.clone(), group, cluster, passed, dumps };
         Ok(GroupWatch { feed: Feed::new(nodes.clone(), cursor), nodes, is_new })
     }
 }
@@ -77,6 +81,7 @@ impl GroupWatch {
         let mut due = called + HEARTBEAT;
         loop {
             if let Ok(events) = timeout_at(due, poll_fn(|it| self.feed.poll_next(it))).await {
+                self.feed.set_passed(&self.nodes.passed.lock());
                 if self.is_new || self.has_caught_up() {
                     let cluster = self.nodes.client.route().fleet.known.nonce();
                     self.feed.set_cluster(cluster);
@@ -149,14 +154,14 @@ impl Nodes {
         let only = match question {
             Question::Partitions { again } => Answer::Partitions(self.partitions(again).await?),
             Question::Find { partition, positions, dumps } => {
-                let (route, sight) = match self.look(partition, &positions, None).await {
+                let (route, sight) = match self.look(partition, self.request(&positions)).await {
                     Err(error) if error == Error::retired() => return Ok(stream::empty().boxed()),
                     found => found?,
                 };
                 if dumps && !sight.deeds.is_empty() {
                     return self.dump_in_turn(&route, &positions).await;
                 }
-                deeds(partition, sight)?
+                self.deeds(partition, sight)?
             }
             Question::Follow { site, after, copy } => return self.follow(site, after, copy).await,
             Question::Outcome { site, id } => self.outcome(site, id).await?,
@@ -206,7 +211,7 @@ impl Nodes {
 
     async fn dump(&self, route: &Arc<Route>, positions: &Positions) -> Result<Answers> {
         let open = |node| async move {
-            let request = self.request(route, positions, None);
+            let request = pb::LookRequest { header: route.header(), ..self.request(positions) };
             let mut chunks = rpc(&node).snapshot(request).await?.into_inner();
             let first = chunks.message().await?.and_then(|first| first.sight);
             Ok((first.ok_or(Error::Unavailable("the snapshot ended".into()))?, chunks))
@@ -219,28 +224,41 @@ impl Nodes {
         // The feed starts a dump again if that ends early.
         let rest =
             rest.take_while(|it| std::future::ready(!matches!(it, Err(Error::Unavailable(_)))));
-        Ok(stream::iter([deeds(route.partition, sight)]).chain(rest).boxed())
+        Ok(stream::iter([self.deeds(route.partition, sight)]).chain(rest).boxed())
     }
 
     async fn follow(self, site: Site, after: Seq, copy: u32) -> Result<Answers> {
         let Some((route, sight)) = self.look_at(site, None).await? else {
             return Ok(stream::iter([Ok(Answer::Recovered)]).boxed());
         };
-        let head = Answer::Head(parse_site(site.partition, &sight.cursor)?.1);
+        let (from, head) =
+            (Cursor::at(site.origin, after), parse_site(site.partition, &sight.cursor)?.1);
+        from.check_reached(head)?;
+        // Each stream is then of a store that has passed this sight, and so has every leg's place.
+        route.seen.reach(sight.reached);
         let asked = pb::PoolFeed { group: self.group.clone().map(Into::into), copy };
-        let watch = Watch::of_pool(route, Cursor::at(site.origin, after), asked);
-        let rest = stream::try_unfold((self, watch), move |(nodes, mut watch)| async move {
-            let answer = match watch.next_with(|batch| parse_all(batch.notes)).await {
-                Ok((notes, cursor)) => Answer::Notes { notes, reached: cursor.seq },
-                Err(error @ Error::Unavailable(_)) => return Err(error),
-                Err(error) => match nodes.look_at(site, None).await? {
-                    Some(_) => return Err(of_partition(error, site.partition)),
-                    None => Answer::Recovered,
-                },
-            };
-            Ok(Some((answer, (nodes, watch))))
-        });
-        Ok(stream::iter([Ok(head)]).chain(rest).boxed())
+        let watch = Watch::of_pool(route, from, asked);
+        let rest = stream::try_unfold(
+            (self, watch, waypoint(&sight)),
+            move |(nodes, mut watch, mut last)| async move {
+                let answer = match watch.next_with(|batch| parse_all(batch.notes)).await {
+                    Ok((notes, Cursor { seq, line, .. })) => {
+                        if seq > last.0 && line != 0 {
+                            nodes.passed.lock().note(site, (seq, line), &[last]);
+                            last = (seq, line);
+                        }
+                        Answer::Notes { notes, reached: seq }
+                    }
+                    Err(error @ Error::Unavailable(_)) => return Err(error),
+                    Err(error) => match nodes.look_at(site, None).await? {
+                        Some(_) => return Err(of_partition(error, site.partition)),
+                        None => Answer::Recovered,
+                    },
+                };
+                Ok(Some((answer, (nodes, watch, last))))
+            },
+        );
+        Ok(stream::iter([Ok(Answer::Head(head))]).chain(rest).boxed())
     }
 
     async fn outcome(&self, site: Site, id: u64) -> Result<Answer> {
@@ -260,13 +278,18 @@ impl Nodes {
         }
     }
 
-    /// As [`look`](Self::look), unless the epoch of `site` has ended.
+    /// As [`look`](Self::look), unless the epoch of `site` has ended. It fails after a rollback.
     async fn look_at(
         &self,
         site: Site,
         id: Option<u64>,
     ) -> Result<Option<(Arc<Route>, pb::Sight)>> {
-        let (route, sight) = match self.look(site.partition, &Positions::default(), id).await {
+        let vouched = self.passed.lock().of(site);
+        let text =
+            |&(seq, line): &Waypoint| Cursor { line, ..Cursor::at(site.origin, seq) }.to_string();
+        let passed = vouched.iter().map(text).collect();
+        let request = pb::LookRequest { r#move: id, passed, ..self.request(&Positions::default()) };
+        let (route, sight) = match self.look(site.partition, request).await {
             Err(error) if error == Error::retired() => {
                 let why = "too_old: it has been retired; start again with a snapshot";
                 return Err(of_partition(Error::TooOld(why.into()), site.partition));
@@ -284,20 +307,25 @@ impl Nodes {
                 site.partition
             )));
         }
-        Ok((found == site).then_some((route, sight)))
+        if found != site {
+            return Ok(None);
+        }
+        self.passed.lock().note(site, waypoint(&sight), &vouched);
+        Ok(Some((route, sight)))
     }
 
     /// Asks `partition` in its present epoch, and gives the route to that.
     async fn look(
         &self,
         partition: u32,
-        positions: &Positions,
-        id: Option<u64>,
+        request: pb::LookRequest,
     ) -> Result<(Arc<Route>, pb::Sight)> {
+        let request = &request;
         let ask = |route: Arc<Route>| async move {
             let by = &route;
             let call = |node| async move {
-                Ok(rpc(&node).look(self.request(by, positions, id)).await?.into_inner())
+                let request = pb::LookRequest { header: by.header(), ..request.clone() };
+                Ok(rpc(&node).look(request).await?.into_inner())
             };
             let sight = route.retry(route.reader(0), true, call).await?;
             Ok((route, sight))
@@ -309,18 +337,23 @@ impl Nodes {
         }
     }
 
-    fn request(&self, route: &Route, positions: &Positions, id: Option<u64>) -> pb::LookRequest {
-        let (header, group) = (route.header(), self.group.clone().map(Into::into));
-        pb::LookRequest { header, group, positions: positions.to_string(), r#move: id }
+    /// It has no header yet.
+    fn request(&self, positions: &Positions) -> pb::LookRequest {
+        let group = self.group.clone().map(Into::into);
+        pb::LookRequest { group, positions: positions.to_string(), ..<_>::default() }
+    }
+
+    fn deeds(&self, partition: u32, sight: pb::Sight) -> Result<Answer> {
+        let (site, seq) = parse_site(partition, &sight.cursor)?;
+        if !sight.deeds.is_empty() {
+            self.passed.lock().note(site, waypoint(&sight), &[]);
+        }
+        Ok(Answer::Deeds { site, seq, deeds: parse_all(sight.deeds)? })
     }
 }
 
-fn deeds(partition: u32, sight: pb::Sight) -> Result<Answer> {
-    let parse = || {
-        let (site, seq) = parse_site(partition, &sight.cursor)?;
-        Ok::<_, Malformed>(Answer::Deeds { site, seq, deeds: parse_all(sight.deeds)? })
-    };
-    Ok(parse()?)
+fn waypoint(sight: &pb::Sight) -> Waypoint {
+    sight.reached.map_or((0, 0), |it| (it.seq, it.line))
 }
 
 fn of_partition(error: Error, partition: u32) -> Error {

@@ -1,5 +1,6 @@
 //! How far a feed has come, for each of its positions.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -9,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use shardroot_types::{Error, Group, Result, Seq};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::{Passed, key};
 use crate::records::{self, Site};
 use crate::{Position, Positions};
 
-/// Where a feed of the pool, or of one group, resumes. Its text has about 70 bytes for each partition.
+/// Where a feed of the pool, or of one group, resumes. Its text has about 90 bytes for each partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PoolCursor {
     /// Positions begin with a snapshot, and get another after a reset.
@@ -20,9 +22,11 @@ pub struct PoolCursor {
     is_of_group: bool,
     /// Each of its positions is in exactly one. No two have the same leg.
     legs: Vec<(Leg, Positions)>,
-    /// It stands behind the record, where the cursors of 0.4.0 have nothing.
+    /// These two stand behind the record, where the cursors of 0.4.0 have nothing.
     #[serde(skip)]
     pub(super) cluster: u64,
+    #[serde(skip)]
+    passed: Passed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +60,14 @@ impl PoolCursor {
         group.map_or(Ok(()), Group::check).map_err(Error::Invalid)?;
         let own = group.map_or_else(Positions::all, |it| Position::of(&it.name).into());
         let Some(after) = after else {
-            let legs = vec![(Leg::New, own)];
-            return Ok(Self { dumps: snapshot, is_of_group: group.is_some(), legs, cluster: 0 });
+            let (legs, passed) = (vec![(Leg::New, own)], Passed::default());
+            return Ok(Self {
+                dumps: snapshot,
+                is_of_group: group.is_some(),
+                legs,
+                cluster: 0,
+                passed,
+            });
         };
         if Positions::from_iter(after.legs.iter().map(|it| &it.1)) != own {
             let whose = match (after.is_of_group, group) {
@@ -73,6 +83,26 @@ impl PoolCursor {
     /// The nonce of the cluster that it is of, or 0 if that is not known.
     pub fn cluster(&self) -> u64 {
         self.cluster
+    }
+
+    /// What the stores that it follows must have passed.
+    pub fn passed(&self) -> &Passed {
+        &self.passed
+    }
+
+    pub(super) fn set_passed(&mut self, all: &Passed) {
+        self.passed = self.sites().map(|site| (site, all.of(site))).collect();
+    }
+
+    /// Those that it has a place at, in the order of the legs.
+    fn sites(&self) -> impl Iterator<Item = Site> {
+        let mut seen = BTreeSet::new();
+        self.legs().filter_map(move |leg| match leg {
+            Leg::At(at) | Leg::Sealed { seal: at, .. } => {
+                seen.insert(key(at.site)).then_some(at.site)
+            }
+            Leg::New | Leg::Lost => None,
+        })
     }
 
     /// Whether every commit that is saved from now on comes after it.
@@ -145,7 +175,8 @@ fn checksum(record: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for PoolCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let record = records::encode(&(self, self.cluster));
+        let passed = Vec::from_iter(self.sites().map(|site| self.passed.of(site)));
+        let record = records::encode(&(self, self.cluster, passed));
         formatter
             .write_str(&BASE64_URL_SAFE_NO_PAD.encode([&record, &checksum(&record)[..]].concat()))
     }
@@ -158,7 +189,11 @@ impl FromStr for PoolCursor {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
         match bytes.split_last_chunk() {
             Some((record, sum)) if checksum(record) == *sum => records::decode(record)
-                .map(|(cursor, cluster)| Self { cluster, ..cursor })
+                .map(|(cursor, cluster, passed): (Self, _, Vec<_>)| Self {
+                    cluster,
+                    passed: cursor.sites().zip(passed).collect(),
+                    ..cursor
+                })
                 .or_else(|_| records::decode(record)),
             _ => Err(Error::Invalid(
                 "that is no cursor of a feed of groups: give one as it came, or none".into(),

@@ -9,6 +9,7 @@
 
 mod cursor;
 mod notes;
+mod passed;
 mod search;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -22,6 +23,7 @@ use shardroot_types::{Change, Group, Item, Seq};
 pub use self::cursor::PoolCursor;
 use self::cursor::{Leg, Place};
 pub use self::notes::{Scope, entries_of};
+pub use self::passed::{Passed, Waypoint};
 use self::search::Search;
 use crate::records::Site;
 use crate::{Position, Positions};
@@ -191,6 +193,11 @@ impl<S: Source> Feed<S> {
     /// Records in the cursor that its stores are those of `cluster`.
     pub fn set_cluster(&mut self, cluster: u64) {
         self.cursor.cluster = cluster;
+    }
+
+    /// Records in the cursor what its stores have `passed`, which must cover every answer so far.
+    pub fn set_passed(&mut self, passed: &Passed) {
+        self.cursor.set_passed(passed);
     }
 
     /// The next events, or none if only the cursor may have moved. After an error it tries again.

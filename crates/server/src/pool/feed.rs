@@ -10,12 +10,12 @@ use shardroot_store::observer::{Change, Cursor, Selection, Sieve, Snapshot};
 use shardroot_store::{DEEDS_SHARD, Group, Scan, Seq, Store};
 use shardroot_wire::pb::feeds_server::Feeds;
 use shardroot_wire::pb::sight::Outcome;
-use shardroot_wire::{parse_positions, pb};
+use shardroot_wire::{parse_cursor, parse_positions, pb, status_of};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Result, Status};
 
 use super::deeds::PLAIN;
-use crate::service::{Service, blocking};
+use crate::service::{Service, blocking, reached};
 
 /// A snapshot takes no further range once it has this much. It pins its files until it has been read.
 const SNAPSHOT_BYTES: u64 = 256_000_000;
@@ -68,8 +68,14 @@ impl Feeds for Rpc {
 
     async fn look(&self, request: Request<pb::LookRequest>) -> Result<Response<pb::Sight>> {
         let id = request.get_ref().r#move;
+        let passed = request.get_ref().passed.iter().map(|it| parse_cursor(it));
+        let passed = passed.collect::<Result<Vec<_>, _>>()?;
         let (header, _, positions) = parse(request)?;
         let store = self.0.for_reads(&header).await?;
+        let mut own = passed.into_iter().filter(|it| it.origin == Some(store.info().into()));
+        if let Some(lost) = own.find(|it| !store.may_have_passed(it.seq, it.line)) {
+            return Err(status_of(lost.rolled_back()));
+        }
         if !store.info().is_pooled() {
             return Ok(Response::new(sight_of_plain(&store)));
         }
@@ -78,6 +84,7 @@ impl Feeds for Rpc {
         let survey = &self.0.deeds.refresh(&store, self.0.standing().partition).await?.survey;
         let mut sight = sight(survey.site, survey.seq.max(head), &deeds_for(survey, &positions));
         if let Some(id) = id {
+            let store = store.clone();
             let read = move || {
                 let found = store.get(DEEDS_SHARD, Stage::key(id))?;
                 found.map(|it| records::saved(&it.value, it.version)).transpose()
@@ -89,7 +96,7 @@ impl Feeds for Rpc {
                 other => Outcome::Cancelled(matches!(other, Answer::Cancelled)),
             });
         }
-        Ok(Response::new(sight))
+        Ok(Response::new(pb::Sight { reached: Some(reached(&store)), ..sight }))
     }
 
     async fn snapshot(
@@ -121,6 +128,7 @@ impl Feeds for Rpc {
             (first, rest) =
                 (sight(site, survey.seq, &deeds), Some((snapshot, VecDeque::from_iter(scans))));
         }
+        first.reached = Some(reached(&store));
         Ok(Response::new(self.0.spawn_stream(async move |service, sender| {
             let send = async |chunk| {
                 sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))
@@ -164,7 +172,7 @@ fn sight(site: Site, seq: Seq, deeds: &[Saved<Part>]) -> pb::Sight {
     pb::Sight {
         cursor,
         deeds: deeds.iter().map(|it| Deed::from(it).into()).collect(),
-        outcome: None,
+        ..<_>::default()
     }
 }
 

@@ -205,7 +205,7 @@ fn has_all_seen(store: &Store, header: &pb::Header) -> bool {
 }
 
 /// Covers every answer that `store` has given.
-pub(super) fn reached(store: &Store) -> pb::Waypoint {
+pub(crate) fn reached(store: &Store) -> pb::Waypoint {
     let seq = store.head().seq;
     pb::Waypoint { seq, line: store.line_of(seq) }
 }

@@ -38,6 +38,7 @@ use crate::Replica;
 use crate::monitor::Metrics;
 use crate::shares::Shares;
 use crate::top::Top;
+pub(crate) use admit::reached;
 use history::History;
 
 /// The most requested compactions that run at once.

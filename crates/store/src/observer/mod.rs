@@ -141,6 +141,11 @@ impl Observer {
         self.0.info
     }
 
+    /// The partition that last served this store, if its label says.
+    pub fn partition(&self) -> Option<u32> {
+        Some(crate::format::Label::read(&self.0.context.files).ok()??.partition)
+    }
+
     /// The last root that was returned, and whether that is fresh.
     pub fn poll(&self) -> Result<Status> {
         Ok(self.fresh_if_possible(|| Ok(((), self.sight()?)))?.status)

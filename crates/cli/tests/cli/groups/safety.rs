@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use super::Pool;
-use crate::support::{Running, eventually, shardroot};
+use crate::support::{Running, Signal, eventually, shardroot};
 
 /// Several times what a drop takes once nothing holds it back.
 const DROP: Duration = Duration::from_secs(6);
@@ -96,4 +96,35 @@ fn a_dropped_copy_leaves_the_shards_of_every_replica_even_one_that_was_down() {
     eventually("two replicas are rid of it", || (holders() == 1).then_some(()));
     let _node = pool.cluster.restart(follower);
     eventually("the third is", || (holders() == 0).then_some(()));
+}
+
+#[test]
+fn a_feed_resumes_past_no_rollback() {
+    let pool = Pool::start(1);
+    let group = format!("--group={}", pool.some_group_in(0));
+    let (dir, copy) =
+        (pool.cluster.nodes[0]["dir"].as_str().unwrap(), pool.dir.path().join("copy"));
+    let save = |count| (0..count).for_each(|_| drop(pool.last(&format!("put {group} k v"))));
+    save(1);
+    pool.kill(0);
+    crate::support::program("cp").args(["-a", dir]).args([&copy]).run().success();
+    let mut node = pool.cluster.restart(0);
+    save(10);
+    let resumes = [&group, "--groups"].map(|scope| {
+        let last = pool.last(&format!("watch {scope} --no-follow"));
+        format!("watch {scope} --no-follow --from={}", last["cursor"].as_str().unwrap())
+    });
+    node.stop(Signal::TERM);
+    node = pool.cluster.restart(0);
+    save(1);
+    resumes.iter().for_each(|it| drop(pool.last(it)));
+
+    node.stop(Signal::TERM);
+    std::fs::remove_dir_all(dir).unwrap();
+    std::fs::rename(copy, dir).unwrap();
+    let _node = pool.cluster.restart(0);
+    for count in [1, 20] {
+        save(count);
+        resumes.iter().for_each(|it| drop(pool.call(it).run().fails_with("rolled back")));
+    }
 }
