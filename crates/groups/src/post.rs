@@ -7,15 +7,18 @@
 //! The sender *keeps* a letter that has arrived, until the receiver's replicas and any scheduled backup
 //! have it. Each round first checks the mark, so a receiver that has gone back gets those again, in order.
 //!
-//! A sender that has gone back may save a retried commit anew, under another id. So a letter of a commit
-//! with its caller's own identity has a *stamp*, and leaves a *stub* at its receiver.
+//! Ids are comparable only within a *course*: what one run of one writer has posted between two revivals.
+//! A recovery can bring back the end of a course that the next one had replaced. So each has its mark.
+//!
+//! Two histories of a sender may each have saved one commit, in different courses. So a letter has the
+//! *stamp* of its commit's identity, and leaves a *stub* at its receiver if it may have such a double.
 //!
 //! | Own key | Of | Value |
 //! |---|---|---|
 //! | `oRECEIVER-ID` | The sender | An [`Envelope`] |
 //! | `pRECEIVER-` | The sender | What has been [`Delivered`]. With none, every letter waits |
-//! | `hPOSITION-PAIR-REVIVED` | Nobody | The last id that came from the sender at that position. A revival may lower ids, so each has its mark |
-//! | `nPAIR-STAMP` | Nobody | A stub: the sender's `revived` |
+//! | `hPOSITION-PAIR-COURSE` | Nobody | The last id of that course that came from the sender at that position |
+//! | `nPAIR-STAMP` | Nobody | A stub: the letter's course |
 //! | `mSENDER-REVIVED` | The receiver | A *named* mark, for the letters that release 0.4.0 posted and may deliver |
 //!
 //! Marks and stubs outlast an erasure, so they have only a hash of the two names, `PAIR`. They lie at the
@@ -61,6 +64,14 @@ pub struct Outbox {
     pub to: Bytes,
 }
 
+/// The run of a writer that is to save a commit with letters.
+#[derive(Clone, Copy, Default)]
+pub struct Author {
+    line: u64,
+    /// An earlier run may have written the same commit.
+    may_repeat: bool,
+}
+
 /// A letter as it is stored.
 #[derive(Serialize, Deserialize)]
 struct Envelope {
@@ -70,6 +81,9 @@ struct Envelope {
     ops: Vec<Op>,
     /// The same in each retry of its commit.
     stamp: Option<u128>,
+    course: u64,
+    /// Another course may have it too.
+    may_repeat: bool,
     /// Release 0.4.0 posted it.
     #[serde(skip)]
     is_named: bool,
@@ -79,7 +93,7 @@ struct Envelope {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Delivered {
     /// That of the last letter.
-    revived: Seq,
+    course: u64,
     /// Where the receiver was.
     site: Site,
     /// An earlier `last`, so that a busy outbox lets letters go too.
@@ -97,6 +111,15 @@ struct Arrival {
     seq: Seq,
 }
 
+#[cfg(feature = "host")]
+impl Author {
+    /// That of `store`, for a commit with this identity.
+    pub fn of(store: &shardroot_store::Store, id: Option<&Identity>) -> Self {
+        let (line, since) = (store.own_line(), id.and_then(|id| id.since));
+        Self { line, may_repeat: since.is_none_or(|seq| store.line_of(seq) != line) }
+    }
+}
+
 impl Envelope {
     fn encode(&self) -> Bytes {
         postcard::to_extend(self, vec![FORMAT]).expect("an envelope always serializes").into()
@@ -107,7 +130,8 @@ impl Envelope {
             return Ok(envelope);
         }
         let (revived, lanes, ops) = records::decode(bytes)?;
-        Ok(Self { revived, lanes, ops, stamp: None, is_named: true })
+        let (stamp, course, may_repeat) = (None, revived, false);
+        Ok(Self { revived, lanes, ops, stamp, course, may_repeat, is_named: true })
     }
 }
 
@@ -138,9 +162,9 @@ impl Outbox {
     }
 
     /// In the receiver's `copy`, as all that follow are.
-    fn mark(&self, copy: Copy, revived: Seq) -> Bytes {
+    fn mark(&self, copy: Copy, course: u64) -> Bytes {
         let from = Position::of(&self.from);
-        self.nameless(copy, MARK, &format!("{from}-{:032x}-{revived:x}", self.pair()))
+        self.nameless(copy, MARK, &format!("{from}-{:032x}-{course:x}", self.pair()))
     }
 
     fn named_mark(&self, copy: Copy, revived: Seq) -> Bytes {
@@ -193,7 +217,7 @@ fn own_key(copy: Copy, owner: &[u8], kind: u8, other: &[u8], tail: &str) -> Byte
 pub(crate) fn post(
     (sender, id): (&[u8], Option<&Identity>),
     copy: Copy,
-    revived: Seq,
+    (revived, author): (Seq, Author),
     letter: Letter,
 ) -> Result<(Op, [u8; 8]), String> {
     let Letter { to, ops } = letter;
@@ -211,10 +235,13 @@ pub(crate) fn post(
         return Err(format!("letter too large: {bytes} bytes, and the limit is {LETTER_BYTES}"));
     }
     let prefix = own_key(copy, sender, OUTBOX, &to.name, "");
-    // An identity with `born` never runs after a recovery.
+    // A group's `born` lets a commit run in one course alone. A client moves its own on as it retries.
     let stamp = id
-        .filter(|id| id.born.is_none())
+        .filter(|id| !id.is_born_in_group)
         .map(|id| xxh3_128(&[&scope.digest[..], &id.number.to_le_bytes(), &id.client].concat()));
-    let value = Envelope { revived, lanes: to.lanes, ops, stamp, is_named: false }.encode();
+    let may_repeat = author.may_repeat || id.is_some_and(|id| id.born.is_none());
+    let (lanes, course) = (to.lanes, revived ^ author.line);
+    let value =
+        Envelope { revived, lanes, ops, stamp, course, may_repeat, is_named: false }.encode();
     Ok((Op::Append { shard: copy.first_shard, prefix, value }, scope.digest))
 }

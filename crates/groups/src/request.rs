@@ -10,7 +10,7 @@ use shardroot_types::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::keys::{self, Copy};
-use crate::{Position, post, rules};
+use crate::{Author, Position, post, rules};
 
 /// Keys are cut from buffers of this size.
 const ARENA_BYTES: usize = 8 << 10;
@@ -31,6 +31,8 @@ pub struct Seat {
 /// Keeps its buffers from one request to the next.
 #[derive(Default)]
 pub struct Translator {
+    /// Set it before each commit with letters.
+    pub author: Author,
     /// Each lane's stored prefix, one after another.
     prefixes: Vec<u8>,
     lanes: Vec<Lane>,
@@ -106,8 +108,9 @@ impl Translator {
                 return Err(blame("a commit may have one for each group; join them".into()));
             }
             let revived = seat.map_or(0, |seat| seat.revived);
-            let (op, own) = post::post((&group.name, commit.id.as_ref()), copy, revived, letter)
-                .map_err(blame)?;
+            let (op, own) =
+                post::post((&group.name, commit.id.as_ref()), copy, (revived, self.author), letter)
+                    .map_err(blame)?;
             digest.add(14, self.lane(0)?, 0, &name, &own);
             commit.ops.push(op);
         }

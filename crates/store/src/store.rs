@@ -294,6 +294,11 @@ impl Store {
         if seq <= self.head().seq { self.core.lines.read().of(seq) } else { 0 }
     }
 
+    /// The line that this open, or its last term as a leader, began in.
+    pub fn own_line(&self) -> u64 {
+        self.core.pipeline.state.lock().first_fence.max(1)
+    }
+
     /// False if it lacks commit `seq`, or gave that `seq` anew after a copy in `line` had.
     pub fn may_have_passed(&self, seq: Seq, line: u64) -> bool {
         seq <= self.head().seq && (line == 0 || self.core.lines.read().may_have_passed(seq, line))

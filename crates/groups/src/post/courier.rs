@@ -78,7 +78,7 @@ impl<F: Fleet> Courier<F> {
         };
         if let Some(found) = found {
             let record: Delivered = records::decode(&found.value)?;
-            let mark = outbox.mark(round.to.1.copy, record.revived);
+            let mark = outbox.mark(round.to.1.copy, record.course);
             round.learn(vec![mark.clone()]).await?;
             round.delivered = (round.known[&mark] >= Some(record.last.id)).then_some(record);
         }
@@ -105,7 +105,7 @@ impl<F: Fleet> Round<'_, F> {
     pub async fn deliver(mut self, letters: Page) -> Result<bool> {
         let open = |Item { value, version, .. }| Ok((version, Envelope::decode(&value)?));
         let opened = letters.entries.into_iter().map(open).collect::<Result<Vec<_>>>()?;
-        let last = opened.last().map(|(id, letter)| (letter.revived, *id));
+        let last = opened.last().map(|(id, letter)| (letter.course, *id));
         self.learn(opened.iter().flat_map(|it| self.keys_of(&it.1)).flatten().collect()).await?;
         for (id, letter) in opened {
             self.hand_over(id, letter).await?;
@@ -116,26 +116,28 @@ impl<F: Fleet> Round<'_, F> {
     /// The receiver's mark for `letter`, its named mark and its stub.
     fn keys_of(&self, letter: &Envelope) -> [Option<Bytes>; 3] {
         let (outbox, copy) = (self.outbox, self.to.1.copy);
+        // A first attempt outlives its repeat only through a revival.
+        let may_have_double = letter.may_repeat || letter.revived != self.from.1.revived;
         [
-            Some(outbox.mark(copy, letter.revived)),
+            Some(outbox.mark(copy, letter.course)),
             letter.is_named.then(|| outbox.named_mark(copy, letter.revived)),
-            letter.stamp.map(|it| outbox.stub(copy, it)),
+            letter.stamp.filter(|_| may_have_double).map(|it| outbox.stub(copy, it)),
         ]
     }
 
     /// Applies `letter`, unless the receiver has had it.
     async fn hand_over(&mut self, id: Seq, letter: Envelope) -> Result<()> {
         let [mark, named, stub] = self.keys_of(&letter);
-        let Envelope { revived, lanes, ops, .. } = letter;
+        let Envelope { course, lanes, ops, .. } = letter;
         let known = |key: &Option<Bytes>| key.as_ref().and_then(|key| self.known[key]);
         if known(&mark) >= Some(id) {
             return Ok(());
         }
         let has_come = known(&named) >= Some(id);
-        // Between revivals the sender's receipts decide what is a retry.
-        let is_retry = known(&stub).is_some_and(|it| it != revived);
+        // Within a course the sender's receipts decide what is a retry.
+        let is_retry = known(&stub).is_some_and(|it| it != course);
         let ops = if has_come || is_retry { Vec::new() } else { ops };
-        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, revived)];
+        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, course)];
         let notes = Vec::from_iter(notes.into_iter().filter_map(|(key, it)| Some((key?, it))));
         let group = Group { lanes, ..Group::new(self.outbox.to.clone()) };
         let whole = Commit { ops: ops.clone(), ..Commit::new() };
@@ -148,7 +150,7 @@ impl<F: Fleet> Round<'_, F> {
             // The receiver's keys may leave no number for an append.
             if let Err(Fault::Changed(_)) = saved {
                 let from = Position::of(&self.outbox.from);
-                let key = format!("{UNDELIVERED}from-{from}-{revived:x}-{id:x}");
+                let key = format!("{UNDELIVERED}from-{from}-{course:x}-{id:x}");
                 saved = self.apply(&group, Commit::new().put(0, key, text), &notes).await;
             }
         }
@@ -208,11 +210,11 @@ impl<F: Fleet> Round<'_, F> {
     }
 
     /// Tells the sender of the `last` letter that has just come, and deletes those that are secured.
-    async fn settle(&self, last: Option<(Seq, Seq)>) -> Result<()> {
+    async fn settle(&self, last: Option<(u64, Seq)>) -> Result<()> {
         let ((site, seat), before) = (self.from, self.delivered);
         // Another store's `seq`s say nothing of this one's backups.
         let mut after = before.filter(|it| it.site == self.to.0);
-        let moved = before.filter(|_| after.is_none()).map(|it| (it.revived, it.last.id));
+        let moved = before.filter(|_| after.is_none()).map(|it| (it.course, it.last.id));
         let (mut commit, mut erased) = (Commit::new(), before.and_then(|it| it.erased));
         if let Some(record) = after {
             let secured = self.courier.secured(self.to.0).await;
@@ -234,13 +236,13 @@ impl<F: Fleet> Round<'_, F> {
                 }
             }
         }
-        if let Some((revived, id)) = last.or(moved) {
+        if let Some((course, id)) = last.or(moved) {
             let last = Arrival { id, seq: self.seen };
             let stubs = self.outbox.stubs(self.to.1.copy);
             let has_stubs = after.is_some_and(|it| it.has_stubs)
                 || self.known.keys().any(|key| key.starts_with(&stubs));
             let first = after.map_or(last, |it| it.first);
-            after = Some(Delivered { revived, site: self.to.0, first, last, has_stubs, erased });
+            after = Some(Delivered { course, site: self.to.0, first, last, has_stubs, erased });
         }
         if after == before && before.is_some() == self.version.is_some() {
             return Ok(());

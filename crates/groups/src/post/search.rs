@@ -145,7 +145,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         receiver: &Letters<impl Fn(Scan) -> Result<Page>>,
     ) -> Result<bool> {
         let Some(Saved { value: record, .. }) = self.delivered(outbox)? else { return Ok(true) };
-        let mark = receiver.get::<Seq>(outbox.mark(receiver.copy, record.revived))?;
+        let mark = receiver.get::<Seq>(outbox.mark(receiver.copy, record.course))?;
         Ok(mark.is_some_and(|it| it.value >= record.last.id))
     }
 

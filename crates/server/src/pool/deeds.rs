@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rangemap::RangeMap;
 use shardroot_groups::records::{Site, Survey};
-use shardroot_groups::{Position, Seat, Translator, keys};
+use shardroot_groups::{Author, Position, Seat, Translator, keys};
 use shardroot_store::{
     Answer, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
 };
@@ -42,7 +42,7 @@ pub(crate) struct View {
 }
 
 /// The same for the commits of one message. A plain store has none.
-pub(crate) struct Placer(Option<Arc<View>>);
+pub(crate) struct Placer(Option<(Arc<View>, Store)>);
 
 impl Deeds {
     /// Those of a pooled `store`, at its latest root.
@@ -70,7 +70,7 @@ impl Deeds {
 
     /// Call it after [`refresh`](Self::refresh), and as late as may be.
     pub fn placer(&self, store: &Store) -> Placer {
-        Placer(self.last(store))
+        Placer(self.last(store).map(|view| (view, store.clone())))
     }
 
     /// Places `reads`. Those of a group get the handle to make them with.
@@ -137,7 +137,7 @@ impl Placer {
             (Some(_), Some(group)) if stays && group.tenure == 0 && seen_seq == 0 => {
                 Err(UNBOUND.into())
             }
-            (Some(view), Some(group)) => {
+            (Some((view, store)), Some(group)) => {
                 let position = Position::of(&group.name);
                 let seat = view.find(&group, position).map(|(seat, _)| seat);
                 let seat = seat.filter(|it| !stays || it.tenure <= seen_seq.max(group.tenure));
@@ -146,7 +146,12 @@ impl Placer {
                     return Err(CommitError::Refused(Cause::Moved, not_here(&group)));
                 }
                 seat.inspect(|_| view.meter.count(position));
-                TRANSLATOR.with_borrow_mut(|it| it.commit((&group, position), seat, commit))
+                TRANSLATOR.with_borrow_mut(|it| {
+                    if !commit.letters.is_empty() {
+                        it.author = Author::of(store, commit.id.as_ref());
+                    }
+                    it.commit((&group, position), seat, commit)
+                })
             }
         };
         placed.map_err(CommitError::Invalid)

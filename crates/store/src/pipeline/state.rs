@@ -85,6 +85,8 @@ pub(crate) struct State {
     pub role: Role,
     /// See [`Identity::fence`](crate::Identity::fence).
     pub fence: u64,
+    /// The fence as this open or this term drew it.
+    pub first_fence: u64,
     pub(super) queue: Queue,
     pub(super) batching: Batching,
     /// A leader's entries that a follower has yet to take in.
@@ -150,6 +152,7 @@ impl State {
         Self {
             role,
             fence,
+            first_fence: fence,
             queue: Queue::default(),
             batching: Batching::new(cores),
             appends: VecDeque::new(),

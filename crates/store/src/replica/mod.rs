@@ -112,7 +112,7 @@ impl ReplicaLog {
             if !self.0.shared.is_closing() {
                 (state.role, state.fence) =
                     (Role::Leading { term, inherited: state.recent.last_index }, fence);
-                state.peers = Peers::default();
+                (state.first_fence, state.peers) = (fence, Peers::default());
             }
         });
     }

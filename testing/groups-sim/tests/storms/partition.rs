@@ -110,9 +110,14 @@ impl Partition {
         (self.machine.disk().copy(), self.site().origin, self.store.head().seq)
     }
 
-    pub fn restore(&mut self) {
-        self.machine.swap_disk(self.backup.0.copy());
+    /// It stays in its epoch, as when a follower with this `disk` is elected.
+    pub fn go_back_to(&mut self, disk: SimDisk) {
+        self.machine.swap_disk(disk);
         self.crash();
+    }
+
+    pub fn restore(&mut self) {
+        self.go_back_to(self.backup.0.copy());
         self.store.close().unwrap();
         image::start_epoch(&self.process.env()).unwrap();
         self.open();

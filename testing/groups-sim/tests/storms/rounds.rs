@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardroot_groups::records::{Site, encode};
 use shardroot_groups::{Courier, Fleet, Letters, Outbox, Pool, Position, Positions, Seat};
-use shardroot_store::{Bytes, Commit, Group, Scan, Seq, Store};
+use shardroot_store::{Bytes, Commit, Group, Identity, Scan, Seq, Store};
 
 use crate::races::founded;
 use crate::storm::Storm;
@@ -111,4 +111,41 @@ fn an_erased_groups_letters_leave_the_files_when_they_go() {
         assert_eq!(pool.dropped(site).await.unwrap()[0].1.value.first_shard, seat.copy.first_shard);
     });
     assert_eq!(letters.outboxes_of(b"a").unwrap(), []);
+}
+
+/// A leader writes two commits that its successor lacks. That saves the first one's retry and two later
+/// ones, and is lost. A recovery then brings the first leader's back.
+#[test]
+fn a_recovery_delivers_the_letters_that_it_revives_unless_their_retries_have_come() {
+    let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+    let at = storm.home_of(b"a").1.partition as usize;
+    if storm.home_of(b"b").1.partition as usize == at {
+        storm.finish(async move |pool| {
+            let other = u32::from(at == 0);
+            pool.start(&Position::of(b"b").into(), other, Default::default()).await.unwrap();
+            pool.carry_on(other).await.unwrap();
+        });
+    }
+    let since = Some(storm.partitions[at].store.head().seq);
+    let send = |storm: &Storm, number: u64| {
+        let (store, _, seat) = storm.home_of(b"a");
+        let id = Some(Identity { since, born: Some(store.fence()), ..Identity::new("c", number) });
+        let letter = Commit::new().add(0, "n", number as i64).ops;
+        let commit = Commit { id, ..Commit::new() }.send(Group::new("b"), letter);
+        tenant.send(&store, &seat, commit).unwrap();
+    };
+    let shared = storm.partitions[at].saved().0;
+    [1, 10].into_iter().for_each(|number| send(&storm, number));
+    storm.partitions[at].back_up();
+
+    storm.partitions[at].go_back_to(shared);
+    [1, 100, 1000].into_iter().for_each(|number| send(&storm, number));
+    storm.run_round();
+
+    storm.partitions[at].restore();
+    storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+    storm.run_round();
+    let (receiver, _, Seat { copy, .. }) = storm.home_of(b"b");
+    let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
+    assert_eq!(Vec::from_iter(copy.all_shards().flat_map(keys).map(|it| it.value)), ["1111"]);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shardroot_groups::feed::ALL_LANES;
-use shardroot_groups::{Position, Seat, Translator};
+use shardroot_groups::{Author, Position, Seat, Translator};
 use shardroot_store::{
     Answer, Bytes, Commit, Expect, Group, Op, Outcome, Read, Receipt, Scan, Seq, ShardId, Store,
     appended_key,
@@ -136,9 +136,9 @@ impl Tenant {
     }
 
     pub fn send(&self, store: &Store, seat: &Seat, mut commit: Commit) -> Outcome {
-        Translator::default()
-            .commit((&self.group, self.position), Some(seat), &mut commit)
-            .unwrap();
+        let mut translator = Translator::default();
+        translator.author = Author::of(store, commit.id.as_ref());
+        translator.commit((&self.group, self.position), Some(seat), &mut commit).unwrap();
         store.commit(commit)
     }
 
