@@ -7,10 +7,10 @@ Found by: the tester of the fixes of backups
 
 **Cause.** With `born` the retry is only looked up, and the new epoch took its lack of a receipt for proof. A group's `identity()` named no home.
 
-**Fix.** It names one. Another store's or epoch's refusal of a commit with letters becomes *unknown*.
+**Fix.** A node refuses a commit with letters only if its group has not been revived since the identity was made ([the rule](../proof-of-no-effect.md)).
 
 **Test.** `wrong/refused-commits-letter-has-arrived`, which now accepts *unknown*, and its control hold.
 
-**Cost.** An unsaved commit with letters is also *unknown* after a plain move. The message says that its group does not have it.
+**What failed.** The first fix had the client compare stores. That left 1050, 1052, and identities that are put together by hand, as for `apply` or gRPC.
 
-**What is left.** An identity that is put together by hand, as for `apply` or gRPC, has no home, and is still refused.
+**Cost.** See 1052.

@@ -1,16 +1,14 @@
-# 1033. Old client cannot send a groups guarded commit
+# 1033. A client of 0.4.0 could not send a group's guarded commit
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of backups
 
-**Promise:** P346. operations.md: "Upgrade clients last".
+**How it showed.** After its nodes were upgraded, each commit of a group with a condition and the caller's own identity was invalid. The node asked for `born`, and the old client would not send it.
 
-**Trigger:** plain upgrade. A program on 0.4.0's client sends a group a commit with a condition under its own identity, as 0.4.0's manual allows. The nodes are upgraded.
+**Cause.** The fix of 901 required what only the new client can send in a group.
 
-**Seen (b1b9a5fe):** each such commit is invalid, and no change of the program helps. With no `born` the node says "an identity needs `born`". With it, the old client says "`born` names one store's fence … leave it out". Control (nodes on 0.4.0): saved.
+**Fix.** A node does not ask it of the project's earlier clients, which it knows by their `user-agent`. That is safe since the fix of 1037.
 
-**Cause:** the fix of 901 (`mark_identity`, `UNBORN`) requires what only the new client can send in a group. Its journal says only that "such programs must add `born`", and the changelog says nothing.
+**Test.** `promise/old-client-cannot-send-a-groups-guarded-commit`, which needs the binary of 0.4.0, and its control hold.
 
-**Proposal:** if the refusal stays, the upgrade steps must say that these programs get the new client, and `identity()`, *before* the nodes.
-
-Expected to fail: promise/old-client-cannot-send-a-groups-guarded-commit
+**Cost.** Such a commit's conflict is *unknown* until a later record has its number.

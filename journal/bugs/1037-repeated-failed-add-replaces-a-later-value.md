@@ -1,14 +1,17 @@
-# 1037. The repeat of a failed `add` replaces a later value
+# 1037. The repeat of a failed `add` replaced a later value
 
-Status: open
+Status: fixed
 Found by: the reader of the fix of 901
 
-**How it shows.** A commit under an identity with no `born` conflicts, since its `add` meets no number. After a restart its repeat is saved, over a later value.
+**How it showed.** A commit under an identity with no `born` conflicted, since its `add` met no number. After a restart its repeat was saved, over a later value.
 
-**Cause.** That of 901, whose fix requires `born` only with conditions or `skip_unchanged`, and only at a node. A refusal, and any conflict under `apply --dir`, are open in the same way.
+**Cause.** That of 901, whose fix requires `born` only with conditions or `skip_unchanged`, and only at a node. A refusal, and any conflict under `apply --dir`, were open in the same way.
+A refusal's number was not even listed by later records.
 
-**What was weighed.** Requiring `born` with `add` too. Every program that counts under its own identity would stop, and its commits would be refused at each change of leader. Nothing was built.
+**Fix.** With no `born`, a commit that applies nothing is *unknown* until a saved record has its number ([the rule, and what else was weighed](../proof-of-no-effect.md)).
+So a commit that was called a conflict or refused never runs. One that was called *unknown* may, if its caller sends it again.
 
-Known issue: after a restart or an election, the repeat of a commit whose `add` failed can be saved over a later value, if its identity has no `born`.
+**Test.** `identities::with_no_born_a_failure_is_unknown_until_a_record_makes_it_last` has a failed `add`, a full disk and a disk error, in the caller's own process.
+`lose/repeated-failed-add-replaces-a-later-value`, which now accepts *unknown*, and its control hold.
 
-Expected to fail: lose/repeated-failed-add-replaces-a-later-value
+**Cost.** On a quiet or full store, such callers get *unknown* where they got a conflict or a refusal. The message has the reason.

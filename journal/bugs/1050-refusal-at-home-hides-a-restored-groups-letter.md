@@ -1,11 +1,14 @@
-# 1050. The home refuses a restored group's commit whose letter arrived (the rest of 1031; narrow)
+# 1050. The home refused a restored group's commit whose letter had arrived
 
-Status: open
+Status: fixed
 Found by: the tester of the last record
 
-**Promise.** clients.md:29.
-**Trigger.** A group commits in partition 0, leaves for 1, which is restored from before all that, and moves to 0 again. The commit is repeated.
-**Seen.** 2 of 2: `Refused`, and the resend counts the letter twice. Control (no last move) is unknown, 2 of 2.
-**Cause.** `doubting_all_but` compares only the answering store with the home. The home's store never went back, but the group and its receipts did.
+**How it showed.** A group committed in partition 0, and left for 1, which was restored from before all that. It moved to 0 again. The repeat was `Refused`, and the resend counted the letter twice.
 
-Expected to fail: wrong/refusal-at-home-hides-a-restored-groups-letter
+**Cause.** The client asked whether the answering *store* had gone back. It was the group that had.
+
+**Fix.** The node compares the range's `revived`, which moves with the group ([the rule](../proof-of-no-effect.md)).
+
+**Test.** The script and its control hold. Script in CI: wrong/refusal-at-home-hides-a-restored-groups-letter
+
+**Cost.** A field in `Identity`, and a suffix in `home` once a group has been restored.

@@ -1,12 +1,14 @@
-# 1051. A commit that was refused as superseded runs after a restart (FAILS testing/tenants now and then)
+# 1051. A commit that was refused as superseded ran after a restart
 
-Status: open
+Status: fixed
 Found by: the tester of the last record
 
-**Promise.** The refusal says "send it as a new commit". guarantees.md:63 admits that a bare identity's repeat may run "unless a later record has noted its number". By its letter that covers this, but here no record ever notes it, however many follow.
-**Trigger.** One name mixes both kinds of identity, as the upgrade steps now lead to. Number 2 has `born`, and conflicts. Bare number 1 is refused. After a restart or an election number 1 is saved.
-**Seen.** testing/tenants seed 3, "a failed commit never appears": refused at 7981, an election at 8010, saved at 8015. Script 2 of 2; control holds 2 of 2. It also holds if number 2 is saved, or is a bare empty commit (1 each).
-**Cause.** `order/round.rs:277`: `is_void && id.born.is_none()`. A void commit with `born` raises the name's highest number in memory, and is never listed.
-**Fix to try.** Note it too, or note the number when a bare identity is refused as superseded. Separate names for the two kinds in testing/tenants would hide it, so I did not do that.
+**How it showed.** A name's number 2 had `born`, and conflicted. Its bare number 1 was refused, and then saved after an election. `testing/tenants` met it with seed 3.
 
-Expected to fail: wrong/superseded-commit-runs-after-a-restart
+**Cause.** The refusal rested on a number that was only in memory, and that no record would ever list.
+
+**Fix.** The look-up of a bare identity has the next record list its client. It is *unknown* until then, and refused afterward ([the rule](../proof-of-no-effect.md)). In a group, number 2 is listed anyway.
+
+**Test.** `identities::with_no_born_a_failure_is_unknown_until_a_record_makes_it_last`. `wrong/superseded-commit-runs-after-a-restart`, whose first answer may now be *unknown*, and its control hold.
+
+**Cost.** Records list a few more clients.

@@ -1,11 +1,14 @@
-# 1052. `Unknown.identity` is refused though its letter arrived (the rest of 1031)
+# 1052. `Unknown.identity` was refused though its letter had arrived
 
-Status: open
+Status: fixed
 Found by: the tester of the last record
 
-**Promise.** clients.md:29: after a restore an unsaved commit with letters is unknown.
-**Trigger.** A commit with a letter and a bare `Identity` times out, and is saved. Its sender is restored. The caller asks with `error.identity`.
-**Seen.** `Refused` ("send it as a new commit"), 3 of 3; a fourth run missed the timeout, so the script now waits after SIGSTOP. Control (the client's own identity) is unknown, 4 of 4.
-**Cause.** `router.rs::committed`: `bind_to_tenure` gives that identity a `born` but no `home` (seen: `home=None`), so `doubting_all_but` is skipped. The other arm calls `.at(Home::of(..))`.
+**How it showed.** A commit with a letter and a bare identity timed out, and was saved. Its sender was restored. Asked with `error.identity`, it was `Refused`.
 
-Expected to fail: wrong/unknowns-own-identity-is-refused-though-its-letter-arrived
+**Cause.** The fix of 1031 doubted a refusal only if the identity had a `home`, and this one had none.
+
+**Fix.** The node doubts it, unless the identity names the range's present `revived` ([the rule](../proof-of-no-effect.md)). A bare identity names none, since an earlier process may have sent it at any time.
+
+**Test.** The script and its control hold. Script in CI: wrong/unknowns-own-identity-is-refused-though-its-letter-arrived
+
+**Cost.** In a group that was ever restored, an unsaved commit with letters is *unknown*, unless a client or `identity()` made its identity.

@@ -14,5 +14,5 @@ something to apply, and conditions or `skip_unchanged`. That uses up no number, 
 
 **Cost.** Such programs must add `born`. If an election, a restart or a move comes before such a commit is saved, even a planned one, it is refused and needs a new identity.
 
-**What is left.** A commit with no `born` can still change nothing if an `add` fails or it is refused. A store in the caller's own process, as with `apply --dir`, does not require `born`.
+**What it left.** A commit with no `born` can still change nothing if an `add` fails or it is refused. A store in the caller's own process, as with `apply --dir`, does not require `born`.
 Those are bug 1037. Clients of 0.4.0 cannot send `born` to a group (1033).

@@ -7,13 +7,15 @@ use shardroot_types::Origin;
 
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::route::Route;
-use crate::{Bytes, Cause, Client, CommitError, Cursor, Identity, Receipt, Result};
+use crate::{Bytes, Cause, Client, CommitError, Cursor, Identity, Receipt, Result, Seq};
 
-/// As text it is `PARTITION@STORE.EPOCH`.
+/// As text it is `PARTITION@STORE.EPOCH`, and then `+REVIVED` unless that is 0.
 #[derive(Clone, Copy)]
 pub(crate) struct Home {
     pub partition: u32,
     pub origin: Origin,
+    /// See [`Identity::revived`].
+    pub revived: Seq,
 }
 
 impl Home {
@@ -21,21 +23,30 @@ impl Home {
     pub fn of(route: &Route) -> Option<Self> {
         let (id, epoch) = route.seen.origin.get()?;
         let origin = Origin { id: u128::from_str_radix(id, 16).ok()?, epoch: *epoch };
-        Some(Self { partition: route.partition, origin })
+        Some(Self { partition: route.partition, origin, revived: 0 })
     }
 
     /// The one that `id` names.
     pub fn named_by(id: Option<&Identity>) -> Result<Option<Self>, CommitError> {
         let Some(text) = id.and_then(|id| id.home.as_deref()) else { return Ok(None) };
-        let parsed = text.parse().ok().and_then(|Cursor { seq, origin, .. }| {
-            Some(Self { partition: seq.try_into().ok()?, origin: origin? })
+        let (place, revived) = text.split_once('+').unwrap_or((text, "0"));
+        let parsed = place.parse().ok().and_then(|Cursor { seq, origin, .. }| {
+            Some(Self {
+                partition: seq.try_into().ok()?,
+                origin: origin?,
+                revived: revived.parse().ok()?,
+            })
         });
         let why = || format!("{text:?} is no identity's `home`: give it as the client made it");
         parsed.map(Some).ok_or_else(|| CommitError::Invalid(why()))
     }
 
     pub fn text(self) -> Box<str> {
-        Cursor::at(self.origin, self.partition.into()).to_string().into()
+        let place = Cursor::at(self.origin, self.partition.into());
+        match self.revived {
+            0 => place.to_string().into(),
+            revived => format!("{place}+{revived}").into(),
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
 use rangemap::RangeMap;
-use shardroot_groups::Positions;
+use shardroot_groups::{Position, Positions};
 use shardroot_wire::pb;
 
 use self::heritable::Heritable;
@@ -104,6 +104,11 @@ impl Known {
             self.revivals.publish(&revivals);
         }
         lost.common(positions)
+    }
+
+    /// The only `revived` under which this client uses `position`.
+    pub fn revived(&self, position: Position) -> Seq {
+        self.revivals.lock().get(&position.0).copied().unwrap_or(0)
     }
 
     /// Judges a node by what it says of itself, and learns from it if it is ours.

@@ -121,6 +121,9 @@ impl Translator {
                 // Under one leader the fence and the tenure only rise, so their sum never returns.
                 id.born = id.born.map(|sum| sum.wrapping_sub(seat.tenure));
             }
+            // An identity that stays in its store is judged by that store's epoch.
+            let is_revived = id.follows_group() && seat.is_some_and(|it| it.revived != id.revived);
+            id.may_have_posted = is_revived && !receivers.is_empty();
             let group = self.lane(0)?.hash.to_le_bytes();
             id.scope = Some(Scope { copy, digest: digest.0.to_le_bytes(), group });
         }

@@ -310,6 +310,12 @@ impl Ledger {
         latest.map(ClientCommits::highest).or_else(|| self.table_of(client).highest(client))
     }
 
+    /// Whether saved records keep `id` from running, through any restart.
+    pub fn has_recorded(&self, id: &Identity) -> bool {
+        let has = |id: &Identity| self.highest(&id.client) >= Some(id.number);
+        has(id) || id.twin().is_some_and(|twin| has(&twin))
+    }
+
     /// Remembers how a commit that saved nothing ended.
     pub fn decide(&mut self, id: &Identity, digest: Digest, outcome: &Outcome) {
         let key = (Bytes::copy_from_slice(&id.client), id.number);
@@ -387,6 +393,8 @@ impl Ledger {
                 Some((Ok(receipt), digest, has_moved))
             }
             None => (self.verdicts.get(&(id.client.clone(), id.number)))
+                // With no `born`, a repeat may have been saved since, and its receipt dropped.
+                .filter(|_| self.would_remember(id))
                 .map(|it| (it.outcome.clone(), it.digest, it.was_handed_over)),
         };
         if let Some((outcome, first, has_moved)) = decided {
@@ -420,7 +428,7 @@ impl Ledger {
     }
 }
 
-fn reused(id: &Identity) -> CommitError {
+pub(crate) fn reused(id: &Identity) -> CommitError {
     let (client, number) = (Scope::given_name(&id.client).escape_ascii(), id.number);
     CommitError::Invalid(format!(
         "client \"{client}\" has used number {number} for a different commit, so this one was not \

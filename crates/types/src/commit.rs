@@ -96,12 +96,19 @@ pub struct Identity {
     /// its receipt, or is refused. So it can be repeated at any time, even if it changed nothing.
     /// Its sender may move this to a newer fence while no attempt has been answered or given up.
     ///
+    /// With none, a commit that applies nothing is *unknown* until a later record has its number.
+    ///
     /// In a group it is the wrapping sum of the fence and the tenure, so a move ends it too.
     pub born: Option<u64>,
     /// Where a client has sent the commit, or will. Only that store can say that it was not saved.
     pub home: Option<Box<str>>,
     /// Set by a client, if `born` is a group's. Otherwise an identity with `born` stays in its store.
     pub is_born_in_group: bool,
+    /// Set by a client from `home`: the `revived` of the group's range before the first attempt.
+    pub revived: Seq,
+    /// Set by a node, if the commit has letters and its group has another `revived` now. A restore may
+    /// then have taken back an attempt and its receipt, but not its letters.
+    pub may_have_posted: bool,
     /// Set by a node: see [`Commit::needs_born`]. Unless it is a retry, the commit is then invalid.
     pub lacks_born: bool,
     /// Set by a node, if the sender may write only some groups. Its numbers then count in this one alone.

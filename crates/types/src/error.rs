@@ -159,7 +159,7 @@ pub enum Cause {
     Damaged,
     /// A higher number of the same client was decided first.
     Superseded,
-    /// The store no longer remembers this identity. A retry will not help.
+    /// The store has no record that settles this identity. A client does not retry it by itself.
     Forgotten,
     /// The attempt was sent under an older fence. Fetch the new one and retry.
     Fenced,

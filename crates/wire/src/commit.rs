@@ -56,18 +56,18 @@ impl pb::Commit {
 
 impl From<Identity> for pb::Identity {
     fn from(id: Identity) -> Self {
-        let Identity { client, number, settled_below, since, .. } = id;
+        let Identity { client, number, settled_below, since, revived, .. } = id;
         let (born, group_born) =
             if id.is_born_in_group { (None, id.born) } else { (id.born, None) };
-        Self { client, number, settled_below, since, born, group_born }
+        Self { client, number, settled_below, since, born, group_born, revived }
     }
 }
 
 impl From<pb::Identity> for Identity {
     fn from(id: pb::Identity) -> Self {
-        let pb::Identity { client, number, settled_below, since, born, group_born } = id;
+        let pb::Identity { client, number, settled_below, since, born, group_born, revived } = id;
         let (born, is_born_in_group) = (group_born.or(born), group_born.is_some());
-        Self { settled_below, since, born, is_born_in_group, ..Self::new(client, number) }
+        Self { settled_below, since, born, is_born_in_group, revived, ..Self::new(client, number) }
     }
 }
 

@@ -152,8 +152,9 @@ impl Line {
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| invalid())?;
         let mut endpoint = Endpoint::from_shared(format!("http://{addr}"))
             .map_err(|_| invalid())?
-            // A node gives one process's connections one share.
-            .user_agent(format!("shardroot (pid {})", std::process::id()))
+            // A node gives one process's connections one share. It asks for `group_born` only of
+            // clients that have that.
+            .user_agent(format!("shardroot (pid {}) group-born", std::process::id()))
             .expect("it is plain text")
             .initial_stream_window_size(window)
             .initial_connection_window_size(CONNECTION_WINDOW)

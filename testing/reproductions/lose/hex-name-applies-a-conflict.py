@@ -53,7 +53,7 @@ def applies(name):
     for child in (node, *clients):
         kill(child)
     need(
-        answer.get("error") == "conflict" and "seq" in saved and gap > 0.1,
+        "not a counter" in answer.get("message", "") and "seq" in saved and gap > 0.1,
         f"no later batch: {answer} {saved} {gap}",
     )
     _, addr = serve(TMP / name)

@@ -2,6 +2,7 @@
 
 A commit under an identity with no `born` conflicts, since its `add` meets no number. The node
 restarts, and another caller writes both keys. With `control` there is no restart.
+A caller that was told "unknown" may see its repeat saved, and must then get a receipt.
 """
 
 import sys
@@ -18,11 +19,13 @@ def ask(request):
 add = {"op": "add", "shard": 1, "key": "n", "by": 1}
 commit = {"id": {"client": "c", "n": 1}, "ops": [add, put(1, "k", "earlier")]}
 ask({"ops": [put(1, "n", "x")]})
-need(ask(commit).get("error") == "conflict", "it did not conflict")
+told = ask(commit).get("error")
+need(told in ("conflict", "unknown"), "its `add` did not fail")
 if "control" not in sys.argv:
     kill(node)
     node, addr = serve(TMP / "store")
 ask({"ops": [put(1, "n", "0"), put(1, "k", "later")]})
-ask(commit)
+is_saved = "seq" in ask(commit)
 value = ask({"get": {"shard": 1, "key": "k"}})["value"]
-verdict(value == "later", f"the key holds {value!r}")
+expected = "earlier" if told == "unknown" and is_saved else "later"
+verdict(value == expected, f"the commit was told {told!r}, and the key holds {value!r}")

@@ -39,7 +39,7 @@ void = {
 apply({"ops": [put(1, "title", "old"), put(1, "owner", "eve")]})
 first = apply(same, claim, void)
 need(
-    ["seq" in it for it in first] == [True, False, True] and first[1]["error"] == "conflict",
+    ["seq" in it for it in first] == [True, False, True] and "not a counter" in first[1]["message"],
     f"the first answers were {first}",
 )
 [later] = apply({"ops": [put(1, "title", "new"), {"op": "delete", "shard": 1, "key": "owner"}]})

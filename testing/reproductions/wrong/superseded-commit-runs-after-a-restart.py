@@ -1,7 +1,7 @@
 """A commit that was refused as superseded never runs, once a later record has noted the number.
 
-A name uses number 2 with `born`, as it must for a condition. Its bare number 1 is then refused.
-Other commits are saved, and the node restarts. Number 1 must still be refused.
+A name uses number 2 with `born`, as it must for a condition. Its bare number 1 is then not saved.
+Other commits are saved, and the node restarts. Number 1 must be refused.
 With `control` there is no restart. With `saved` number 2's condition holds.
 """
 
@@ -10,7 +10,7 @@ import sys
 from pools import Pool
 
 from rig import need, verdict
-from shardroot import Client, Commit, Conflict, Identity, Refused
+from shardroot import Client, Commit, Conflict, Identity, Refused, Unknown
 
 pool = Pool(partitions=1).form()
 acme = Client(pool.at[1]).group("acme")
@@ -20,7 +20,7 @@ put = Commit().put("", "k", "v")
 def outcome(commit: Commit, identity: Identity) -> str:
     try:
         acme.commit(commit, identity)
-    except (Conflict, Refused) as error:
+    except (Conflict, Refused, Unknown) as error:
         return type(error).__name__
     return "saved"
 
@@ -28,7 +28,7 @@ def outcome(commit: Commit, identity: Identity) -> str:
 acme.commit(put)
 guarded = Commit().if_absent("", "none" if "saved" in sys.argv else "k").put("", "k", "w")
 outcome(guarded, acme.identity("api", 2))
-need(outcome(put, Identity("api", 1)) == "Refused", "number 1 was not refused")
+need(outcome(put, Identity("api", 1)) in ("Refused", "Unknown"), "number 1 was saved")
 for _ in range(100):
     acme.commit(put)
 if "control" not in sys.argv:

@@ -29,8 +29,8 @@ use crate::identity::Home;
 use crate::lane::TICK;
 use crate::route::{Failure, Node};
 use crate::{
-    Answer, Bytes, Client, Commit, Error, Group, Outcome, Page, Read, Reads, Receipt, Result, Scan,
-    Seq, ShardId, Versioned,
+    Answer, Bytes, Client, Commit, CommitError, Error, Group, Outcome, Page, Read, Reads, Receipt,
+    Result, Scan, Seq, ShardId, Versioned,
 };
 
 /// What a client and its siblings share. One that uses no group starts nothing.
@@ -114,20 +114,36 @@ impl Client {
     /// Queues `commit` for its group's partition, or with none for this client's.
     pub(crate) fn send(
         &self,
-        commit: Commit,
+        mut commit: Commit,
         caller: Option<Arc<Caller>>,
         done: impl FnOnce(Result<Receipt, Unsaved>, Option<u32>) + Send + 'static,
     ) {
         if commit.group.is_some() {
             return self.router().commit(commit, caller, Box::new(done));
         }
-        let home = Home::named_by(commit.id.as_ref());
+        let (home, own) = (Home::named_by(commit.id.as_ref()), self.route().partition);
+        // It may have been meant for this partition, so it must not run in another.
+        if matches!(home, Ok(Some(home)) if home.partition != own) {
+            commit.id.iter_mut().for_each(|id| id.born = Some(0));
+        }
         match home.and_then(|home| Ok((Prepared::new(commit)?, home))) {
             Ok(sent @ (_, None)) => self.send_home(sent, caller, |_| true, |it| done(it, None)),
-            Ok(sent @ (_, Some(Home { partition, origin }))) => {
+            Ok(sent @ (_, Some(Home { partition, origin, .. }))) => {
                 // A plain store that goes back loses a commit together with its receipt.
                 let would_know = move |it: Origin| it.id == origin.id;
-                self.partition(partition).send_home(sent, caller, would_know, |it| done(it, None))
+                let explain = move |mut unsaved: Unsaved| {
+                    if let CommitError::Refused(_, why) = &mut unsaved.error
+                        && partition != own
+                    {
+                        *why = format!(
+                            "its identity is of partition {partition}, which has not saved it; to \
+                             commit in partition {own}, take an identity from that one's client"
+                        );
+                    }
+                    unsaved
+                };
+                let done = move |it: Result<_, _>| done(it.map_err(explain), None);
+                self.partition(partition).send_home(sent, caller, would_know, done)
             }
             Err(error) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
         }
@@ -200,9 +216,11 @@ impl GroupReader {
 
     async fn birth(&self) -> Result<(u64, Option<Home>)> {
         let steps = async {
-            let Location { partition, tenure, .. } = self.locate().await?;
+            let Location { position, partition, tenure } = self.locate().await?;
             let client = self.router.client.partition(partition);
-            Ok((client.leader().await?.fence.wrapping_add(tenure), Home::of(client.route())))
+            let born = client.leader().await?.fence.wrapping_add(tenure);
+            let revived = client.route().fleet.known.revived(position);
+            Ok((born, Home::of(client.route()).map(|home| Home { revived, ..home })))
         };
         self.in_time(steps).await
     }

@@ -88,14 +88,15 @@ impl Router {
             id.is_born_in_group = way.is_none();
             way
         });
-        let (home, has_letters) = (Home::named_by(commit.id.as_ref()), !commit.letters.is_empty());
+        let home = Home::named_by(commit.id.as_ref());
+        if let (Some(id), Ok(Some(home))) = (&mut commit.id, &home) {
+            id.revived = home.revived;
+        }
         match (home.and_then(|home| Ok((Prepared::new(commit)?, home))), pinned) {
             (Err(error), _) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
             (Ok((commit, home)), None) => {
-                let done = match home {
-                    Some(home) if has_letters => self.doubting_all_but(home, done),
-                    _ => done,
-                };
+                let done: Committed =
+                    Box::new(move |outcome, at| done(outcome.map_err(|it| it.at(home)), at));
                 self.submit(Job::Commit { commit, caller, done }, position, name)
             }
             (Ok(sent), Some(way)) => self.look_up(sent, way, caller, done),
@@ -142,24 +143,6 @@ impl Router {
         state.routes.submit(Ticket { request, position, name, is_commit, order: 0 });
         state.held_bytes += (state.routes.held.len() - waiting) * (bytes + OVERHEAD);
         self.flush(state);
-    }
-
-    /// A restore can take back a commit and its receipt, but not a letter that has arrived. So only
-    /// `home`, in its epoch, can say that a commit with letters had no effect.
-    fn doubting_all_but(&self, home: Home, done: Committed) -> Committed {
-        let client = self.client.clone();
-        Box::new(move |mut outcome, partition| {
-            let here = || Home::of(client.partition(partition?).route());
-            if let Err(Unsaved { error: error @ CommitError::Refused(..), .. }) = &mut outcome
-                && here().is_some_and(|here| here.origin != home.origin)
-            {
-                let why = "its group does not have this commit, and never will. If the group was \
-                           restored since, its letters may have arrived: read \
-                           their receivers to find out";
-                *error = CommitError::Unknown(Cause::Forgotten, why.into());
-            }
-            done(outcome.map_err(|it| it.at(Some(home))), partition)
-        })
     }
 
     /// Finds out about a commit that ended unknown, in the one place where it can have been saved.

@@ -22,7 +22,7 @@ use tonic::{Code, Response, Status};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
-use crate::net::{Carried, Label, Requests, Who};
+use crate::net::{Agent, Carried, Label, Requests, Who};
 use crate::pool::Posted;
 use crate::shares::{Pass, Share, Usher};
 
@@ -101,7 +101,7 @@ impl Service {
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let mut commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
         who.commits(&commit);
-        mark_identity(&mut commit, who);
+        mark_identity(&mut commit, who, Agent::Other);
         let (label, mut hold_back) = (Label::default(), PATIENCE);
         let header = request.header.unwrap_or_default();
         check_meant(header.partition, &commit).map_err(|error| commit_status(&error))?;
@@ -164,7 +164,7 @@ impl Service {
     pub fn commit_stream(
         self: &Arc<Self>,
         batches: Requests<Bytes>,
-        (who, is_own_client): (Who, bool),
+        (who, agent): (Who, Agent),
         share: Share,
     ) -> Replies {
         let (outbox, replies) = Outbox::new(self.clone());
@@ -174,7 +174,7 @@ impl Service {
                 biased;
                 () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
                 () = service.stopping.cancelled() => Err(stopped()),
-                end = service.pump(batches, (&who, is_own_client), &share, &outbox) => end,
+                end = service.pump(batches, (&who, agent), &share, &outbox) => end,
             };
             outbox.end(end.map_err(|status| service.redirect(status)));
         });
@@ -185,7 +185,7 @@ impl Service {
     async fn pump(
         self: &Arc<Self>,
         mut batches: Requests<Bytes>,
-        (who, is_own_client): (&Who, bool),
+        (who, agent): (&Who, Agent),
         share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
@@ -215,14 +215,15 @@ impl Service {
             let taken = self.take(&store, pass, at).await;
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
-            let follow = (0..if is_own_client { 0 } else { count }).map(|_| false.into()).collect();
+            let follow =
+                (0..if agent == Agent::Other { count } else { 0 }).map(|_| false.into()).collect();
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
                 let taken = taken.inspect(|()| who.commits(commit));
                 own.taken.posted.note(commit);
-                mark_identity(commit, &who);
+                mark_identity(commit, &who, agent);
                 if let Some(follows) = own.follow.get((position - first) as usize) {
                     follows.store(receipt_moves(commit), Relaxed);
                 }
@@ -268,8 +269,8 @@ fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
 }
 
 /// Adds what the store must know of an identity that came over the network.
-fn mark_identity(commit: &mut Commit, who: &Who) {
-    let is_needed = commit.needs_born();
+fn mark_identity(commit: &mut Commit, who: &Who, agent: Agent) {
+    let is_needed = commit.needs_born() && !(agent == Agent::EarlierOwn && commit.group.is_some());
     if let Some(id) = &mut commit.id {
         (id.lacks_born, id.is_confined) = (is_needed && id.born.is_none(), who.is_confined());
     }

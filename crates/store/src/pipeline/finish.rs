@@ -9,12 +9,13 @@ use shardroot_types::Ahead;
 
 use super::Pipeline;
 use super::admit::{Reply, Unflushed};
+use super::outcome::outcome;
 use super::state::{Stage, State, Task};
 use crate::event::Event;
 use crate::format::record::Record;
-use crate::ledger::{Ledger, RETURN_TIME};
+use crate::ledger::RETURN_TIME;
 use crate::release::Releasing;
-use crate::{Cause, CommitError, Head, Outcome, Receipt, Seq};
+use crate::{Cause, CommitError, Outcome, Seq};
 
 /// What the order stage made of a commit. It holds only if all ordered before it is saved.
 pub(super) enum Verdict {
@@ -171,26 +172,4 @@ impl Pipeline {
         }
         returned.into_iter().for_each(|seq| releasing.release(seq));
     }
-}
-
-fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> Outcome {
-    let receipt = |seq, ahead| Receipt { seq, root: head.root, root_seq: head.seq, ahead };
-    let unsaved = match verdict {
-        Verdict::Applied(seq, ahead) => return Ok(receipt(seq, ahead)),
-        Verdict::Retry => {
-            let id = reply.id.as_ref().expect("only an identity is retried");
-            return ledger.outcome_of(id, reply.digest);
-        }
-        Verdict::Failed(error @ CommitError::Unknown(..)) => return Err(error),
-        Verdict::Unchanged => Ok(receipt(head.seq, Ahead::None)),
-        Verdict::Failed(error) => Err(error),
-    };
-    // It uses up no number, and its look-up under the next tenure must not be sent away again.
-    let is_moved = matches!(unsaved, Err(CommitError::Refused(crate::Cause::Moved, _)));
-    if let Some(id) = &reply.id
-        && !(is_moved && id.is_born_in_group)
-    {
-        ledger.decide(id, reply.digest, &unsaved);
-    }
-    unsaved
 }

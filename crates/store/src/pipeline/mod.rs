@@ -30,6 +30,7 @@ mod finish;
 mod joined;
 mod notices;
 mod order;
+mod outcome;
 mod own_writes;
 mod parking;
 mod recent;

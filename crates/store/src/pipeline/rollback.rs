@@ -135,7 +135,7 @@ fn refuse_at_once(state: &mut State, keep: u64, failure: &Failure) -> impl FnOnc
     move || {
         for (reply, verdict) in voided.into_iter().flat_map(|replies| replies.verdicts) {
             match verdict {
-                Verdict::Applied(..) => {
+                Verdict::Applied(..) if reply.unborn().is_none() => {
                     reply.send(Err(CommitError::Refused(cause, message.clone())))
                 }
                 _ => reply.turn_away(cause, &message),

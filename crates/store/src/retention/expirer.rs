@@ -211,6 +211,7 @@ impl Expirer {
             settled_below: work.sent,
             since: Some(saved.head),
             fence: Some(fence),
+            born: Some(fence),
             ..Identity::new(format!("retention-{fence:016x}"), work.sent)
         };
         let pattern = |&at: &usize| work.rules[at].by_floor.rule().pattern.clone();

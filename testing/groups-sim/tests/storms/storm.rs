@@ -311,10 +311,10 @@ impl Storm {
         let Some((index, seat)) = self.route(tenant) else { return };
         let (caller, partition) = (&mut self.tenants[tenant], &mut self.partitions[index]);
         let (commit, conflicts) = caller.invent(&mut self.rng);
-        let mut outcome = caller.send(&partition.store, &seat, commit.clone());
+        let mut outcome = caller.settle(&partition.store, &seat, commit.clone());
         if let Err(CommitError::Unknown(..)) = outcome {
             partition.crash();
-            outcome = caller.send(&partition.store, &seat, commit.clone());
+            outcome = caller.settle(&partition.store, &seat, commit.clone());
         }
         let copy = (partition.number, seat.copy.number);
         match outcome {

@@ -142,6 +142,16 @@ impl Tenant {
         store.commit(commit)
     }
 
+    /// Sends it. If no record has its verdict, it asks under the identity that a client's `Unknown` has.
+    pub fn settle(&self, store: &Store, seat: &Seat, mut commit: Commit) -> Outcome {
+        use shardroot_store::{Cause, CommitError};
+        let outcome = self.send(store, seat, commit.clone());
+        let Err(CommitError::Unknown(Cause::Forgotten, _)) = outcome else { return outcome };
+        let id = commit.id.as_mut().unwrap();
+        (id.born, id.is_born_in_group) = (Some(store.fence().wrapping_add(seat.tenure)), true);
+        self.send(store, seat, commit)
+    }
+
     /// Takes in that `commit` was saved as `seq`.
     pub fn apply(&mut self, commit: &Commit, seq: Seq, now: Duration) {
         assert!(seq > self.last_seq, "a seq went back, from {} to {seq}", self.last_seq);

@@ -335,10 +335,11 @@ impl Storm {
         let end = self.rig.ledger().next_ticket();
         for ticket in end.saturating_sub(self.rng.usize(..20))..end {
             let Some(mut commit) = self.rig.ledger().resend(ticket) else { continue };
+            let has_ops = !commit.ops.is_empty();
             let (id, fence) =
                 (commit.id.as_mut().expect("it can be resent"), self.rig.store().fence());
             let was_saved = self.rig.ledger().outcome(ticket).map(Result::is_ok);
-            if self.sends_born || was_saved != Some(false) {
+            if self.sends_born || was_saved != Some(false) || (has_ops && ticket % 2 == 0) {
                 id.fence = Some(fence);
             }
             if self.sends_born && was_saved.is_none() && self.rng.bool() {

@@ -55,10 +55,11 @@ fn forwarded_commits_share_a_batch_and_a_flush_and_an_invalid_one_is_answered_at
 fn a_commit_that_is_shed_never_runs_and_a_saved_one_still_gets_its_receipt() {
     let rig = Rig::opened(1, roomy_options(4, 0));
     let kept = Arc::new(Kept { shed: vec![1, 2], ..Kept::default() });
-    let stream = rig.store().stream();
+    let (stream, fence) = (rig.store().stream(), rig.store().fence());
     for (tag, number) in (0..).zip([1, 1, 2, 2, 3]) {
         stream.forward([tag], kept.clone(), |_, commit| {
             *commit = put_in([0]).id("api", number);
+            commit.id.as_mut().unwrap().born = Some(fence);
             true
         });
         rig.world.run_for(MOMENT);

@@ -11,6 +11,11 @@ fn count_up(number: u64) -> Commit {
     Commit::new().add(0, "count", 1).id("client", number)
 }
 
+fn born(rig: &Rig, mut commit: Commit) -> Commit {
+    commit.id.as_mut().unwrap().born = Some(rig.store().fence());
+    commit
+}
+
 fn count(store: &Store) -> String {
     let found = store.get(0, b"count").unwrap();
     found.map_or("none".into(), |found| String::from_utf8_lossy(&found.value).into())
@@ -79,7 +84,7 @@ fn a_commit_whose_reply_was_lost_applies_once() {
 #[test]
 fn a_delayed_attempt_does_not_apply_after_its_retry_was_a_conflict() {
     let mut rig = rig();
-    let mut delayed = count_up(1).when(1, "key", Expect::Present);
+    let mut delayed = born(&rig, count_up(1).when(1, "key", Expect::Present));
     delayed.id.as_mut().unwrap().fence = Some(rig.store().fence());
     assert_eq!(rig.store().commit(delayed.clone()).unwrap_err().kind(), "conflict");
     rig.store().commit(put_in([1])).unwrap();
@@ -97,9 +102,79 @@ fn a_delayed_attempt_does_not_apply_after_its_retry_was_a_conflict() {
 fn a_delayed_attempt_does_not_apply_after_its_retry_was_refused() {
     let mut rig = rig();
     let _ = strike_once(&rig.process, Fault::Fail, |call| on_commit_log(call, CallKind::Write));
-    assert_eq!(rig.store().commit(count_up(1)).unwrap_err().kind(), "refused");
+    let commit = born(&rig, count_up(1));
+    assert_eq!(rig.store().commit(commit.clone()).unwrap_err().kind(), "refused");
     rig.await_health();
-    assert_eq!(rig.store().commit(count_up(1)).unwrap_err().kind(), "refused");
+    assert_eq!(rig.store().commit(commit).unwrap_err().kind(), "refused");
+    assert_eq!(count(rig.store()), "none");
+}
+
+fn fill_disk(rig: &Rig) {
+    // The first commits only make the store give up its reserve.
+    rig.disk().set_free(0);
+    while rig.store().commit(put_in([1])).is_ok() {
+        rig.disk().set_free(0);
+    }
+    rig.disk().set_free(0);
+}
+
+fn fail_a_write(rig: &Rig) {
+    _ = strike_once(&rig.process, Fault::Fail, |it| on_commit_log(it, CallKind::Write));
+}
+
+/// A store in which `fault` has made commit 1 fail, and has passed.
+fn after_failure(fault: fn(&Rig)) -> Rig {
+    let rig = rig();
+    fault(&rig);
+    let outcome = rig.store().commit(count_up(1));
+    assert!(matches!(outcome, Err(CommitError::Unknown(Cause::Forgotten, _))), "{outcome:?}");
+    rig.disk().set_free(1 << 30);
+    rig.world.run_for(std::time::Duration::from_secs(2));
+    rig
+}
+
+#[test]
+fn with_no_born_a_failure_is_unknown_until_a_record_makes_it_last() {
+    let spoil_counter = |rig: &Rig| _ = rig.store().commit(Commit::new().put(0, "count", "x"));
+    let pass_with_born = |rig: &Rig| {
+        let conflict = born(rig, count_up(2).when(1, "key", Expect::Present));
+        assert_eq!(rig.store().commit(conflict).unwrap_err().kind(), "conflict");
+    };
+    for fault in [fill_disk, fail_a_write, spoil_counter, pass_with_born] {
+        let mut rig = after_failure(fault);
+        rig.store().commit(Commit::new().put(0, "count", "7")).unwrap();
+        for restart in RESTARTS {
+            let kind = rig.store().commit(count_up(1)).unwrap_err().kind();
+            assert!(["refused", "conflict"].contains(&kind), "{kind}");
+            restart(&mut rig);
+            rig.open().unwrap();
+        }
+        assert_eq!(count(rig.store()), "7");
+    }
+}
+
+#[test]
+fn with_no_born_the_only_writers_retries_are_saved_once_when_the_disk_works_again() {
+    for fault in [fill_disk, fail_a_write] {
+        let rig = after_failure(fault);
+        assert_reused(rig.store().commit(count_up(1).add(0, "count", 1)));
+        let receipt = rig.store().commit(count_up(1)).unwrap();
+        assert_eq!(
+            (rig.store().commit(count_up(1)), count(rig.store())),
+            (Ok(receipt), "1".into())
+        );
+
+        let id = Some(Identity { settled_below: 2, ..Identity::new("client", 2) });
+        rig.store().commit(Commit { id, ..count_up(2) }).unwrap();
+        assert_eq!(rig.store().commit(count_up(1)).unwrap_err().kind(), "unknown");
+    }
+}
+
+#[test]
+fn an_attempt_with_no_born_does_not_run_once_a_look_up_was_told_of_its_refusal() {
+    let rig = after_failure(fail_a_write);
+    assert_eq!(rig.store().commit(born(&rig, count_up(1))).unwrap_err().kind(), "refused");
+    assert!(rig.store().commit(count_up(1)).is_err());
     assert_eq!(count(rig.store()), "none");
 }
 
@@ -129,21 +204,10 @@ fn a_settled_number_is_never_called_refused_and_never_runs_again() {
 
 #[test]
 fn no_other_client_passes_a_refusal_that_a_restart_could_forget() {
-    let faults: [fn(&Rig); 2] = [
-        |rig| {
-            // The first commits only make the store give up its reserve.
-            rig.disk().set_free(0);
-            while rig.store().commit(put_in([1])).is_ok() {
-                rig.disk().set_free(0);
-            }
-            rig.disk().set_free(0);
-        },
-        |rig| _ = strike_once(&rig.process, Fault::Fail, |it| on_commit_log(it, CallKind::Write)),
-    ];
-    for fault in faults {
+    for fault in [fill_disk, fail_a_write] {
         let rig = rig();
         let send = |stream: &Stream, client, number| {
-            let mut commit = count_up(number).id(client, number);
+            let mut commit = born(&rig, count_up(number).id(client, number));
             commit.id.as_mut().unwrap().fence = Some(rig.store().fence());
             let (sender, answer) = std::sync::mpsc::channel();
             stream.submit(commit, move |outcome| sender.send(outcome).unwrap());

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use shardroot_sim::{CallKind, Fault, Survival};
-use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, limits};
+use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Outcome, limits};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -33,9 +33,15 @@ fn title() -> Commit {
     Commit::new().put(1, "title", "new")
 }
 
+/// With no `born`, a verdict that no record has is given only in words.
+fn assert_unrecorded(outcome: Outcome, verdict: &str) {
+    let Err(CommitError::Unknown(Cause::Forgotten, why)) = &outcome else { panic!("{outcome:?}") };
+    assert!(why.contains(&format!("applied nothing ({verdict}")), "{why}");
+}
+
 fn with_conflict() -> Node {
     let node = Node::new(roomy_options(4, 1 << 20));
-    assert!(matches!(node.store.commit(claim("bob")), Err(CommitError::Conflict(_))));
+    assert_unrecorded(node.store.commit(claim("bob")), "conflict");
     node
 }
 
@@ -59,10 +65,12 @@ fn a_repeat_does_not_replace_a_later_value_after_a_restart() {
         let same = Commit { skip_unchanged: true, ..saved.clone().id("ann", 2) };
         let claim = Commit::new().when(1, "title", Expect::Value("new".into()));
         let claim = claim.put(1, "title", "bob's").id("bob", 1);
-        assert_eq!(node.store.commit(same.clone()), Ok(receipt));
-        assert!(matches!(node.store.commit(claim.clone()), Err(CommitError::Conflict(_))));
+        assert_unrecorded(node.store.commit(same.clone()), "unchanged");
+        assert_unrecorded(node.store.commit(claim.clone()), "conflict");
         node.store.commit(Commit::new().id("bob", 2)).unwrap();
         node.store.commit(Commit::new().put(1, "title", "new")).unwrap();
+        assert_eq!(node.store.commit(same.clone()), Ok(receipt));
+        assert!(matches!(node.store.commit(claim.clone()), Err(CommitError::Conflict(_))));
         match crashes {
             true => node.machine.power_loss(Survival::Nothing),
             false => node.store.close().unwrap(),
@@ -87,8 +95,9 @@ fn a_repeat_does_not_run_behind_a_change_that_was_ordered_before_its_answer() {
 
 #[test]
 fn a_used_number_outlasts_a_batch_that_is_refused() {
-    for refused in [title(), title().id("bob", 2)] {
+    for is_own in [false, true] {
         let mut node = with_conflict();
+        let refused = if is_own { born(&node, title().id("bob", 2)) } else { title() };
         node.process.set_hook(|call| match (call.kind, call.name().and_then(|it| it.shard())) {
             (CallKind::Write, Some(_)) => Fault::Fail,
             _ => Fault::None,
@@ -107,7 +116,7 @@ fn a_repeat_does_not_run_once_the_limit_that_made_it_invalid_allows_it() {
     let rule = |commit: Commit, at| commit.set_retention(format!("{at}/"), MINUTE);
     node.store.commit((0..limits::RULES).fold(Commit::new(), rule)).unwrap();
     let one_more = rule(Commit::new(), limits::RULES).id("bob", 1);
-    assert!(matches!(node.store.commit(one_more.clone()), Err(CommitError::Invalid(_))));
+    assert_unrecorded(node.store.commit(one_more.clone()), "invalid");
     node.store.commit(Commit::new().remove_retention("0/")).unwrap();
     crash(&mut node);
     assert_superseded(&node, one_more);
@@ -118,7 +127,7 @@ fn a_repeat_does_not_run_after_a_close_that_wrote_anyway() {
     let mut node = Node::new(roomy_options(4, 1 << 20));
     node.store.commit(Commit::new().put(2, "other", "key")).unwrap();
     node.world.run_for(MINUTE);
-    assert!(matches!(node.store.commit(claim("bob")), Err(CommitError::Conflict(_))));
+    assert_unrecorded(node.store.commit(claim("bob")), "conflict");
     node.store.close().unwrap();
     node.reopen();
     node.store.commit(title()).unwrap();
@@ -187,7 +196,7 @@ fn a_repeat_does_not_run_after_a_close_that_had_nothing_to_write() {
     assert_superseded(&node, claim);
 }
 
-/// The limit in `docs/concepts/guarantees.md`: the store cannot tell this from a first attempt.
+/// The store cannot tell this from a first attempt, which is why that was answered *unknown*.
 #[test]
 fn without_born_such_a_repeat_runs_once() {
     let mut node = with_conflict();
@@ -264,7 +273,7 @@ fn a_failed_rule_or_append_does_not_run_behind_a_later_commit_however_many_confl
         node.store.commit((0..limits::RULES).fold(Commit::new(), rule).put(1, last, "")).unwrap();
         for client in 0..MANY {
             let outcome = node.store.commit(claim(&format!("{client:027}")));
-            assert!(matches!(outcome, Err(CommitError::Conflict(_))));
+            assert_unrecorded(outcome, "conflict");
         }
         let second = Commit::new().remove_retention("0/").delete(1, last);
         let send_both = |node: &Node| {

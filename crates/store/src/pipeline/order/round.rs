@@ -8,8 +8,10 @@ use shardroot_tree::retention::RULES_SHARD;
 
 use super::gate::{Limits, Peers};
 use super::reads::CommitReads;
+use super::used::Open;
 use super::{Decided, Sequencer};
 use crate::event::Event;
+use crate::format::Digest;
 use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
@@ -165,53 +167,53 @@ impl<'a> Round<'a> {
             return None;
         }
         let is_only_looked_up = id.and_then(|id| id.born).is_some_and(|born| born != self.fence);
-        let verdict =
-            match id.and_then(|id| self.recognize(id).or_else(|| self.recognize(&id.twin()?))) {
-                Some(verdict) => verdict,
-                // It uses up no number.
-                None if pending.reply.flaw.is_some() => {
-                    let why = pending.reply.flaw.take().unwrap_or_default();
-                    pending.reply.send(Err(CommitError::Invalid(why.into())));
-                    return None;
-                }
-                // It has lost its tenure with its request, so its range may have left unnoticed.
-                None if pending.request.is_none() && pending.reply.receipt_moves() => {
-                    pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
-                    return None;
-                }
-                None => {
-                    let held = self.check_tenures(pending.request.as_ref(), reach);
-                    let applied = held.and_then(|()| match is_only_looked_up {
-                        // It spends its number all the same: another attempt may be on its way.
-                        true => Ok(Verdict::Retry),
-                        false => self.apply(pending.request.as_mut(), &pending.reply, reach),
-                    });
-                    let verdict = match applied {
-                        Ok(verdict) => verdict,
-                        // That lasts through any restart, and uses up no number.
-                        Err(Stop::Failed(moved @ CommitError::Refused(Cause::Moved, _))) => {
-                            self.verdicts.push((pending.reply, Verdict::Failed(moved)));
-                            return None;
-                        }
-                        Err(Stop::Failed(error)) => Verdict::Failed(error),
-                        Err(Stop::Cold) => return Some(pending),
-                        Err(Stop::Crowded) => {
-                            self.end = Some(End::Crowded);
-                            return Some(pending);
-                        }
-                        Err(Stop::Skips) => {
-                            self.end = Some(End::Skips);
-                            return Some(pending);
-                        }
-                        Err(Stop::Early) => {
-                            pending.reply.turn_away(Cause::Fenced, UNSETTLED);
-                            return None;
-                        }
-                    };
-                    id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
-                    verdict
-                }
-            };
+        let mut recognize = |id: &Identity| self.recognize(id, pending.reply.digest);
+        let verdict = match id.and_then(|id| recognize(id).or_else(|| recognize(&id.twin()?))) {
+            Some(verdict) => verdict,
+            // It uses up no number.
+            None if pending.reply.flaw.is_some() => {
+                let why = pending.reply.flaw.take().unwrap_or_default();
+                pending.reply.send(Err(CommitError::Invalid(why.into())));
+                return None;
+            }
+            // It has lost its tenure with its request, so its range may have left unnoticed.
+            None if pending.request.is_none() && pending.reply.receipt_moves() => {
+                pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
+                return None;
+            }
+            None => {
+                let held = self.check_tenures(pending.request.as_ref(), reach);
+                let applied = held.and_then(|()| match is_only_looked_up {
+                    // It spends its number all the same: another attempt may be on its way.
+                    true => Ok(Verdict::Retry),
+                    false => self.apply(pending.request.as_mut(), &pending.reply, reach),
+                });
+                let verdict = match applied {
+                    Ok(verdict) => verdict,
+                    // That lasts through any restart, and uses up no number.
+                    Err(Stop::Failed(moved @ CommitError::Refused(Cause::Moved, _))) => {
+                        self.verdicts.push((pending.reply, Verdict::Failed(moved)));
+                        return None;
+                    }
+                    Err(Stop::Failed(error)) => Verdict::Failed(error),
+                    Err(Stop::Cold) => return Some(pending),
+                    Err(Stop::Crowded) => {
+                        self.end = Some(End::Crowded);
+                        return Some(pending);
+                    }
+                    Err(Stop::Skips) => {
+                        self.end = Some(End::Skips);
+                        return Some(pending);
+                    }
+                    Err(Stop::Early) => {
+                        pending.reply.turn_away(Cause::Fenced, UNSETTLED);
+                        return None;
+                    }
+                };
+                id.into_iter().for_each(|id| self.decide(id, &pending.reply, &verdict));
+                verdict
+            }
+        };
         // A client that sends on behind one that reads no key has not foreseen its failure, and the
         // listing of its number may be left out. So it holds back other names as a refusal does.
         let is_unforeseen = verdict.is_rejection() && !pending.reads_keys();
@@ -246,11 +248,16 @@ impl<'a> Round<'a> {
     }
 
     /// The verdict on an identity that must not run, if this is one.
-    fn recognize(&self, id: &Identity) -> Option<Verdict> {
+    fn recognize(&mut self, id: &Identity, digest: Digest) -> Option<Verdict> {
+        let ledger = &self.pipeline.shared.ledger;
         if let Some(last) = self.sequencer.clients.get(&id.client) {
-            return (id.number <= last.number).then_some(Verdict::Retry);
+            if id.number > last.number || self.sequencer.is_open(id, digest) {
+                return None;
+            }
+            self.sequencer.note_retry(id, || ledger.lock().has_recorded(id));
+            return Some(Verdict::Retry);
         }
-        let ledger = self.pipeline.shared.ledger.lock();
+        let ledger = ledger.lock();
         match ledger.highest(&id.client) {
             Some(highest) => (id.number <= highest).then_some(Verdict::Retry),
             None => (!ledger.would_remember(id)).then(|| Verdict::Failed(ledger::forgotten(id))),
@@ -258,7 +265,8 @@ impl<'a> Round<'a> {
     }
 
     fn decide(&mut self, id: &Identity, reply: &Reply, verdict: &Verdict) {
-        let Sequencer { clients, draft, round, index, .. } = &mut *self.sequencer;
+        let transient = self.sequencer.is_transient(id);
+        let Sequencer { clients, draft, round, index, seq, .. } = &mut *self.sequencer;
         let client = match clients.get_mut(&id.client) {
             Some(client) => client,
             None => {
@@ -274,7 +282,9 @@ impl<'a> Round<'a> {
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
         let is_void = matches!(verdict, Verdict::Unchanged) || verdict.is_rejection();
-        if is_void && id.born.is_none() {
+        let open = Open { seq: *seq, digest: reply.digest, transient };
+        client.open = (id.born.is_none() && !is_void).then_some(open);
+        if id.follows_group() && client.saved_by.is_none() {
             self.sequencer.note_used(id);
         }
     }

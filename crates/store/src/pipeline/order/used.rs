@@ -1,10 +1,11 @@
 //! Numbers that were used by commits that changed nothing.
 //!
-//! Such a commit may write nothing, so its answer is only in memory. Its repeat can end otherwise
-//! only after a change, and a change has a record. So that record says that the number is used.
+//! Such a commit may write nothing, so its verdict is only in memory. The next record says that the
+//! number is used. A restart before that would let a repeat run, so until then its caller is told
+//! [*unknown*](crate::pipeline::outcome).
 //!
-//! That leaves a gap, if the store restarts before the record. An identity with `born` has none,
-//! since the restart moves the fence. It is not listed.
+//! An identity with `born` needs neither, since a restart moves the fence. It is listed only if
+//! its `born` is a group's, which no sender moves to a later fence.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,9 +13,10 @@ use bytes::Bytes;
 
 use super::{FAILED_KEPT, Sequencer};
 use crate::catalog::Handover;
+use crate::format::Digest;
 use crate::format::batch::ClientCommits;
 use crate::pipeline::Pipeline;
-use crate::{Identity, Scope};
+use crate::{Identity, Scope, Seq};
 
 /// So many clients can wait for a record. Pruning spares them, and must still free enough.
 const MOST_OWED: usize = FAILED_KEPT / 2;
@@ -32,7 +34,23 @@ pub(super) struct Used {
     arriving: Vec<(u64, u32)>,
 }
 
+/// A commit with no `born` that was refused, or may yet be by a rollback. Its caller has no proof of
+/// that before another commit is saved. So a retry is judged again until then, or a store's only
+/// writer would never get an answer.
+pub(super) struct Open {
+    /// The last `seq` before the draft that judged it.
+    pub seq: Seq,
+    pub digest: Digest,
+    pub transient: bool,
+}
+
 impl Used {
+    pub fn owe(&mut self, name: &Bytes, transient: bool) {
+        if self.owed.len() < MOST_OWED {
+            *self.owed.entry(name.clone()).or_insert(true) &= transient;
+        }
+    }
+
     pub fn is_owed(&self, name: &[u8]) -> bool {
         self.owed.contains_key(name)
     }
@@ -57,11 +75,37 @@ impl Used {
 }
 
 impl Sequencer {
-    /// Notes that the commit `id`, which was just decided, changed nothing.
+    /// Whether `id` has a `since` that proves anything.
+    pub(super) fn is_transient(&self, id: &Identity) -> bool {
+        id.since.is_some_and(|since| since <= self.seq)
+    }
+
+    /// Has the next record list the last number of `id`'s client, unless a commit of its own will.
     pub(super) fn note_used(&mut self, id: &Identity) {
-        if self.used.owed.len() < MOST_OWED {
-            let transient = id.since.is_some_and(|since| since <= self.seq);
-            self.used.owed.insert(self.clients[&id.client].name.clone(), transient);
+        let transient = self.is_transient(id);
+        if let Some(last) = self.clients.get(&id.client).filter(|it| it.saved_by.is_none()) {
+            self.used.owe(&last.name, transient);
+        }
+    }
+
+    /// Whether this is the retry of a refused commit that is still [`Open`].
+    pub(super) fn is_open(&self, id: &Identity, digest: Digest) -> bool {
+        let last = || self.clients.get(&id.client);
+        let refused = || last().filter(|it| it.number == id.number && it.saved_by.is_none());
+        let open = || refused().and_then(|it| it.open.as_ref());
+        id.born.is_none()
+            && self.draft.is_empty()
+            && open().is_some_and(|it| (it.seq, it.digest) == (self.seq, digest))
+    }
+
+    /// Notes that `id` is only looked up, so that what it is told lasts.
+    pub(super) fn note_retry(&mut self, id: &Identity, is_recorded: impl FnOnce() -> bool) {
+        if id.born.is_none() {
+            if !is_recorded() {
+                self.note_used(id);
+            }
+        } else if let Some(last) = self.clients.get_mut(&id.client) {
+            last.open.take_if(|_| last.number == id.number);
         }
     }
 

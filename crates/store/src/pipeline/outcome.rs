@@ -1,0 +1,65 @@
+//! What a caller is told of a verdict.
+//!
+//! To say that a commit had no effect, the store needs proof that no attempt had one, and that none
+//! will. Without proof the answer is *unknown*.
+
+use shardroot_types::Ahead;
+
+use super::admit::Reply;
+use super::finish::Verdict;
+use crate::ledger::{Ledger, reused};
+use crate::{Cause, CommitError, Head, Outcome, Receipt};
+
+const UNRECORDED: &str = "Its identity has no `born` and no record has its number yet, so a repeat \
+                          may still apply. A commit that is saved under a higher number prevents that";
+const POSTED: &str = "If its group was restored since an earlier attempt, its letters may have \
+                      arrived: read their receivers to find out";
+
+/// All that was ordered before the commit is saved, and ends at `head`.
+pub(super) fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> Outcome {
+    let receipt = |seq, ahead| Receipt { seq, root: head.root, root_seq: head.seq, ahead };
+    let unsaved = match verdict {
+        Verdict::Applied(seq, ahead) => return Ok(receipt(seq, ahead)),
+        Verdict::Retry => return recall(ledger, reply),
+        Verdict::Failed(error @ CommitError::Unknown(..)) => return Err(error),
+        Verdict::Unchanged => Ok(receipt(head.seq, Ahead::None)),
+        Verdict::Failed(error) => Err(error),
+    };
+    let Some(id) = &reply.id else { return unsaved };
+    // It uses up no number, and its look-up under the next tenure must not be sent away again.
+    let is_moved = matches!(unsaved, Err(CommitError::Refused(Cause::Moved, _)));
+    if !(is_moved && id.is_born_in_group) {
+        ledger.decide(id, reply.digest, &unsaved);
+    }
+    match unsaved {
+        // A repeat may have been judged again since, and saved in the same batch.
+        Err(CommitError::Refused(..)) if !is_moved && id.born.is_none() => recall(ledger, reply),
+        _ => proven(ledger, reply, unsaved),
+    }
+}
+
+fn recall(ledger: &mut Ledger, reply: &Reply) -> Outcome {
+    let id = reply.id.as_ref().expect("only an identity is retried");
+    let outcome = ledger.outcome_of(id, reply.digest);
+    proven(ledger, reply, outcome)
+}
+
+/// `outcome`, or *unknown* if it claims more than the store can prove.
+fn proven(ledger: &Ledger, reply: &Reply, outcome: Outcome) -> Outcome {
+    use CommitError::{Conflict, Invalid, Refused, Unknown};
+    let Some(id) = &reply.id else { return outcome };
+    let doubt = match &outcome {
+        Err(Unknown(..) | Refused(Cause::Moved, _)) => return outcome,
+        Err(error @ Invalid(_)) if *error == reused(id) => return outcome,
+        Err(Refused(..)) if id.may_have_posted => POSTED,
+        Err(Conflict(_)) if id.may_have_posted && id.born.is_none() => POSTED,
+        _ if reply.unborn().is_some_and(|id| !ledger.has_recorded(id)) => UNRECORDED,
+        _ => return outcome,
+    };
+    let what = match outcome {
+        Ok(_) => "unchanged".into(),
+        Err(Refused(cause, _)) => cause.to_string(),
+        Err(error) => format!("{}: {error}", error.kind()),
+    };
+    Err(Unknown(Cause::Forgotten, format!("this attempt applied nothing ({what}). {doubt}")))
+}
