@@ -78,3 +78,5 @@ A store of 712 MB, killed under load, on `--memory 64MiB` and 256 descriptors, w
 | Borrows | 362, 343, 328 | 75, 81, 78 | 142 |
 
 The 2 s that had been reported for such a store did not show here. That time depends on how long before the kill the last checkpoint was, and now does so only by the records to replay.
+
+This was undone, since repeated crashes then passed the memory bound (bug 820). Reads still borrow where the disk has no room for the flushes.

@@ -102,3 +102,22 @@ fn a_log_does_not_grow_with_each_crash() {
         process.kill();
     }
 }
+
+#[test]
+fn nor_where_the_crashes_leave_background_work_no_time() {
+    let world = World::new(1);
+    let options = Options { shards: Some(SHARDS), memory: MEMORY, ..Options::creating() };
+    let (machine, mut count) = (world.machine(), 0);
+    for life in 0..4 {
+        let process = machine.process();
+        let store = Store::open_in(process.env(), options.clone()).unwrap();
+        let logs = store.storage_stats().log_bytes;
+        assert!(logs <= MEMORY / 8, "a read would load {logs} bytes in life {life}");
+        assert!((0..count).all(|key: u32| store.get(0, key.to_string()).unwrap().is_some()));
+        for key in count..count + 200 {
+            store.commit(Commit::new().put(0, key.to_string(), vec![7; 16 << 10])).unwrap();
+        }
+        count += 200;
+        process.kill();
+    }
+}

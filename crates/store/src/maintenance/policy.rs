@@ -63,6 +63,11 @@ impl Budget {
         self.logs(48 << 20)
     }
 
+    /// The log files that an open flushes at one time have this much, unless one alone is larger.
+    pub fn redone_logs(self) -> u64 {
+        self.0 / 4
+    }
+
     /// What the logs that damage keeps from being flushed may take together.
     pub fn damaged_logs(self) -> u64 {
         self.0 / 8

@@ -1,32 +1,120 @@
-//! The flushes that a store asks for as it opens. It waits for none of them.
+//! The flushes that a store makes or asks for as it opens.
+//!
+//! A crash brings back every log that was flushed since the last checkpoint, which may be twice the
+//! budget, and all of one shard. Whatever needs a log reads it whole. So they are flushed again
+//! before the store serves, a few files at a time.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use futures_channel::oneshot;
 use shardroot_tree::retention::RULES_SHARD;
 
 use super::Maintenance;
+use super::planner::room_for;
 use super::policy::Budget;
-use crate::Error;
 use crate::catalog::Catalog;
+use crate::env::Pool;
 use crate::format::Dir;
+use crate::governor::{Backlog, Behind};
+use crate::{Error, Seq, ShardId};
+
+/// The most flushes at once.
+const WIDTH: usize = 8;
+
+/// The first files of a shard's cold log.
+#[derive(Clone, Copy)]
+struct Piece {
+    shard: ShardId,
+    through: Seq,
+    bytes: u64,
+}
 
 impl Maintenance {
-    /// Has the largest logs of the `durable` catalog flushed until the rest fit. A crash brings back
-    /// every log that was flushed since the last checkpoint.
+    /// Flushes the logs of the `durable` catalog that are too long, and the largest until the rest
+    /// fit. Those that the disk does not take are left to the planner. Nothing may have read a tree.
     pub fn redo_flushes(self: &Arc<Self>, durable: &Catalog) {
+        let (shared, budget) = (&self.shared, Budget(self.shared.options.memory));
+        let mut shards = self.excess_logs(durable);
+        if shards.is_empty() {
+            return;
+        }
+        // A file with a batch that is not saved must stay, but those before it can go.
+        let saved = shared.ledger.lock().catalog.position().head.seq;
+        let whole = shards.iter().filter(|&&shard| durable.shard(shard).last_seq() <= saved);
+        whole.for_each(|&shard| shared.close_log(shard));
+        shared.governor.report(Backlog::Logs, Behind { lag: 1.0, pressure: 0.0 });
+        self.is_poked.store(true, Ordering::SeqCst);
+        while !shards.is_empty() {
+            let (mut pieces, mut bytes) = (Vec::new(), 0);
+            while let Some(&shard) = shards.last() {
+                let piece = self.first_piece(shard);
+                bytes += piece.map_or(0, |piece| piece.bytes);
+                if bytes > budget.redone_logs() && !pieces.is_empty() {
+                    break;
+                }
+                pieces.extend(piece);
+                shards.pop();
+            }
+            shards.extend(self.flush_pieces(pieces));
+        }
+        self.is_poked.store(false, Ordering::SeqCst);
+        for shard in self.excess_logs(durable) {
+            self.planner.lock().flushes.request(shard);
+        }
+        self.poke();
+    }
+
+    /// The shards whose logs must go, the largest last.
+    fn excess_logs(&self, durable: &Catalog) -> Vec<ShardId> {
         let weight = |shard| self.shared.tree(shard).status(&self.shared.forest).weight;
         let mut logs = Vec::from_iter(durable.written().map(|(shard, _)| (weight(shard), shard)));
         logs.sort_unstable();
-        let mut total = 0;
-        for (weight, shard) in logs {
+        let (budget, mut total) = (Budget(self.shared.options.memory), 0);
+        logs.retain(|&(weight, _)| {
             total += weight;
-            if total > Budget(self.shared.options.memory).cold_logs() {
-                self.planner.lock().flushes.request(shard);
+            total > budget.cold_logs() || weight > budget.one_log()
+        });
+        logs.into_iter().map(|(_, shard)| shard).collect()
+    }
+
+    /// Its first closed file, and as many more as leave that a log of the usual length.
+    fn first_piece(&self, shard: ShardId) -> Option<Piece> {
+        let (end, most) =
+            (self.shared.flushable(shard)?, Budget(self.shared.options.memory).one_log());
+        let (ledger, mut piece) =
+            (self.shared.ledger.lock(), Piece { shard, through: 0, bytes: 0 });
+        for log in &ledger.catalog.shard(shard).logs {
+            if log.last_seq > end || (piece.bytes > 0 && piece.bytes + log.len > most) {
+                break;
             }
+            (piece.through, piece.bytes) = (log.last_seq, piece.bytes + log.len);
         }
-        if total > Budget(self.shared.options.memory).cold_logs() {
-            self.poke();
-        }
+        (piece.bytes > 0).then_some(piece)
+    }
+
+    /// Gives the shards whose pieces became tables.
+    fn flush_pieces(self: &Arc<Self>, pieces: Vec<Piece>) -> Vec<ShardId> {
+        let (env, this, (sender, receiver)) = (&self.shared.env, self.clone(), oneshot::channel());
+        // A simulation opens stores inside its jobs, where nothing may wait.
+        let width =
+            if env.scheduler.is_simulated() { 1 } else { WIDTH.min(self.shared.sync_width) };
+        let (count, work) = (pieces.len(), move |at: usize| this.flush_piece(pieces[at]));
+        env.fan_out(Pool::Wait, width, count, work, |flushed| drop(sender.send(flushed)));
+        env.wait(receiver).into_iter().flatten().flatten().collect()
+    }
+
+    fn flush_piece(&self, Piece { shard, through, bytes }: Piece) -> Option<ShardId> {
+        let (shared, tree) = (&self.shared, self.shared.tree(shard));
+        let table_bytes = Budget(shared.options.memory).table(0, shared.space.level());
+        let mut booking = shared.space.book(room_for(bytes, table_bytes)).ok()?;
+        let flushed =
+            self.write_tables(shard, false, Backlog::Logs, Some(&mut booking), |output| {
+                tree.flush_cold(&shared.forest, through, output)
+            });
+        let tables = flushed.ok()?.onto(&tree.tables().0);
+        self.install(&mut self.planner.lock(), shard, tables, through);
+        Some(shard)
     }
 
     /// Has the shards flushed whose logs could not be read. Until then no checkpoint can write their

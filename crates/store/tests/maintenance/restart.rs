@@ -32,13 +32,13 @@ fn the_first_commit_after_a_restart_has_long_logs_loaded_and_gets_need_no_order(
 }
 
 #[test]
-fn an_open_after_a_crash_waits_for_no_flush_and_reads_need_none() {
+fn an_open_after_a_crash_flushes_the_logs_that_do_not_fit() {
     let mut node = Node::new(1, 64 << 20);
     (0..SHARDS).for_each(|shard| node.fill(shard, 0..300));
     node.process.kill();
     node.options.memory = 32 << 10;
     node.reopen();
-    assert_eq!(node.store.storage_stats().tables, 0);
+    assert!(node.store.storage_stats().log_bytes <= node.options.memory);
     node.check();
     assert!(node.store.storage_stats().log_memory <= node.options.memory);
     node.world.run_for(SETTLE / 10);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::log::Log;
 use crate::disk::Files;
-use crate::format::{Extent, aside, entry, sectors};
+use crate::format::{Extent, Name, aside, entry, sectors};
 use crate::{Error, Result, Root, Seq, ShardId};
 
 /// After a crash it may lie in thousands of copies, so not even those are listed until it is read.
@@ -27,6 +27,27 @@ impl ColdLog {
     ) -> Option<Self> {
         let bytes = logs.iter().map(|(whole, _)| whole.len).sum();
         (bytes > 0).then(|| Self { bytes, start, logs, locate: Arc::new(locate) })
+    }
+
+    /// The files that begin at or before `seq`, and the others.
+    pub(super) fn split(&self, seq: Seq) -> (Option<Self>, Option<Self>) {
+        let is_early = |file| matches!(file, Name::Log { first_seq, .. } if first_seq <= seq);
+        let (early, late) =
+            self.logs.split_at(self.logs.partition_point(|log| is_early(log.0.file)));
+        let Some(&(_, middle)) = early.last() else { return (None, Some(self.clone())) };
+        let early_bytes: u64 = early.iter().map(|(whole, _)| whole.len).sum();
+        let part = |start, logs: &[_], is_early| {
+            let locate = self.locate.clone();
+            Self::new(start, logs.into(), move || {
+                let (mut extents, mut end) = (locate(), 0);
+                extents.retain(|extent| {
+                    end += extent.len;
+                    (end <= early_bytes) == is_early
+                });
+                extents
+            })
+        };
+        (part(self.start, early, true), part(middle, late, false))
     }
 
     /// Reads and checks its entries, which are all above `after`. The copies take a read each, and

@@ -47,6 +47,15 @@ impl Tree {
         cold + 3 * self.state.read().memtable.read().log.largest_chunk() as u64
     }
 
+    /// As [`flush`](Self::flush), where `seq` ends a file of the cold log. It reads no later file.
+    /// No load may be under way when the result is installed, since that would add them again.
+    pub fn flush_cold(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
+        let cold = self.state.read().cold.as_ref().and_then(|cold| cold.split(seq).0);
+        let (tables, flushed) = self.tables();
+        assert!(cold.is_some(), "nothing has loaded the log");
+        Self::new(self.shard, tables, flushed, cold).flush(forest, seq, output)
+    }
+
     /// Writes the log up to `seq` as tables. The tree is unchanged, and appends go on meanwhile.
     pub fn flush(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
         let view = self.flush_view(forest, seq)?;

@@ -1,7 +1,7 @@
 //! Brings a tree's cold log into memory: for good if there is room, or else for one read.
 //!
 //! A crash brings back every log that was flushed since the last checkpoint, which may be twice the
-//! budget. A read waits for no flush, so until those are done again it may have nowhere to keep one.
+//! budget. If the disk has no room to flush them again, a read may have nowhere to keep one.
 
 use parking_lot::ReentrantMutexGuard;
 

@@ -205,7 +205,7 @@ impl Tree {
         let _loading = self.loading.lock();
         let mut state = self.state.write();
         if state.cold.is_some() {
-            state.cold = cold_log;
+            state.cold = cold_log.and_then(|cold| cold.split(state.flushed).1);
         }
     }
 
@@ -250,8 +250,7 @@ impl Tree {
     pub fn install(&self, forest: &Forest, tables: TableSet, flushed: Seq) {
         let mut state = self.state.write();
         let _freed_unlocked = (flushed > state.flushed).then(|| {
-            // A flush loads a cold log that it does not take whole.
-            state.cold = None;
+            state.cold = state.cold.take().and_then(|cold| cold.split(flushed).1);
             let rest = state.memtable.write().after(flushed).share(forest, self.shard);
             std::mem::replace(&mut state.memtable, rest)
         });
