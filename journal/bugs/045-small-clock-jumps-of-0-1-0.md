@@ -25,7 +25,7 @@ bytes. For the first, `SeqAt` may be early by only a second or 2%. For the secon
 The library's `Store::seq_at` cannot fail, so it gives the early answer, and `seq_trusting_dates` the other. One field says which commits have no counted ages. The made-up ages, and their second list between replicas, are deleted.
 
 A store that 0.2.0 had upgraded was thought to have no mark, so the cure seemed to be to restart every store's ages. It has one: 0.2.0 set its stopwatch to the last date, 57 years, and any other starts at 0.
-Only those stores count as new again. A replica that replayed such a store from its very first commit has no mark.
+Only those stores count as new again. A replica that replayed such a store from its very first commit has no mark: bug 1059.
 
 **Test.** `no_age_that_a_release_made_up_from_dates_is_kept`, and `a_date_among_its_commits_is_refused_unless_dates_are_trusted` on the files of 0.1.0. The script now goes through 0.2.0 too, and asks for the refusal.
 

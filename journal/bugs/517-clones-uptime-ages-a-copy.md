@@ -14,7 +14,6 @@ when it is taken, so a backup keeps the time that its store was idle. `load` mad
 
 **What failed.** The first plan kept the directory's inode and time of birth in the manifest. Clones share those too, and `rsync` into the clone's directory keeps them.
 
-**What is left.** A volume that is moved or copied block for block between such clones keeps its files' times. To count no pause at all would close that. But then every restart of an idle node would lose its idle time, and a store that is
-only used with `--dir` would never age.
+**What was left.** A volume that is moved block for block keeps its files' times: bug 1058.
 
 **Cost.** Expiry is later by the time that a backup waited to be restored, now also on its own machine, and by the idle time before a `chown` of the directory.

@@ -252,3 +252,22 @@ fn the_uptime_of_a_clone_does_not_age_a_store_that_is_copied_or_restored_to_it()
         assert_eq!(Store::open_in(env, Options::default()).unwrap().seq_older_than(day), 0);
     }
 }
+
+/// The copy's files have lain there since before the pause, as those of a volume that has moved.
+#[test]
+fn no_pause_counts_on_a_machine_that_did_not_write_the_manifest() {
+    let (subject, _) = lines::scene();
+    let [store, moved] = ["store", "moved"].map(|name| subject.path(name));
+    let original = Store::open(&store, Options::default()).unwrap();
+    let seq = original.commit(Commit::new().put(0, "k", "v")).unwrap().seq;
+    original.close().unwrap();
+    copy(&store, &moved);
+    let age = |dir| {
+        let observer = Observer::open_in(Env::os(dir), Default::default()).unwrap();
+        observer.snapshot().unwrap().ages().unwrap().of(seq)
+    };
+    let (before, pause) = ([&store, &moved].map(age), Duration::from_millis(200));
+    std::thread::sleep(2 * pause);
+    assert!(age(&store) >= before[0] + pause);
+    assert_eq!(age(&moved), before[1]);
+}

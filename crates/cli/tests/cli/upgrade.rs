@@ -243,8 +243,8 @@ fn a_lone_store_goes_on_with_its_data_receipts_ages_history_and_backups() {
                 for (at, line) in ages[1..].iter().enumerate() {
                     let is_old = line["age_s"].as_u64() > Some(29_000 * 86_400);
                     // Release 0.2.0 did not keep which loads had not named a range.
-                    let is_lost = *release == "0.2.0" && [1, 3].contains(&at);
-                    assert!(is_lost || is_old == (at % 2 == 0), "{line}");
+                    let is_lost = *release == "0.2.0" && at == 2;
+                    assert_eq!(is_old, at % 2 == 0 && !is_lost, "{line}");
                 }
             }
             let changes = node.call(["watch", "--from", "0", "--no-follow"]).run().success();

@@ -298,6 +298,11 @@ impl Files {
         self.size(name).or_else(|error| if error.is_unreadable() { Ok(None) } else { Err(error) })
     }
 
+    /// See [`Disk::note_written_here`].
+    pub fn note_written_here(&self, name: Name) {
+        self.disk.note_written_here(&name.path());
+    }
+
     /// See [`Disk::unbook`].
     pub fn unbook(&self, name: Name) {
         self.writes.during(|| self.disk.unbook(&name.path()));

@@ -11,6 +11,7 @@ mod file_system;
 mod files;
 mod forks;
 mod liveness;
+mod origin;
 mod os;
 mod page_cache;
 mod power_loss;
@@ -68,8 +69,11 @@ pub trait Disk: Send + Sync {
     fn list(&self, path: &Path) -> io::Result<Vec<String>>;
     /// A file's length.
     fn size(&self, path: &Path) -> io::Result<u64>;
-    /// How long a file has been here as it is, by this machine's own clock. No copy can carry that
-    /// along. It is zero if the file cannot be asked, and without limit where files have no times.
+    /// Notes, in this machine's memory only, that it has just written a file. The note on the last
+    /// such file lasts as long as this disk, and any other until memory is short.
+    fn note_written_here(&self, _path: &Path) {}
+    /// How long a file has been as it is, if it was [written here](Self::note_written_here), and
+    /// otherwise zero. No copy or volume can carry that along. It has no limit where files have no times.
     fn unchanged_for(&self, _path: &Path) -> Duration {
         Duration::MAX
     }

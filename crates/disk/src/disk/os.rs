@@ -25,7 +25,7 @@ use super::copier::{self, Copier};
 use super::file_system::{self, FileSystem};
 use super::power_loss::{Doubt, check_outlives_power_loss};
 use super::watch::{Disturbance, OsWatch, OwnUse, segment_at};
-use super::{Disk, File, Lock, Mode, PAGE, PageCache, Space, Watch, forks, liveness};
+use super::{Disk, File, Lock, Mode, PAGE, PageCache, Space, Watch, forks, liveness, origin};
 use crate::names::{Dir, Name};
 use crate::ring::{OsQueue, Queue};
 
@@ -39,6 +39,8 @@ pub struct OsDisk {
     watch: RwLock<Weak<OsWatch>>,
     /// Held for each sync of the commit log, where the file system cannot overlap them.
     sync_turn: Arc<Mutex<()>>,
+    /// Open, so that the kernel keeps its [mark](origin).
+    marked: Mutex<Option<OwnedFd>>,
 }
 
 struct OsFile {
@@ -58,8 +60,8 @@ struct OsFile {
 impl OsDisk {
     /// The directory `dir`, which need not exist yet.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        let (sync_delay, shuns_inotify, claim, watch, sync_turn) = Default::default();
-        Self { dir: dir.into(), sync_delay, shuns_inotify, claim, watch, sync_turn }
+        let (sync_delay, shuns_inotify, claim, watch, sync_turn, marked) = Default::default();
+        Self { dir: dir.into(), sync_delay, shuns_inotify, claim, watch, sync_turn, marked }
     }
 
     /// Makes every sync take this much longer, so that a test rig can stand in for a slower disk.
@@ -224,7 +226,20 @@ impl Disk for OsDisk {
         Ok(self.stat(path)?.st_size as u64)
     }
 
+    fn note_written_here(&self, path: &Path) {
+        let file = self.open_untouched(path, OFlags::RDONLY, 0).ok();
+        *self.marked.lock() = file.inspect(|file| origin::mark(file.as_fd()));
+    }
+
     fn unchanged_for(&self, path: &Path) -> Duration {
+        let file = self.open_untouched(path, OFlags::RDONLY, 0).ok();
+        if !file.as_ref().is_some_and(|file| origin::is_marked(file.as_fd())) {
+            return Duration::ZERO;
+        }
+        // A writer may go on with the file that it found.
+        if self.claim.get().is_some() {
+            *self.marked.lock() = file;
+        }
         let since = |it: Stat| {
             let changed = Duration::new(it.st_ctime.try_into().ok()?, it.st_ctime_nsec as u32);
             (UNIX_EPOCH + changed).elapsed().ok()

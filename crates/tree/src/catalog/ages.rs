@@ -138,8 +138,8 @@ impl Ages {
 impl Manifest {
     /// Its ages, with the pause since it was written.
     ///
-    /// Clones of one running machine have one boot, and yet clocks of their own. So no more counts
-    /// than the time for which its file has been where it is.
+    /// Clones of one running machine have one boot, and yet clocks of their own. So it counts only
+    /// on the machine that wrote the file, and for no longer than that has been unchanged.
     pub fn ages_now(&self, env: &Env) -> Ages {
         let here = env.disk.unchanged_for(&Name::Manifest(self.generation).path());
         let ages = self.overview.ages.clone();

@@ -50,7 +50,7 @@ pub(crate) struct Skips {
 }
 
 impl Skips {
-    fn push(&mut self, is_skipped: bool) {
+    pub fn push(&mut self, is_skipped: bool) {
         if is_skipped || self.count > 0 {
             self.bits.resize(self.count / 8 + 1, 0);
             self.bits[self.count / 8] |= u8::from(is_skipped) << (self.count % 8);
@@ -59,7 +59,7 @@ impl Skips {
     }
 
     /// Whether the load so many `back` from the last was skipped.
-    fn has(&self, back: usize) -> bool {
+    pub fn has(&self, back: usize) -> bool {
         let is_set =
             |at: usize| self.bits.get(at / 8).is_some_and(|bits| bits >> (at % 8) & 1 == 1);
         self.count.checked_sub(back + 1).is_some_and(is_set)

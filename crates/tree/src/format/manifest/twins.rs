@@ -50,6 +50,7 @@ pub(super) fn publish(files: &Files, generation: u64, bytes: &[u8]) -> Result<()
     files.sync_dir(Dir::Manifests)?;
     let mut renames = DRAFT.twins().into_iter().zip(Name::Manifest(generation).twins());
     renames.try_for_each(|(draft, name)| files.rename(draft, name))?;
+    files.note_written_here(Name::Manifest(generation));
     files.sync_dir(Dir::Manifests)
 }
 

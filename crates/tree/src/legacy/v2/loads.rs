@@ -29,8 +29,16 @@ impl Upgrade<loads::Loads> for Loads {
         }
         let named = |(range, (from, through)): (Range, _)| {
             let skips = skips.remove(&(range.0, checksum(&range.1.concat()), (from, through)));
-            (range, Named { from, through, skips: skips.unwrap_or_default() })
+            // Release 0.2.0 kept only the first and the last load that named a range. One between
+            // them that has no bit may not have, so its keys count their age from the load.
+            let (listed, mut skips) = (skips.unwrap_or_default(), Skips::default());
+            let place = |seq| ages.partition_point(|load: &(Seq, u64)| load.0 <= seq);
+            for back in (0..place(through).saturating_sub(place(from))).rev() {
+                skips.push(back >= listed.count.max(1) || listed.has(back));
+            }
+            (range, Named { from, through, skips })
         };
-        loads::Loads { ages, ranges: ranges.into_iter().map(named).collect() }
+        let ranges = ranges.into_iter().map(named).collect();
+        loads::Loads { ages, ranges }
     }
 }

@@ -163,12 +163,9 @@ impl Ages {
     /// Those that were counted, for a store at `seq`.
     fn through(self, seq: Seq) -> catalog::Ages {
         let Self { elapsed, monotonic, wall, points } = self;
-        let stopwatch =
-            |elapsed| catalog::Stopwatch { elapsed, monotonic, wall, is_running: false };
         match elapsed {
-            ..Self::FROM_DATES => {
-                catalog::Ages { stopwatch: stopwatch(elapsed), points, uncounted: 0 }
-            }
+            // Under 0.3.0 it may have adopted made-up ages from a peer, which left no mark.
+            ..Self::FROM_DATES => catalog::Ages { uncounted: 0, ..catalog::Ages::starting_at(seq) },
             // Nothing says where the dates end.
             Self::FROM_DATES..Self::END_OF_DATES => catalog::Ages::starting_at(seq),
             Self::END_OF_DATES.. => {
@@ -176,7 +173,9 @@ impl Ages {
                 for &(time, seq) in &points.all()[points.count_by(Self::END_OF_DATES)..] {
                     ages.points.push(time - Self::END_OF_DATES, seq);
                 }
-                catalog::Ages { stopwatch: stopwatch(elapsed - Self::END_OF_DATES), ..ages }
+                let elapsed = elapsed - Self::END_OF_DATES;
+                let stopwatch = catalog::Stopwatch { elapsed, monotonic, wall, is_running: false };
+                catalog::Ages { stopwatch, ..ages }
             }
         }
     }
@@ -214,10 +213,12 @@ mod tests {
     #[test]
     fn no_age_that_a_release_made_up_from_dates_is_kept() {
         let second = 1_000_000;
-        let by_0_2_0 = 1_800_000_000 * second;
-        for (upgrade, expected) in
-            [(by_0_2_0, (3, [0, 0, 0])), (Ages::END_OF_DATES, (2, [3, 2, 0]))]
-        {
+        let (by_0_2_0, adopted) = (1_800_000_000 * second, 180 * second);
+        for (upgrade, expected) in [
+            (by_0_2_0, (3, [0, 0, 0])),
+            (adopted, (0, [0, 0, 0])),
+            (Ages::END_OF_DATES, (2, [3, 2, 0])),
+        ] {
             let mut points = Points::default();
             points.push(upgrade - 180 * second, 1);
             points.push(upgrade, 2);
