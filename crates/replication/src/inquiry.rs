@@ -123,7 +123,7 @@ impl Inquiry {
         }
         let promotes = next.is_some_and(|next| next.voters().any(|id| !node.members.votes(id)));
         // A voter that answers makes room only for one that can take it without the catalogue.
-        let is_demoted = |seat: &&Seat| seat.was_voter && !seat.voter;
+        let is_demoted = |seat: &&Seat| seat.was_voter && !seat.voter && !node.members.is_joint();
         let mut demoted = next.iter().flat_map(|next| &next.seats).filter(is_demoted);
         let promotes = promotes || demoted.any(|seat| health(node, seat.id()) != Health::Away);
         if self.is_listed(node) {

@@ -4,6 +4,10 @@
 //! committed or not. Voters change by one node at a time, through a joint step in which both the
 //! old and the new voters must agree. So the log alone says whose word counts: nothing depends on
 //! remembering what was committed, which an old disk would not.
+//!
+//! In a *swap* one node takes another's vote in one joint step, so that any node may be lost meanwhile.
+//! The old one could then win with a vote whose giver has since forgotten it, and been vouched for
+//! by the new voters alone. So that step is repeated with a *seal*, after which the old one never bids.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -54,7 +58,7 @@ pub(crate) struct Seat {
     pub was_voter: bool,
     /// It is being replaced.
     pub leaving: bool,
-    /// The entry that last demoted it.
+    /// The entry that last demoted it. After a swap, the last that was committed before the seal.
     pub demoted_at: Position,
 }
 
@@ -118,6 +122,11 @@ impl Seat {
     /// Whether it is among the old or the new voters.
     pub fn votes(&self) -> bool {
         self.voter || self.was_voter
+    }
+
+    /// Whether it is a learner that is fit to vote.
+    fn is_ready(&self, health: &impl Fn(NodeId) -> Health) -> bool {
+        !self.voter && !self.leaving && health(self.id()).keeps_pace()
     }
 
     fn has_voted(&self) -> bool {
@@ -187,6 +196,18 @@ impl Membership {
 
     pub fn is_joint(&self) -> bool {
         self.seats.iter().any(|seat| seat.voter != seat.was_voter)
+    }
+
+    /// The old node of a swap that is under way.
+    pub fn swapped_out(&self) -> Option<&Seat> {
+        self.seats.iter().find(|seat| seat.voter && !seat.was_voter)?;
+        self.seats.iter().find(|seat| seat.was_voter && !seat.voter)
+    }
+
+    /// Whether `id` may bid.
+    pub fn may_lead(&self, id: NodeId) -> bool {
+        let sealed = self.swapped_out().filter(|old| old.demoted_at != Position::default());
+        self.votes(id) && sealed.is_none_or(|old| old.id() != id)
     }
 
     /// Whether those that `agree` are a majority of both the old and the new voters.
@@ -265,11 +286,36 @@ impl Membership {
         })
     }
 
-    /// The next step toward three healthy voters. This membership must be committed, at `position`.
+    /// The first step of a swap, if a replacement and all three voters keep pace.
+    pub fn swap(&self, health: impl Fn(NodeId) -> Health) -> Option<Self> {
+        let fit = self.voters().filter(|&id| health(id).keeps_pace()).count();
+        (fit == VOTERS && !self.is_joint() && self.are_replacements_ready(&health)).then_some(())?;
+        let old = self.seats.iter().find(|seat| seat.voter && seat.leaving)?.id();
+        let new = self.seats.iter().find(|seat| seat.is_ready(&health))?.id();
+        Some(self.with(|seat| {
+            seat.voter |= seat.id() == new;
+            if seat.id() == old {
+                (seat.voter, seat.demoted_at) = (false, Position::default());
+            }
+        }))
+    }
+
+    /// Its second, if that is next. Only an entry that was `committed` in its own term is in every log
+    /// that outranks it.
+    pub fn seal(&self, committed: Position) -> Option<Self> {
+        let old = self.swapped_out().map(Seat::id).filter(|&old| self.may_lead(old))?;
+        Some(self.with(|seat| {
+            if seat.id() == old {
+                seat.demoted_at = committed;
+            }
+        }))
+    }
+
+    /// Any other step toward three healthy voters. This membership must be committed, at `position`.
     pub fn next(&self, position: Position, health: impl Fn(NodeId) -> Health) -> Option<Self> {
         if self.is_joint() {
             return Some(self.with(|seat| {
-                if seat.was_voter && !seat.voter {
+                if !seat.voter && self.may_lead(seat.id()) {
                     seat.demoted_at = position;
                 }
                 seat.was_voter = seat.voter;
@@ -290,23 +336,27 @@ impl Membership {
         Some(next)
     }
 
-    /// A voter that has long been away, or whose replacement is ready, if two healthy ones remain.
-    fn to_demote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
+    fn are_replacements_ready(&self, health: &impl Fn(NodeId) -> Health) -> bool {
         // Seats are in the order that they were added, so the last to stay are replacements. So is
         // any that has never voted, which a later swap may have overtaken.
         let leaving = self.seats.iter().filter(|seat| seat.leaving).count();
         let staying = self.seats.iter().filter(|seat| !seat.leaving);
-        let replaced = staying.rev().enumerate().all(|(at, seat)| match health(seat.id()) {
+        staying.rev().enumerate().all(|(at, seat)| match health(seat.id()) {
             Health::Away => at >= leaving && seat.has_voted(),
             health => health.keeps_pace(),
-        });
+        })
+    }
+
+    /// A voter that has long been away, or whose replacement is ready, if two healthy ones remain.
+    fn to_demote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
+        let replaced = self.are_replacements_ready(health);
         let due = |seat: &&Seat| health(seat.id()) == Health::Away || (seat.leaving && replaced);
         let voters = self.seats.iter().filter(|seat| seat.voter);
         voters.filter(due).map(Seat::id).find(|&id| self.can_spare(id, health))
     }
 
     fn to_promote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
-        let ready = |seat: &&Seat| !seat.voter && !seat.leaving && health(seat.id()).keeps_pace();
+        let ready = |seat: &&Seat| seat.is_ready(health);
         // Two voters stop when either does, so a sole voter waits until it can go on to three.
         let needed = if self.is_growing() { VOTERS - 1 } else { 1 };
         let has_room = self.voters().count() < VOTERS;

@@ -64,6 +64,8 @@ pub enum Weakening {
     NewVotersOnly,
     /// A learner may lead if every voter agrees.
     LearnersCampaign,
+    /// A node that is being swapped out bids after the seal too.
+    SwappedVotersCampaign,
     /// A demoted node refuses its vote to any log less complete than its own.
     LearnersAskTooMuch,
     /// A node whose log names only itself as a voter bids, though it has heard of a later term.

@@ -55,19 +55,27 @@ impl Partition {
     }
 
     pub(crate) fn may_campaign(&self, node: usize, log: &Log) -> bool {
-        let votes = log.voters().all() & only(node) != 0;
+        let voters = log.voters();
+        let is_open = self.weakened(Weakening::SwappedVotersCampaign);
+        let votes = if is_open { voters.all() } else { voters.candidates() } & only(node) != 0;
         log.end() > 0 && (votes || self.weakened(Weakening::LearnersCampaign))
     }
 
     /// What a candidate's log must match for the vote of `node`. A learner is asked only by those
     /// that have not heard of its demotion. It cannot lead itself, so it asks no more of them than
-    /// the entry that demoted it: what came later was saved without it.
+    /// the entry that demoted it: what came later was saved without it. After a swap, that is the
+    /// last entry before the seal.
     fn bar(&self, node: usize, log: &Log) -> (u8, usize) {
-        if log.voters().all() & only(node) != 0 || self.weakened(Weakening::LearnersAskTooMuch) {
+        if log.voters().candidates() & only(node) != 0
+            || self.weakened(Weakening::LearnersAskTooMuch)
+        {
             return log.rank();
         }
         let voted = log.0.iter().rposition(|entry| entry.voters.incoming & only(node) != 0);
-        voted.map_or((0, 0), |at| log.prefix(at as u8 + 2).rank())
+        let Some(at) = voted else { return (0, 0) };
+        let is_unsealed = |it: &&Entry| it.voters.is_swap() && !it.voters.is_sealed;
+        let unsealed = log.0[at + 1..].iter().take_while(is_unsealed).count();
+        log.prefix((at + 1 + unsealed.max(1)) as u8).rank()
     }
 
     /// Whether a leader listens to `node`.
@@ -196,18 +204,25 @@ impl Partition {
         proposals
     }
 
-    /// Voters change by one node at a time, to two or three, and only once everything before is committed.
+    /// Voters change by one node at a time, to two or three, or one of three is swapped. They do so
+    /// only once everything before is committed.
     fn changes(&self, state: &State, reign: &Reign) -> Vec<Voters> {
         let now = reign.log.voters();
         let mut proposals = Vec::new();
         if reign.committed < reign.log.end() {
             return proposals;
         }
-        if now.incoming != now.outgoing {
+        if now.is_swap() && !now.is_sealed {
+            proposals.push(Voters { is_sealed: true, ..now });
+        } else if now.incoming != now.outgoing {
             proposals.push(Voters::settled(now.incoming));
         } else if state.changes < self.bounds.changes {
-            let next = (0..state.nodes.len()).map(|node| now.incoming ^ only(node));
-            let next = next.filter(|set| (2..=3).contains(&set.count_ones()));
+            let is_step = |set: &Set| match (set ^ now.incoming).count_ones() {
+                1 => (2..=3).contains(&set.count_ones()),
+                2 => set.count_ones() == 3 && now.incoming.count_ones() == 3,
+                _ => false,
+            };
+            let next = (0..only(state.nodes.len())).filter(is_step);
             let next = next.filter(|set| set & self.former & !now.incoming == 0);
             proposals.extend(next.map(|incoming| Voters { incoming, ..now }));
         }

@@ -25,12 +25,24 @@ pub struct Voters {
     pub incoming: Set,
     /// The voters before a change that is under way. Otherwise the same as `incoming`.
     pub outgoing: Set,
+    /// The first entry of a [swap](Self::is_swap) was committed, and this is a later one.
+    pub is_sealed: bool,
 }
 
 impl Voters {
     /// `set`, with no change under way.
     pub fn settled(set: Set) -> Self {
-        Self { incoming: set, outgoing: set }
+        Self { incoming: set, outgoing: set, is_sealed: false }
+    }
+
+    /// Whether one node is taking the place of another, so that four vote.
+    pub fn is_swap(self) -> bool {
+        self.incoming & !self.outgoing != 0 && self.outgoing & !self.incoming != 0
+    }
+
+    /// Those that may bid.
+    pub fn candidates(self) -> Set {
+        if self.is_sealed { self.incoming } else { self.all() }
     }
 
     /// The voters of both halves.

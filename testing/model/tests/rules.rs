@@ -51,6 +51,19 @@ fn the_rules_hold_while_one_voter_becomes_three() {
 }
 
 #[test]
+fn the_rules_hold_through_a_swap_and_its_old_node_must_stop_bidding() {
+    let mut partition = Partition::new(4, 3, bounds(1, 1, 1));
+    let voters = Voters { incoming: 0b1011, ..Voters::settled(0b0111) };
+    partition.start =
+        partition.next_state(&partition.start, Step::Propose { reign: 0, voters }).unwrap();
+    let report = partition.clone().explore(THREADS);
+    assert_eq!(report.failure, None);
+    assert!(report.saves && report.states > 10_000, "{report:?}");
+    partition.weakening = Some(Weakening::SwappedVotersCampaign);
+    assert!(partition.explore(THREADS).failure.is_some());
+}
+
+#[test]
 fn the_rules_hold_among_former_members_and_a_replay_needs_its_witness() {
     let partition = Partition::succeeded(bounds(1, 2, 0));
     let report = partition.clone().explore(THREADS);
@@ -93,7 +106,7 @@ fn a_list_must_be_fenced_and_keep_a_voter_until_its_demotion_is_saved() {
             [Step::Propose { reign, voters }, append, Step::Commit { reign }]
         };
         let list = [Step::Offer { reign, voters: incoming }, Step::List { reign }];
-        let joint = Voters { incoming, outgoing };
+        let joint = Voters { incoming, ..Voters::settled(outgoing) };
         [&list[..], &save(joint, len), &save(Voters::settled(incoming), len + 1)].concat()
     };
     let lead_again = vec![
@@ -102,8 +115,10 @@ fn a_list_must_be_fenced_and_keep_a_voter_until_its_demotion_is_saved() {
         Step::Win { reign: 1 },
         Step::Commit { reign: 1 },
     ];
-    let demote =
-        vec![Step::Propose { reign: 0, voters: Voters { incoming: 0b101, outgoing: 0b111 } }];
+    let demote = vec![Step::Propose {
+        reign: 0,
+        voters: Voters { incoming: 0b101, ..Voters::settled(0b111) },
+    }];
     for (weakening, bounds, steps) in [
         (Weakening::UnfencedLists, bounds(2, 1, 1), [lead_again, promote(1, 0b001, 0b011, 3)]),
         (

@@ -193,7 +193,7 @@ impl Election {
         let is_premature = doubt.objection(false).is_some()
             || (node.votes_alone() && witness_against(node, node.last()).is_some());
         let is_held_back = is_premature || self.is_sitting_out(node);
-        node.members.electorate().votes(node.me()) && !is_barred && !is_held_back
+        node.members.electorate().may_lead(node.me()) && !is_barred && !is_held_back
     }
 
     /// Counts a vote, if it is for the present round, and gives Raft's name for such votes.

@@ -77,7 +77,9 @@ impl Changes {
     /// Works toward the next change of members, and gives it once its voters are ready for it.
     pub fn prepare(&mut self, node: &Node, followers: &Followers) -> Next {
         let position = node.position(node.members.index()).unwrap_or(node.last());
-        let Some(next) = node.members.next(position, |id| followers.health(node, id)) else {
+        let (members, health) = (&node.members, |id| followers.health(node, id));
+        let next = members.seal(node.committed()).or_else(|| members.swap(health));
+        let Some(next) = next.or_else(|| members.next(position, health)) else {
             self.drop_trial_if_passed(node, followers);
             self.end_reservation_if_due(node, followers);
             return Next::Nothing;
@@ -97,7 +99,7 @@ impl Changes {
         Next::Nothing
     }
 
-    /// If `next` is a step to two voters, from three or from one: an index that each, this node too,
+    /// If `next` begins a swap, or a step to two voters: an index that each, this node too,
     /// must first have written past. One that has had nothing to write looks caught up even if its
     /// disk has hung.
     fn mark_to_pass(
@@ -107,7 +109,9 @@ impl Changes {
         next: &Membership,
     ) -> Option<u64> {
         let demoted = next.seats.iter().find(|seat| seat.was_voter && !seat.voter);
-        if demoted.is_none() && !(node.votes_alone() && next.is_joint()) {
+        if node.members.is_joint()
+            || (demoted.is_none() && !(node.votes_alone() && next.is_joint()))
+        {
             return None;
         }
         let is_away = demoted.is_some_and(|seat| followers.health(node, seat.id()) == Health::Away);

@@ -182,7 +182,7 @@ impl Node {
     /// have not heard of its demotion. It cannot lead, so it asks no more of them than that entry:
     /// whatever came later was saved without it.
     pub fn bar(&self) -> Position {
-        let learner = self.members.seat(self.me()).filter(|seat| !seat.votes());
+        let learner = self.members.seat(self.me()).filter(|_| !self.members.may_lead(self.me()));
         learner.map_or(self.last(), |seat| seat.demoted_at)
     }
 

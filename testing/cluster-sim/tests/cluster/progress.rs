@@ -250,7 +250,6 @@ fn replace_beside_a_slow_voter(seed: u64) -> (Cluster, [usize; 3]) {
 }
 
 #[test]
-#[should_panic(expected = "waited in vain for the swap")]
 fn a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind() {
     let (mut cluster, [_, old, new]) = replace_beside_a_slow_voter(14);
     cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
@@ -352,6 +351,28 @@ fn the_slow_voter_or_the_old_node_can_be_lost_as_the_new_one_catches_up() {
         cluster.run_for(ms(2000));
         await_commit(&mut cluster);
         cluster.wait_for("the swap", |it| votes(it, new) && !it.member_nodes().contains(&old));
+    }
+}
+
+#[test]
+fn any_one_node_can_be_lost_at_any_step_of_a_replacement() {
+    for (seed, step) in (0..8).flat_map(|seed| (0..5).map(move |step| (seed, step))) {
+        let (mut cluster, [leader, other, old]) = loaded(seed);
+        let new = cluster.add_node();
+        let request = Request::Replace { old: id(old), new: cluster.nodes[new].config.me.clone() };
+        assert_eq!(cluster.request(leader, request), Ok(()));
+        cluster.start(new);
+        cluster.wait_for("the change", |it| !votes(it, old));
+        // The step is in the leader's log, or has reached the old node.
+        let watched = if seed < 4 { leader } else { old };
+        let index = |it: &Cluster| it.nodes[watched].status().unwrap().membership_index;
+        for _ in 0..step {
+            let before = index(&cluster);
+            cluster.run_until(ms(1000), |it| index(it) > before);
+        }
+        cluster.kill([leader, other, old, new][seed as usize % 4]);
+        cluster.run_for(ms(2000));
+        await_commit(&mut cluster);
     }
 }
 

@@ -221,26 +221,39 @@ fn a_follower_acknowledges_only_what_is_durable() {
 
 #[test]
 fn a_demoted_node_does_not_block_the_election_of_one_that_missed_its_demotion() {
+    miss_a_change(1, |cluster, _, leaving| cluster.network.isolate(leaving));
+}
+
+#[test]
+fn nor_does_one_that_was_swapped_out() {
+    miss_a_change(2, |cluster, leader, leaving| {
+        let new = cluster.add_node();
+        cluster.start(new);
+        let request =
+            Request::Replace { old: id(leaving), new: cluster.nodes[new].config.me.clone() };
+        cluster.deliver(leader, Input::Request(request, Box::new(drop)));
+    });
+}
+
+/// `begin` is given the leader and the node that is to lose its vote, so many `steps` after the first.
+fn miss_a_change(steps: u64, begin: impl FnOnce(&mut Cluster, usize, usize)) {
     let (mut cluster, [leader, follower, leaving]) = loaded(6);
     cluster.stop_clients();
-    let new = cluster.add_node();
-    cluster.start(new);
     let old = cluster.nodes[leader].machine.disk().copy();
     cluster.run_for(ms(100));
-    let new_member = cluster.nodes[new].config.me.clone();
-    let request = Request::Replace { old: id(leaving), new: new_member };
-    cluster.deliver(leader, Input::Request(request, Box::new(drop)));
+    begin(&mut cluster, leader, leaving);
     // One voter has the joint step that begins the demotion, and misses the one that ends it.
     let step = |it: &Cluster, node: usize| it.nodes[node].status().unwrap().membership_index;
     cluster.wait_for("the joint step", |it| {
         let members = it.nodes[follower].status().unwrap().members;
         members.iter().any(|it| it.member.id == id(leaving) && !it.voter)
     });
+    cluster.network.heal();
     cluster.network.starved.insert(follower);
     let joint = step(&cluster, follower);
     cluster.wait_for("the last step", |it| step(it, leaving) > joint);
     cluster.run_for(ms(20));
-    assert_eq!([follower, leaving].map(|node| step(&cluster, node)), [joint, joint + 1]);
+    assert_eq!([follower, leaving].map(|node| step(&cluster, node)), [joint, joint + steps]);
     cluster.swap_disk(leader, old);
     cluster.network.heal();
     cluster.start(leader);

@@ -129,7 +129,7 @@ impl Followers {
     /// The voter that is fed, and holds the most.
     pub fn furthest(&self, node: &Node) -> Option<NodeId> {
         let following = self.tracked.iter().filter(|(_, it)| it.feed.is_open());
-        let voters = following.map(|(&id, _)| id).filter(|&id| node.members.votes(id));
+        let voters = following.map(|(&id, _)| id).filter(|&id| node.members.may_lead(id));
         voters.max_by_key(|&id| node.matched(id))
     }
 }

@@ -32,8 +32,9 @@ impl Followers {
     pub fn heed_room(&self, node: &Node) {
         let rooms = self.voters_rooms(node);
         let reports: Vec<Headroom> = rooms.iter().flatten().copied().collect();
-        // With at most three voters, a quorum is this node and one other.
-        let needed = usize::from(!reports.is_empty() && reports.len() == rooms.len());
+        // A quorum is this node and any one other, or in a swap any two.
+        let others = 1 + usize::from(node.members.swapped_out().is_some());
+        let needed = others.saturating_sub(rooms.len() - reports.len()).min(reports.len());
         node.log().heed_room(reports, needed);
         node.log().heed_overfull(self.overfull_shards(node));
     }
