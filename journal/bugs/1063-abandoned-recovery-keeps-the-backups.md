@@ -1,11 +1,15 @@
-# 1063. An abandoned recovery keeps the partition's backups (left by the fixes of 1020 and 1021)
+# 1063. An abandoned recovery keeps the partition's backups
 
-Status: open
+Status: fixed
 Found by: the tester of restores and recoveries
 
-**Promise.** backup.md: the cluster backs itself up, and another copy takes over once the holder has been away for a period. replication.md: an abandoned recovery gives way.
-**Trigger.** That of 1021, with `--backup-to`: a lagging node is forced on, makes one backup and dies. The other two go on, and replace it.
-**Seen.** 3 of 3, control holds. The healthy partition makes no backup again, and `restore` exits 0 with the abandoned survivor's root, which is older than the backup before it. `cluster status` does show a warning (`--check` exits 0), and `backup --take-over` by hand mends it, but `--at` then refuses the time in between.
-**Cause (by reading).** `Owner::objection` (backup/src/line.rs) and `Holder::recency` order by epoch alone, and do not know the map's `abandoned`. The same should hold in half of the cases of 1020.
+**How it showed.** A lagging node was forced on, made a backup and died. The other two went on, and replaced it. They made no backup again, and `restore` gave the survivor's older root. The fixes of 1020 and 1021 left this.
 
-Expected to fail: lose/abandoned-recovery-keeps-the-backups
+**Cause.** A place orders its owners by epoch, and the abandoned recovery's is the higher. The members' maps had never heard of it.
+
+**Fix.** The place's lease holds its holder's map. If a merge with that shows its recovery to be abandoned, the partition's leader takes the place over, as `--take-over` does.
+The lease keeps that map until the backup is made, so a take-over that is interrupted begins again.
+
+**Test.** Script in CI: lose/abandoned-recovery-keeps-the-backups
+
+**Cost.** The backups start a new line. Until the survivor is replaced, nothing says which history is meant, so the place stays its own and `cluster status` warns. So it does after a survivor's backup by hand, which writes no lease.

@@ -79,6 +79,11 @@ impl Holder {
         (&self.addr, self.owner) == (&other.addr, other.owner)
     }
 
+    /// Whether it is a node of the same partition and generation as the directory of `snapshot`.
+    pub fn is_peer_of(&self, snapshot: &Snapshot) -> Result<bool> {
+        Ok(self.owner.generation_against(&Owner::of(snapshot)?) == Some(Ordering::Equal))
+    }
+
     /// Greater if `other` is from before its partition was restored, recreated or forced to recover.
     /// Only nodes of one partition differ, since a restored directory's epoch is random.
     pub fn recency(&self, other: &Self) -> Ordering {

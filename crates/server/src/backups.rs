@@ -5,8 +5,8 @@
 //! independently, and so a change of holder copies most tables again. It moves only when its holder
 //! has stopped renewing it: because it is down, is cut off from its partition, keeps failing, or
 //! lacks the commits since the last backup. A partition that was restored or recovered takes it at
-//! once, and its old nodes never take it back. A node with no peers shares it with no one: another
-//! holder may be its clone, which only a backup of its own can show.
+//! once, and its old nodes take it back only if that recovery is abandoned. A node with no peers shares
+//! it with no one: another holder may be its clone, which only a backup of its own can show.
 //!
 //! All that is remembered is in the place, but for the fact that it exists: see [`opening`].
 
@@ -25,11 +25,13 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
 use shardroot_backup::{Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork};
+use shardroot_replication::era;
 use shardroot_store::observer::Snapshot;
 use shardroot_wire::pb;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::cluster::map;
 use crate::service::Service;
 use audit::Audit;
 use round::{Done, Plan, Round};
@@ -147,7 +149,7 @@ impl Schedule {
         while !cut.is_cancelled() {
             // The partitions' leaders fill a new catalogue, and an old one would be wrong.
             let serves = self.service.serving(&pb::Header::default()).is_ok()
-                && self.service.standing().partition != crate::cluster::map::CATALOGUE;
+                && self.service.standing().partition != map::CATALOGUE;
             *self.service.metrics.backups.state.lock() = serves.then_some(self.state);
             let has_news = self.collect();
             let now = Instant::now();
@@ -258,6 +260,12 @@ impl Schedule {
         self.audit.go_on(&self.settings, || Place::of_partition(to, partition)?.ok_or_else(gone))
     }
 
+    fn plan(&self, snapshot: Snapshot, began: SystemTime) -> Plan {
+        let (settings, saved, damaged) =
+            (self.settings.clone(), self.saved.clone(), self.damaged.clone());
+        Plan { settings, saved, snapshot, began, damaged, prunes: false, take_over: false }
+    }
+
     /// Reads the lease, renews or takes it if this node may, and starts a backup if one is due.
     fn beat(&mut self) -> Result<()> {
         let cut_off_since = *self.cut_off_since.get_or_insert_with(Instant::now);
@@ -267,8 +275,27 @@ impl Schedule {
         self.state.holds_lease = false;
         let standing = self.service.replica.standing();
         let place = opening::open(&self.settings.to, standing.partition, &*snapshot.env().disk)?;
-        let holder = Holder::admitted(&place, &standing.addr, &snapshot)?;
-        let (number, lease) = Lease::read(&place)?;
+        let holder = Holder::admitted(&place, &standing.addr, &snapshot);
+        let ((number, lease), map) = (Lease::read(&place)?, self.service.replica.cluster_map());
+        let own = map::placement(&map, standing.partition);
+        if own.is_some_and(|own| own.abandoned.contains(&era(standing.term))) {
+            return Ok(());
+        } else if let Some(lease) = &lease
+            && holder.as_ref().ok().is_none_or(|it| it.recency(&lease.holder).is_lt())
+            && lease.holder.is_peer_of(&snapshot)?
+            && let Ok(theirs) = pb::ClusterMap::decode(&lease.map[..])
+            && map::has_abandoned(&map, &theirs, standing.partition)
+        {
+            // The lease keeps that map until it is renewed, so one that is interrupted begins again.
+            if let (pb::Role::Leader, None, Ok(began)) = (standing.role, &self.running, complete_at)
+            {
+                tracing::warn!(%place, "taking the backups over from an abandoned recovery");
+                let plan = Plan { take_over: true, ..self.plan(snapshot, began) };
+                self.running = Some(Round::start(plan, place));
+            }
+            return Ok(());
+        }
+        let holder = holder?;
         self.fork = expect_no_fork(&place).err().map(|fork| fork.to_string());
         if number != self.seen.0 {
             self.seen = (number, Instant::now());
@@ -309,7 +336,7 @@ impl Schedule {
         if !(was_mine || is_free) || self.stands_back(&place, covered, &snapshot)? {
             return Ok(());
         }
-        let map = self.service.replica.cluster_map().encode_to_vec();
+        let map = map.encode_to_vec();
         let renewed = Lease { holder, covered, map }.succeed(&place, number);
         // The place may be too full even for that.
         self.state.holds_lease = renewed.inspect_err(|_| _ = self.settings.prune(&place))?;
@@ -330,9 +357,7 @@ impl Schedule {
             if prunes {
                 self.next_prune = Instant::now() + keep / 8;
             }
-            let (settings, saved) = (self.settings.clone(), self.saved.clone());
-            let damaged = self.damaged.clone();
-            let plan = Plan { settings, saved, snapshot, began, damaged, prunes };
+            let plan = Plan { prunes, ..self.plan(snapshot, began) };
             self.running = Some(Round::start(plan, place));
         }
         Ok(())

@@ -26,6 +26,8 @@ pub(super) struct Plan {
     /// Packs that it must not rely on.
     pub damaged: Vec<Damage>,
     pub prunes: bool,
+    /// See [`Scope::take_over`].
+    pub take_over: bool,
 }
 
 /// A backup that was made.
@@ -77,13 +79,14 @@ impl Round {
 
 impl Plan {
     fn back_up(self, place: &Place) -> Result<Done> {
-        let Self { settings, saved, snapshot, began, damaged, .. } = self;
+        let Self { settings, saved, snapshot, began, damaged, take_over, .. } = self;
+        let scope = Scope { take_over, ..Scope::default() };
         let work = Work { rate: settings.rate, jobs: JOBS, ..Work::default() };
         let failures = &saved.service.metrics.backups.failures;
 
         let (info, look) = (snapshot.info(), || Ok(saved.pin()?.and_then(Pinned::latest)));
         let latest = Latest::saved_by(snapshot, began);
-        let result = backup_latest(latest, &look, place, &damaged, Scope::default(), &work);
+        let result = backup_latest(latest, &look, place, &damaged, scope, &work);
         let (made, has_gap) = match result {
             Err(Error::Gap { made, after, why }) => {
                 let seq = made.head.seq;

@@ -91,6 +91,15 @@ fn is_abandoned(recovery: &Placement, other: &Placement) -> bool {
         && recovery.hosts.iter().all(|host| is_known(host.id))
 }
 
+/// Whether `map` shows that `partition` has gone on without the recovery that `other` has it in.
+pub(crate) fn has_abandoned(map: &ClusterMap, other: &ClusterMap, partition: u32) -> bool {
+    let both = placement(map, partition).zip(placement(other, partition));
+    both.is_some_and(|(own, theirs)| {
+        (&map.cluster, own.generation) == (&other.cluster, theirs.generation)
+            && later(own.clone(), theirs.clone()).abandoned.contains(&theirs.era)
+    })
+}
+
 /// Finds a partition's placement.
 pub fn placement(map: &ClusterMap, partition: u32) -> Option<&Placement> {
     map.placements.iter().find(|placement| placement.partition == partition)
