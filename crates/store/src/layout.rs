@@ -238,11 +238,17 @@ impl Layout {
     }
 
     fn read_rest(&mut self) -> Result<Remains> {
-        // First, since a live node writes a mark after its record.
-        self.marks = MarkKey::of(&self.manifest.overview).read_all(&self.reader.files)?;
+        let mut key = None;
         loop {
+            // First, since a live node writes a mark after its record.
+            if key.replace(self.mark_key()) != key {
+                self.marks = self.mark_key().read_all(&self.reader.files)?;
+            }
             while let Some(next) = self.reader.next_or_mended(&self.last())? {
                 self.take_in(next);
+            }
+            if key != Some(self.mark_key()) {
+                continue;
             }
             match self.check_end() {
                 // After a voiding that failed, the cache may show a blank over a whole record, and
@@ -266,8 +272,15 @@ impl Layout {
         self.check_marks().map(|()| remains)
     }
 
+    /// That of the epoch of the last record that has been read.
+    pub(crate) fn mark_key(&self) -> MarkKey {
+        let epochs = self.unreturned.iter().map(|(record, _)| record.epoch());
+        let epoch = epochs.fold(self.catalog.overview.info.epoch, u64::max);
+        MarkKey::of(&self.manifest.overview).in_epoch(epoch)
+    }
+
     fn check_marks(&mut self) -> Result<()> {
-        let (last, key) = (self.last(), MarkKey::of(&self.manifest.overview));
+        let (last, key) = (self.last(), self.mark_key());
         let is_ahead = |seq: &Seq| *seq > last.head.seq;
         for &(name, _) in self.marks.iter().filter(|(_, seq)| seq.as_ref().is_some_and(is_ahead)) {
             // A live node may have taken it back, and then its record.

@@ -164,6 +164,7 @@ impl Leader {
         node.settle_entries();
         self.followers.note_proposed(node.raft.raft_log.last_index(), node.now);
         if node.reread_members(&entries).expect(OWN_MEMBERS) {
+            node.log().set_votes_alone(node.votes_alone());
             self.changes.end_proposal();
             self.followers.track_members(node);
         }
@@ -223,6 +224,7 @@ impl Leader {
             node.write_entries().expect(OWN_MEMBERS);
             node.send_raft_messages();
         }
+        node.log().set_votes_alone(node.votes_alone());
         node.log().lead(node.raft.term);
         self.followers.heed_room(node);
         self.serving = true;
@@ -234,6 +236,7 @@ impl Leader {
             node.log().follow();
             self.take_proposed(node, node.inbox.take_proposed());
         }
+        node.log().set_votes_alone(false);
         self.serving = false;
         self.changes.end_proposal();
         self.changes.note_peers(node, false);

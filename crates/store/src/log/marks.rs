@@ -1,4 +1,4 @@
-//! A lone store's second word on what it has saved.
+//! The second word of a lone store, or of a sole voter, on what it has saved.
 //!
 //! Only later records vouch for a record, so a commit log whose end is lost looks like one that
 //! was never written. So once a batch's record is synced, and before any reply, one of its shards
@@ -19,7 +19,7 @@ use crate::{Result, Seq, ShardId};
 const SIZE: usize = 12;
 
 /// What a mark's checksum covers beside its `seq`, so that a salvage or a restore voids them all.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct MarkKey([u64; 2]);
 
 /// The mark files, and the `seq` of each that can be read. That is 0 if it is not whole.
@@ -28,6 +28,11 @@ pub(crate) type Found = Vec<(Name, Option<Seq>)>;
 impl MarkKey {
     pub fn of(overview: &Overview) -> Self {
         Self([overview.salt, overview.info.epoch])
+    }
+
+    /// The same after a forced recovery that began `epoch`, if that is later.
+    pub fn in_epoch(self, epoch: u64) -> Self {
+        Self([self.0[0], self.0[1].max(epoch)])
     }
 
     pub fn read_all(self, files: &Files) -> Result<Found> {
@@ -77,6 +82,10 @@ impl Marks {
         Self { files, key, usable, are_named: false, next_id, doubtful: Vec::new() }
     }
 
+    pub fn enter_epoch(&mut self, epoch: u64) {
+        self.key = self.key.in_epoch(epoch);
+    }
+
     /// Says durably, in a file of one of `shards`, that the records up to `seq` are synced.
     pub fn mark(&mut self, seq: Seq, shards: impl Iterator<Item = ShardId> + Clone) -> Result<()> {
         let with_file = shards.clone().find(|shard| self.usable.contains_key(shard));
@@ -101,6 +110,9 @@ impl Marks {
 
     /// Makes sure that no mark is past `seq`, whose record stays. After an error, call it again.
     pub fn take_back(&mut self, seq: Seq) -> Result<()> {
+        // A later leader may replace what a sole voter had marked.
+        let ahead = self.usable.extract_if(.., |_, (_, marked)| *marked > seq);
+        self.doubtful.extend(ahead.map(|(_, (name, _))| (name, true)));
         while let Some(&(name, had_one)) = self.doubtful.last() {
             // The earlier mark may have been the only one that reached `seq`.
             if had_one && self.files.write_whole(name, &self.key.encode(seq)).is_ok() {

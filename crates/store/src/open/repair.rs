@@ -19,7 +19,7 @@ use crate::format::manifest::Manifest;
 use crate::format::{Dir, Name, sectors};
 use crate::garbage::Garbage;
 use crate::layout::Layout;
-use crate::log::{MarkKey, Marks, Remains, Unfinished, batch_of, list_segments, write_again};
+use crate::log::{Marks, Remains, Unfinished, batch_of, list_segments, write_again};
 use crate::{Error, Result};
 
 /// What the shard files have beyond the durable catalog.
@@ -54,8 +54,9 @@ pub(super) fn repair(
     votes_alone: Option<VotesAlone>,
 ) -> Result<Repaired> {
     let mut remains = layout.read_to_end()?;
+    let is_alone = votes_alone.is_none_or(|it| ends_alone(layout, it));
     if let Some((mark, _)) = layout.marks.iter().find(|(_, seq)| seq.is_none())
-        && votes_alone.is_none()
+        && is_alone
     {
         return Err(mark.damaged(Flaw::Unreadable(
             "it may say that the commit log has lost its end; try again, or remove this file to \
@@ -63,7 +64,8 @@ pub(super) fn repair(
                 .into(),
         )));
     }
-    if remains.written && votes_alone.is_some_and(|it| ends_alone_with_no_stamps(layout, it)) {
+    let has_no_stamps = layout.manifest.version < sectors::SINCE;
+    if remains.written && votes_alone.is_some() && is_alone && has_no_stamps {
         layout.reader.check_none_begun(&layout.last())?;
     }
     put_back(files)?;
@@ -126,7 +128,7 @@ pub(super) fn repair(
         tracing::warn!(after_seq, records, shard_bytes, "dropped the unsaved tail of the log");
     }
     recovery.damaged.iter().for_each(|error| tracing::error!(%error));
-    let marks = resume_marks(files, layout, &tail, votes_alone.is_none())?;
+    let marks = resume_marks(files, layout, &tail, is_alone)?;
     Ok(Repaired { recovery, tail, marks, orphans, next_table })
 }
 
@@ -164,11 +166,11 @@ fn count_written_alone(layout: &Layout, votes_alone: VotesAlone) -> usize {
     count
 }
 
-/// Whether a record after the last would have no stamps, and might be saved on this disk only.
-fn ends_alone_with_no_stamps(layout: &Layout, votes_alone: VotesAlone) -> bool {
+/// Whether a record after the last might be saved on this disk only.
+fn ends_alone(layout: &Layout, votes_alone: VotesAlone) -> bool {
     let later = layout.unreturned.iter().filter_map(|(record, _)| record.note.as_ref());
     let mut notes = layout.catalog.overview.note.iter().map(|(_, note)| note).chain(later);
-    layout.manifest.version < sectors::SINCE && notes.next_back().is_some_and(|it| votes_alone(it))
+    notes.next_back().is_some_and(|it| votes_alone(it))
 }
 
 fn logs_of(catalog: &Catalog) -> impl Iterator<Item = Cut> {
@@ -202,10 +204,9 @@ fn adopt(files: &Files, layout: &Layout) -> Result<()> {
     write_again(files, layout.manifest.overview.salt, layout.reader.mended.iter().chain(unsure))
 }
 
-/// A lone store is about to report its last record as saved, so that needs a durable mark.
+/// A lone store or a sole voter is about to report its last record as saved, so that needs a durable mark.
 fn resume_marks(files: &Arc<Files>, layout: &Layout, tail: &Tail, is_lone: bool) -> Result<Marks> {
-    let mut marks =
-        Marks::new(files.clone(), MarkKey::of(&layout.manifest.overview), &layout.marks);
+    let mut marks = Marks::new(files.clone(), layout.mark_key(), &layout.marks);
     let (covered, seq) = (layout.checkpointed.position().head.seq, layout.last().head.seq);
     if is_lone && seq > covered {
         let dirty = tail.durable.written().filter(|(_, state)| state.last_seq() > covered);

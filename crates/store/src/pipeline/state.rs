@@ -104,6 +104,8 @@ pub(crate) struct State {
     pub is_winding_down: bool,
     /// It leads a partition with no other member, so no peer can have a batch that it voids.
     pub has_no_peers: bool,
+    /// What is durable here may be committed with no other copy.
+    pub votes_alone: bool,
     pub(super) abandoned: bool,
 
     busy: [bool; 9],
@@ -118,7 +120,7 @@ pub(crate) struct State {
 
     pub ordered_index: u64,
     pub(super) synced_index: u64,
-    /// In a lone store, only what has its mark too.
+    /// Only what has its mark too, if it needs one.
     pub durable_index: u64,
     /// What the partition has committed. A lone store needs nobody's word.
     pub commit_index: u64,
@@ -163,6 +165,7 @@ impl State {
             awaits_room: false,
             is_winding_down: false,
             has_no_peers: false,
+            votes_alone: false,
             abandoned: false,
             busy: [false; 9],
             syncs: Syncs::default(),
@@ -280,6 +283,13 @@ impl State {
 
     pub(super) fn waiting(&mut self, stage: Stage) -> &mut VecDeque<Flight> {
         &mut self.waiting[stage as usize]
+    }
+
+    /// Whether synced batches need a mark, or must not pass one that does.
+    pub(super) fn is_marking(&self) -> bool {
+        let is_at_work =
+            self.busy[Stage::Mark as usize] || !self.waiting[Stage::Mark as usize].is_empty();
+        self.role == Role::Alone || self.votes_alone || is_at_work
     }
 
     pub(super) fn is_settling(&self) -> bool {

@@ -7,8 +7,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use super::state::{Role, Stage, State, Task};
+use super::state::{Stage, State, Task};
 use super::{Flight, Pipeline};
 use crate::event::Event;
 use crate::log::{OpenSegment, SYNC_LANES};
@@ -70,7 +71,7 @@ impl Pipeline {
         if let Some(last) = flights.last().filter(|_| !state.has_log_failed()) {
             state.synced_index = last.index;
         }
-        if state.role == Role::Alone {
+        if state.is_marking() {
             state.waiting(Stage::Mark).extend(flights);
         } else {
             self.count_durable(&mut state, &flights);
@@ -84,7 +85,10 @@ impl Pipeline {
         let synced = self.state.lock().synced(&flights);
         let seq = synced.last().map_or(0, |flight| flight.batch.summary.head.seq);
         let shards = synced.iter().flat_map(|flight| &flight.placed).map(|part| part.shard);
-        let marked = self.shared.marks.lock().mark(seq, shards);
+        let mut marks = self.shared.marks.lock();
+        marks.enter_epoch(self.shared.epoch.load(Ordering::SeqCst));
+        let marked = marks.mark(seq, shards);
+        drop(marks);
 
         let mut state = self.state.lock();
         match marked {

@@ -171,6 +171,11 @@ impl ReplicaLog {
         self.0.state.lock().has_no_peers = has_no_peers;
     }
 
+    /// Says whether this copy is the only voter. It then marks what it syncs, as a lone store does.
+    pub fn set_votes_alone(&self, votes_alone: bool) {
+        self.0.state.lock().votes_alone = votes_alone;
+    }
+
     /// Stops taking commits. Those that wait are answered *unknown*.
     pub fn follow(&self) {
         self.0.follow(Cause::NotLeader);

@@ -63,3 +63,31 @@ fn a_failed_write_is_refused_once_no_learner_could_have_it() {
     assert!(matches!(fail(&mut cluster), CommitError::Refused(..)));
     assert_eq!(cluster.nodes[0].store().unwrap().get(1, "k").unwrap(), None);
 }
+
+/// The only survivor of a forced recovery.
+fn survivor(seed: u64) -> Cluster {
+    let mut cluster = Cluster::created(seed);
+    (1..3).for_each(|node| cluster.kill(node));
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.request(0, crate::FORCE), Ok(()));
+    cluster
+}
+
+#[test]
+fn the_loss_of_its_last_record_is_an_error_and_no_step_back() {
+    // With no pause, no checkpoint has the recovery's epoch yet.
+    for (mut cluster, pause) in [(growing(3), 5000), (survivor(4), 0), (survivor(5), 5000)] {
+        commit(&mut cluster, Commit::new().put(1, "k", "old")).unwrap();
+        cluster.run_for(ms(pause));
+        let before = cluster.nodes[0].machine.disk().copy();
+        commit(&mut cluster, Commit::new().put(1, "k", "new")).unwrap();
+        cluster.kill(0);
+        for log in before.files().into_iter().filter(|it| it.starts_with("commits")) {
+            cluster.nodes[0].machine.disk().write(&log, &before.read(&log).unwrap());
+        }
+        cluster.expect_damage(0, 1);
+        cluster.start(0);
+        assert!(!cluster.run_until(ms(5000), |it| it.leader().is_some()), "it has stepped back");
+        assert!(cluster.nodes[0].waiting().contains("was saved"), "{}", cluster.nodes[0].waiting());
+    }
+}
