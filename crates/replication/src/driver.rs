@@ -70,6 +70,8 @@ pub enum Input {
     /// This peer is blank, and takes no seat until this replica
     /// [vouches](crate::Replica::vouches_for_members) for it, or the catalogue does.
     Unseated(NodeId),
+    /// The driver has refused a caller, which this describes.
+    Stranger(String),
     /// What the replica posted to itself, or the answer to its question.
     Internal(Internal),
 }

@@ -1,7 +1,8 @@
 """Each letter applies once, even if a partition has nodes of 0.4.0 (SHARDROOT_0_4) and of this release.
 
-Letters that 0.4.0 posted are delivered by an upgraded leader, and their sender is erased. That leader
-stops, and a node that is still on 0.4.0 leads. With `control` nothing is erased.
+One node is upgraded while letters of 0.4.0 wait. It must take no part until the others are, since a
+node of 0.4.0 that led after it would deliver them again. They are then delivered, their sender is
+erased, and the leader stops. With `control` nothing is erased.
 """
 
 import os
@@ -20,22 +21,15 @@ sender, receiver = pool.group_in(0, "s"), pool.group_in(1, "r")
 rig.BIN = new
 
 
-def restart(node, release):
-    stop(pool.children[node])
-    rig.BIN = release
-    pool.start(node)
-    rig.BIN = new
+def upgrade(*nodes):
+    for node in nodes:
+        stop(pool.children[node])
+    pool.start(*nodes)
 
 
-def is_led_by_the_upgraded_node():
+def roles():
     found = parse(call("status", "--addr", ",".join(pool.addrs[:3]), "--partition", 0).stdout)
-    nodes = [it for status in found for it in status["nodes"]]
-    if sorted(str(it.get("role")) for it in nodes) != ["follower", "follower", "leader"]:
-        return False
-    [leader] = [pool.addrs.index(it["addr"]) for it in nodes if it["role"] == "leader"]
-    if leader != 2:
-        restart(leader, old)
-    return leader == 2
+    return {pool.addrs.index(it["addr"]): it.get("role") for one in found for it in one["nodes"]}
 
 
 def unread():
@@ -46,13 +40,17 @@ for node in pool.nodes(1):  # So that some letters wait when the leader changes.
     stop(pool.children[node])
 letter = {"group": receiver, "ops": [{"op": "add", "lane": "", "key": "unread", "by": 1}]}
 run("apply", *pool.at, stdin=lines([{"group": sender, "ops": [], "send": [letter]}] * 10))
-restart(2, new)
-need(within(60, is_led_by_the_upgraded_node, 1), "the upgraded node does not lead")
+upgrade(2)
+if within(10, lambda: roles().get(2) in ("leader", "follower"), 0.5):
+    verdict(False, "the upgraded node serves beside 0.4.0")
+if not within(20, lambda: "on one release" in call("cluster", "status", *pool.at).stdout, 0.5):
+    verdict(False, "nothing says why the upgraded node waits")
+upgrade(0, 1)
 pool.start(*pool.nodes(1))
 need(within(30, lambda: unread() == "10"), "the letters did not come")
 if "control" not in sys.argv:
     run("erase", *pool.at, "--group", sender)
-stop(pool.children[2])
+stop(pool.children[next(node for node, role in roles().items() if role == "leader")])
 run("get", *pool.at, "--group", sender, "k")
 within(6, lambda: unread() == "20")
 verdict(unread() == "10", f"after 10 letters the counter is {unread()}")

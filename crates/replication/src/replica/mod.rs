@@ -154,6 +154,7 @@ impl Replica {
             Input::Message(message) => self.receive(message),
             Input::HungUp(address) => self.peer_hung_up(&address),
             Input::Unseated(id) => self.node.peers.note_unseated(id, self.node.now),
+            Input::Stranger(stranger) => self.node.peers.refuse(stranger, self.node.now),
             Input::Internal(internal) if internal.incarnation != self.node.incarnation => {}
             Input::Internal(Internal { news, .. }) => match news {
                 News::Events => self.act_on(self.node.inbox.take_events()),

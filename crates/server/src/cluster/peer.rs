@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
+use shardroot_replication::Input;
 use shardroot_wire::pb::peer_server::Peer;
 use shardroot_wire::pb::{self, Chunk, Envelope, FetchRequest};
 use tonic::{Request, Response, Status, Streaming};
@@ -34,6 +35,13 @@ impl Peer for Service {
         let mut envelopes = request.into_inner();
         let hello = envelopes.message().await?.and_then(|it| it.hello);
         let vouches = hello.as_ref().is_some_and(|hello| hello.vouches);
+        if let Some(other) = hello.as_ref().filter(|hello| hello.version != seat::PEER_VERSION)
+            && let Ok(inbox) = self.0.inbox()
+        {
+            let stranger =
+                format!("{}, which runs another release: {}", other.from, seat::ONE_RELEASE);
+            inbox.post(Input::Stranger(stranger));
+        }
         let (from, seat) = seat::parse(hello)?;
         self.0.join(&from, seat, vouches).await?;
         Ok(self.while_running(link::accept(self.0.clone(), from, envelopes).map(Ok).boxed()))

@@ -259,7 +259,8 @@ fn supersedes(seat: &Seat, other: &Seat) -> bool {
 
 /// What the nodes of one partition speak among themselves. It covers the format of batches and
 /// images. Clients, and the nodes of other partitions, do not depend on it.
-pub(super) const PEER_VERSION: u32 = 3;
+pub(super) const PEER_VERSION: u32 = 4;
+pub(super) const ONE_RELEASE: &str = "restart all of the partition's nodes on one release";
 
 /// The caller's address and the seat that it expects, if it speaks our version.
 pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {
@@ -267,7 +268,7 @@ pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {
     if version != PEER_VERSION {
         return Err(Status::failed_precondition(format!(
             "peer protocol version {version} does not match this release's {PEER_VERSION}: \
-             restart all of the partition's nodes on one release"
+             {ONE_RELEASE}"
         )));
     }
     Ok((from, to.ok_or(Malformed("a hello names a seat"))?))
@@ -447,10 +448,12 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_of_release_0_1_0_is_refused() {
+    fn a_peer_of_an_earlier_release_is_refused() {
         let hello =
             |version| Some(Hello { version, to: Some(Seat::default()), ..Hello::default() });
-        assert!(parse(hello(1)).unwrap_err().message().contains("on one release"));
+        for earlier in 1..=3 {
+            assert!(parse(hello(earlier)).unwrap_err().message().contains("on one release"));
+        }
         parse(hello(PEER_VERSION)).unwrap();
     }
 }
