@@ -48,6 +48,7 @@ class Scenario:
     def __init__(self, rig: Rig, plan: Plan) -> None:
         self.rig, self.plan, self.random, self.nodes = rig, plan, rig.random, rig.nodes
         self.clients: list[Client] = []
+        self.catalogue: list[Node] = []
         self.spread: Client | None = None
         self.tasks: Tasks | None = None
         self.wires = Wires(rig)
@@ -121,15 +122,15 @@ class Scenario:
         self.heal()
 
     def start_catalogue(self) -> str:
-        """Gives its line of the topology. Its nodes suffer no fault."""
+        """Gives its line of the topology."""
         if self.plan.confirmed:
             return ""
         flags = ["--cluster", "promises", "--memory", "16MiB"]
-        nodes = [Node(self.rig, "folder", flags) for _ in range(3)]
-        for node in nodes:
+        self.catalogue = [Node(self.rig, "folder", flags) for _ in range(3)]
+        for node in self.catalogue:
             node.judged = False
             node.start()
-        return f"catalogue = {[node.addr for node in nodes]}"
+        return f"catalogue = {[node.addr for node in self.catalogue]}"
 
     def confirm(self) -> None:
         """One disk is lost at a time, so no node that asks is on an old one."""
@@ -455,6 +456,69 @@ class Scenario:
         observe(self.rig, new)
 
     @contextmanager
+    def no_catalogue(self) -> Iterator[None]:
+        """Two or all of its nodes are dead or paused."""
+        away = self.random.sample(self.catalogue, self.random.randint(2, 3))
+        are_dead = self.random.random() < 0.5
+        for node in away:
+            node.stop() if are_dead else node.send(SIGSTOP)
+        try:
+            yield
+        finally:
+            for node in away:
+                node.start() if are_dead else node.send(SIGCONT)
+
+    def failover_with_no_catalogue(self) -> None:
+        with self.no_catalogue():
+            leader = self.by_role()[0]
+            leader.stop()
+            self.progress()
+            sleep(self.random.uniform(0, 8))  # It may lose its vote, and cannot regain that yet.
+            leader.start()
+            self.progress()
+
+    def doubtful_election(self) -> None:
+        """All restart, and need the vote of an empty disk."""
+        emptied = self.victim()
+        for node in self.nodes:
+            node.stop()
+        emptied.swap_dir(None)
+        self.start(self.nodes)
+
+    def doubt_with_no_catalogue(self) -> None:
+        with self.no_catalogue():
+            self.doubtful_election()
+            sleep(5)
+
+    def replacement_with_no_catalogue(self) -> None:
+        old, dead = self.victim(), self.random.random() < 0.5
+        with self.no_catalogue():
+            replacing = self.rig.background(partial(self.replace, old, dead))
+            sleep(5)
+            self.progress()
+        replacing.join()
+
+    def doubt_beside_a_forgetful_catalogue(self) -> None:
+        forgetful = self.random.choice(self.catalogue)
+        forgetful.stop()
+        forgetful.swap_dir(None)
+        forgetful.start()
+        self.doubtful_election()
+
+    def doubt_after_a_catalogues_recovery(self) -> None:
+        survivor, *lost = self.random.sample(self.catalogue, 3)
+        for node in lost:
+            node.stop()
+            node.swap_dir(None)
+        force = ["cluster", "force-recover", "--partition", "catalogue", "--accept-data-loss"]
+        force += ["--addr", survivor.addr, "--off", ",".join(node.addr for node in lost)]
+        wait_until("its recovery", lambda: not self.rig.attempt(*force)[0])
+        self.start(lost)
+        self.pause()  # A deposed leader may be the first to offer it a list.
+        self.heal()
+        self.doubtful_election()
+
+    @contextmanager
     def filled(self, nodes: list[Node]) -> Iterator[None]:
         """Takes the space that is free now, and so never the reserve that a node then gives up."""
         for node in nodes:
@@ -578,6 +642,19 @@ PLANS = {
         [S.forgetful_majority, S.damaged_manifest, S.emptied_disk, S.kill_all],
         share=0.5,
         confirmed=True,
+    ),
+    "three-catalogue": Plan(
+        3,
+        "folder",
+        16,
+        SMALL,
+        [
+            S.failover_with_no_catalogue,
+            S.doubt_with_no_catalogue,
+            S.replacement_with_no_catalogue,
+            S.doubt_beside_a_forgetful_catalogue,
+            S.doubt_after_a_catalogues_recovery,
+        ],
     ),
     "three-python": Plan(
         3, "folder", 16, SMALL, [S.kill_one, S.pause, S.kill_all], share=0.5, python=True

@@ -50,7 +50,7 @@ cluster.kill(BACK)
 cluster.kill(LOST)
 cluster.start(SURVIVOR)
 time.sleep(2)
-need(force().returncode == 0, "the first recovery failed")
+need((first := force()).returncode == 0, f"the first recovery failed: {first.stderr}")
 run("cluster", "replace", addrs[LOST], addrs[NEW], "--addr", own)
 cluster.start(BACK)
 need(
