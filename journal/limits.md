@@ -25,6 +25,11 @@ An old node stops when it hears of the new epoch, and a client that has seen the
 Until a second node votes, it saves no caller's commit or letter, and no rule that it alone would have. It does save a reconcile's verdicts, expiries, the notes of its outboxes, and the catalogue's records. All are made again after a loss, but for the catalogue's spares and settings.
 Those cannot wait, since a spare is how its second copy comes.
 
+## Two logs that have both grown
+
+An old disk and two emptied former members are confirmed by mistake, and save commits. Their log and the true members' are then of one epoch, each has three voters, and each has saved what the other lacks.
+Nothing in either records which was confirmed. To choose could drop the true commits, so members that need that disk's vote wait, until an operator empties it or forces a recovery.
+
 ## Snapshots of several directories
 
 A program reads the target's directory, a group then moves, and it reads the source's. The target's snapshot is that of a run with no move. The source's is that of a run in which the target is read second. Each must be given in that run,

@@ -7,6 +7,7 @@ use shardroot_store::{Bytes, Headroom, Info, Seq, ShardId};
 
 use crate::log::Position;
 use crate::node::lease::Tidings;
+use crate::node::outgrown::Stature;
 use crate::{Member, NodeId};
 
 /// The first byte of every message.
@@ -48,6 +49,9 @@ pub(crate) struct Envelope {
     /// If there are any, they are encoded after the body.
     #[serde(skip)]
     pub tidings: Option<Tidings>,
+    /// It is encoded last.
+    #[serde(skip)]
+    pub stature: Option<Stature>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -261,8 +265,9 @@ impl Message {
 
     pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
         let prefix = vec![VERSION, body.traffic() as u8];
-        let head = postcard::to_extend(&(envelope, body, envelope.tidings), prefix)
-            .expect("messages always serialize");
+        let head =
+            postcard::to_extend(&(envelope, body, envelope.tidings, envelope.stature), prefix)
+                .expect("messages always serialize");
         Self { head: head.into(), batches }
     }
 
@@ -271,8 +276,8 @@ impl Message {
         match &self.head[..] {
             [VERSION, _, rest @ ..] => postcard::take_from_bytes::<(Envelope, Body)>(rest)
                 .map(|((envelope, body), rest)| {
-                    let tidings = postcard::from_bytes(rest).unwrap_or(None);
-                    (Envelope { tidings, ..envelope }, body)
+                    let (tidings, stature) = postcard::from_bytes(rest).unwrap_or_default();
+                    (Envelope { tidings, stature, ..envelope }, body)
                 })
                 .map_err(|error| format!("a peer whose message cannot be read ({error})")),
             [version, ..] => Err(format!("a peer of protocol version {version}, not {VERSION}")),

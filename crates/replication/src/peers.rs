@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use crate::log::Position;
 use crate::message::{Envelope, Hello, Report};
+use crate::node::outgrown::Stature;
 use crate::{Member, NodeId};
 
 pub(crate) struct Peer {
@@ -24,6 +25,7 @@ pub(crate) struct Peer {
     pub fetched: Option<Duration>,
     pub trusted: bool,
     pub report: Report,
+    pub stature: Option<Stature>,
     /// Its [bar](Hello::bar), from a hello that it sent after it was last [canvassed](Peers::canvass).
     pub bar: Option<Position>,
     /// When it last refused its seat, as a blank node.
@@ -74,6 +76,7 @@ impl Peers {
             fetched: None,
             trusted: false,
             report: Report::default(),
+            stature: None,
             bar: None,
             unseated: None,
             clock: None,
@@ -93,7 +96,7 @@ impl Peers {
         } else {
             return Met::Unproven;
         };
-        peer.report = hello.report;
+        (peer.report, peer.stature) = (hello.report, envelope.stature);
         if hello.response == Some(peer.challenge) {
             peer.bar = Some(hello.bar);
         }

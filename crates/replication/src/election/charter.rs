@@ -58,7 +58,8 @@ pub(crate) fn forced(
     }
     // This log may be too old to name the node that has the most.
     let answering = node.peers.iter().filter_map(|peer| node.reachable(peer.member.id));
-    let best = answering.max_by_key(|peer| peer.report.last);
+    let best =
+        answering.filter(|peer| !node.has_outgrown(peer)).max_by_key(|peer| peer.report.last);
     if let Some(peer) = best.filter(|peer| peer.report.last > node.last()) {
         let member = &peer.member;
         return Err(Refusal::Invalid(format!(

@@ -100,6 +100,7 @@ impl Bid {
             return None;
         }
         let enough = last >= node.bar();
+        let enough = enough || node.peers.get(from).is_some_and(|it| node.is_outgrown_by(it));
         // Nor can a node lead whose log has hung or failed on its way to the disk.
         let enough = enough || node.end_before_a_hang().is_some_and(|end| last >= end);
         let last = if enough { last.max(node.last()) } else { last };

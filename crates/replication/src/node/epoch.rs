@@ -11,7 +11,6 @@ use std::ops::Range;
 
 use super::Node;
 use crate::log::Position;
-use crate::message::Report;
 use crate::peers::Peer;
 
 /// A term's bits above these are its era.
@@ -96,13 +95,16 @@ impl Node {
 
     /// The peers, members or not, whose commits are of this log's store and epoch.
     pub fn peers_in_epoch(&self) -> impl Iterator<Item = &Peer> {
-        let ours = (self.store.info().id, self.log_epoch());
-        let is_ours = move |Report { store, .. }: Report| (store.id, store.epoch) == ours;
-        self.peers.iter().filter(move |peer| is_ours(peer.report))
+        self.peers.iter().filter(|peer| self.shares_epoch(peer) && !self.has_outgrown(peer))
+    }
+
+    pub(super) fn shares_epoch(&self, Peer { report, .. }: &Peer) -> bool {
+        (report.store.id, report.store.epoch) == (self.store.info().id, self.log_epoch())
     }
 
     /// Those of them that have committed what this log lacks.
     pub fn rivals(&self) -> impl Iterator<Item = &Peer> {
-        self.peers_in_epoch().filter(|peer| self.lacks(peer.report.committed))
+        self.peers_in_epoch()
+            .filter(|peer| self.lacks(peer.report.committed) || self.is_outgrown_by(peer))
     }
 }

@@ -82,8 +82,17 @@ impl Node {
         let (from, from_incarnation) = (self.me(), self.incarnation);
         let tidings = matches!(body, Body::Hello(_) | Body::Beat(..) | Body::Echo(..))
             .then(|| self.tidings_for(to));
-        let envelope =
-            Envelope { from, from_incarnation, to, to_incarnation, term, trusted, tidings };
+        let stature = is_hello.then(|| self.stature()).flatten();
+        let envelope = Envelope {
+            from,
+            from_incarnation,
+            to,
+            to_incarnation,
+            term,
+            trusted,
+            tidings,
+            stature,
+        };
         let address = peer.member.address.clone();
         let message = Message::encode(envelope, &body, batches);
         let output = Output::Send { to, address, message };

@@ -11,6 +11,7 @@ pub mod lease;
 mod mail;
 mod memory_disk;
 mod outbox;
+pub mod outgrown;
 mod roster;
 mod stand_in;
 mod steps;

@@ -143,6 +143,12 @@ impl Replica {
 
     fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello) {
         let (Some(met), from) = (self.node.meet(envelope, hello), envelope.from) else { return };
+        let is_outgrown = self.node.peers.get(from).is_some_and(|it| self.node.is_outgrown_by(it));
+        if is_outgrown && self.node.trusted {
+            // It was trusted on its own word, and only a new start makes its peers forget that.
+            self.node.config.process.set_sole(false);
+            return self.fail(format!("it has led from an old disk, as {} shows", hello.member));
+        }
         if met == Met::New {
             self.leader.iter_mut().for_each(|it| it.forget_progress(&mut self.node, from));
             if is_voided_by_restart(&self.node, from) {

@@ -133,7 +133,10 @@ impl Feed {
         let may_be_lost = start.index > 0 && is_forced(node.raft.term, start);
         let forgotten =
             start.index < oldest && node.position(start.index).is_none() && !may_be_lost;
-        if echo.store.id != node.store.info().id || forgotten {
+        let is_ours = echo.store.id == node.store.info().id;
+        if is_ours && node.has_parted_from(self.id) {
+            return self.set_verdict(node, Verdict::Diverged);
+        } else if !is_ours || forgotten {
             return self.set_verdict(node, Verdict::Behind);
         } else if !holds(start) || echo.store.epoch > node.log_epoch() {
             return self.set_verdict(node, Verdict::Diverged);
