@@ -17,3 +17,14 @@ and only then was the reserve given up. Two ways out were weighed; only the seco
 
 Only creates and writes of shard logs and commit segments are repeated. A failed sync never is, and tables and spare
 segments must not eat the reserve.
+
+**It went whole.** Whatever is freed, another program may take. So the file is now cut by what is lacking: the write, the work that has booked,
+a checkpoint, and a thirty-second of the reserve for the file system's own needs. A write that fails all the same frees half of the rest, and writes that fail together share that.
+Flushes, merges, checkpoints and opens stop at a quarter of what the last delete left, so their retries cannot drain it.
+
+| Way | Why not |
+|---|---|
+| A fixed part for deletes | Once deletes had used the rest, no merge could free what they deleted |
+| Write inside the reserve | A delete needs blocks in its shards' logs, a mark, tables and a manifest. No portable call moves blocks between files |
+| Keep the rest under a quota too | No look shows what work lacks there. So when the disk denies the reserve its room back, all but the quarter goes |
+| Book only what is free | Tried. Flushes then ran one at a time, each behind a checkpoint, and `stuck/small-deletes-block-large-ones` failed. Once the reserve has given any room, bookings count on the rest |

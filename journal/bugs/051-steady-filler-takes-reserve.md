@@ -14,4 +14,4 @@ it: an admitted commit, a leader's entry, a checkpoint, work that frees space, o
 delete met a full disk. The test on a real tmpfs no longer pauses the node while it fills the disk.
 `stuck/steady-filler-takes-reserve` holds.
 
-**Cost.** None measured. The reserve still goes whole, so a program that keeps writing can take what the first delete leaves.
+**Cost.** None measured. The reserve still went whole, until 1077.

@@ -2,7 +2,7 @@
 full.
 
 Another program fills a lone node's disk, so the node is stopped, and moved as the manual says. That
-program also takes the reserve that the node gave up. Later the old machine boots, and its node
+program also takes the room of the node's reserve. Later the old machine boots, and its node
 starts. All other nodes run, and it asks them. With `control` the reserve's space is left free.
 Needs root.
 """
@@ -15,7 +15,7 @@ isolate()
 import shutil
 from contextlib import suppress
 
-from rig import TMP, Cluster, call, lines, mount, need, parse, run, verdict, within
+from rig import TMP, Cluster, call, lines, mount, parse, run, verdict, within
 
 OLD, NEW = 3, 4
 disk = mount("disk", "-t", "tmpfs", "-o", "size=256m", "tmpfs")
@@ -48,8 +48,8 @@ def fill_up() -> None:
 
 fill_up()
 call("put", "--addr", old, "--partition", 1, "--timeout", "3s", "--shard", 1, "refused", "v")
-need(within(10, lambda: not (cluster.dirs[OLD] / "reserve").exists()), "the node kept its reserve")
 cluster.stop(OLD)
+(cluster.dirs[OLD] / "reserve").unlink(missing_ok=True)
 shutil.copytree(
     cluster.dirs[OLD],
     cluster.dirs[NEW],

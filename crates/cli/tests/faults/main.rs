@@ -107,11 +107,8 @@ fn a_full_disk_refuses_commits_and_all_else_goes_on() {
         let mut node = Node::start(&dir, &flags(life));
         assert_eq!(load.send(&node, 200), [""; 0]);
 
-        // Something else takes every last block. A node that ran meanwhile could give up its reserve
-        // to that, and then no delete is promised.
-        support::signal(node.process.pid(), Signal::STOP);
+        // Something else takes every last block.
         let filler = mount.fill();
-        support::signal(node.process.pid(), Signal::CONT);
         let refusals = support::eventually("commits are refused", || {
             Some(load.send(&node, 200)).filter(|errors| !errors.is_empty())
         });

@@ -13,7 +13,6 @@ use crate::format::{Dir, Name};
 use crate::garbage::Garbage;
 use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
 use crate::shared::Published;
-use crate::space::Room;
 use crate::{Error, Result};
 
 /// To sync a log that has grown takes a commit of the file system's journal and a flush of the
@@ -141,7 +140,7 @@ impl Run {
         if unchanged && if self.closed { base.manifest.closed } else { is_upgraded } {
             return Ok(None);
         }
-        shared.space.make_way(Room::NONE);
+        shared.space.make_way_for_checkpoint();
         shared.logs.sync_cuts()?;
         // A crash may have lost the name of a log that was left unsynced.
         let (mut new_logs, mut new_tables) = (!base.manifest.unsynced.is_empty(), false);

@@ -135,7 +135,7 @@ impl Steps {
     /// See [`Staging::install`].
     pub fn install(mut self) -> Result<()> {
         // The new manifest and commit log need room too.
-        if !self.space.make_way(Room::NONE).spare().covers(Room::file(1)) {
+        if !self.space.make_way_for_image().spare().covers(Room::file(1)) {
             self.dismantle()?;
         }
         let mut staging = Arc::into_inner(self.staging).expect("every write has ended");
@@ -153,7 +153,7 @@ impl Steps {
     /// Fails unless all the waiting shards fit, once the files that they supersede have gone.
     fn expect_room(&self) -> Result<()> {
         let all = self.waiting.iter().fold(Room::NONE, |sum, &shard| sum + self.need(shard));
-        let free = self.space.make_way(Room::NONE).for_tables();
+        let free = self.space.make_way_for_image().for_tables();
         let available = if free.covers(all) { free } else { free + self.superseded_room()? };
         let advice = "free some space, or give the node a larger disk";
         available.covers(all).then_some(()).ok_or_else(|| no_room(all, available, advice))
@@ -161,7 +161,7 @@ impl Steps {
 
     /// Sees to it that the first of the waiting shards fits, and gives the room for its step.
     fn make_room_for(&mut self, shard: ShardId) -> Result<Room> {
-        let (need, spare) = (self.need(shard), self.space.make_way(Room::NONE).spare());
+        let (need, spare) = (self.need(shard), self.space.make_way_for_image().spare());
         if spare.covers(need) {
             return Ok(spare);
         }
@@ -169,14 +169,14 @@ impl Steps {
         self.dismantle()?;
         // Its own old files go first, then those of the shards whose turn is next.
         for &other in self.waiting.iter().take_while(|_| self.is_replicated) {
-            if self.space.make_way(Room::NONE).for_tables().covers(need) {
+            if self.space.make_way_for_image().for_tables().covers(need) {
                 break;
             }
             let wants = self.staging.unstaged_in(other);
             let read: BTreeSet<Name> = wants.flat_map(|it| &it.own_log).map(|it| it.file).collect();
             self.release(other, |name| !read.contains(&name))?;
         }
-        let available = self.space.make_way(Room::NONE).for_tables();
+        let available = self.space.make_way_for_image().for_tables();
         // Another shard's turn may free more than it takes.
         match self.waiting.iter().position(|&other| available.covers(self.need(other))) {
             Some(at) => self.waiting.rotate_left(at),

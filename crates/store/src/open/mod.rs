@@ -21,7 +21,7 @@ use crate::env::Env;
 use crate::format::Dir;
 use crate::layout::Layout;
 use crate::shared::Events;
-use crate::space::{Room, SpaceGuard};
+use crate::space::SpaceGuard;
 use crate::stats::Recovery;
 use crate::{Error, Options, Result, image};
 
@@ -62,8 +62,7 @@ pub(crate) fn open(
     }
     let options = options.fitted(files.space()?.total);
     let space = SpaceGuard::new(files.clone())?.back_commits(replicated)?;
-    // If the disk is full, this gives up the reserve, so that the repairs have room.
-    space.make_way(Room::NONE);
+    space.make_way_for_checkpoint();
     let repaired = repair::repair(
         &env,
         &files,

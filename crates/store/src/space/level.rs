@@ -27,6 +27,8 @@ pub(crate) struct Level {
     pub(super) space: Space,
     /// What the reserve's file holds.
     pub(super) reserved: Room,
+    /// How much of that bookings may count on. None until the reserve has first had to give room.
+    pub(super) on_call: Room,
     /// Promised to work that has yet to write it.
     pub(super) booked: Room,
     /// Written by work that is under way, which will give it back or make as much dead.
@@ -175,7 +177,16 @@ impl Level {
 
     /// Whether work that has booked must wait, since dead files have yet to give up its room.
     pub fn awaits_removals(&self) -> bool {
-        self.has_dead_files() && !(self.free() - self.booked).covers(self.floor() / 8)
+        self.has_dead_files() && !self.leaves(Room::NONE, self.floor() / 8)
+    }
+
+    /// Whether the bookings and `need` would leave so much `room`. It may lie in a reserve that is on call.
+    fn leaves(&self, need: Room, room: Room) -> bool {
+        let taken = self.booked + need;
+        let with_reserve = self.on_call != Room::NONE
+            && (self.free() + self.on_call).covers(taken + self.checkpoint)
+            && (self.free() + self.reserved).covers(taken + room);
+        with_reserve || self.free().covers(taken + room)
     }
 
     /// Whether puts must stop at once.
@@ -187,10 +198,16 @@ impl Level {
         self.floor() / 8 + self.checkpoint
     }
 
-    /// Whether the reserve must go before `need` is written. Puts stop before that.
+    /// Whether the reserve may have to give room before `need` is written. Puts stop before that.
     pub fn needs_reserve(&self, need: Room) -> bool {
         let slack = (self.reserve() / 2).min(self.floor() / 8) + self.checkpoint;
         self.reserved != Room::NONE && !self.free().covers(need + slack)
+    }
+
+    /// The bytes that the reserve must give for `need`, the work under way, a checkpoint, and what
+    /// the file system takes for itself.
+    pub(super) fn lack(&self, need: Room) -> u64 {
+        (need + self.booked + self.checkpoint + self.reserve() / 32 - self.free()).bytes
     }
 
     /// The size that tables are held to, so that a merge of many runs fits under the floor.
@@ -219,7 +236,7 @@ impl Level {
 
     pub(super) fn answer(&self, need: Room) -> Answer {
         let (floor, is_alone) = (self.floor(), self.booked == Room::NONE);
-        let leaves = |room: Room| self.free().covers(self.booked + need + room);
+        let leaves = |room| self.leaves(need, room);
         // On a low disk, bookings count against commits, so they are kept to a part of the floor.
         let is_modest = (floor / 2).covers(self.booked);
         if leaves(floor * 2) || (is_modest && leaves(floor / 4 + self.checkpoint)) {

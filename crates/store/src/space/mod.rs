@@ -2,8 +2,8 @@
 //!
 //! Work that writes tables holds a [`Booking`] from before it starts. Commits book nothing: each is
 //! priced against the [`Headroom`], and stops at a mark that [`Level`] describes. In case something
-//! else fills the disk, a reserve file holds some room, and is given up when a write needs it. It
-//! is made again before any commit may add data.
+//! else fills the disk, a reserve file holds some room, and gives a write what it lacks. It
+//! is made whole again before any commit may add data.
 
 mod ballast;
 mod headroom;
@@ -25,7 +25,7 @@ pub(crate) use room::Room;
 
 use self::ballast::Ballast;
 use self::level::Answer;
-use self::reserve::Reserve;
+use self::reserve::{Reserve, Taker};
 use crate::catalog::Catalog;
 use crate::disk::{Files, Space};
 use crate::{Error, Result};
@@ -128,7 +128,11 @@ impl SpaceGuard {
         if self.reserve.size() == 0 {
             return self.ballast.as_ref().is_some_and(Ballast::shave);
         }
-        self.give_up_reserve();
+        // The disk may show room, as under a quota, so nothing says how much is lacking.
+        self.reserve.draw(Taker::Commit, || match self.space() {
+            Space { inodes: 1.., free_inodes: 0, .. } => u64::MAX,
+            _ => self.reserve.size().div_ceil(2),
+        });
         true
     }
 
@@ -145,6 +149,8 @@ impl SpaceGuard {
         let mut level = self.level.lock();
         level.space = space;
         level.reserved = Room { bytes: self.reserve.size(), files: self.reserve.size().min(1) };
+        let for_work = level.reserved - Room { bytes: self.reserve.for_commits(), files: 1 };
+        level.on_call = if self.reserve.is_spent() { for_work } else { Room::NONE };
         if self.is_capped.load(Ordering::Relaxed) {
             space.free = space.free.min(level.floor().bytes - 1);
             level.space = space;
@@ -163,14 +169,28 @@ impl SpaceGuard {
         self.files.space().ok().filter(|it| it.total > 0).unwrap_or(Level::UNKNOWN)
     }
 
-    /// Gives up the reserve if `need`, and a checkpoint after it, may not fit otherwise. Call it
-    /// only just before a write: another program may take whatever is free.
+    /// Has the reserve give what commits lack of their `need`. Call it only just before their
+    /// writes: another program may take whatever is free.
     pub fn make_way(&self, need: Room) -> Level {
+        self.draw_if_needed(Taker::Commit, need, || self.look().lack(need))
+    }
+
+    /// The same for a checkpoint, or for the repairs of an open.
+    pub fn make_way_for_checkpoint(&self) {
+        self.draw_if_needed(Taker::Work, Room::NONE, || self.look().lack(Room::NONE));
+    }
+
+    /// Gives up the whole reserve if the disk is that full. An install takes no commits meanwhile.
+    pub fn make_way_for_image(&self) -> Level {
+        self.draw_if_needed(Taker::Commit, Room::NONE, || u64::MAX)
+    }
+
+    fn draw_if_needed(&self, taker: Taker, need: Room, wanted: impl FnOnce() -> u64) -> Level {
         let level = self.look();
         if !level.needs_reserve(need) {
             return level;
         }
-        self.give_up_reserve();
+        self.reserve.draw(taker, wanted);
         self.look()
     }
 
@@ -187,11 +207,17 @@ impl SpaceGuard {
     /// Books `need`, going by the last [`look`](Self::look).
     pub fn book(&self, need: Room) -> Result<Booking, NoRoom> {
         let mut level = self.level.lock();
-        match level.answer(need) {
-            Answer::Grant => Ok(self.grant(&mut level, need)),
-            Answer::Wait => Err(NoRoom::Yet),
-            Answer::Deny => Err(NoRoom::AtAll),
+        let booking = match level.answer(need) {
+            Answer::Grant => self.grant(&mut level, need),
+            Answer::Wait => return Err(NoRoom::Yet),
+            Answer::Deny => return Err(NoRoom::AtAll),
+        };
+        let counts_on_reserve = level.on_call != Room::NONE;
+        drop(level);
+        if counts_on_reserve {
+            self.reserve.draw(Taker::Work, || self.look().lack(Room::NONE));
         }
+        Ok(booking)
     }
 
     /// As [`book`](Self::book), for work that frees space and may need far less than `most`. On a
@@ -203,9 +229,7 @@ impl SpaceGuard {
             answer => return answer,
         }
         self.is_digging.store(true, Ordering::Relaxed);
-        if self.reserve.size() > 0 {
-            self.give_up_reserve();
-        }
+        self.reserve.draw(Taker::Work, || self.look().lack(most));
         let room = self.look().for_tables();
         let is_worth_trying = room.covers(Room::file(1));
         is_worth_trying.then(|| self.grant(&mut self.level.lock(), room)).ok_or(NoRoom::AtAll)
@@ -298,8 +322,9 @@ impl SpaceGuard {
         if level.free().covers(level.checkpoint) { Ok(()) } else { Err(NoRoom::AtAll.into()) }
     }
 
+    /// Frees all of the reserve but the part that is for commits, after a failure for lack of room.
     pub fn give_up_reserve(&self) {
-        self.reserve.give_up();
+        self.reserve.draw(Taker::Work, || u64::MAX);
     }
 
     /// Lets time pass for [`mend_reserve`](Self::mend_reserve). Says whether puts wait for that.
@@ -315,7 +340,7 @@ impl SpaceGuard {
     /// As [`grow_reserve`](Self::grow_reserve), but commits wait for this. So while the disk has
     /// plenty of room, one that is only too small is left to a checkpoint.
     pub fn mend_reserve(&self) {
-        if self.reserve.size() == 0
+        if self.reserve.is_spent()
             || self.is_capped.load(Ordering::Relaxed)
             || self.level().is_low()
         {
@@ -339,6 +364,10 @@ impl SpaceGuard {
                 self.mend_ballast();
             }
             Err(error) => {
+                // Under a quota no look shows what work lacks.
+                if error.is_disk_full() && self.reserve.is_spent() {
+                    self.give_up_reserve();
+                }
                 if !self.is_capped.swap(error.is_disk_full(), Ordering::Relaxed) {
                     tracing::warn!(%error, "the store has no reserve");
                 }

@@ -105,14 +105,15 @@ fn the_reserve_is_back_before_the_first_put_is() {
         let (disk, capacity) = (rig.disk(), 4 << 20);
         disk.set_capacity(capacity);
         rig.open().unwrap();
+        let whole = disk.size(Name::Reserve.path()).unwrap();
         for _ in 0..4 {
             disk.write("filler", &vec![1; (capacity - disk.used()) as usize]);
             assert_eq!(fill(&mut rig), 0);
             delete(&rig);
-            assert_eq!(rig.disk().size(Name::Reserve.path()), None);
+            assert!(disk.size(Name::Reserve.path()) < Some(whole));
             disk.remove("filler");
             rig.commit(Commit::new().put(1, "k", "v")).unwrap().unwrap();
-            assert!(rig.disk().size(Name::Reserve.path()).is_some());
+            assert_eq!(disk.size(Name::Reserve.path()), Some(whole));
         }
     }
 }
@@ -122,6 +123,7 @@ fn a_delete_is_saved_when_the_disk_fills_just_before_its_write() {
     for carry_limit in CARRY_LIMITS {
         let rig = Rig::opened(1, tiny_options(6, carry_limit));
         let (disk, filled) = (rig.disk(), std::sync::Once::new());
+        let whole = disk.size(Name::Reserve.path()).unwrap();
         rig.process.set_hook(move |call| {
             if call.kind == CallKind::Write {
                 filled.call_once(|| disk.set_free(0));
@@ -129,7 +131,7 @@ fn a_delete_is_saved_when_the_disk_fills_just_before_its_write() {
             Fault::None
         });
         delete(&rig);
-        assert_eq!(rig.disk().size(Name::Reserve.path()), None);
+        assert!(rig.disk().size(Name::Reserve.path()) < Some(whole));
         rig.audit();
     }
 }

@@ -151,6 +151,43 @@ fn a_program_that_keeps_writing_does_not_get_the_reserve_before_a_delete_does() 
     empty(rig.store(), 0..8).unwrap();
 }
 
+/// The other program writes ten times a second, for three seconds.
+fn keep_full(rig: &Rig) {
+    for _ in 0..30 {
+        rig.world.run_for(SECOND / 10);
+        rig.disk().set_free(0);
+    }
+}
+
+#[test]
+fn nor_when_the_disk_fills_before_a_flush_a_checkpoint_or_a_restart() {
+    for restarts in [false, true] {
+        let mut rig = opened(8, DISK);
+        (0..200).for_each(|at| _ = put(&rig, at, 20_000).unwrap());
+        rig.disk().set_free(0);
+        (0..20).for_each(|_| keep_full(&rig));
+        if restarts {
+            rig.kill();
+            rig.open().unwrap();
+            keep_full(&rig);
+        }
+        empty(rig.store(), 0..8).unwrap();
+        assert!(puts_resume(&rig));
+    }
+}
+
+#[test]
+fn nor_does_one_delete_hand_it_the_room_of_the_next() {
+    let rig = opened(8, 16 * DISK);
+    (0..200).for_each(|at| _ = put(&rig, at, 20_000).unwrap());
+    rig.store().purge(None).unwrap();
+    rig.settle();
+    for shard in 0..8 {
+        keep_full(&rig);
+        empty(rig.store(), shard..shard + 1).unwrap();
+    }
+}
+
 #[test]
 fn puts_that_reach_a_quota_leave_the_reserve_to_deletes() {
     const QUOTA: u64 = 80 << 20;
