@@ -38,8 +38,14 @@ pub struct Options {
     /// The most commit-log bytes between checkpoints. Above 16 MiB, it is also held to half of
     /// `memory`. A quarter of it starts a checkpoint if the last was some seconds ago. If checkpoints
     /// fall behind, commits stop at 3.5 times this, or times 1 MiB, which bounds what a restart replays.
-    /// After checkpoints less than 7.5 s apart, it also reads the records of up to three of those.
+    /// After checkpoints less than 7.5 s apart, a replica also reads the records of up to three of those.
     pub checkpoint_bytes: u64,
+    /// Lets a lone store's checkpoints leave logs to later ones, as a replica's do. If a record is then
+    /// damaged after a power loss, a salvage can keep commits in some of their shards only.
+    // Under heavy load the logs then take 1.8 bytes of writes for each committed, and not 2.8. Off,
+    // because of that salvage. Turn it on to test what replicas do, or for a store that is never
+    // salvaged: journal/bugs/988-salvage-keeps-commits-that-it-cannot-read.md.
+    pub defers_log_syncs: bool,
     /// How long after the last commit a checkpoint starts.
     pub idle_checkpoint: Duration,
     /// The size that commit-log files grow to under load, if the disk and `history` have room.
@@ -95,6 +101,7 @@ impl Default for Options {
             carry_limit: 1 << 20,
             carry_cap: 8 << 20,
             checkpoint_bytes: 512 << 20,
+            defers_log_syncs: false,
             idle_checkpoint: Duration::from_secs(2),
             segment_bytes: 32 << 20,
             largest_table: 64 << 20,

@@ -2,16 +2,20 @@
 checkpoint covers and still relies on. After `salvage` the store must go on from a root that it has.
 
 `control`: the sector is in a record after the checkpoint.
+Only 0.4.0 leaves a lone store so. SHARDROOT_0_4 names its binary, which takes the load.
 """
 
 import os
 import re
 import sys
 
+import rig
 from rig import TMP, call, fill, kill, lines, mount, need, parse, put, run, serve, verdict, volume
 
 from harness import disks, launch
 
+need("SHARDROOT_0_4" in os.environ, "this needs the binary of 0.4.0")
+new, rig.BIN = rig.BIN, os.environ["SHARDROOT_0_4"]
 place = volume("disk", "ext4", "8G")
 store = place / "store"
 old = lines([{"ops": [put(shard, "old", "v") for shard in range(256)]}])
@@ -25,6 +29,7 @@ for start in range(0, 20_000, 1000):
         break
 last = start + 1001
 kill(node)
+rig.BIN = new
 disks.shut_down(place)
 launch.system("umount", place)
 mount("disk", "-o", "loop", TMP / "disk.img")
@@ -34,14 +39,19 @@ for segment in sorted((store / "commits").glob("*.commits"), reverse=True):
     sound = os.pread(file, 512, at)
     os.pwrite(file, os.urandom(512), at)
     offer = re.search(r"go on from seq (\d+)", call("salvage", "--dir", store).stderr)
-    if offer and (int(offer[1]) < last) == ("control" in sys.argv):
+    if offer and (int(offer[1]) < last if "control" in sys.argv else "further" in offer.string):
         break
     os.pwrite(file, sound, at)
 else:
     need(False, "no such record was found")
 
-[kept] = run("salvage", "--dir", store, "--accept-data-loss")
+salvage = ("salvage", "--dir", store, "--accept-data-loss")
+unasked = parse(call(*salvage).stdout)
+if unasked and unasked[0]["setbacks"]:
+    verdict(False, "salvage kept commits in part, unasked")
+[kept] = unasked or run(*salvage, "--accept-partial-commits")
 run("apply", "--dir", store, stdin=lines([{"ops": []}]))
 gets = lines({"get": {"shard": shard, "key": "old"}} for shard in range(256))
 read = sum(it.get("value") == "v" for it in parse(call("apply", "--dir", store, stdin=gets).stdout))
-verdict(read == 256, f"salvage kept seq {kept['seq']} of {last}; {read} of 256 older keys read")
+figure = f"salvage kept seq {kept['seq']} of {last}, with {len(kept['setbacks'])} setbacks"
+verdict(read == 256, f"{figure}; {read} of 256 older keys read")

@@ -2,7 +2,7 @@
 
 A group moves to a lone partition, and is never written again. Its source keeps its copy for an
 hour. The target loses power under load, and a sector of its commit log is garbled, in a record of
-the move. It is salvaged. With `control` no checkpoint has passed that record.
+the move. It is salvaged if it needs that. With `control` no checkpoint has passed that record.
 """
 
 import os
@@ -47,10 +47,11 @@ mount("disk", "-o", "loop", TMP / "disk.img")
 for segment in store.glob("commits/*.commits"):
     if (at := segment.read_bytes().find(values[0][:16].encode())) >= 0:
         os.pwrite(os.open(segment, os.O_RDWR), os.urandom(512), at // 512 * 512)
-[salvaged] = run("salvage", "--dir", store, "--accept-data-loss")
+salvaged = call("salvage", "--dir", store, "--accept-data-loss")
+need(not salvaged.returncode or "needs no salvage" in salvaged.stderr, salvaged.stderr)
 pool.start(1)
 need(within(60, lambda: not call("dump", *quiet).returncode), "the group is not served")
 left = sum("key" in it for it in parse(call("dump", *quiet).stdout))
 idle = [it["state"] for it in run("ranges", *pool.at, "--partition", 0) if it["state"] != "owned"]
-figure = f"{left} of 200 keys; setbacks {salvaged['setbacks']}; the source's copy is {idle}"
+figure = f"{left} of 200 keys; salvage said {parse(salvaged.stdout)}; the source's copy is {idle}"
 verdict(left == len(values), figure)

@@ -24,6 +24,11 @@ pub struct Args {
     // journal/bugs/918-salvage-drops-sound-commits-after-read-errors.md.
     #[arg(long)]
     drop_unreadable: bool,
+    /// Go on, though some commits are then kept in only some of their shards
+    // It gains no speed. Off, because shards may then disagree. Turn it on when the command asks for
+    // it and no backup will do: journal/bugs/988-salvage-keeps-commits-that-it-cannot-read.md.
+    #[arg(long, requires = "accept_data_loss")]
+    accept_partial_commits: bool,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -45,11 +50,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             shards.join(", ")
         ),
     };
+    let also = if shards.is_empty() { "" } else { " and --accept-partial-commits" };
     ensure!(
-        args.accept_data_loss,
+        args.accept_data_loss && (shards.is_empty() || args.accept_partial_commits),
         "the store can go on from seq {}, in a new epoch. All later commits are then lost, also \
          those that were confirmed as saved. {reach}.{earlier} Copy the directory, and unless a \
-         backup has more, add --accept-data-loss",
+         backup has more, add --accept-data-loss{also}",
         head.seq
     );
     salvage.accept_loss()?;

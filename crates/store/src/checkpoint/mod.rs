@@ -256,9 +256,15 @@ impl Checkpointer {
 
     /// Over how many checkpoints to spread the syncs of the logs, if they come `gap` apart. A log
     /// waits only while commits go on, and while history would keep its copies anyway.
+    ///
+    /// A store cannot go back past its manifest, so only a peer could make up for such a copy.
     fn turns(&self, gap: Duration, now: Duration) -> usize {
         let (shared, level) = (&self.shared, self.shared.space.level());
-        if level.is_low() || shared.governor.quiet(now) >= shared.options.idle_checkpoint {
+        let may_wait = shared.is_replica() || shared.options.defers_log_syncs;
+        if !may_wait
+            || level.is_low()
+            || shared.governor.quiet(now) >= shared.options.idle_checkpoint
+        {
             return 1;
         }
         let kept_for = shared.options.history_age.map_or(Duration::MAX, |age| age / 2);

@@ -6,13 +6,14 @@ mod setbacks;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::setbacks::Gaps;
 use super::install::{Destination, epoch_after, next_table};
 use crate::catalog::Catalog;
 use crate::disk::{Files, Mode};
 use crate::env::Env;
 use crate::error::Flaw;
 use crate::format::manifest::Manifest;
-use crate::format::record::{ALIGN, Place};
+use crate::format::record::{ALIGN, Place, Placed};
 use crate::format::{Dir, Name, sectors};
 use crate::layout::{Copies, Layout};
 use crate::log::{MarkKey, Reader, list_segments, write_again};
@@ -58,40 +59,61 @@ impl Salvage {
 
         let mut reader = Reader::new(files.clone(), &manifest.overview);
         reader.is_salvaging = true;
+        let mut salvage = Self {
+            destination,
+            manifest,
+            kept: checkpointed.clone(),
+            checkpointed,
+            copies: Copies::default(),
+            reader,
+            highest_seen: 0,
+            setbacks: BTreeMap::new(),
+        };
+        salvage.keep_records(&Gaps::new(), unreadable)?;
+        let gaps = salvage.gaps_after_checkpoint(unreadable)?;
+        if !gaps.is_empty() {
+            salvage.keep_records(&gaps, unreadable)?;
+        }
+        salvage.highest_seen = salvage.find_highest(unreadable)?;
+        let overview = &mut salvage.kept.overview;
+        overview.info.epoch = epoch_after(env, overview.info.epoch);
+        // As after a restore, observers of the new epoch start from its first root.
+        overview.last_returned = None;
+        salvage.set_shards_back(unreadable).map(|()| salvage)
+    }
+
+    /// Keeps the records before the first that is damaged, or has a part that reaches one of `gaps`.
+    fn keep_records(&mut self, gaps: &Gaps, unreadable: Unreadable) -> Result<()> {
+        let Self { destination, manifest, checkpointed, kept, copies, reader, .. } = self;
+        (*copies, *kept) = (Copies::default(), checkpointed.clone());
+        reader.mended.clear();
         // The manifest stands without the records that it covers. Only their copies are of use.
-        let (mut copies, mut kept) = (Copies::default(), checkpointed.clone());
-        let covered = places_from(files, manifest.synced().end)?;
+        let covered = places_from(&destination.files, manifest.synced().end)?;
         for place in covered.take_while(|&place| place < checkpointed.position().end) {
             unreadable.unless_damaged(reader.at(place))?.inspect(|(record, _)| copies.add(record));
         }
+        let is_lost =
+            |it: &Placed| gaps.get(&(it.shard, it.log)).is_some_and(|&gap| gap < it.end());
         while let Some((record, _)) =
             unreadable.unless_damaged(reader.next_or_mended(kept.position()))?
+            && !record.parts.iter().any(is_lost)
         {
             kept.apply(&record);
             copies.add(&record);
         }
-        let marks = MarkKey::of(&manifest.overview).read_all(files)?;
-        let marked = marks.into_iter().filter_map(|(_, seq)| seq);
-        let mut highest_seen = marked.fold(kept.position().head.seq, Seq::max);
-        for place in places_from(files, kept.position().end)? {
-            let header = unreadable.unless_damaged(reader.header(place))?;
-            highest_seen = highest_seen.max(header.map_or(0, |header| header.seq));
+        Ok(())
+    }
+
+    fn find_highest(&mut self, unreadable: Unreadable) -> Result<Seq> {
+        let files = &self.destination.files;
+        let marks = MarkKey::of(&self.manifest.overview).read_all(files)?;
+        let mut highest =
+            marks.into_iter().filter_map(|(_, seq)| seq).fold(self.head().seq, Seq::max);
+        for place in places_from(files, self.kept.position().end)? {
+            let header = unreadable.unless_damaged(self.reader.header(place))?;
+            highest = highest.max(header.map_or(0, |header| header.seq));
         }
-        kept.overview.info.epoch = epoch_after(env, kept.overview.info.epoch);
-        // As after a restore, observers of the new epoch start from its first root.
-        kept.overview.last_returned = None;
-        let setbacks = BTreeMap::new();
-        let mut salvage = Self {
-            destination,
-            manifest,
-            checkpointed,
-            kept,
-            copies,
-            reader,
-            highest_seen,
-            setbacks,
-        };
-        salvage.set_shards_back(unreadable).map(|()| salvage)
+        Ok(highest)
     }
 
     /// The root that the store would go on from.
@@ -105,7 +127,8 @@ impl Salvage {
     }
 
     /// The shards that would also lose changes from before [`head`](Self::head), each with the `seq`
-    /// that it would go back to. Other shards keep their parts of those commits.
+    /// that it would go back to. Other shards keep their parts of those commits. There are none
+    /// unless the last writer was 0.4.0 or earlier, or had [`Options::defers_log_syncs`](crate::Options).
     pub fn setbacks(&self) -> &BTreeMap<ShardId, Seq> {
         &self.setbacks
     }

@@ -26,6 +26,7 @@ const CHECKPOINT_BYTES: u64 = RECORDS as u64 * 4096;
 fn options() -> Options {
     Options {
         checkpoint_bytes: CHECKPOINT_BYTES,
+        defers_log_syncs: true,
         history: Some(4 * CHECKPOINT_BYTES),
         segment_bytes: 16 << 10,
         descriptors: Some(4096),
@@ -291,4 +292,34 @@ fn a_salvage_takes_each_shard_that_lost_a_copy_back_to_a_state_that_it_had() {
         let observer = Observer::open_in(env, Default::default()).unwrap();
         assert_eq!(audit::verify(&observer.snapshot().unwrap(), drop).unwrap().damage, []);
     }
+}
+
+#[test]
+fn a_lone_stores_manifest_relies_on_no_record_that_it_covers() {
+    let defers_log_syncs = Options::default().defers_log_syncs;
+    let rig = Rig::opened(1, Options { defers_log_syncs, ..options() });
+    for _ in 0..6 {
+        load(&rig, 1);
+        assert_eq!(unsynced_records(&rig), 0);
+    }
+    assert!(manifest(&rig).generation > 4);
+}
+
+#[test]
+fn a_salvage_ends_before_a_commit_that_has_lost_a_part_since_the_checkpoint() {
+    let mut rig = Rig::opened(1, roomy_options(6, 200));
+    let first = rig.store().commit(put_in([1, 2])).unwrap();
+    rig.store().commit(put_in([2]).put(1, "uncarried", vec![7; 2000])).unwrap();
+    (0..2).for_each(|_| _ = rig.store().commit(put_in([1, 2])).unwrap());
+    rig.kill();
+    let segment = rig.disk().names().into_iter().find(|it| it.segment_number() == 1).unwrap();
+    for bit in 0..8 {
+        rig.disk().flip_bit(segment.path(), 3 * 4096, bit);
+        rig.disk().flip_bit(Name::Log { shard: 1, first_seq: 1 }.path(), 1000, bit);
+    }
+    let salvage = Salvage::begin(&rig.machine.process().env()).unwrap();
+    assert!(salvage.setbacks().is_empty() && salvage.highest_seen() == 4);
+    salvage.accept_loss().unwrap();
+    let store = Store::open_in(rig.machine.process().env(), rig.options.clone()).unwrap();
+    assert_eq!(store.head().root, first.root);
 }

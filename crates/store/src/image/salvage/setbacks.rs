@@ -1,8 +1,9 @@
-//! Takes back the shards whose logs lack parts that only a damaged record had.
+//! Finds the parts that neither a shard's log nor a record has any more.
 //!
-//! A manifest may cover that record, and other shards' tables then hold later commits. So the store
-//! as a whole cannot go back to before it. Each such shard goes back to before its own first gap.
+//! The whole store goes back to before such a part, unless the manifest covers it. Other shards'
+//! tables may then hold later commits, so that shard alone goes back to before its first gap.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardroot_tree::retention::RULES_SHARD;
@@ -10,10 +11,29 @@ use shardroot_tree::retention::RULES_SHARD;
 use super::{Salvage, Unreadable};
 use crate::catalog::{Clients, LogFile, RuleChanges};
 use crate::disk::Mode;
+use crate::format::manifest::LogId;
 use crate::format::{entry, sectors};
 use crate::{Result, Root, Seq, ShardId};
 
+/// Where each log's first lost entry starts.
+pub(super) type Gaps = BTreeMap<LogId, u64>;
+
 impl Salvage {
+    pub(super) fn gaps_after_checkpoint(&self, unreadable: Unreadable) -> Result<Gaps> {
+        let mut gaps = Gaps::new();
+        for (shard, state) in self.kept.written() {
+            for log in &state.logs {
+                let covered =
+                    self.checkpointed.shard(shard).log(log.first_seq).map_or(0, |it| it.len);
+                let gap = self.before_gap(shard, log, unreadable)?.map(|it| it.len() as u64);
+                gaps.extend(
+                    gap.filter(|&gap| gap >= covered).map(|gap| ((shard, log.first_seq), gap)),
+                );
+            }
+        }
+        Ok(gaps)
+    }
+
     /// Makes the catalog that is kept name only bytes that can be had.
     pub(super) fn set_shards_back(&mut self, unreadable: Unreadable) -> Result<()> {
         for (shard, state) in self.kept.clone().written() {
