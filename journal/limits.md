@@ -99,3 +99,20 @@ a program that takes every block as it is freed leaves it no way to hold more. S
 
 A receipt has a `seq` and a root, which cannot be computed from later state. A store that answered every retry for ever would grow with each commit, even if its keys did not. So
 some receipts must go, and their retries can only be told *unknown*. They never run again. By the same count, a date maps to an exact `seq` only as far back as history reaches.
+
+## Idle time before a machine goes down
+
+A lone store saves a key under a rule of a day, and is then idle, so it writes nothing. In the first run the power fails after 23 hours, and the machine is back an hour later.
+In the second it fails after a second, and the machine is back at once with a clock that is a day ahead. The disk and the clocks are the same in both.
+The key must not go in the second, so it stays in the first too, and is late (bug 86). Waiting is that very fault, and there is no request to refuse.
+
+| Challenge | Why it fails |
+|---|---|
+| Write the time down now and then | Only shards that changed may do disk work, so an idle store does none. Nor would that cover the downtime |
+| Believe a clock that a time service has set | The service can be wrong, and no clock may hasten a deletion |
+| Ask a peer | A replica does take the ages of peers that stayed up. A lone node has none, and three may go down together |
+
+## Ages that 0.4.0 took over
+
+Release 0.4.0 kept the doubtful ages of bugs 1059 and 1060, and wrote them in its own format. Such a store has the same bytes as one whose keys really are that old, and those must go on time.
+To start every store's ages again would spare the first. But it would keep every user's due keys for one more whole period, on disks that are sized for one. That is a choice, and no proof.
