@@ -33,7 +33,7 @@ full destinations; the runbooks of `salvage`, `drain`, `replace` and growth.
 **Held:** 81,000 commits against a model, with 12,300 repeats, 8,150 letters, 1,150 moves and 142 faults. 1.34 million commits under overload and elections.
 Every call under each role and two limited certificates. 564 forks under gevent, eventlet and threads.
 
-**Seen once:** `cluster reconcile` beside moves and kills told clients `rolled_back`, with no recovery. Perhaps `reconcile_all` doubts a sealed range. Seven tries did not repeat it.
+**Seen once:** `cluster reconcile` beside moves and kills told clients `rolled_back`, with no recovery. That was bug 1070.
 One storm with new epochs failed to resume a feed, probably by bug 969.
 
 **Left:** `held_bytes` in `Router::submit` falls only once nothing waits; ranges of several shards; races of retirement; TypeScript under overload; most promises outside groups and clients.

@@ -1,11 +1,16 @@
 # 1064. A copy that lost a reconcile later replaces the group that was `kept`
 
-Status: open
+Status: fixed
 Found by: the tester of restores and recoveries
 
-**Promise.** Guarantees 1 and 6: a restart loses no saved commit. failures.md: "`kept`: another copy still served it, and nothing is lost".
-**Trigger.** A group moves from 0 to 1, and is revived there. The pool is restored `--at` a time before. Before its first new backup, partition 1 is lost and recreated by the manual. The group, kept in partition 0, takes commits. Partition 0's lone node is then stopped cleanly and started. (By reading, with three copies any later reconcile of those positions does the same, until the left copy is dropped.)
-**Seen.** The key reads "undone", from the history that the restore dropped. All commits since the restore are gone. The script makes four revivals only to be certain: leaps are random, so one can do.
-**Cause (by reading).** The restore goes back behind `pool/revived` everywhere, so its leap can be lower than the undone one (1006 by another way). `verdict` rewrites the stale loser as `Left(higher tenure)` under the present origin, after which `Survey::outdoes` holds, and `vouch` and `decide` revive it over the serving copy. A loser's tenure should never stay above its winner's. The recreation also takes an earlier generation's backup with no flag.
+**How it showed.** A pool was restored to before a move. The move's target was then recreated from a backup of the undone history, and the group was `kept` in its source. After a plain restart of that lone source, the undone copy served, and every commit since the restore was gone.
 
-Expected to fail: lose/left-copy-of-an-undone-history-replaces-a-group
+**Cause.** The verdict saved the loser under the present epoch with its own, higher tenure. That passed for proof that the winner was on an old disk.
+
+**Fix.** A verdict gives each loser a tenure below its winner's old one, which holds whichever store has its verdict first. The winner's new tenure also passes the loser's, so that its backups outrank the loser's in a later restore.
+
+**Not chosen.** Only raising the winner: a reconcile can stop between two verdicts. Only lowering the loser: its backups keep the old tenure.
+
+**Test.** `races::a_copy_from_an_undone_history_never_outranks_the_one_that_was_kept`, and `lose/left-copy-of-an-undone-history-replaces-a-group`.
+
+**Cost.** Such a winner's `seq`s skip ahead, though nothing is revived.

@@ -1,11 +1,14 @@
 # 1071. A forced recovery applies a letter twice in a healthy partition
 
-Status: open
+Status: fixed
 Found by: the tester of restores and recoveries
 
-**Promise.** groups.md: each letter applies once. One plain `commit()`, one receipt, one debit, two credits.
-**Trigger.** A leader that is cut off or paused logs a commit with a letter. The client's own retry saves it on the other two, which deliver it. Those are lost, and `force-recover` on the old leader brings its tail to life.
-**Seen.** First in 2 runs of my storm (paused survivor, no nft), and then by the script.
-**Cause (by reading).** The other face of open bug 1049. The tail has the same commit at a higher `seq`, under the same `revived`, so its id is above the receiver's mark. `post` gives no stamp to an identity with `born`, as it "never runs after a recovery". A fix of 1049 that gives the tail a mark of its own (by term) would make this one happen for every retried commit of the tail.
+**How it showed.** A cut-off leader logged a commit with a letter. The client's retry saved it on the other two, which delivered it, and were lost. After `force-recover` on the first there was one debit and two credits.
 
-Expected to fail: wrong/recovery-delivers-a-letter-twice
+**Cause.** The revived commit had a higher `seq` than its retry, so its id was above the receiver's mark. An identity with `born` gave no stamp, though a client moves its own `born` to each new leader.
+
+**Fix.** That of 1049: such an identity gives a stamp, and the retry's letter leaves a stub.
+
+**Test.** `rounds::a_recovery_delivers_the_letters_that_it_revives_unless_their_retries_have_come`, and `wrong/recovery-delivers-a-letter-twice`.
+
+**Cost.** That of 1049. A stub lasts for a week.

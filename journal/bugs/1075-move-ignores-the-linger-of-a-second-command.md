@@ -1,14 +1,14 @@
 # 1075. `cluster move --linger 1h` exits 0, and the source drops its copy at once
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P127, P121.
+**How it showed.** The same move was already under way. The command exited 0, and the copy was gone within 12 s.
 
-**Trigger.** The same move is already under way, by an earlier command or (by reading) by the controller.
+**Cause.** It joined that move, whose pace is fixed when it is booked, without comparing the two.
 
-**Seen.** Exit 0 with no warning, and the copy is gone within 12 s. 3 of 3; the control holds.
+**Fix.** It is refused if it asks for a longer linger or a lower rate than the move has, and says to cancel that first.
 
-**Cause.** `Pool::begin` (groups/src/opening.rs) returns the move under way without comparing its `Pace`. `--move-rate` is dropped likewise.
+**Test.** `promise/move-ignores-the-linger-of-a-second-command`.
 
-Expected to fail: promise/move-ignores-the-linger-of-a-second-command
+**Cost.** None. The same command still joins its move.

@@ -1,14 +1,14 @@
 # 1076. A retirement cancels a move between two other partitions, "after a recovery"
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P129 lists when a move is cancelled. There was no recovery.
+**How it showed.** A group went from partition 0 through 1 to 2. While it moved on to 3, partition 1 was retired, and the move was cancelled "after a recovery".
 
-**Trigger.** A group went 0 → 1 → 2, and 0's copy lingers. Partition 1 leaves the map while the group moves on to 3.
+**Cause.** Partition 0 took the retired target of its lingering seal for a recovered one, and reconciled.
 
-**Seen.** "the move was cancelled: its range was reconciled after a recovery". 3 of 3; the control holds.
+**Fix.** Such a seal is in doubt only if no other store has its positions. Otherwise it is dropped like any other.
 
-**Cause.** `Pool::fate` (groups/src/keeper.rs) takes a retired target for a recovered one, so partition 0 reconciles. By reading, a range that is sealed just then is revived, as in `wrong/reconcile-calls-a-cancelled-move-a-rollback`.
+**Test.** `races::a_retirement_cancels_no_move_between_others`, and `promise/retirement-cancels-a-move-between-others`.
 
-Expected to fail: promise/retirement-cancels-a-move-between-others
+**Cost.** None.

@@ -21,13 +21,18 @@ const DROP_OPS: usize = limits::SHARDS as usize;
 pub struct Patience(Option<(Seq, Duration)>);
 
 /// What is to become of a sealed or left part.
-enum Fate {
+pub(crate) enum Fate {
+    /// Its target has yet to take it.
+    Pending,
+    /// Its target knows nothing of it.
     Waits,
     Thaws,
     /// Another copy has taken its place.
     Goes(Duration),
     /// Its target has been recovered, so nobody knows.
     Lost,
+    /// Its target has left the pool. It goes if there is another copy.
+    Passed(Duration),
 }
 
 impl<F: Fleet> Pool<F> {
@@ -59,17 +64,25 @@ impl<F: Fleet> Pool<F> {
     /// Thaws for moves to `target`, and says whether all seals of `site` up to `version` are decided.
     /// That is saved, so that the next leader knows it though the target is down.
     pub async fn decide_seals(&self, site: Site, target: u32, version: Seq) -> Result<bool> {
-        let key = Bytes::from(format!("t/{target}"));
-        let (_, known) = self.record::<(Site, Seq)>(site.partition, key.clone()).await?;
-        if known.is_some_and(|it| it.value.0 == site && it.value.1 >= version) {
+        if self.is_decided(site, target, version).await? {
             return Ok(true);
         }
         if self.thaw_for(site.partition, |it| it == target).await? {
             return Ok(false);
         }
-        self.commit(site, Commit::new().record(key, &(site, version)), Carry::Nothing)
-            .await
-            .map(|_| true)
+        self.commit(
+            site,
+            Commit::new().record(decided_key(target), &(site, version)),
+            Carry::Nothing,
+        )
+        .await
+        .map(|_| true)
+    }
+
+    /// Whether `site` has saved that none of its seals for `target` up to `version` can thaw.
+    async fn is_decided(&self, site: Site, target: u32, version: Seq) -> Result<bool> {
+        let (_, known) = self.record::<(Site, Seq)>(site.partition, decided_key(target)).await?;
+        Ok(known.is_some_and(|it| it.value.0 == site && it.value.1 >= version))
     }
 
     /// Lists `partition`, opens the moves that were booked for it, drops the copies that are safe
@@ -110,6 +123,11 @@ impl<F: Fleet> Pool<F> {
         let survey = self.survey(partition).await?;
         let mut claims = Vec::new();
         for part in survey.parts.iter().filter(|it| !survey.is_stale(&it.value)) {
+            if let State::Sealed(by) = &part.value.state
+                && self.is_decided(survey.site, by.target.partition, part.version).await?
+            {
+                continue;
+            }
             if matches!(part.value.state, State::Owned | State::Incoming(_))
                 || matches!(self.fate(&part.value).await?, Some(Fate::Thaws))
             {
@@ -154,18 +172,19 @@ impl<F: Fleet> Pool<F> {
         Ok(contested)
     }
 
-    async fn fate(&self, part: &Part) -> Result<Option<Fate>> {
+    pub(crate) async fn fate(&self, part: &Part) -> Result<Option<Fate>> {
         let booked = match &part.state {
             State::Sealed(booked) => booked,
             State::Left(_) => return Ok(Some(Fate::Goes(Pace::default().linger))),
             State::Owned | State::Incoming(_) => return Ok(None),
         };
         Ok(Some(match self.record(booked.target.partition, Stage::key(booked.id)).await {
-            Err(Fault::Plain(_)) => Fate::Lost,
+            Err(Fault::Plain(_)) => Fate::Passed(booked.pace.linger),
             found => match found? {
                 (site, _) if site != booked.target => Fate::Lost,
                 (_, Some(Saved { value: Stage::Cancelled(_), .. })) => Fate::Thaws,
                 (_, Some(Saved { value: Stage::Taken(_), .. })) => Fate::Goes(booked.pace.linger),
+                (_, Some(Saved { value: Stage::Copying(_), .. })) => Fate::Pending,
                 _ => Fate::Waits,
             },
         }))
@@ -173,8 +192,9 @@ impl<F: Fleet> Pool<F> {
 
     /// Drops `part` once its positions' owners cannot lose their deeds. It says whether it is in doubt.
     async fn drop_if_safe(&self, survey: &Survey, part: &Saved<Part>) -> Result<bool> {
-        let mut linger = match self.fate(&part.value).await? {
-            Some(Fate::Goes(linger)) => linger,
+        let (mut linger, is_taken) = match self.fate(&part.value).await? {
+            Some(Fate::Goes(linger)) => (linger, true),
+            Some(Fate::Passed(linger)) => (linger, false),
             fate => return Ok(matches!(fate, Some(Fate::Lost))),
         };
         let Part { positions, copy, state, .. } = &part.value;
@@ -184,7 +204,7 @@ impl<F: Fleet> Pool<F> {
             linger = own.map_or(linger, |it| it.value);
         }
         // A take is no older than its seal, so until then nobody else need be asked.
-        if matches!(state, State::Sealed(_)) {
+        if is_taken && matches!(state, State::Sealed(_)) {
             let ages = reply!(self.ask(survey.site, Ask::Ages).await?, Reply::Ages(ages) => ages);
             if ages.of(part.version) + Duration::from_secs(2) < linger {
                 return Ok(false);
@@ -260,4 +280,8 @@ impl<F: Fleet> Pool<F> {
         }
         Ok(doubts)
     }
+}
+
+fn decided_key(target: u32) -> Bytes {
+    format!("t/{target}").into()
 }

@@ -10,6 +10,7 @@ use shardroot_types::{Commit, DEEDS_SHARD, Seq};
 
 use crate::edits::Edits;
 use crate::fleet::Carry;
+use crate::keeper::Fate;
 use crate::opening::no_shards;
 use crate::records::{HOLD, Hold, Pace, Part, Saved, State, Survey, linger_key};
 use crate::{Fault, Fleet, Pool, Positions, Result};
@@ -28,7 +29,7 @@ pub struct Ruling {
 /// What became of some positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// The copy that served goes on.
+    /// The copy that served goes on, even if it was sealed for a move that was never taken.
     Kept,
     /// The latest complete copy serves. Later commits may be lost.
     Revived,
@@ -46,19 +47,35 @@ struct Win<'a> {
     verdict: Verdict,
 }
 
+impl Win<'_> {
+    /// The highest tenure above its own among the copies that it has beaten. Such a one is from a
+    /// history that a restore has undone.
+    fn rival_above(&self, surveys: &[Survey]) -> Option<Seq> {
+        let all = surveys.iter().flat_map(|it| &it.parts);
+        let rivals = all.filter(|it| it.value.positions.overlaps(&self.positions));
+        rivals.map(Saved::tenure).filter(|it| *it > self.part.tenure()).max()?
+    }
+}
+
 impl<F: Fleet> Pool<F> {
     /// Reconciles all that is in doubt in the whole pool, which must all answer. Positions with no copy
     /// start empty if `accepts_loss`.
     pub async fn reconcile_all(&self, accepts_loss: bool) -> Result<Vec<Ruling>> {
         let (mut doubts, mut alive) = (Positions::default(), Positions::default());
-        for partition in self.0.partitions() {
-            let Some(listed) = self.list_if_pooled(partition).await? else { continue };
-            doubts.add(&self.doubts(&listed.survey).await?);
-            doubts.add(&self.contested(&listed.survey).await?);
-            alive.add(&listed.listing.value.serves);
-            alive.add(
-                &listed.survey.incoming().map(|it| it.1.positions.clone()).unwrap_or_default(),
-            );
+        // A move can slip past one pass, if its target is listed before its source.
+        for _ in 0..2 {
+            for partition in self.0.partitions() {
+                let Some(listed) = self.list_if_pooled(partition).await? else { continue };
+                doubts.add(&self.doubts(&listed.survey).await?);
+                doubts.add(&self.contested(&listed.survey).await?);
+                alive.add(&listed.listing.value.serves);
+                alive.add(
+                    &listed.survey.incoming().map(|it| it.1.positions.clone()).unwrap_or_default(),
+                );
+            }
+            if alive == Positions::all() {
+                break;
+            }
         }
         doubts.add(&Positions::all().without(&alive));
         if doubts.is_empty() { Ok(Vec::new()) } else { self.reconcile(doubts, accepts_loss).await }
@@ -71,7 +88,7 @@ impl<F: Fleet> Pool<F> {
     ) -> Result<Vec<Ruling>> {
         let token = self.0.random();
         let mut has_heard_all = accepts_loss;
-        let (members, held) = loop {
+        let (members, held, untaken) = loop {
             let catalogue = self.catalogue().await?;
             // A copy that was just restored may not be listed yet.
             let members =
@@ -86,7 +103,9 @@ impl<F: Fleet> Pool<F> {
             }
             // A partition that is lost comes back from a backup, which may have a later copy than
             // any of these, though it had dropped that and is not listed for it.
-            if !has_heard_all && would_revive(&scope, &surveys) {
+            if !has_heard_all
+                && would_revive(&scope, &surveys, &self.untaken(&scope, &surveys).await?)
+            {
                 for partition in self.0.partitions() {
                     self.list_if_pooled(partition).await?;
                 }
@@ -96,8 +115,12 @@ impl<F: Fleet> Pool<F> {
             for survey in &mut surveys {
                 *survey = self.hold(survey, Hold { token, positions: scope.clone() }).await?;
             }
-            if !widen(&mut scope, &surveys) && (has_heard_all || !would_revive(&scope, &surveys)) {
-                break (members, surveys);
+            if widen(&mut scope, &surveys) {
+                continue;
+            }
+            let untaken = self.untaken(&scope, &surveys).await?;
+            if has_heard_all || !would_revive(&scope, &surveys, &untaken) {
+                break (members, surveys, untaken);
             }
         };
 
@@ -112,7 +135,7 @@ impl<F: Fleet> Pool<F> {
             }
         }
 
-        let (wins, lost) = decide(&scope, &held);
+        let (wins, lost) = decide(&scope, &held, &untaken);
         let heir = held
             .iter()
             .filter(|it| it.retirement.is_none())
@@ -128,7 +151,7 @@ impl<F: Fleet> Pool<F> {
             let own = Vec::from_iter(wins.iter().filter(|win| win.partition == partition));
             let mut decided =
                 Vec::from_iter(own.iter().map(|it| (it.positions.clone(), it.verdict)));
-            let (mut commit, carry) = verdict(survey, &scope, &own, revived);
+            let (mut commit, carry) = verdict(survey, &scope, &wins, revived);
             if heir.is_some_and(|heir| heir.site == survey.site) {
                 let shards = self.room(survey.site, 0..0).await?.shards;
                 commit = commit
@@ -138,6 +161,9 @@ impl<F: Fleet> Pool<F> {
             }
             if decided.iter().any(|it| it.1 != Verdict::Kept) {
                 commit = commit.past(token, revived);
+            } else if let Some(tenure) = own.iter().filter_map(|it| it.rival_above(&held)).max() {
+                // So that its backups outrank that copy's.
+                commit = commit.past(token, tenure);
             }
             let owner = Some((partition, self.commit(survey.site, commit, carry).await?));
             rulings.extend(decided.into_iter().map(|(positions, verdict)| Ruling {
@@ -150,6 +176,25 @@ impl<F: Fleet> Pool<F> {
             rulings.push(Ruling { positions: lost, owner: None, verdict: Verdict::Lost });
         }
         Ok(rulings)
+    }
+
+    /// The moves whose seals leave some of `scope` unserved, and whose targets say that they have not
+    /// taken it. A target that is held cannot any more.
+    async fn untaken(&self, scope: &Positions, surveys: &[Survey]) -> Result<Vec<u64>> {
+        let served = surveys.iter().flat_map(Survey::deeds).map(|it| &it.value.positions).collect();
+        let (unserved, mut moves) = (scope.without(&served), Vec::new());
+        for survey in surveys {
+            for Saved { value: part, .. } in &survey.parts {
+                if let State::Sealed(by) = &part.state
+                    && !survey.is_stale(part)
+                    && part.positions.overlaps(&unserved)
+                    && let Some(Fate::Thaws | Fate::Pending) = self.fate(part).await?
+                {
+                    moves.push(by.id);
+                }
+            }
+        }
+        Ok(moves)
     }
 
     /// Saves `hold` in place of the one that was `seen`, lists it, and gives what the store then has.
@@ -176,17 +221,23 @@ fn widen(scope: &mut Positions, surveys: &[Survey]) -> bool {
     *scope != before
 }
 
-fn would_revive(scope: &Positions, surveys: &[Survey]) -> bool {
-    decide(scope, surveys).0.iter().any(|win| win.verdict == Verdict::Revived)
+fn would_revive(scope: &Positions, surveys: &[Survey], untaken: &[u64]) -> bool {
+    decide(scope, surveys, untaken).0.iter().any(|win| win.verdict == Verdict::Revived)
 }
 
 /// For each position a serving copy wins, and otherwise the complete one with the highest tenure. It
-/// also gives the positions that have neither.
-fn decide<'a>(scope: &Positions, surveys: &'a [Survey]) -> (Vec<Win<'a>>, Positions) {
+/// also gives the positions that have neither. The seal of an `untaken` move counts as serving.
+fn decide<'a>(
+    scope: &Positions,
+    surveys: &'a [Survey],
+    untaken: &[u64],
+) -> (Vec<Win<'a>>, Positions) {
     let mut claims = Vec::new();
     for survey in surveys {
         let claim = |part: &'a Saved<Part>| {
-            let serves = survey.serves(&part.value) && !surveys.iter().any(|it| it.outdoes(part));
+            let thaws = matches!(&part.value.state, State::Sealed(by) if untaken.contains(&by.id));
+            let serves =
+                (thaws || survey.serves(&part.value)) && !surveys.iter().any(|it| it.outdoes(part));
             Some((serves, part.tenure()?, survey.site.partition, part))
         };
         claims.extend(survey.parts.iter().filter_map(claim));
@@ -203,7 +254,7 @@ fn decide<'a>(scope: &Positions, surveys: &'a [Survey]) -> (Vec<Win<'a>>, Positi
 }
 
 /// Cancels a store's incoming move, gives its winners new tenures, leaves its losers, and ends its hold.
-fn verdict(survey: &Survey, scope: &Positions, wins: &[&Win<'_>], revived: Seq) -> (Commit, Carry) {
+fn verdict(survey: &Survey, scope: &Positions, wins: &[Win<'_>], revived: Seq) -> (Commit, Carry) {
     let mut commit = Commit::new().unchanged(HOLD, survey.hold.as_ref()).delete(DEEDS_SHARD, HOLD);
     let mut carry = Carry::Nothing;
     for part in survey.parts.iter().filter(|it| it.value.positions.overlaps(scope)) {
@@ -212,14 +263,20 @@ fn verdict(survey: &Survey, scope: &Positions, wins: &[&Win<'_>], revived: Seq) 
             carry = Carry::Forget(part.value.copy.number);
             continue;
         }
+        let is_own = |win: &&Win<'_>| win.partition == survey.site.partition && win.part == part;
+        // A loser that kept a higher tenure would pass for a later copy than its winner.
+        let above =
+            wins.iter().filter(|it| !is_own(it) && it.positions.overlaps(&part.value.positions));
+        let own = part.tenure().expect("it is complete");
+        let tenure = above.filter_map(|it| it.part.tenure()).fold(own, |own, it| own.min(it - 1));
         if let State::Sealed(by) = &part.value.state
             && by.pace.linger > Pace::default().linger
         {
-            commit = commit.record(linger_key(part.value.copy, Some(by.tenure)), &by.pace.linger);
+            commit = commit.record(linger_key(part.value.copy, Some(tenure)), &by.pace.linger);
         }
-        let state = State::Left(part.tenure().expect("it is complete"));
+        let state = State::Left(tenure);
         let mut left = Part { origin: survey.site.origin, state, ..part.value.clone() };
-        let won = wins.iter().find(|win| win.part == part).map(|win| {
+        let won = wins.iter().find(is_own).map(|win| {
             left.positions = left.positions.without(&win.positions);
             let revived = if win.verdict == Verdict::Kept { left.revived } else { revived };
             Part { positions: win.positions.clone(), state: State::Owned, revived, ..left.clone() }

@@ -5,7 +5,7 @@ use shardroot_types::{Change, DEEDS_SHARD, Group, Item, Op, Scan};
 
 use super::{ALL_LANES, Answer, Deed, Entries, Note};
 use crate::keys::{self, Copy};
-use crate::records::{self, PARTS, Part, Saved, Stage, State};
+use crate::records::{self, DROPPED, HOLD, PARTS, Part, Saved, Stage, State};
 use crate::{Position, Positions};
 
 /// In a commit that expires keys of a whole range, the record of its positions.
@@ -46,7 +46,10 @@ impl Scope {
             shard == DEEDS_SHARD && (key.starts_with(b"m/") || key.starts_with(b"s/"))
         };
         if ops.iter().filter_map(keys::of_op).any(is_step) {
-            return steps(seq, records_in(&ops, PARTS));
+            // A drop saves what is left of its part again, though those positions may be back by now.
+            let is_verdict = ops.iter().filter_map(keys::of_op).any(|it| it.1 == HOLD);
+            let is_drop = !is_verdict && !records_in::<Copy>(&ops, DROPPED).is_empty();
+            return if is_drop { Vec::new() } else { steps(seq, records_in(&ops, PARTS)) };
         }
         let expired = Positions::from_iter(&records_in::<Positions>(&ops, EXPIRED));
         let mut owners: Vec<(Owner, Group, Vec<Op>)> = Vec::new();
@@ -157,5 +160,28 @@ impl Answer {
                 Some(Self::Taken { tenure: it.report.map_or(version, |it| it.0), copy: it.copy })
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_types::{Commit, Origin};
+
+    use super::*;
+    use crate::edits::Edits;
+
+    #[test]
+    fn what_a_drop_leaves_of_a_part_is_no_news() {
+        let (copy, origin) =
+            (Copy { number: 1, first_shard: 1, shards: 1 }, Origin { id: 1, epoch: 1 });
+        let value =
+            Part { copy, positions: Positions::all(), origin, state: State::Left(1), revived: 0 };
+        let part = Saved { value: value.clone(), version: 2 };
+        let notes = [
+            Commit::new().replace(&part, [value]),
+            Commit::new().erase(&part, &Position(0).into()),
+        ]
+        .map(|it| Scope::Pool.notes(Change { seq: 3, wall_micros: 0, ops: it.ops }).len());
+        assert_eq!(notes, [1, 0]);
     }
 }

@@ -110,7 +110,15 @@ impl Groups for Rpc {
                 let usual = pool.settings().await.map_err(status)?.pace;
                 let linger = linger_micros.map_or(usual.linger, Duration::from_micros);
                 let pace = Pace { rate: NonZeroU64::new(rate).unwrap_or(usual.rate), linger };
-                pool.start(&positions, to, pace).await.map_err(status)?
+                let booked = pool.start(&positions, to, pace).await.map_err(status)?;
+                let Pace { rate: most, linger: least } = booked.as_ref().map_or(pace, |it| it.pace);
+                if (linger_micros.is_some() && least < linger) || (1..most.get()).contains(&rate) {
+                    return Err(Status::failed_precondition(format!(
+                        "that move is under way already, at up to {most} bytes a second and with a \
+                         linger of {least:?}: --cancel it first, or leave out --linger and --move-rate"
+                    )));
+                }
+                booked
             }
         };
         let mut state = pb::MoveState::default();

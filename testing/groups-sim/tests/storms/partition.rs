@@ -19,6 +19,8 @@ pub struct Partition {
     pub number: u32,
     pub store: Store,
     pub is_full: bool,
+    /// With one, every call fails so.
+    pub fault: Option<Fault>,
     host: Host,
     process: Process,
     machine: Machine,
@@ -44,6 +46,7 @@ impl Partition {
             number,
             store,
             is_full: false,
+            fault: None,
             host: Host::default(),
             process,
             machine,
@@ -63,6 +66,9 @@ impl Partition {
     /// Answers `call`. With `crash_after`, the power fails that long into a commit.
     pub fn answer(&mut self, call: Call, crash_after: Option<Duration>) -> Result<(Origin, Reply)> {
         let (origin, world) = (self.site().origin, self.machine.world().clone());
+        if let Some(fault) = self.fault.clone() {
+            return Err(fault);
+        }
         if call.origin.is_some_and(|meant| meant != origin) {
             return Err(Fault::Changed("it has been recovered".into()));
         }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call};
-use shardroot_groups::records::{Pace, Part, Saved};
-use shardroot_groups::{Fault, Position, keys};
+use shardroot_groups::records::{Pace, Part, Saved, encode};
+use shardroot_groups::{Fault, Position, Positions, Verdict, keys};
 use shardroot_store::{Cause, Commit, CommitError, Op, Scan};
 
 use crate::storm::{Storm, Weather};
@@ -243,4 +243,92 @@ fn a_lone_source_finds_a_move_that_a_recovered_catalogue_forgot() {
     });
     storm.catalogue.restore();
     storm.finish(async |pool| assert!(matches!(pool.vouch(0).await, Err(Fault::Changed(_)))));
+}
+
+fn carry(storm: &mut Storm, positions: &Positions, to: u32) {
+    let positions = positions.clone();
+    storm.finish(async move |pool| {
+        pool.start(&positions, to, Pace::default()).await.unwrap();
+        pool.carry_on(to).await.unwrap();
+    });
+}
+
+#[test]
+fn a_reconcile_keeps_a_range_that_was_sealed_and_never_taken() {
+    for is_cancelled in [true, false] {
+        let mut storm = founded();
+        let positions = storm.surveys()[0].parts[0].value.positions.clone();
+        carry(&mut storm, &positions, 1);
+        let moving = positions.clone();
+        storm.command(async move |pool| {
+            pool.start(&moving, 2, Pace::default()).await.unwrap();
+            pool.carry_on(2).await.ok();
+        });
+        storm.catch(|_, call| is_take(call));
+        storm.commands.clear();
+        if !is_cancelled {
+            storm.partitions[0].back_up();
+            storm.partitions[0].restore();
+        }
+        storm.finish(async move |pool| {
+            if is_cancelled {
+                pool.cancel(&positions, 2, "asked").await.unwrap();
+            }
+            let rulings = pool.reconcile_all(false).await.unwrap();
+            let own = rulings.iter().find(|it| it.positions == positions).unwrap();
+            assert_eq!((own.verdict, own.owner.unwrap().0), (Verdict::Kept, 1));
+        });
+    }
+}
+
+#[test]
+fn a_copy_from_an_undone_history_never_outranks_the_one_that_was_kept() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    let before = [0, 1].map(|it| storm.partitions[it].saved().0);
+    carry(&mut storm, &positions, 1);
+    // As a revival there would.
+    let deed = storm.surveys()[1].deeds().find(|it| it.value.positions == positions).cloned();
+    let deed = deed.unwrap().value;
+    let leap = Commit::new().put_at(0, "leap", "", 1 << 40);
+    storm.partitions[1].store.commit(leap.put(0, deed.key(), encode(&deed))).unwrap();
+    storm.partitions[1].back_up();
+    storm.partitions.iter_mut().zip(before).for_each(|(it, disk)| it.go_back_to(disk));
+    storm.tenants.clear();
+
+    storm.partitions[1].restore();
+    storm.finish(async |pool| {
+        pool.reconcile_all(false).await.unwrap();
+        pool.vouch(0).await.unwrap();
+    });
+    storm.partitions[0].back_up();
+    storm.partitions[..2].iter_mut().for_each(|it| it.restore());
+    storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+    assert!(storm.surveys()[0].deeds().any(|it| it.value.positions == positions));
+}
+
+#[test]
+fn a_retirement_cancels_no_move_between_others() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    [1, 2].into_iter().for_each(|to| carry(&mut storm, &positions, to));
+    storm.surveys()[1].deeds().for_each(|it| carry(&mut storm, &it.value.positions, 2));
+    storm.finish(async move |pool| drop(pool.start(&positions, 0, Pace::default()).await.unwrap()));
+    let Scan { shard, start, end, .. } = Scan::prefix(0, "s/part/");
+    let empty = Op::DeleteRange { shard, start, end, before_seq: None };
+    storm.partitions[1].store.commit(Commit::new().op(empty)).unwrap();
+    storm.partitions[1].fault = Some(Fault::Plain(1));
+    storm.finish(async |pool| pool.tidy(0, &mut Default::default()).await.unwrap());
+    assert!(storm.surveys()[0].incoming().is_some());
+}
+
+#[test]
+fn a_lone_source_starts_though_the_target_of_a_decided_move_is_down() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    carry(&mut storm, &positions, 1);
+    let (site, seq) = (storm.surveys()[0].site, storm.surveys()[0].seq);
+    storm.finish(async move |pool| assert!(pool.decide_seals(site, 1, seq).await.unwrap()));
+    storm.partitions[1].fault = Some(Fault::Unavailable("it is down".into()));
+    storm.finish(async |pool| pool.vouch(0).await.unwrap());
 }

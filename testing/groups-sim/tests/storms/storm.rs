@@ -56,7 +56,7 @@ pub struct Storm {
     rng: Rng,
     pub network: Network,
     keepers: Vec<LocalBoxFuture<'static, ()>>,
-    commands: Vec<LocalBoxFuture<'static, ()>>,
+    pub commands: Vec<LocalBoxFuture<'static, ()>>,
 }
 
 impl Storm {
