@@ -144,7 +144,7 @@ impl Cluster {
         let ids = client.undecided.iter_mut().filter_map(|(_, commit)| commit.id.as_mut());
         // Every other commit keeps its first fence, as one does that has a caller's identity.
         for id in ids.filter(|id| id.born.is_none() || id.number % 2 == 0) {
-            id.born = client.unsaved.is_some().then_some(client.fence);
+            id.born = client.unsaved.is_some().then_some(client.fence).or(id.born);
         }
         let (attempt, node, mut commits) = (client.attempt, client.node, client.undecided.clone());
         let settled_below = commits[0].1.id.as_ref().map_or(0, |id| id.number);
@@ -193,12 +193,23 @@ impl Cluster {
         let saved = store.head().seq.max(returned);
         self.agenda.after(delay, move |cluster| match outcome {
             _ if !cluster.is_current(at, attempt) => {}
+            Err(CommitError::Unknown(Cause::Forgotten, why)) if why.contains("no `born`") => {
+                cluster.find_out(at, ticket)
+            }
             Err(CommitError::Unknown(cause, message)) => {
                 assert_ne!(cause, Cause::Forgotten, "{message}");
                 cluster.retry(at, leader, (leader == Some(node)).then_some(fence));
             }
             outcome => cluster.decide(at, ticket, outcome, saved),
         });
+    }
+
+    /// Asks for a verdict that no record has, under the identity that a real client's `Unknown` gives.
+    fn find_out(&mut self, at: usize, ticket: Ticket) {
+        let Client { undecided, fence, .. } = &mut self.clients[at];
+        let Some((_, commit)) = undecided.iter_mut().find(|it| it.0 == ticket) else { return };
+        commit.id.iter_mut().for_each(|id| id.born = Some(*fence));
+        self.attempt(at);
     }
 
     /// A server whose store is closed ends the stream, so its client need not wait for a timeout.
