@@ -116,3 +116,35 @@ The key must not go in the second, so it stays in the first too, and is late (bu
 
 Release 0.4.0 kept the doubtful ages of bugs 1059 and 1060, and wrote them in its own format. Such a store has the same bytes as one whose keys really are that old, and those must go on time.
 To start every store's ages again would spare the first. But it would keep every user's due keys for one more whole period, on disks that are sized for one. That is a choice, and no proof.
+
+## A letter after a backup by hand
+
+A letter arrives. In the first run its receiver is never backed up. In the second its directory was backed up just before, by a reader that writes nothing there. Every node has the same bytes and messages in both.
+In the first the sender must let go of the letter some time, or its disk grows with each one and no purge ends. So it does in the second, and once its history has expired, no store or later backup of it has the letter.
+A receiver that then returns to that backup loses the letter, with all its other commits since. `lose/restore-of-backups-by-hand-loses-a-letter` shows it.
+
+| Challenge | Why it fails |
+|---|---|
+| Have the backup tell the node | Letters would be kept until the next one, which may never come. A schedule is the promise that it will |
+| Refuse the restore, or wait | Neither brings the letter back, and the backup's other data would be lost too |
+
+## Dumps of two directories around a move
+
+A group moves from A to B. B is dumped before the move is booked, and A after it has ended. B's dump is the same call on the same bytes as in a run with no move. A's is the same as in a run where B is dumped after it.
+Each must succeed there without the group, so both do here. `wrong/dumps-around-a-whole-move-miss-the-group` shows it. Only a reader of both can tell, and their `positions` tell it.
+
+| Challenge | Why it fails |
+|---|---|
+| Have A refuse, or wait, while it keeps its sealed copy | A's dump may come after any linger |
+| Have B's dump hold moves back | It writes nothing, and cannot know whether A's will follow |
+
+## A second load of a dump that has no date
+
+A dump without ages has only a root and its keys, so that two of one root are the same bytes. In the first run it is loaded twice. In the second its source is built anew a day later, with the same commits, and that dump is loaded.
+The second load has the same input and destination in both. In the second run it must renew the keys, or they expire a day early. So it does in the first, and changes the root.
+
+| Challenge | Why it fails |
+|---|---|
+| Renew only under a retention rule | A rule that is set later covers the keys too (`bugs/325`) |
+| Refuse equal keys | The rerun of a load that was cut short has them too |
+| Date every dump | `--ages` does. Lines that a program has written, and dumps that exist, still have no date |

@@ -13,4 +13,4 @@ Found by: the tester of the fixes of letters
 
 **Cost.** A dump needs `--without-letters` while a receiver of its kept letters is down.
 
-**What is left.** `dump --dir` can ask nobody, and believes the record for those seconds.
+**What was left,** in `dump --dir`, is bug 1093.

@@ -14,4 +14,6 @@ Found by: the tester of the fixes of letters
 **Tried.** An erasure now has the sender's shard compacted when its kept letters go (1019). With `long`, the name then leaves logs and tables, but stays in the manifest's pages, which only a purge renews. To renew them in each compaction is untried.
 The short wait cannot hold beside 1019: a kept letter has its sender's name, and must stay until its receiver cannot lose it. The manual had said that the name goes, with no word of a purge, and now names one.
 
+**The fix to try.** Outboxes could lie under a hash of their sender, as marks do, with the name in one key that an erasure takes. A letter that is set aside after that could not name its sender. It is not built.
+
 Expected to fail: secure/erased-senders-name-stays-in-its-letters

@@ -12,3 +12,5 @@ Found by: the tester of stated limits
 **Test.** `a_receiver_that_goes_back_gets_its_letters_again`, `a_purge_takes_no_letter_that_a_copy_of_its_receiver_lacks`, and the storm of letters, which no longer excuses a restored receiver.
 
 **Cost.** A backup period's letters stay on the sender's disk, and a purge may wait for that period.
+
+**What is left.** A backup by hand holds no letter back, which is [a limit](../limits.md#a-letter-after-a-backup-by-hand).

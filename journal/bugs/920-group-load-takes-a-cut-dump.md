@@ -13,4 +13,4 @@ Found by: the tester of upgrades
 
 **Cost.** The `load` of 0.4.0 refuses that first line.
 
-**What is left.** A dump from which a filter has removed `shard` passes if it is cut just at a namesake of its last key. So does one of `--groups` by 0.4.0 that has only its first line.
+**What was left** is bug 1094.

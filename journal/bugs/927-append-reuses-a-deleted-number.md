@@ -24,5 +24,4 @@ A shard keeps 128 prefixes apart. Those that are crowded out share a floor, whic
 
 **Cost.** Format 4. Up to 3 KiB of memory for each shard with such keys, twice. In a shard with over 128 such prefixes, their appends may skip numbers.
 
-**What is left.** A deleted number can still come back if its prefix was crowded out and has lost all its keys that were ahead, if it is 10^12 or more and its group has moved since,
-or if 0.4.0 had flushed it and nothing was put under that prefix between the upgrade and its deletion. A dump has no deleted keys.
+**What is left** is bug 1095. And a dump has no deleted keys.

@@ -15,4 +15,4 @@ Found by: the tester of stated limits
 
 **Not chosen.** The source cannot refuse: its records do not say whether a sealed copy was taken, and it keeps that copy for long. To show sealed copies unasked would give old values to programs that do not compare tenures.
 
-**What is left.** Two dumps are of two moments. If the target is read before that pass and the source after its seal, each is true, and only their `positions` show the gap. `--sealed` has none.
+**What is left.** Two dumps are of two moments, which is [a limit](../limits.md#dumps-of-two-directories-around-a-move).

@@ -20,7 +20,7 @@ use crate::{CATALOGUE, Fault, Fleet, Pool, Positions, Result};
 
 const STORES: &str = "pool/store/";
 const COUNTED: &str = "pool/census";
-const REVIVED: &str = "pool/revived";
+pub(crate) const REVIVED: &str = "pool/revived";
 
 /// A revival passes all `seq`s that may have been lost by this much.
 const LEAP: Seq = 1 << 36;
@@ -233,8 +233,9 @@ impl<F: Fleet> Pool<F> {
     }
 
     /// Differs from the last time if any group may have been revived since, or is about to be.
-    pub async fn last_revival(&self) -> Result<(Site, Option<Saved<Seq>>)> {
-        self.record(CATALOGUE, REVIVED.into()).await
+    /// Release 0.4.0 tells only the catalogue, and later ones each `partition` too.
+    pub async fn last_revival(&self, partition: u32) -> Result<(Site, Option<Saved<Seq>>)> {
+        self.record(partition, REVIVED.into()).await
     }
 
     /// A `seq` far above `seen`, and above any that an earlier revival can have reached. Every store

@@ -121,8 +121,9 @@ impl Observed {
     pub fn has_delivered(&self, outbox: &Outbox, last: Seq) -> Result<bool> {
         let part = self.part_at(Position::of(&outbox.from)).map(|it| &it.value);
         let Some(part) = part.filter(|it| !self.survey.is_stale(it)) else { return Ok(false) };
-        let first = Letters::new(part.copy, |it| self.snapshot.scan(it)).first_waiting(outbox)?;
-        Ok(first.is_none_or(|id| id > last))
+        let letters = Letters::new(part.copy, |it| self.snapshot.scan(it));
+        Ok(letters.first_waiting(outbox)?.is_none_or(|id| id > last)
+            && !letters.are_in_doubt(outbox)?)
     }
 
     /// Where the groups that it shows lie. Snapshots of a pool's stores are of different moments, so

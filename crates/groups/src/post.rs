@@ -102,6 +102,8 @@ struct Delivered {
     has_stubs: bool,
     /// The receiver was erased after it had the letters up to this id, so those must leave the files too.
     erased: Option<Seq>,
+    /// The pool's last revival that the sender's store knew of, before the receiver was last asked.
+    revival: Seq,
 }
 
 /// The receiver had the letters up to `id` by its store's `seq`.

@@ -121,7 +121,7 @@ impl Args {
         let origin = at.and_then(|at| at.origin).filter(|_| self.has_ages());
         let source = origin.map(|origin| DumpSource::new(origin, shards, self.target.partition()));
         let cursor = at.filter(|_| self.cursor).map(|at| at.to_string());
-        FirstLine { head, cursor, source, ends_at, last: is_empty && self.has_ages() }
+        FirstLine { head, cursor, source, ends_at, last: is_empty }
     }
 
     fn entry<'a>(
@@ -193,7 +193,9 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     let snapshot = &observe(&observer, args)?;
     let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
-    let last = match snapshot.last_key(&args.selection()) {
+    let last = snapshot.last_key(&args.selection());
+    let is_empty = matches!(last, Ok(None));
+    let last = match last {
         // What comes before the damage is still given.
         Err(_) if !args.has_ages() => None,
         last => last?,
@@ -203,7 +205,7 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     let at = Some(
         Cursor { line, ..Cursor::at(info, status.head.seq) }.in_partition(observer.partition())?,
     );
-    out.line(&args.first_line(status.into(), at, info.shards, (last.is_none(), last.as_ref())))?;
+    out.line(&args.first_line(status.into(), at, info.shards, (is_empty, last.as_ref())))?;
     let shards = ranges.shards_left();
     let bar = progress::beside_results(progress::items("shards", shards as u64));
     let ranges = std::iter::from_fn(|| {

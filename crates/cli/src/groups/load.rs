@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::stdin;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use shardroot_client::{Client, Error};
@@ -16,6 +16,9 @@ use crate::progress;
 
 const COMMIT_KEYS: usize = 1024;
 const COMMIT_BYTES: usize = 4 << 20;
+
+const NO_SHARD: &str = "without `shard`, nothing shows whether this dump is whole: keep it beside \
+    `lane`, or leave out the first line";
 
 #[derive(Deserialize)]
 struct RawLine {
@@ -64,21 +67,23 @@ enum Line {
 
 impl Ending {
     /// Takes the line of `key`, and says whether the dump may end there.
-    fn take(&mut self, key: &[u8], Signs { shard, has_group, is_last }: Signs) -> bool {
+    fn take(
+        &mut self,
+        key: &[u8],
+        Signs { shard, has_group, is_last }: Signs,
+    ) -> Result<bool, &'static str> {
         let has_ended = match (&*self, shard) {
             (Self::Anywhere, _) => true,
             (Self::Unsaid, _) => is_last || !has_group,
             (Self::Marked, _) => is_last,
-            (Self::At(mark), Some(shard)) => *mark == key_mark(shard, key),
-            // A lane has taken the shard's place. This may be a namesake, so later lines count too.
-            (Self::At(mark), None) => {
-                return mark.ends_with(key_mark(0, key).trim_start_matches('0'));
-            }
+            // Any shard before the last may have a namesake of the last key.
+            (Self::At(mark), None) if !mark.starts_with("0.") => return Err(NO_SHARD),
+            (Self::At(mark), shard) => *mark == key_mark(shard.unwrap_or(0), key),
         };
         if has_ended {
             *self = Self::Anywhere;
         }
-        has_ended
+        Ok(has_ended)
     }
 }
 
@@ -116,11 +121,11 @@ pub async fn run(
         match line? {
             Line::First(next) => {
                 ensure!(may_end, input.mistake(CUT_SHORT));
-                may_end = matches!(next, Ending::Anywhere | Ending::Unsaid);
+                may_end = matches!(next, Ending::Anywhere);
                 ending = next;
             }
             Line::Entry { lane, key, value, signs } => {
-                may_end = ending.take(&key, signs);
+                may_end = ending.take(&key, signs).map_err(|why| anyhow!(input.mistake(why)))?;
                 bytes += key.len() + value.len();
                 ensure!(
                     entries.insert((lane, key), value).is_none(),

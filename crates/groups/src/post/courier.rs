@@ -12,6 +12,7 @@ use shardroot_types::{
 
 use super::book::Book;
 use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox};
+use crate::catalogue::REVIVED;
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
@@ -45,6 +46,8 @@ pub struct Round<'a, F> {
     /// The receiver's marks and stubs, by key, as of its `seq` `seen`.
     known: HashMap<Bytes, Option<Seq>>,
     seen: Seq,
+    /// See [`Delivered::revival`].
+    revival: Seq,
 }
 
 impl<F: Fleet> Courier<F> {
@@ -62,7 +65,10 @@ impl<F: Fleet> Courier<F> {
     ) -> Result<Round<'a, F>> {
         let to = self.find(Position::of(&outbox.to)).await?;
         let get = Read::Get { shard: seat.copy.first_shard, key: outbox.record(seat.copy) };
-        let (_, mut reads) = self.pool.read(site.partition, Some(site.origin), vec![get]).await?;
+        let gets = vec![get, Read::Get { shard: DEEDS_SHARD, key: REVIVED.into() }];
+        let (_, mut reads) = self.pool.read(site.partition, Some(site.origin), gets).await?;
+        let revival = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
+        let revival = revival.map_or(Ok(0), |it| records::decode(&it.value))?;
         let found = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
         let (version, (delivered, known, seen)) =
             (found.as_ref().map(|it| it.version), Default::default());
@@ -75,6 +81,7 @@ impl<F: Fleet> Courier<F> {
             delivered,
             known,
             seen,
+            revival,
         };
         if let Some(found) = found {
             let record: Delivered = records::decode(&found.value)?;
@@ -211,9 +218,10 @@ impl<F: Fleet> Round<'_, F> {
 
     /// Tells the sender of the `last` letter that has just come, and deletes those that are secured.
     async fn settle(&self, last: Option<(u64, Seq)>) -> Result<()> {
-        let ((site, seat), before) = (self.from, self.delivered);
+        let ((site, seat), before, revival) = (self.from, self.delivered, self.revival);
         // Another store's `seq`s say nothing of this one's backups.
-        let mut after = before.filter(|it| it.site == self.to.0);
+        let mut after =
+            before.filter(|it| it.site == self.to.0).map(|it| Delivered { revival, ..it });
         let moved = before.filter(|_| after.is_none()).map(|it| (it.course, it.last.id));
         let (mut commit, mut erased) = (Commit::new(), before.and_then(|it| it.erased));
         if let Some(record) = after {
@@ -242,7 +250,15 @@ impl<F: Fleet> Round<'_, F> {
             let has_stubs = after.is_some_and(|it| it.has_stubs)
                 || self.known.keys().any(|key| key.starts_with(&stubs));
             let first = after.map_or(last, |it| it.first);
-            after = Some(Delivered { course, site: self.to.0, first, last, has_stubs, erased });
+            after = Some(Delivered {
+                course,
+                site: self.to.0,
+                first,
+                last,
+                has_stubs,
+                erased,
+                revival,
+            });
         }
         if after == before && before.is_some() == self.version.is_some() {
             return Ok(());

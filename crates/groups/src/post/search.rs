@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use shardroot_types::{Commit, Expect, Item, Op, Page, Result, Scan, Seq};
+use shardroot_types::{Commit, DEEDS_SHARD, Expect, Item, Op, Page, Result, Scan, Seq};
 
 use super::{DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, names_in};
+use crate::catalogue::REVIVED;
 use crate::keys::{self, Copy};
 use crate::records::{Saved, Site};
 use crate::{Position, Positions, records};
@@ -112,6 +113,13 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
     pub fn first_waiting(&self, outbox: &Outbox) -> Result<Option<Seq>> {
         let last = self.delivered(outbox)?.map_or(0, |it| it.value.last.id);
         Ok(self.first(outbox.after(self.copy, last))?.map(|it| it.version))
+    }
+
+    /// Whether its receiver may have gone back since it was seen to have the kept letters of `outbox`.
+    pub fn are_in_doubt(&self, outbox: &Outbox) -> Result<bool> {
+        let revival = self.first(Scan::prefix(DEEDS_SHARD, REVIVED))?;
+        let revival = revival.map_or(Ok(0), |it| records::decode(&it.value))?;
+        Ok(self.delivered(outbox)?.is_some_and(|it| it.value.revival < revival))
     }
 
     /// Those of `outbox`, if there are any.

@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::records::Part;
-use shardroot_groups::{Courier, Letters, Outbox, ROUND_BYTES};
+use shardroot_groups::{CATALOGUE, Courier, Letters, Outbox, ROUND_BYTES};
 use shardroot_store::{Bytes, Group};
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
@@ -31,7 +31,7 @@ const CARRIED: usize = 24 << 20;
 const BACKLOG: usize = 4096;
 /// Beyond so many outboxes that failed, it forgets them, and searches again.
 const MOST_FAILED: usize = 32_768;
-/// How often a leader with letters asks the catalogue about revivals.
+/// How often a leader with letters asks the catalogue and its own store about revivals.
 const REVIVALS_EVERY: Duration = Duration::from_secs(2);
 /// How often it looks for new deeds, and tries the outboxes that failed.
 const TICK: Duration = Duration::from_millis(200);
@@ -65,16 +65,21 @@ impl Due {
 
 /// Runs for as long as the node does.
 pub(super) async fn post(service: &Arc<Service>) {
-    tokio::join!(search(service), deliver(service), watch_revivals(service));
+    tokio::join!(
+        search(service),
+        deliver(service),
+        watch_revivals(service, || CATALOGUE),
+        watch_revivals(service, || service.standing().partition)
+    );
 }
 
-async fn watch_revivals(service: &Arc<Service>) {
+async fn watch_revivals(service: &Arc<Service>, partition: impl Fn() -> u32) {
     let (due, mut last) = (&service.pooling.due, None);
     loop {
         sleep(REVIVALS_EVERY).await;
         let has_letters = due.added.lock().is_some_and(|at| at.elapsed() < 2 * SEARCH_EVERY);
         if has_letters
-            && let Ok(revival) = service.pool().last_revival().await
+            && let Ok(revival) = service.pool().last_revival(partition()).await
             && last.replace(revival.clone()) != Some(revival)
         {
             due.is_incomplete.store(true, Relaxed);

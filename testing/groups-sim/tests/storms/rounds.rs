@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use shardroot_groups::records::{Site, encode};
-use shardroot_groups::{Courier, Fleet, Letters, Outbox, Pool, Position, Positions, Seat};
+use shardroot_groups::{
+    Courier, Fleet, Letters, Observed, Outbox, Pool, Position, Positions, Seat,
+};
+use shardroot_store::observer::Observer;
 use shardroot_store::{Bytes, Commit, Group, Identity, Scan, Seq, Store};
 
 use crate::races::founded;
@@ -18,6 +21,19 @@ impl Storm {
             Some((partition.store.clone(), survey.site, deed.seat()))
         });
         in_partition.unwrap()
+    }
+
+    /// Gives "b" another partition than that of "a", which it returns.
+    fn keep_apart(&mut self) -> usize {
+        let at = self.home_of(b"a").1.partition as usize;
+        if self.home_of(b"b").1.partition as usize == at {
+            self.finish(async move |pool| {
+                let other = u32::from(at == 0);
+                pool.start(&Position::of(b"b").into(), other, Default::default()).await.unwrap();
+                pool.carry_on(other).await.unwrap();
+            });
+        }
+        at
     }
 
     /// Of the letters from "a" to "b".
@@ -118,14 +134,7 @@ fn an_erased_groups_letters_leave_the_files_when_they_go() {
 #[test]
 fn a_recovery_delivers_the_letters_that_it_revives_unless_their_retries_have_come() {
     let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
-    let at = storm.home_of(b"a").1.partition as usize;
-    if storm.home_of(b"b").1.partition as usize == at {
-        storm.finish(async move |pool| {
-            let other = u32::from(at == 0);
-            pool.start(&Position::of(b"b").into(), other, Default::default()).await.unwrap();
-            pool.carry_on(other).await.unwrap();
-        });
-    }
+    let at = storm.keep_apart();
     let since = Some(storm.partitions[at].store.head().seq);
     let send = |storm: &Storm, number: u64| {
         let (store, _, seat) = storm.home_of(b"a");
@@ -148,4 +157,29 @@ fn a_recovery_delivers_the_letters_that_it_revives_unless_their_retries_have_com
     let (receiver, _, Seat { copy, .. }) = storm.home_of(b"b");
     let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
     assert_eq!(Vec::from_iter(copy.all_shards().flat_map(keys).map(|it| it.value)), ["1111"]);
+}
+
+#[test]
+fn after_a_revival_a_directory_shows_no_letter_as_arrived_until_its_receiver_was_asked() {
+    let mut storm = founded();
+    storm.keep_apart();
+    let ((sender, _, seat), to) = (storm.home_of(b"a"), storm.home_of(b"b").1.partition as usize);
+    storm.partitions[to].back_up();
+    let letter = Commit::new().send(Group::new("b"), Commit::new().put(0, "k", "v").ops);
+    Tenant::new("a".into()).send(&sender, &seat, letter).unwrap();
+    let has_come = || {
+        let snapshot = Observer::of_saved(&sender, Default::default()).unwrap().snapshot().unwrap();
+        let groups = Observed::new(snapshot, false).unwrap();
+        groups.has_delivered(&Outbox::new(b"a", b"b"), Seq::MAX).unwrap()
+    };
+    storm.run_round();
+    // The receiver loses the letter only the first time.
+    for _ in 0..2 {
+        storm.partitions[to].restore();
+        storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+        assert!(!has_come());
+        storm.run_round();
+        assert!(has_come());
+        storm.partitions[to].back_up();
+    }
 }
