@@ -11,7 +11,7 @@ theirs, and restarted again and again at its first entry that did not follow.
 **Fix.** Within an epoch, voters never fall to one. So each hello says whether its log has one voter or has grown, and the grown one is the true one, whatever their terms.
 The old disk restarts untrusted, and votes as any old disk does. The members disregard its commits. A leader compares its line, since one term may have both logs' entries.
 
-**Test.** The four stories of a sole voter in `old_logs::confirmed`. Three are those of 0.3.0 again.
+**Test.** The four stories of a sole voter in `old_logs::confirmed`. Three are those of 0.3.0 again. `stuck/members-do-not-take-over-from-a-confirmed-old-disk` shows it on the real programs.
 
 **Not chosen.** A new epoch at each `confirm` ends every client, also after a true one, and makes the old disk outrank the members. A random skip of terms fails once in so many times. A remembered state of being disproved is lost in a restart.
 

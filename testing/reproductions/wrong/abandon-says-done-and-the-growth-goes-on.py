@@ -44,7 +44,7 @@ def play(case):
     # The store is idle, so the next manifest to get its name is the enrolment's.
     trace, how = TMP / f"{case}.trace", "error=EIO" if case == "failed" else "delay_enter=600s"
     argv = f"strace -fy -p {nodes[0].pid} -o {trace} -e renameat -e inject=renameat:{how}".split()
-    fault = subprocess.Popen(argv, stderr=subprocess.PIPE)
+    fault = subprocess.Popen([*argv, "-P", dirs[0] / "manifests"], stderr=subprocess.PIPE)
     cleanup.callback(kill, fault)
     fault.stderr.readline()
     command = ("cluster", "add-replicas", "--addr", addrs[0])
