@@ -98,7 +98,7 @@ async fn search(service: &Arc<Service>) {
         let is_complete = !service.pooling.due.is_incomplete.swap(false, Relaxed);
         searched.retain(|_, at| is_complete && at.elapsed() < SEARCH_EVERY);
         for deed in view.survey.deeds() {
-            let (key, part) = ((store.fence(), deed.value.copy.number, deed.version), &deed.value);
+            let (key, part) = ((store.fence(), deed.value.key(), deed.version), &deed.value);
             if !searched.contains_key(&key) && search_part(service, part).await.is_ok() {
                 searched.insert(key, Instant::now());
             }
