@@ -76,7 +76,8 @@ fn one_that_has_led_does_not_outrank_members_that_start_after_it() {
         assert!(cluster.request(0, crate::FORCE).is_err(), "seed {seed}");
         cluster.wait_for("it to open again", |it| it.nodes[0].status().is_some());
         let refusal = cluster.request(0, crate::FORCE).unwrap_err().to_string();
-        let is_too_late = cluster.leader().is_some() && refusal.contains("nothing to force");
+        let is_too_late = (1..3)
+            .any(|it| refusal.contains(&format!("nothing to force: node {} ", crate::id(it))));
         assert!(refusal.contains("old disk") || is_too_late, "seed {seed}: {refusal}");
         cluster.start(2);
 
