@@ -34,9 +34,9 @@ first attempt from a retry, so exactly-once needs some record of every name.
 |---|---|
 | A Bloom filter of fixed size | Fills up, and then shuts new names out again, only later |
 | A key in a hidden shard | A disk read for each new name, and a change to the roots |
-| A 64-bit hash and its highest number | Chosen. 16 bytes of memory for each name ever dropped, which is the one part of a store that grows without a bound |
+| A 64-bit hash and its highest number | Chosen. 16 bytes of memory for each name ever dropped, so new names stop at a quarter of the budget (201) |
 
-The project's own clients send `since`, and leave no trace. A hundred million other names would take 1.6 GB (arithmetic).
+The project's own clients send `since`, and leave no trace.
 
 ## Deciding once
 

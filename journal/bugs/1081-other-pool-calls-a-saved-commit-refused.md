@@ -1,15 +1,14 @@
-# 1081. Another pool calls a group's saved commit refused
+# 1081. Another pool called a group's saved commit refused
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promise.** clients.md: an identity's `home` names the store that can judge it, "and any other store answers *unknown*". P15, P333. It is bug 934, in groups.
+**How it showed.** An identity from `group.identity()` was looked up through a client of another cluster. The saved commit was `Refused`.
 
-**Trigger.** No fault, and a slip: an identity from `group.identity()` is looked up through a client of another cluster, such as staging. Minor.
+**Cause.** `home` named no cluster, so it could not tell a move from another pool.
 
-**Seen.** 3 of 3 runs; the control holds. The saved commit is `Refused`: "superseded ... send it as a new commit".
-Seen once too: a client of another group, in another partition of the same pool, says the same.
+**Fix.** The `home` of an identity that follows its group has the cluster's nonce. Another cluster's refusal becomes *unknown*.
 
-**Cause.** `Router::commit` (crates/client/src/groups/router.rs) heeds `home` only if the commit has letters. `home` names no cluster, so it cannot tell a move from another pool.
+**Test.** The script and its control hold. Script in CI: wrong/other-pool-calls-a-saved-commit-refused
 
-Expected to fail: wrong/other-pool-calls-a-saved-commit-refused
+**Cost.** A longer `home`. Sent to another *group*, it is another commit, and its refusal is true.

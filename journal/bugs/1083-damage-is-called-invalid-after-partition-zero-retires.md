@@ -1,14 +1,14 @@
-# 1083. Damage is called `Invalid` once partition 0 is retired
+# 1083. Damage was called `Invalid` once partition 0 was retired
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promise.** P40: errors mean what python.md's table says. `Invalid` means a broken limit or a replaced store. Minor: the text still names the file.
+**How it showed.** A group's read met damage, and Python raised `Invalid`, which blames the request.
 
-**Trigger.** Partition 0 has been retired, and a group's read meets damage in another partition.
+**Cause.** `Hosted::run` sorts a failure by an empty read. That went to the client's own partition, which for any group is 0.
 
-**Seen.** 3 of 3 runs. The control, with no retirement, gets a plain `Error`.
+**Fix.** It goes to the request's group. A retired partition says nothing of another's failure, as in a feed of all groups.
 
-**Cause.** `Hosted::run` (crates/client/src/hosted.rs) sorts a failure by an empty read of the client's own partition, which for any group is 0. TypeScript shares that code.
+**Test.** The script and its control hold. Script in CI: promise/damage-is-called-invalid-after-partition-zero-retires
 
-Expected to fail: promise/damage-is-called-invalid-after-partition-zero-retires
+**Cost.** None.

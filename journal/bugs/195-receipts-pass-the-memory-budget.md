@@ -1,6 +1,6 @@
 # 195. A full table of receipts passes a small memory budget
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the core
 
 **How it showed.** A node of one key on `--memory 64MiB` took 327 to 337 MiB, where 192 are promised.
@@ -21,11 +21,10 @@ serializes each once for its hash, and again to write it. A close checks their h
 **Test.** `receipt_memory` in the store's tests counts allocations. It failed with each of these taken out: the observers' sharing, the chunks, the checkpoint's two passes, and the close's check.
 The step in the order stage has only the script. `promise/receipts-pass-the-memory-budget` holds.
 
-**What failed.** The last checkpoint's table stays in memory until the next, for observers. So a table that is wholly replaced in between is held twice. The script now does that too, and a node on
-`--memory 16MiB` takes 218 MiB of 144, where it took 230. Smaller bounds on a small budget were not tried: copies with different budgets would then forget different identities.
+**The rest of the fix.** The last checkpoint's table stays in memory until the next, for observers, so a table that is wholly replaced in between is held twice. Its bounds now follow the budget,
+in quarters up to 512 MiB. That took `promise/long-names-pass-a-small-budget` from 240 MiB to 104, of the 144 that it may have. Script in CI: promise/long-names-pass-a-small-budget
 
-**Cost.** With over 32,768 active clients, more commits look their client up under the ledger's lock. A checkpoint serializes the changed clients twice. Speed was not measured.
+**A wrong guess.** Smaller bounds were first ruled out because copies with different budgets would forget different identities. They may: each table is safe by itself, and nothing compares two.
 
-Known issue: hundreds of thousands of commits with your own identities and no `settled_below` can take about 180 MiB, so a node on a small budget can pass its memory bound: by some 75 MiB with `--memory 16MiB`. Send `settled_below` and `since`, or let the client make the identities.
-
-Expected to fail: promise/long-names-pass-a-small-budget
+**Cost.** Below 512 MiB, a retry is *unknown* up to four times as soon. With over 32,768 active clients, more commits look their client up under the ledger's lock.
+A checkpoint serializes the changed clients twice. Speed was not measured.

@@ -1,6 +1,6 @@
-# 201. Each client name without `since` costs memory and disk for ever
+# 201. Each client name without `since` cost memory and disk for ever
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **How it showed.** Six million commits to one key, each with a new name, took a node on `--memory 32MiB` to about 330 MiB, and left 146 MiB of
@@ -8,16 +8,13 @@ manifests.
 
 **Cause.** The store keeps 16 bytes for every dropped name, with no bound, since it must never run a forgotten identity again.
 
-**Fix.** None. The changes for bug 195 took the peak from about 330 to 236 MiB, and the growth is as before.
+**Fix.** Those traces may take a quarter of `--memory`, and at least 8 MiB. Then a commit that would add a name does not run, and is *unknown* with a message that gives the ways out.
+Earlier names go on, and so do the clients' own. Nothing is dropped, so a larger budget lifts the limit.
 
-**Test.** `promise/dropped-names-grow-for-ever` exits 1.
+**Test.** `identities::names_stop_at_their_share_of_memory_and_go_on_with_a_larger_budget`. `promise/dropped-names-grow-for-ever` holds. It now accepts that answer, and also judges the peak.
 
-**What failed.** No bounded table can do what is asked. A new name's first commit must run, and an old name's retry must not, and without `since` nothing else tells them apart. So the store
-must tell any two sets of names apart, and its size grows with their number. A bound would in the end answer every new name *unknown*, which is the fault that
-`fixed/client-names-run-out` guards against. The traces could be read from disk as they are needed, which would bound the memory and not the disk. That was not built.
+**What was weighed.** No bounded table can take every name: without `since`, only a record of each old one tells its retry from a new one's first commit.
+Dropping the oldest traces would shut out new names for good, as 0.1.0 did. Reading traces from disk would bound memory and not the disk, and put a read before each new name.
 
-**Cost.** None.
-
-Known issue: if your commits have a new client name each and no `since`, the node's memory and manifests grow without bound, and commits slow down. Send `since`, or reuse names.
-
-Expected to fail: promise/dropped-names-grow-for-ever
+**Cost.** A program with a new name for each commit stops after 16 million on the default budget. In a group `since` does not help, since it speaks of one store's `seq`s.
+A follower, and a move's target, still take all the names that they are sent.

@@ -13,4 +13,7 @@ fix of bug 14 caused it, and no release had it.
 **Test.** `lose/seq-at-is-late-on-an-old-node` holds with a node of 0.2.0, and with this one, which reads `age_micros` the same
 way. Script in CI: lose/seq-at-is-late-on-an-old-node
 
-**Cost.** A node of 0.2.0 believes a new client's date, as it does an old one's.
+**The rest.** A node of 0.2.0 believes any date, so a caller whose clock was ahead still deleted young keys. The client now first asks the node for a date in the far future,
+which later releases call invalid. If it answers, `seq_at` is refused, and the script accepts that.
+
+**Cost.** A round trip for each `seq_at`.

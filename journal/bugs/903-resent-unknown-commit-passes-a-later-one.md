@@ -14,4 +14,6 @@ Found by: the tester of stated limits
 **What failed.** The first form kept a caller's own `born` even if the commit had timed out in the client's queue. Finding out then ran it, behind later commits.
 `test_order.py` showed that once its exception for own identities was taken out.
 
-**Cost.** Such a commit that was not saved is now `Refused` after a failover, or if it was never sent, and needs a new number. A caller that repeats its bare identity, as the Rust client's callers do, must still give it `born` itself. Speed was not measured.
+**Cost.** Such a commit that was not saved is now `Refused` after a failover, or if it was never sent, and needs a new number. Speed was not measured.
+
+**In Rust.** Its error has no identity, and a new field would break every `match`. So `Client::attempt` gives that beside the outcome. `order::finding_out_about_a_bare_identity_passes_no_later_commit` shows it.

@@ -9,7 +9,7 @@ use shardroot_wire::Malformed;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::commits::Commits;
+use crate::commits::{Commits, Unsaved};
 use crate::fleet::Fleet;
 use crate::groups::Routing;
 use crate::lane::Lane;
@@ -18,8 +18,8 @@ use crate::reads::Query;
 use crate::route::{Failure, Node, Route};
 use crate::search::Want;
 use crate::{
-    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Outcome, Page, Read, Reads, Result,
-    Scan, ShardId, Versioned,
+    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Identity, Outcome, Page, Read, Reads,
+    Result, Scan, ShardId, Versioned,
 };
 
 /// The size of the pages that a long scan is fetched in.
@@ -92,15 +92,35 @@ impl Client {
     /// at most once and after the commits queued before it, through any failover.
     ///
     /// It ends as unknown only when time runs out. To be able to ask again after that, or after
-    /// this process has died, give the commit an identity.
+    /// this process has died, give the commit an identity, and see [`attempt`](Self::attempt).
     ///
     /// A commit [of a group](Commit::in_group) goes to whichever partition has that, and follows it
     /// when it moves. It keeps its order only with that group's commits.
     pub fn commit(&self, commit: Commit) -> impl Future<Output = Outcome> + Send + use<> {
         let (done, outcome) = oneshot::channel();
         self.submit(commit, move |outcome| drop(done.send(outcome)));
-        let lost = |_| Err(CommitError::Unknown(Cause::Closed, Error::stopped().to_string()));
-        async move { outcome.await.unwrap_or_else(lost) }
+        async move { outcome.await.unwrap_or_else(|_| lost()) }
+    }
+
+    /// Like [`commit`](Self::commit), for one with your own identity. If it ends as unknown, this also
+    /// gives the identity to find out under. That has [`born`](Identity::born), so unlike a bare one
+    /// it cannot apply behind this client's later commits.
+    pub fn attempt(
+        &self,
+        commit: Commit,
+    ) -> impl Future<Output = (Outcome, Option<Identity>)> + Send + use<> {
+        let ((done, outcome), is_own) = (oneshot::channel(), commit.id.is_some());
+        self.send(commit, None, move |outcome, _| drop(done.send(outcome)));
+        async move {
+            match outcome.await {
+                Ok(Ok(receipt)) => (Ok(receipt), None),
+                Ok(Err(Unsaved { error, identity, .. })) => {
+                    let is_unknown = matches!(error, CommitError::Unknown(..));
+                    (Err(error), identity.filter(|_| is_own && is_unknown))
+                }
+                Err(_) => (lost(), None),
+            }
+        }
     }
 
     /// Like [`commit`](Self::commit), with a callback. It must be quick, and must not block.
@@ -183,6 +203,10 @@ impl Client {
         let session = sessions.lock().entry(partition).or_insert_with(new).clone();
         Self { session, sessions, is_named: named.is_some(), routing: Arc::default() }
     }
+}
+
+fn lost() -> Outcome {
+    Err(CommitError::Unknown(Cause::Closed, Error::stopped().to_string()))
 }
 
 pub(crate) async fn scan_in_pages<F: Future<Output = Result<Reads>>>(

@@ -22,7 +22,7 @@ pub use self::requests::{Feed, Query, Reply, Request};
 use crate::client::contained;
 use crate::commits::{Caller, Departures, Unsaved};
 use crate::route::Backoff;
-use crate::{Cause, Client, Commit, CommitError, Config, Error, Identity, Receipt, Result};
+use crate::{Cause, Client, Commit, CommitError, Config, Error, Group, Identity, Receipt, Result};
 
 /// A client of one partition, and the thread that it shares with its siblings.
 pub struct Hosted(Unforked<(Client, Arc<Host>)>);
@@ -127,9 +127,10 @@ impl Hosted {
         Pending(Unforked::new(Cancel::Commit(caller)))
     }
 
-    /// Runs a request that is no commit.
+    /// Runs a request that is no commit, of `group` or else of the client's partition.
     fn run<T: Send + 'static>(
         &self,
+        group: Option<Group>,
         request: impl Future<Output = Result<T>> + Send + 'static,
         done: impl FnOnce(Result<T, Fault>) + Send + 'static,
     ) -> Pending {
@@ -140,8 +141,16 @@ impl Hosted {
             let result = match result {
                 // A read of nothing meets no damage, so it fails only if the whole store is wrong.
                 Err(Error::Failed(why)) => {
-                    Err(match timeout(left, client.read(Vec::new())).await {
-                        Ok(Err(Error::Failed(_))) => Fault::Invalid(why),
+                    let nothing = match group {
+                        Some(group) => client.group(group).read(Vec::new()).left_future(),
+                        None => client.read(Vec::new()).right_future(),
+                    };
+                    Err(match timeout(left, nothing).await {
+                        Ok(Err(error @ Error::Failed(_)))
+                            if !error.is_moved() || why == error.to_string() =>
+                        {
+                            Fault::Invalid(why)
+                        }
                         _ => Fault::Failed(why),
                     })
                 }
@@ -155,6 +164,7 @@ impl Hosted {
     /// The same for a read. One that an overload turns away is sent again, until its time is up.
     fn read<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
         &self,
+        group: Option<Group>,
         read: impl Fn(Client) -> F + Send + 'static,
         done: impl FnOnce(Result<T, Fault>) + Send + 'static,
     ) -> Pending {
@@ -172,7 +182,7 @@ impl Hosted {
             }
             result
         };
-        self.run(attempts, done)
+        self.run(group, attempts, done)
     }
 
     /// Closes the connections, also for its siblings. Every request has its answer by the return.

@@ -9,13 +9,15 @@ use crate::commits::{Caller, Prepared, Unsaved};
 use crate::route::Route;
 use crate::{Bytes, Cause, Client, CommitError, Cursor, Identity, Receipt, Result, Seq};
 
-/// As text it is `PARTITION@STORE.EPOCH`, and then `+REVIVED` unless that is 0.
+/// As text it is `PARTITION@STORE.EPOCH`, and for an identity that follows its group then `+REVIVED+CLUSTER`.
 #[derive(Clone, Copy)]
 pub(crate) struct Home {
     pub partition: u32,
     pub origin: Origin,
     /// See [`Identity::revived`].
     pub revived: Seq,
+    /// The nonce of the cluster in which its receipt moves, or 0 if it stays.
+    pub cluster: u64,
 }
 
 impl Home {
@@ -23,19 +25,23 @@ impl Home {
     pub fn of(route: &Route) -> Option<Self> {
         let (id, epoch) = route.seen.origin.get()?;
         let origin = Origin { id: u128::from_str_radix(id, 16).ok()?, epoch: *epoch };
-        Some(Self { partition: route.partition, origin, revived: 0 })
+        Some(Self { partition: route.partition, origin, revived: 0, cluster: 0 })
+    }
+
+    /// The same, for an identity that follows its group.
+    pub fn in_pool(route: &Route, revived: Seq) -> Option<Self> {
+        Some(Self { revived, cluster: route.fleet.known.nonce(), ..Self::of(route)? })
     }
 
     /// The one that `id` names.
     pub fn named_by(id: Option<&Identity>) -> Result<Option<Self>, CommitError> {
         let Some(text) = id.and_then(|id| id.home.as_deref()) else { return Ok(None) };
-        let (place, revived) = text.split_once('+').unwrap_or((text, "0"));
+        let (place, rest) = text.split_once('+').unwrap_or((text, "0+0"));
         let parsed = place.parse().ok().and_then(|Cursor { seq, origin, .. }| {
-            Some(Self {
-                partition: seq.try_into().ok()?,
-                origin: origin?,
-                revived: revived.parse().ok()?,
-            })
+            let (revived, cluster) = rest.split_once('+')?;
+            let (revived, cluster) =
+                (revived.parse().ok()?, u64::from_str_radix(cluster, 16).ok()?);
+            Some(Self { partition: seq.try_into().ok()?, origin: origin?, revived, cluster })
         });
         let why = || format!("{text:?} is no identity's `home`: give it as the client made it");
         parsed.map(Some).ok_or_else(|| CommitError::Invalid(why()))
@@ -43,9 +49,9 @@ impl Home {
 
     pub fn text(self) -> Box<str> {
         let place = Cursor::at(self.origin, self.partition.into());
-        match self.revived {
-            0 => place.to_string().into(),
-            revived => format!("{place}+{revived}").into(),
+        match (self.revived, self.cluster) {
+            (0, 0) => place.to_string().into(),
+            (revived, cluster) => format!("{place}+{revived}+{cluster:x}").into(),
         }
     }
 }

@@ -144,7 +144,8 @@ impl Cluster {
         let ids = client.undecided.iter_mut().filter_map(|(_, commit)| commit.id.as_mut());
         // Every other commit keeps its first fence, as one does that has a caller's identity.
         for id in ids.filter(|id| id.born.is_none() || id.number % 2 == 0) {
-            id.born = client.unsaved.is_some().then_some(client.fence).or(id.born);
+            let finds_out = id.born == Some(client.fence);
+            id.born = (client.unsaved.is_some() || finds_out).then_some(client.fence);
         }
         let (attempt, node, mut commits) = (client.attempt, client.node, client.undecided.clone());
         let settled_below = commits[0].1.id.as_ref().map_or(0, |id| id.number);
@@ -181,6 +182,13 @@ impl Cluster {
 
     fn reply(&mut self, node: usize, at: usize, attempt: u64, ticket: Ticket, outcome: Outcome) {
         tracing::debug!(node, client = at, attempt, ticket, ?outcome, at = ?self.world.now());
+        // Only a repeat under a later fence could overturn this, and a client that has heard it sends none.
+        let outcome = outcome.map_err(|error| match error {
+            CommitError::Unknown(Cause::Forgotten, why) if why.contains("nothing (conflict") => {
+                CommitError::Conflict(why)
+            }
+            error => error,
+        });
         self.history.answered(ticket, &outcome);
         let Some(store) = self.nodes[node].store() else { return self.hang_up(at, attempt) };
         let Some(&delay) = self.network.delays().first() else { return };

@@ -34,7 +34,10 @@ with shardroot.Client(addr) as client:
         node.send_signal(signal.SIGSTOP)
         threading.Timer(6, node.send_signal, [signal.SIGCONT]).start()
         time.sleep(0.3)  # until every thread has stopped
-    seq = client.seq_at(date)
+    try:
+        seq = client.seq_at(date)
+    except shardroot.Invalid as error:
+        verdict("0.2.0" in str(error) and "0.2.0" in rig.call("--version").stdout, str(error))
     client.commit(shardroot.Commit().delete_range(1, "c/9/m/", "c/9/m0", before_seq=seq + 1))
     left = sum(it.version > old for it in client.scan(shardroot.Scan.prefix(1, "c/9/m/")).entries)
 verdict(

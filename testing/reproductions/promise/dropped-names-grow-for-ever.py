@@ -3,12 +3,13 @@ bounded (guarantees.md).
 
 Six million commits each have their own client name, such as a request's id, and no `since`. That is
 four minutes at the brief's rate. They all put one key. With `control` each also has `since`.
+The node may turn new names away, if it says why and takes them once it has more memory.
 """
 
 import subprocess
 import sys
 
-from rig import TMP, need, peak_mib, run, serve, spawn, stop, verdict
+from rig import TMP, call, lines, need, peak_mib, put, run, serve, spawn, stop, verdict
 
 store, STEP, ALL = TMP / "store", 10_000, 6_000_000
 flags = ("--memory", "32MiB", "--history", "8MiB")
@@ -25,13 +26,18 @@ for at in range(0, ALL, STEP):
 sender.stdin.close()
 sender.wait()
 seq = run("status", "--addr", addr)[0]["seq"]
-need(seq > ALL * 0.9, f"only {seq} were saved")
+new = lines([{"id": {"client": "new", "n": 1}, "ops": [put(1, "k", "v")]}])
+answer = call("apply", "--addr", addr, stdin=new).stdout
+need(seq > ALL * 0.9 or "`--memory`" in answer, f"only {seq} were saved")
 peak = peak_mib(node)
 stop(node)
 node, addr = serve(store, *flags)
 pages = sum(p.stat().st_size for p in (store / "manifests").iterdir()) >> 20
-# Judged by what stays, since the peak of the control is itself near the limit.
+again = peak_mib(node)
+stop(node)
+node, addr = serve(store)
+run("apply", "--addr", addr, stdin=new)
 verdict(
-    pages < 64,
-    f"{seq} commits to one key took the node to {peak} MiB of the 160 that it may; it restarts with {peak_mib(node)} MiB, and has {pages} MiB of manifests",
+    pages < 64 and max(peak, again) <= 160,
+    f"{seq} commits to one key took the node to {peak} MiB of the 160 that it may; it restarts with {again} MiB, and has {pages} MiB of manifests",
 )

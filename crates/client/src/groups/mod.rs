@@ -220,7 +220,7 @@ impl GroupReader {
             let client = self.router.client.partition(partition);
             let born = client.leader().await?.fence.wrapping_add(tenure);
             let revived = client.route().fleet.known.revived(position);
-            Ok((born, Home::of(client.route()).map(|home| Home { revived, ..home })))
+            Ok((born, Home::in_pool(client.route(), revived)))
         };
         self.in_time(steps).await
     }

@@ -95,8 +95,10 @@ impl Router {
         match (home.and_then(|home| Ok((Prepared::new(commit)?, home))), pinned) {
             (Err(error), _) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
             (Ok((commit, home)), None) => {
-                let done: Committed =
-                    Box::new(move |outcome, at| done(outcome.map_err(|it| it.at(home)), at));
+                let done = match home {
+                    Some(home) => self.doubting_other_clusters(home, done),
+                    None => done,
+                };
                 self.submit(Job::Commit { commit, caller, done }, position, name)
             }
             (Ok(sent), Some(way)) => self.look_up(sent, way, caller, done),
@@ -143,6 +145,21 @@ impl Router {
         state.routes.submit(Ticket { request, position, name, is_commit, order: 0 });
         state.held_bytes += (state.routes.held.len() - waiting) * (bytes + OVERHEAD);
         self.flush(state);
+    }
+
+    /// A receipt follows its group only within `home`'s cluster, so no other can refuse the commit.
+    fn doubting_other_clusters(&self, home: Home, done: Committed) -> Committed {
+        let known = self.client.route().fleet.known.clone();
+        Box::new(move |mut outcome, partition| {
+            if let Err(Unsaved { error: error @ CommitError::Refused(..), .. }) = &mut outcome
+                && known.nonce() != home.cluster
+            {
+                let why =
+                    "its identity is of another cluster, and this one has no receipt: ask there";
+                *error = CommitError::Unknown(Cause::Forgotten, why.into());
+            }
+            done(outcome.map_err(|it| it.at(Some(home))), partition)
+        })
     }
 
     /// Finds out about a commit that ended unknown, in the one place where it can have been saved.
@@ -274,9 +291,11 @@ impl Router {
         let Job::Commit { done, .. } = ticket.request.job else {
             unreachable!("it was sent as one")
         };
+        let here = || self.client.partition(route.0);
         let hand_out = |unsaved: Unsaved| match ticket.name {
-            Some(_) => bind_to_tenure(unsaved, route.1),
-            None => pin(unsaved, route).at(Home::of(self.client.partition(route.0).route())),
+            // An earlier process may have sent it before any revival.
+            Some(_) => bind_to_tenure(unsaved, route.1).at(Home::in_pool(here().route(), 0)),
+            None => pin(unsaved, route).at(Home::of(here().route())),
         };
         done(outcome.map_err(hand_out), Some(route.0));
     }

@@ -81,8 +81,9 @@ impl Hosted {
     ) -> Pending {
         let (client, group) = match places.finish() {
             Ok(group) => (self.client().clone(), group),
-            Err(fault) => return self.run(async { Ok(()) }, |_| done(Err(fault))),
+            Err(fault) => return self.run(None, async { Ok(()) }, |_| done(Err(fault))),
         };
+        let whose = group.as_ref().map(|it| Group::new(it.name.clone()));
         match (request, group) {
             (Request::Commit(commit), group) => {
                 let commit = group.into_iter().fold(commit, Commit::in_group);
@@ -92,14 +93,20 @@ impl Hosted {
                 })
             }
             (Request::Query(query), group) => {
-                self.read(move |client| ask(client, group.clone(), query.clone()), done)
+                self.read(whose, move |client| ask(client, group.clone(), query.clone()), done)
             }
-            (Request::SeqOlderThan(age), None) => {
-                self.run(async move { client.seq_older_than(age).await.map(Reply::Seq) }, done)
-            }
+            (Request::SeqOlderThan(age), None) => self.run(
+                whose,
+                async move { client.seq_older_than(age).await.map(Reply::Seq) },
+                done,
+            ),
             (Request::SeqOlderThan(age), Some(group)) => {
                 let group = client.group(group);
-                self.run(async move { group.seq_older_than(age).await.map(Reply::Seq) }, done)
+                self.run(
+                    whose,
+                    async move { group.seq_older_than(age).await.map(Reply::Seq) },
+                    done,
+                )
             }
             (Request::Identity(name, number), group) => {
                 let identity = async move {
@@ -108,21 +115,25 @@ impl Hosted {
                         None => client.identity(name, number).await,
                     }
                 };
-                self.run(identity.map_ok(|id| Reply::Identity(id.into())), done)
+                self.run(whose, identity.map_ok(|id| Reply::Identity(id.into())), done)
             }
             (Request::Partitions, _) => {
-                self.run(partitions(client).map_ok(Reply::Partitions), done)
+                self.run(whose, partitions(client).map_ok(Reply::Partitions), done)
             }
-            (Request::Next(feed), group) => self.run(feed.next(group.is_some()), done),
-            (_, Some(_)) => self.run(async { Err(Error::Invalid(ONLY_PLAIN.into())) }, done),
+            (Request::Next(feed), group) => self.run(whose, feed.next(group.is_some()), done),
+            (_, Some(_)) => self.run(whose, async { Err(Error::Invalid(ONLY_PLAIN.into())) }, done),
             (Request::SeqAt(micros, now), None) => {
                 let system = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 let then = system();
                 let clock = move || now + system() - then;
-                self.run(async move { client.seq_at_by(micros, clock).await.map(Reply::Seq) }, done)
+                self.run(
+                    whose,
+                    async move { client.seq_at_by(micros, clock).await.map(Reply::Seq) },
+                    done,
+                )
             }
             (Request::Leader, None) => {
-                self.run(async move { client.leader().await.map(Reply::Leader) }, done)
+                self.run(whose, async move { client.leader().await.map(Reply::Leader) }, done)
             }
         }
     }

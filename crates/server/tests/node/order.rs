@@ -79,6 +79,24 @@ async fn a_commit_that_timed_out_is_not_sent_again_once_it_is_fenced_off() {
     assert_numbered(&rig.store, 1);
 }
 
+#[tokio::test]
+async fn finding_out_about_a_bare_identity_passes_no_later_commit() {
+    let mut rig = Rig::start().await;
+    let client = rig.client_with(impatient());
+    eventually("it is connected", async || client.commit(Commit::new()).await.is_ok()).await;
+    rig.proxy.set(Flow::Frozen);
+    let (outcome, id) = client.attempt(numbered(9).id("earlier", 1)).await;
+    assert_eq!(outcome.unwrap_err().kind(), "unknown");
+    rig.proxy.kill();
+    rig.abort();
+    rig.resume().await;
+    rig.proxy.set(Flow::Open);
+    eventually("it is saved", async || client.commit(numbered(0).id("me", 1)).await.is_ok()).await;
+    let outcome = rig.client().commit(Commit { id, ..numbered(9) }).await;
+    assert_eq!(outcome.unwrap_err().kind(), "refused");
+    assert_numbered(&rig.store, 1);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_of_conditions_alone_is_not_judged_against_a_later_one() {
     let mut rig = Rig::start().await;

@@ -53,6 +53,9 @@ pub(crate) fn open(
     let writer_lock = lock(&env, &files, &options, replicated)?;
 
     let mut layout = Layout::open(&files)?;
+    for catalog in [&mut layout.checkpointed, &mut layout.catalog] {
+        catalog.clients.fit(options.memory);
+    }
     check(&files, &layout.catalog, &options, replicated)?;
     // Before an upgrade writes them to a new manifest.
     layout.catalog.overview.ages = layout.manifest.ages_now(&env);

@@ -24,8 +24,14 @@ const ALL_RECEIPTS: usize = 1 << 19;
 /// Clients that do not send `since`, and clients that do. The second kind comes and goes with
 /// every process, and must not push out the first.
 const CLIENTS: [usize; 2] = [1 << 17, 1 << 15];
-const _: () =
-    assert!(CLIENTS[0] + CLIENTS[1] <= ALL_RECEIPTS / 2, "each can keep its last receipt");
+/// The least memory budget that has room for all of those. A checkpoint can hold them a second time.
+const FULL_BUDGET: u64 = 512 << 20;
+/// A smaller one has that many quarters of the receipts, and of the clients that send no `since`.
+const QUARTERS: usize = 4;
+const _: () = assert!(
+    CLIENTS[0] / QUARTERS + CLIENTS[1] <= ALL_RECEIPTS / QUARTERS / 2,
+    "each can keep its last receipt"
+);
 
 /// All remembered clients.
 #[derive(Clone)]
@@ -34,6 +40,8 @@ pub struct Clients {
     receipts: usize,
     /// Indexed by `transient`.
     counts: [usize; 2],
+    /// How much of the limits applies. It is not stored: copies may differ, since forgetting is safe.
+    pub(crate) quarters: usize,
     /// What is left of the clients that were dropped.
     pub traces: Traces,
 }
@@ -86,7 +94,12 @@ impl Clients {
             receipts += client.receipts.len();
             counts[usize::from(client.transient)] += 1;
         }
-        Self { pages, receipts, counts, traces: Traces::default() }
+        Self { pages, receipts, counts, quarters: QUARTERS, traces: Traces::default() }
+    }
+
+    /// From the next batch on, keeps no more than a memory `budget` has room for.
+    pub fn fit(&mut self, budget: u64) {
+        self.quarters = (budget.min(FULL_BUDGET) * QUARTERS as u64 / FULL_BUDGET).max(1) as usize;
     }
 
     /// The table's pages.
@@ -145,23 +158,25 @@ impl Clients {
             self.receipts = self.receipts + saved.commits.len() - dropped;
         }
         summary.handovers.iter().for_each(|piece| self.take_over(piece, summary.head.seq));
-        for (kind, most) in CLIENTS.into_iter().enumerate() {
+        let [named, receipts] =
+            [CLIENTS[0], ALL_RECEIPTS].map(|all| all / QUARTERS * self.quarters);
+        for (kind, most) in [named, CLIENTS[1]].into_iter().enumerate() {
             if self.counts[kind] > most {
-                self.shed_clients(kind, summary.head.seq, forgotten);
+                self.shed_clients(kind, most, summary.head.seq, forgotten);
             }
         }
-        if self.receipts > ALL_RECEIPTS {
-            self.shed_receipts();
+        if self.receipts > receipts {
+            self.shed_receipts(receipts);
         }
     }
 
     /// Drops the clients of a crowded kind, the longest silent first. It frees an eighth of the
     /// limit, so it runs rarely.
-    fn shed_clients(&mut self, kind: usize, seq: Seq, forgotten: &mut Forgotten) {
+    fn shed_clients(&mut self, kind: usize, most: usize, seq: Seq, forgotten: &mut Forgotten) {
         let of_kind = self.all().filter(|(_, client)| usize::from(client.transient) == kind);
         let mut by_age = Vec::from_iter(of_kind.map(|(name, it)| (it.last_seq, name.clone())));
         by_age.sort_unstable();
-        by_age.truncate(self.counts[kind] - CLIENTS[kind] / 8 * 7);
+        by_age.truncate(self.counts[kind] - most / 8 * 7);
         let mut traces = BTreeMap::<_, Vec<_>>::new();
         for (last_seq, name) in by_age {
             let client = self.remove(&name).expect("it was just listed");
@@ -177,12 +192,12 @@ impl Clients {
 
     /// Frees an eighth of the receipts' limit, the oldest first. Each client keeps its last, so that
     /// busy ones cannot push out a quiet one's.
-    fn shed_receipts(&mut self) {
+    fn shed_receipts(&mut self, most: usize) {
         let earlier = |client: &Client| client.receipts.len().saturating_sub(1);
         let mut seqs = Vec::from_iter(self.all().flat_map(|(_, client)| {
             client.receipts.iter().take(earlier(client)).map(|entry| client.arrival(entry))
         }));
-        let (_, &mut last, _) = seqs.select_nth_unstable(self.receipts - ALL_RECEIPTS / 8 * 7 - 1);
+        let (_, &mut last, _) = seqs.select_nth_unstable(self.receipts - most / 8 * 7 - 1);
         let shed = |(name, client): (&Bytes, &Arc<Client>)| {
             let old = client.receipts.partition_point(|entry| client.arrival(entry) <= last);
             Some((name.clone(), old.min(earlier(client)))).filter(|&(_, count)| count > 0)

@@ -4,6 +4,8 @@
 //! Such a client's first commit looks just like a retry of a dropped one's, so only a record of
 //! every dropped name lets new ones run. A trace takes 16 bytes. Two names with one hash share a
 //! trace, which can make a new commit *unknown* but never runs an old one again.
+//!
+//! No trace can be dropped, so a store whose traces have used their share of memory takes no new name.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -20,6 +22,9 @@ use crate::{Scope, Seq};
 const PAGE_TRACES: usize = 1 << 19;
 /// A move that misses more additions than this between two rounds is given all traces again.
 const ADDITIONS_KEPT: usize = 1 << 17;
+
+/// Traces may take one such part of the memory budget, and always one page.
+const PARTS_OF_BUDGET: u64 = 4;
 
 /// The traces of all dropped names. No name is in two pages.
 #[derive(Clone, Default)]
@@ -61,6 +66,13 @@ impl Traces {
         let (copy, name) = Scope::split(name);
         let hash = xxh3_64(name);
         self.of(copy).any(|page| find(page, hash).is_some_and(|at| number <= page[at].highest))
+    }
+
+    /// Whether `name` has a trace already, or a memory `budget` has room for more.
+    pub fn have_room_for(&self, name: &[u8], budget: u64) -> bool {
+        let most = (budget / PARTS_OF_BUDGET) as usize / size_of::<Trace>();
+        let count: usize = self.pages.iter().flatten().map(|page| page.traces.len()).sum();
+        count < most.max(PAGE_TRACES) || self.covers(name, 0)
     }
 
     pub(super) fn of(&self, copy: Option<u32>) -> impl Iterator<Item = &[Trace]> {

@@ -192,6 +192,7 @@ impl Manifest {
             &self.client_pages,
             old_clients,
         )?);
+        base.into_iter().for_each(|(_, base)| catalog.clients.quarters = base.clients.quarters);
         catalog.clients.traces.pages =
             read_pages(files, self.page_version, &self.trace_pages, base.map(Self::traces))?;
         Ok(catalog)

@@ -3,7 +3,9 @@
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
 use shardroot_store::image::{self, Source};
 use shardroot_store::observer::{Observer, ObserverOptions};
-use shardroot_store::{Cause, Commit, CommitError, Expect, Identity, Outcome, Store, Stream};
+use shardroot_store::{
+    Cause, Commit, CommitError, Expect, Identity, Options, Outcome, Store, Stream,
+};
 
 use crate::{on_commit_log, put_in, roomy_options, strike_once};
 
@@ -272,6 +274,32 @@ fn another_commit_does_not_get_the_answer_of_one_that_saved_nothing() {
         assert_eq!(rig.store().commit(first), outcome);
         assert_eq!(count(rig.store()), "none");
     }
+}
+
+#[test]
+fn names_stop_at_their_share_of_memory_and_go_on_with_a_larger_budget() {
+    let first = |name: u64| put_in([0]).id(format!("user-{name}"), 1);
+    let options = |memory| Options { memory, ..roomy_options(4, 0) };
+    let mut rig = Rig::opened(1, options(16 << 20));
+    for name in 0..600_000 {
+        rig.store().submit(first(name), drop);
+        if name % 4000 == 3999 {
+            rig.store().commit(Commit::new()).unwrap();
+        }
+    }
+    let (store, new) = (rig.store(), first(600_000));
+    let saved = store.head().seq;
+    assert!((1 << 19..600_000).contains(&saved), "{saved} names were taken");
+    assert!(store.commit(new.clone()).unwrap_err().to_string().contains("`--memory`"));
+    assert_eq!(store.commit(first(saved - 40_000)).unwrap_err().kind(), "unknown");
+    store.commit(first(0).id("user-0", 2)).unwrap();
+    let id = Some(Identity { since: Some(saved), ..Identity::new("dated", 1) });
+    store.commit(Commit { id, ..first(0) }).unwrap();
+
+    rig.close().unwrap();
+    let store = Store::open_in(rig.process.env(), options(64 << 20)).unwrap();
+    assert_eq!(store.commit(first(1)).unwrap_err().kind(), "unknown");
+    assert_eq!(store.commit(new).unwrap().seq, saved + 3);
 }
 
 #[test]

@@ -24,6 +24,9 @@ use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
 
 const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
+const TOO_MANY_NAMES: &str = "this attempt did not run, since the store has no memory for another \
+                              client name. Use one of the earlier names, give the node more \
+                              `--memory`, or outside a group send `since`";
 
 /// The judging of one draft.
 pub(super) struct Round<'a> {
@@ -176,6 +179,9 @@ impl<'a> Round<'a> {
                 pending.reply.send(Err(CommitError::Invalid(why.into())));
                 return None;
             }
+            None if id.is_some_and(|id| self.is_a_name_too_many(id)) => {
+                Verdict::Failed(CommitError::Unknown(Cause::Forgotten, TOO_MANY_NAMES.into()))
+            }
             // It has lost its tenure with its request, so its range may have left unnoticed.
             None if pending.request.is_none() && pending.reply.receipt_moves() => {
                 pending.reply.turn_away(Cause::Overloaded, OVERLOADED);
@@ -229,6 +235,17 @@ impl<'a> Round<'a> {
     fn is_arriving(&self, id: &Identity) -> bool {
         let last = self.sequencer.used.last_arrival(id);
         last.is_some_and(|index| index > self.pipeline.shared.ledger.lock().saved().index)
+    }
+
+    /// Whether `id` would leave a trace that memory has no room for.
+    fn is_a_name_too_many(&self, id: &Identity) -> bool {
+        if self.sequencer.is_transient(id) || self.sequencer.clients.contains_key(&id.client) {
+            return false;
+        }
+        let (ledger, budget) =
+            (self.pipeline.shared.ledger.lock(), self.pipeline.shared.options.memory);
+        !ledger.catalog.clients.traces.have_room_for(&id.client, budget)
+            && ledger.highest(&id.client).is_none()
     }
 
     fn check_tenures(&mut self, request: Option<&Request>, reach: Reach) -> Result<(), Stop> {
