@@ -1,16 +1,16 @@
 # 1062. A move's source drops the last sound copy, though the target's disk is known to be dead
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P127: the source drops its copy only once the take "is on every replica". P76.
+**How it showed.** A group moved to a lone partition. Within the linger its disk died, or the group's table was garbled, and `cluster status` said so. The source still dropped its copy, and 0 of 200 keys were left.
 
-**Trigger.** A group moves to a lone partition. Within the linger (5 minutes by default) the target's disk dies, or the group's table is garbled. The node keeps running, and `cluster status` names the fault.
+**Cause.** `Service::secured` went by each member's head, which comes from memory.
 
-**Seen.** At the linger's end the source deletes and compacts its complete copy. After `add-partition --recreate`, 0 of 200 keys are left: 3 of 3 with a dead disk, 3 of 3 with `damage`.
-In the control the node dies with its disk. The source then keeps its copy, and all 200 keys come back.
+**Fix.** A member counts only if its disk is not faulty, and it knows of no damage to a shared file, the deeds, or a served range's shard. Kept letters go by the same word.
 
-**Cause.** `Service::secured` (server/src/pool/calls.rs) takes each member's head from `Locate`, which is answered from memory. It asks nothing about the disk's health or damaged shards, and the survey is answered from the cache.
-By reading: kept letters are released on the same word, and a follower on a dead disk counts too.
+**Test.** `a_moved_copy_stays_while_the_new_one_is_known_to_be_damaged`, and `lose/source-drops-its-copy-beside-a-dead-disk`.
 
-Expected to fail: lose/source-drops-its-copy-beside-a-dead-disk
+**Cost.** One more call to each member. While a partition has such a fault, the old copies of all ranges that came to it stay, and so do the letters kept for it.
+
+**What is left.** Damage that no read or scrub has met within the linger is not known, and holds nothing back.

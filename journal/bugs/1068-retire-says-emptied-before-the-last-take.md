@@ -1,14 +1,14 @@
 # 1068. `cluster retire` says `emptied` while the partition has a range's only complete copy
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P137. (Its help does say to leave the nodes running.)
+**How it showed.** The last range's target died between the seal and the take, and `cluster retire` said `emptied`. With that node off, the group was not served.
 
-**Trigger.** The last range's target dies between the seal and the take.
+**Cause.** A sealed range is not served, and only targets that answer tell of moves.
 
-**Seen.** `{"state":"emptied"}`. With the target back and the "emptied" node off, the group is not served. 3 of 3; the control holds.
+**Fix.** A retiring partition counts one range as left while it has any copy that no partition is seen to serve.
 
-**Cause.** `retire` (cli/src/commands/cluster/retire.rs) wants no served range and no move. A sealed range is not served, and `Overview::moves` comes only from targets that answer.
+**Test.** `wrong/retire-says-emptied-before-the-last-take`.
 
-Expected to fail: wrong/retire-says-emptied-before-the-last-take
+**Cost.** The command also waits while the target of an earlier move is down, if that copy still lingers.

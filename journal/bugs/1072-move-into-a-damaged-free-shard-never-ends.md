@@ -1,14 +1,16 @@
 # 1072. A move into a damaged free shard never ends, and `--timeout` does not end the command
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P73: other shards go on. P128: a target needs a free shard. `--timeout`.
+**How it showed.** A lone target had lost the log of a free shard. A move there stayed `incoming`, and `cluster move --timeout 5s` did not end.
 
-**Trigger.** A lone target has lost the log of a shard that no range uses. A group is moved there.
+**Cause.** A new copy took the first free shards, damaged or not, and the mover retried its check for ever. The command counted any time in that check as progress.
 
-**Seen.** The range stays `incoming`, and `cluster move --timeout 5s` does not end (25 s in 3 of 3; once 300 s with `--timeout 8s`). The control holds. `--cancel` works, and the source goes on serving.
+**Fix.** A new copy avoids shards that are known to be damaged. A move that fails, with such a shard in its copy at a lone end, is cancelled with the reason. The check saves its place twice a second, and the command goes by that.
 
-**Cause (by reading).** `new_copy` (groups/src/edits.rs) takes the first shard of the longest free run, damaged or not, so each later move gets it again. The digest's error counts as `Unavailable`, and is retried for ever. `follow` (cli/src/commands/cluster/move_range.rs) counts any time in `Checking` as progress.
+**Test.** `stuck/move-into-a-damaged-free-shard-never-ends`, and for the cancel, `a_retiring_partition_keeps_only_its_damaged_range`. No test times the command out during a check.
 
-Expected to fail: stuck/move-into-a-damaged-free-shard-never-ends
+**Cost.** One more call for each move, and two small commits a second during its check. A node of 0.4.0 does not know that call, and counts as undamaged.
+
+**Not built.** Refusing a move out of a damaged shard in advance. One that needs none of the bad blocks is how a group is rescued.

@@ -1,14 +1,14 @@
 # 1073. One damaged table keeps every range in a retiring partition
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P73: other shards go on. P137: `cluster retire` empties a partition.
+**How it showed.** A lone pooled node had one garbled table. `cluster retire` moved none of its nine ranges, and blamed the lack of a target.
 
-**Trigger.** One garbled table of one range, on a lone pooled node. `cluster retire`, as an operator would to save the rest.
+**Cause.** The weighing of a store failed as a whole when its sample met the damage, so the controller left that partition out.
 
-**Seen.** 9 of 9 ranges stay, 8 of them sound. The command blames the lack of a target. 3 of 3; the control holds.
+**Fix.** A damaged copy is weighed by its size alone. Its own move is cancelled when it meets the damage (1072), so the others get their turn.
 
-**Cause (by reading).** `Scales::weigh` (groups/src/scales.rs) fails as a whole when `spread_of` meets the damage. `Controller::weigh` drops that partition in silence, so it is no source and no target.
+**Test.** `a_retiring_partition_keeps_only_its_damaged_range`, and `stuck/one-damaged-table-stops-a-retirement`.
 
-Expected to fail: stuck/one-damaged-table-stops-a-retirement
+**Cost.** The controller goes on trying the damaged range, at growing intervals.

@@ -1,14 +1,14 @@
 # 1082. A move into a damaged shard cannot be cancelled, and then stops its sound source
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P126: `--cancel` works until the take. P73: other shards go on. P129.
+**How it showed.** A group of 30 MB was moved into a free shard whose log was lost. `--cancel` was refused, and after a restart the sound source took no commits either.
 
-**Trigger.** As in `move-into-a-damaged-free-shard-never-ends`, with a group of 30 MB. The lone source then restarts.
+**Cause.** A cancel deletes the copy in the same commit, and a shard whose damaged log has used up its memory refused every operation. The source's start waited for the same cancel.
 
-**Seen.** `--cancel` fails with "shard 9's log is damaged and cannot be flushed". After the restart, a put to another group of the sound source fails too (20 s). 3 of 3; the control holds.
+**Fix.** Such a shard takes a pool's own commit that only deletes ranges there. Moves also avoid shards that are known to be damaged (1072).
 
-**Cause (by reading).** `Edits::cancel` deletes in the copy's shards in the same commit, and `Round::apply` refuses any operation on an overfull shard. The source's `vouch` needs a reconcile, whose verdict at the target has the same cancel.
+**Test.** `a_pool_can_still_drop_its_copy_in_such_a_shard`, and `stuck/damaged-target-stops-its-healthy-source`.
 
-Expected to fail: stuck/damaged-target-stops-its-healthy-source
+**Cost.** Each such commit adds a small entry to a log that cannot be flushed.

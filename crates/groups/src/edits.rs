@@ -89,7 +89,7 @@ impl Edits for Commit {
         revived: Seq,
     ) -> Option<Self> {
         let mut commit = self.when(DEEDS_SHARD, RETIREMENT, Expect::Absent);
-        let room = new_copy(survey, shards, (shards / 4).max(1))?;
+        let room = new_copy(survey, shards, &[], (shards / 4).max(1))?;
         let (ranges, mut copy) = (positions.split(room.shards.min(FIRST_RANGES)), room);
         copy.shards /= ranges.len() as u32;
         for positions in ranges {
@@ -103,9 +103,10 @@ impl Edits for Commit {
 }
 
 /// A copy with a number that the store has never used, on up to `wanted` of its `shards`. It takes no
-/// more than half of the longest free run, so that later ones get some too.
-pub(crate) fn new_copy(survey: &Survey, shards: u32, wanted: u32) -> Option<Copy> {
+/// more than half of the longest free and sound run, so that later ones get some too.
+pub(crate) fn new_copy(survey: &Survey, shards: u32, damaged: &[u32], wanted: u32) -> Option<Copy> {
     let used = survey.parts.iter().map(|part| part.value.copy.all_shards());
+    let used = used.chain(damaged.iter().map(|&shard| shard..shard + 1));
     let (used, all) = (rangemap::RangeSet::from_iter(used), DEEDS_SHARD + 1..shards);
     let run = used.gaps(&all).max_by_key(ExactSizeIterator::len)?;
     let number = survey.copies.as_ref().map_or(0, |it| it.value) + 1;

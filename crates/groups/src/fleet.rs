@@ -93,7 +93,7 @@ pub enum Ask {
     Ages,
     /// The size of these shards, and of the store's free space.
     Room(Range<ShardId>),
-    /// The last commit that is on every replica, in any scheduled backup, and this old.
+    /// The last commit that is on a sound disk of every replica, in any scheduled backup, and this old.
     Secured(Duration),
     /// A sum of the keys in `span`, in all shards of `copy`, or of about the first `budget` bytes.
     Digest { copy: Copy, span: Scan, budget: Option<usize> },
@@ -107,6 +107,8 @@ pub enum Ask {
     Weigh { rest: Duration, large: u64 },
     /// The `seq` that a store must pass before it takes over the appends of these shards.
     HighestCount(Range<ShardId>),
+    /// The shards with damage that no peer can repair.
+    Damaged,
 }
 
 impl Ask {
@@ -169,6 +171,7 @@ pub enum Reply {
     Spread(Spread),
     Weigh(Box<Weights>),
     HighestCount(Seq),
+    Damaged(Vec<ShardId>),
 }
 
 /// See [`Ask::Digest`].
@@ -258,6 +261,14 @@ impl<F: Fleet> Pool<F> {
 
     pub(crate) async fn room(&self, site: Site, shards: Range<ShardId>) -> Result<Room> {
         Ok(reply!(self.ask(site, Ask::Room(shards)).await?, Reply::Room(room) => room))
+    }
+
+    /// See [`Ask::Damaged`]. A store that does not say, as one of release 0.4.0, has none.
+    pub(crate) async fn damaged(&self, site: Site) -> Vec<ShardId> {
+        match self.ask(site, Ask::Damaged).await {
+            Ok(Reply::Damaged(shards)) => shards,
+            _ => Vec::new(),
+        }
     }
 
     /// See [`Ask::Secured`].

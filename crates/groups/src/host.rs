@@ -1,10 +1,14 @@
 //! Answers [`Ask`]s from a store.
 
+use std::collections::BTreeSet;
+
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use shardroot_store::catalog::Handover;
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
-use shardroot_store::{Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Read, Seq, Store};
+use shardroot_store::{
+    Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Read, Seq, ShardId, Store,
+};
 
 use crate::catalogue::{Catalogue, Sieve};
 use crate::digest::digest;
@@ -58,6 +62,7 @@ impl Host {
             }
             Ask::Spread(copy) => Reply::Spread(spread_of(store, copy)?),
             Ask::HighestCount(shards) => Reply::HighestCount(store.highest_count(shards)?),
+            Ask::Damaged => Reply::Damaged(Self::damaged(store)),
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
             }
@@ -127,6 +132,16 @@ impl Host {
             }
         }
         Ok(false)
+    }
+
+    pub(crate) fn damaged(store: &Store) -> Vec<ShardId> {
+        store.damage().iter().filter_map(|it| it.damaged_shard()).collect()
+    }
+
+    /// The shards that the ranges which `store` serves depend on.
+    pub fn served_shards(store: &Store) -> shardroot_store::Result<BTreeSet<ShardId>> {
+        let survey = Self::survey(store)?;
+        Ok(survey.deeds().flat_map(|it| it.value.copy.all_shards().chain([DEEDS_SHARD])).collect())
     }
 
     /// Its site names no partition. That of a plain store is empty.

@@ -37,6 +37,8 @@ const CREDIT: Duration = Duration::from_millis(100);
 /// How often it asks whether either end is strained. While one is, it takes only a page in that time,
 /// and so keeps up with the feed.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The second pass saves its place this often, so that an operator sees it get on.
+const SAVE_EVERY: Duration = Duration::from_millis(500);
 /// About what an operation and a commit add to the log, beyond keys and values.
 const FRAMING: [usize; 2] = [32, 4096];
 
@@ -53,6 +55,7 @@ struct Mover<'a, F> {
     backlog: VecDeque<Change>,
     fetched: Seq,
     commits: u64,
+    saved_at: Duration,
 }
 
 /// Some of the source's changes, and the `seq` up to which there are no others.
@@ -151,8 +154,15 @@ impl<F: Fleet> Pool<F> {
             backlog,
             fetched,
             commits,
+            saved_at: self.0.now(),
         };
-        match mover.run().await {
+        let ended = match mover.run().await {
+            Err(Fault::Unavailable(why)) => {
+                mover.check_undamaged().await.and(Err(Fault::Unavailable(why)))
+            }
+            ended => ended,
+        };
+        match ended {
             Err(fault @ (Fault::Refused(_) | Fault::Plain(_))) => {
                 let commit = Commit::new().cancel(part, booked, &fault.to_string());
                 self.step(&target, commit, Carry::Forget(part.value.copy.number)).await.map(drop)
@@ -187,6 +197,22 @@ impl<F: Fleet> Mover<'_, F> {
             )));
         }
         self.highest_count().await.map(drop)
+    }
+
+    /// Ask only after a failure: a move that needs none of the damaged bytes saves its groups.
+    async fn check_undamaged(&self) -> Result<()> {
+        for (site, copy) in
+            [(self.booked.target, self.to()), (self.booked.source, self.booked.from)]
+        {
+            let damaged = self.pool.damaged(site).await;
+            if let Some(shard) = damaged.iter().find(|it| copy.all_shards().contains(it)) {
+                return Err(Fault::Refused(format!(
+                    "shard {shard} of partition {} is damaged: see `cluster status`",
+                    site.partition
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The source, if it still has the deed that the move began with, or the move's own seal.
@@ -244,6 +270,9 @@ impl<F: Fleet> Mover<'_, F> {
                 self.flush().await?;
                 self.compare(span, sum).await?;
                 self.progress.value.pass = next;
+                if self.pool.0.now() >= self.saved_at + SAVE_EVERY {
+                    self.save(Carry::Nothing).await?;
+                }
                 return Ok(bytes / CHECK_SPEED);
             }
         };
@@ -440,7 +469,7 @@ impl<F: Fleet> Mover<'_, F> {
     async fn save(&mut self, carry: Carry) -> Result<()> {
         let commit = self.commit(&Stage::Copying(self.progress.value.clone()));
         self.progress.version = self.pool.step(self.target, commit, carry).await?;
-        self.commits += 1;
+        (self.commits, self.saved_at) = (self.commits + 1, self.pool.0.now());
         Ok(())
     }
 

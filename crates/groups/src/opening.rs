@@ -197,7 +197,7 @@ impl<F: Fleet> Pool<F> {
     async fn check_room(&self, target: &Survey, booking: &Move) -> Result<()> {
         let Move { source, from, positions, .. } = booking;
         let room = self.room(target.site, 0..0).await?;
-        new_copy(target, room.shards, 1).ok_or_else(|| no_shards(target))?;
+        new_copy(target, room.shards, &[], 1).ok_or_else(|| no_shards(target))?;
         if 2 * self.room(*source, from.all_shards()).await?.bytes <= room.free {
             return Ok(());
         }
@@ -239,7 +239,8 @@ impl<F: Fleet> Pool<F> {
         if self.record::<Stage>(site.partition, key.clone()).await?.1.is_some() {
             return Ok(());
         }
-        let copy = new_copy(&survey, self.room(site, 0..0).await?.shards, booking.shards);
+        let shards = self.room(site, 0..0).await?.shards;
+        let copy = new_copy(&survey, shards, &self.damaged(site).await, booking.shards);
         let commit = Commit::new().when(DEEDS_SHARD, key.clone(), Expect::Absent);
         let commit = match (survey.incoming(), copy) {
             _ if survey.retirement.is_some() => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_store::{DEEDS_SHARD, Result, Store};
+use shardroot_store::{DEEDS_SHARD, Error, Result, Store};
 
 use crate::edits::new_copy;
 use crate::keys::{self, Copy};
@@ -34,12 +34,16 @@ impl Scales {
             let others = Positions::all().without(&positions);
             let is_shared = survey.parts.iter().any(|it| it.value.copy == copy && it != deed)
                 || known.as_ref().is_some_and(|(_, spread)| spread.of(&others) > 0.0);
-            if is_shared || bytes > large {
-                let (then, mut found) = match known.filter(|it| it.0.abs_diff(bytes) <= bytes / 16)
-                {
-                    Some(known) => known,
-                    None => (bytes, spread_of(store, copy)?),
-                };
+            let found = match known.filter(|it| it.0.abs_diff(bytes) <= bytes / 16) {
+                _ if !is_shared && bytes <= large => None,
+                None => match spread_of(store, copy) {
+                    // It counts whole, so that the other ranges can still move.
+                    Err(Error::Damaged { .. }) => None,
+                    found => Some((bytes, found?)),
+                },
+                known => known,
+            };
+            if let Some((then, mut found)) = found {
                 self.0.lock().insert(key, (then, found.clone()));
                 found.scale(bytes as f64 / then.max(1) as f64);
                 bytes = found.of(&positions) as u64;
@@ -62,7 +66,8 @@ impl Scales {
             ranges,
             load: Spread::default(),
             free_bytes: store.room_for_puts(),
-            most_shards: new_copy(&survey, store.shards(), u32::MAX).map_or(0, |it| it.shards),
+            most_shards: new_copy(&survey, store.shards(), &crate::Host::damaged(store), u32::MAX)
+                .map_or(0, |it| it.shards),
             lacks_shards: 8 * used > 7 * store.shards(),
             incoming: survey.incoming().map(|(_, booked)| booked.clone()),
             idle: idle.filter(|part| !survey.serves(part)).map(|part| &part.positions).collect(),

@@ -105,6 +105,11 @@ impl Error {
         matches!(self, Error::Damaged { detail: Flaw::Unreadable(_), .. })
     }
 
+    /// The shard that it says is damaged.
+    pub fn damaged_shard(&self) -> Option<ShardId> {
+        if let Error::Damaged { shard, .. } = self { *shard } else { None }
+    }
+
     /// Whether the disk failed, and not for lack of room.
     pub fn is_disk_failure(&self) -> bool {
         matches!(self, Error::Io { .. }) && !self.is_disk_full()

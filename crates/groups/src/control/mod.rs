@@ -60,6 +60,7 @@ pub struct Overview {
     /// Those under way.
     pub moves: Vec<Move>,
     /// The partitions that are being retired, each with the number of ranges that it still serves.
+    /// That is not 0 while it has a copy that no partition is seen to serve.
     pub retiring: BTreeMap<u32, usize>,
     /// Those that wait to be reconciled.
     pub held: Vec<u32>,
@@ -170,13 +171,15 @@ impl Controller {
         stores: &BTreeMap<u32, Weights>,
         view: &mut Overview,
     ) -> Result<()> {
+        let served: Positions =
+            stores.values().flat_map(|it| &it.ranges).map(|it| &it.positions).collect();
         for (&partition, store) in stores {
             view.moves.extend(store.incoming.clone());
             view.held.extend(store.is_held.then_some(partition));
-            view.retiring.extend(store.retirement.map(|_| (partition, store.ranges.len())));
+            let left = store.ranges.len().max((!served.covers(&store.idle)).into());
+            view.retiring.extend(store.retirement.map(|_| (partition, left)));
         }
         view.peaks = self.balancer.peaks(stores);
-        let served = stores.values().flat_map(|it| &it.ranges).map(|it| &it.positions).collect();
         let mut unserved =
             if stores.is_empty() { served } else { Positions::all().without(&served) };
         if !unserved.is_empty() {

@@ -211,7 +211,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     });
     let (open, disk) = (store.clone(), store.as_ref().map(Store::disk_health).unwrap_or_default());
     let (damage, sync_latency) = blocking(move || {
-        let damage = open.iter().flat_map(Store::damage).map(|it| it.to_string()).collect();
+        let damage = Vec::from_iter(open.iter().flat_map(Store::damage));
         (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
     })
     .await;
@@ -237,7 +237,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         head: head.map(Into::into),
         last_index,
         members: members.into_iter().map(host_status).collect(),
-        damage,
+        damaged_shards: damage.iter().filter_map(|it| it.damaged_shard()).collect(),
+        damage: damage.iter().map(ToString::to_string).collect(),
         disk_bytes: space.total,
         disk_free_bytes: space.free,
         release: env!("CARGO_PKG_VERSION").into(),

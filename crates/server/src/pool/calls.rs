@@ -1,5 +1,6 @@
 //! Answers a mover's or a reconcile's call, on a partition's leader.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +9,8 @@ use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Host, Result, keys};
 use shardroot_store::observer::Origin;
-use shardroot_store::{Op, Seq, Store};
-use shardroot_wire::pb::{self, store_client::StoreClient};
+use shardroot_store::{DiskHealth, Op, Seq, ShardId, Store};
+use shardroot_wire::pb::{self, cluster_client::ClusterClient, store_client::StoreClient};
 use tokio::time::timeout;
 use tonic::Status;
 
@@ -71,6 +72,10 @@ impl Service {
                     Ok(Reply::Secured(seq)) => {
                         Ok(Reply::Secured(seq.min(self.secured(&store).await)))
                     }
+                    // A peer will repair them.
+                    Ok(Reply::Damaged(_)) if standing.members.len() > 1 => {
+                        Ok(Reply::Damaged(Vec::new()))
+                    }
                     Ok(Reply::Weigh(mut weights)) => {
                         weights.load = self.deeds.1.take();
                         Ok(Reply::Weigh(weights))
@@ -82,11 +87,20 @@ impl Service {
         Ok(reply.map(|reply| (info.into(), reply)))
     }
 
-    /// The last commit that is known to be on every replica, and in any scheduled backup.
+    /// The last commit that is known to be on every replica, and in any scheduled backup. A node's
+    /// head comes from its memory, so it counts only if nothing is known against its disk.
     async fn secured(&self, store: &Store) -> Seq {
         let (info, members) = (store.info(), self.standing().members);
+        let own = store.clone();
+        let Ok(Ok(served)) = &blocking(move || Ok(Host::served_shards(&own))).await else {
+            return 0;
+        };
         let seq_at = |addr: String| async move {
-            let mut node = StoreClient::new(self.channel_to(&addr).ok().ok_or(())?);
+            let channel = self.channel_to(&addr).ok().ok_or(())?;
+            let mut node = ClusterClient::new(channel.clone());
+            let described = node.describe(pb::DescribeRequest::default()).await.map_err(drop)?;
+            may_keep(described.get_ref(), served).then_some(()).ok_or(())?;
+            let mut node = StoreClient::new(channel);
             let found = node.locate(pb::LocateRequest::default()).await.map_err(drop)?.into_inner();
             let is_ours =
                 (&found.store_id, found.epoch) == (&format!("{:032x}", info.id), info.epoch);
@@ -105,4 +119,11 @@ impl Service {
         let newest = self.metrics.backups.state.lock().and_then(|state| state.newest);
         newest.and_then(|it| it.seq(store.info())).unwrap_or(0)
     }
+}
+
+/// Whether `node` knows of no fault that could cost it data in `shards`.
+fn may_keep(node: &pb::Description, shards: &BTreeSet<ShardId>) -> bool {
+    let elsewhere = node.damaged_shards.iter().filter(|it| !shards.contains(it)).count();
+    let works = node.disk_fault.is_empty() || node.disk_fault == DiskHealth::Full.to_string();
+    shards.is_empty() || (works && node.damage.len() == elsewhere)
 }

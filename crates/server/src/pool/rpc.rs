@@ -198,7 +198,7 @@ fn describe(stage: Option<Saved<Stage>>, mut state: pb::MoveState) -> pb::MoveSt
                 Pass::Check(place) => (MoveStage::Checking, place),
                 Pass::Follow => (MoveStage::Following, <_>::default()),
             };
-            (state.bytes, state.shards_done) = (progress.bytes, place.shard);
+            (state.bytes, state.shards_done, state.step) = (progress.bytes, place.shard, version);
             stage
         }
         Stage::Taken(taken) => {

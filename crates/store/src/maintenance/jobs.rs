@@ -38,8 +38,8 @@ impl Maintenance {
         let mut planner = self.planner.lock();
         match flushed {
             Ok(run) => {
-                planner.tally.flushes += 1;
-                planner.tally.flushed_bytes +=
+                self.tally.lock().flushes += 1;
+                self.tally.lock().flushed_bytes +=
                     run.tables.iter().map(|table| table.size).sum::<u64>();
                 planner.reviews.flushed(shard, run.tables.iter());
                 if run.has_expiry {
@@ -62,7 +62,7 @@ impl Maintenance {
                 );
             }
             Err(error) => {
-                planner.tally.failures += 1;
+                self.tally.lock().failures += 1;
                 planner.flush_failed(shard, error, self.shared.now());
             }
         }
@@ -78,7 +78,7 @@ impl Maintenance {
         if let Some(ids) = expired.ok().filter(|ids| !ids.is_empty()) {
             let (old, flushed) = tree.tables();
             let new = old.dropping(&ids);
-            planner.tally.expired_bytes += old.bytes() - new.bytes();
+            self.tally.lock().expired_bytes += old.bytes() - new.bytes();
             self.install(planner, shard, new, flushed);
         }
     }
@@ -93,7 +93,7 @@ impl Maintenance {
         let mut planner = self.planner.lock();
         let progress = match step {
             Ok(stretch) => {
-                planner.tally.merged_bytes += stretch.written;
+                self.tally.lock().merged_bytes += stretch.written;
                 let (tables, flushed) = tree.tables();
                 if merge.accepts(&stretch, &tables) {
                     self.install(&mut planner, shard, merge.apply(stretch, &tables), flushed);
@@ -103,14 +103,14 @@ impl Maintenance {
                     });
                 }
                 if merge.is_done() {
-                    planner.tally.merges += 1;
+                    self.tally.lock().merges += 1;
                     planner.reviews.resume(shard);
                 }
                 planner.merges.stepped(shard, merge, self.shared.now());
                 Progress::Merged
             }
             Err(error) => {
-                planner.tally.failures += 1;
+                self.tally.lock().failures += 1;
                 let is_named = |table: &&TableMeta| matches!(&error, Error::Damaged { file, .. } if *file == table.name(shard).path());
                 let damaged = tree.tables().0.tables().find(is_named).map(|table| table.id);
                 planner.merges.fail(shard, &merge, damaged, self.shared.now());

@@ -49,6 +49,8 @@ pub(crate) struct Maintenance {
     checkpointer: Arc<Checkpointer>,
     /// Also held while a shard's tables change, so that changes apply one at a time.
     planner: Mutex<Planner>,
+    /// The planner's. That may wait for the disk, and whoever asks for figures must not.
+    tally: Arc<Mutex<stats::Tally>>,
     /// What the planner last found. Apart from it, so that commits slow down even if it cannot run.
     planned: Mutex<Planned>,
     /// Shards whose commits are refused, since their damaged logs can only grow.
@@ -84,11 +86,12 @@ impl Part for Maintenance {
 impl Maintenance {
     pub fn new(shared: Arc<Shared>, checkpointer: Arc<Checkpointer>, now: Duration) -> Arc<Self> {
         let (memory, cores) = (shared.options.memory, shared.env.scheduler.cores());
-        let planner = Mutex::new(Planner::new(memory, cores, shared.sync_width, now));
+        let planner = Planner::new(memory, cores, shared.sync_width, now);
         let this = Arc::new(Self {
             shared,
             checkpointer,
-            planner,
+            tally: planner.tally.clone(),
+            planner: Mutex::new(planner),
             planned: Mutex::default(),
             overfull: Mutex::default(),
             is_poked: AtomicBool::new(false),
@@ -203,6 +206,7 @@ impl Maintenance {
         let jobs: Vec<_> = std::iter::from_fn(next_job).collect();
         let needs_checkpoint = self.shared.needs_checkpoint_for_room();
         let space_pressure = self.judge_space(&planner, needs_checkpoint, now);
+        self.tally.lock().debt_bytes = planner.merges.debt;
         *self.overfull.lock() = planner.flushes.overfull(planner.budget);
         let (governor, lag) =
             (&self.shared.governor, if planner.level.is_low() { 1.0 } else { 0.0 });

@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 use super::compact::{Compaction, Progress};
 use super::flushes::Flushes;
@@ -50,7 +53,7 @@ pub(super) struct Planner {
     pub flushes: Flushes,
     pub merges: Merges,
     pub reviews: Reviews,
-    pub tally: Tally,
+    pub tally: Arc<Mutex<Tally>>,
     pub compactions: Vec<Compaction>,
     /// Until it has heard of the shards that the store was opened with: when it must.
     pub adopt_at: Option<Duration>,
@@ -112,7 +115,7 @@ impl Planner {
             flushes: Flushes::default(),
             merges: Merges::new(budget),
             reviews: Reviews::default(),
-            tally: Tally::default(),
+            tally: Arc::default(),
             compactions: Vec::new(),
             adopt_at: Some(now + reviews::DELAY),
             closing: Vec::new(),
@@ -214,7 +217,7 @@ impl Planner {
             self.reviews.changed(shard, now);
             self.reviews.grew(shard, grown);
         }
-        self.tally.grew(shard, grown, now);
+        self.tally.lock().grew(shard, grown, now);
     }
 
     pub fn merges_behind(&self, now: Duration) -> Behind {

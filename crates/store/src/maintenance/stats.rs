@@ -77,6 +77,7 @@ pub(super) struct Tally {
     pub merged_bytes: u64,
     pub expired_bytes: u64,
     pub failures: u64,
+    pub debt_bytes: u64,
     /// Each shard's bytes a second, and when that was so.
     rates: Map<ShardId, (f32, Duration)>,
 }
@@ -98,8 +99,7 @@ impl Tally {
 impl Maintenance {
     pub fn stats(&self) -> StorageStats {
         let (shared, forest) = (&self.shared, &self.shared.forest);
-        let (planner, now) = (self.planner.lock(), shared.now());
-        let tally = planner.tally.clone();
+        let (tally, now) = (self.tally.lock().clone(), shared.now());
         let mut stats = StorageStats {
             log_memory: forest.log_memory(),
             cache_memory: forest.cache_memory(),
@@ -110,12 +110,11 @@ impl Maintenance {
             merged_bytes: tally.merged_bytes,
             expired_bytes: tally.expired_bytes,
             failures: tally.failures,
-            debt_bytes: planner.merges.debt,
+            debt_bytes: tally.debt_bytes,
             pressure: shared.governor.pressure(),
             held: shared.governor.held(),
             ..StorageStats::default()
         };
-        drop(planner);
 
         let catalog = shared.ledger.lock().catalog.clone();
         let mut shards = Vec::new();

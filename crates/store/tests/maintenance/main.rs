@@ -11,7 +11,9 @@ use std::time::Duration;
 use shardroot_sim::{CallKind, Fault, Machine, Model, Process, Rng, Survival, Workload, World};
 use shardroot_store::env::Pool;
 use shardroot_store::format::{Dir, Name};
-use shardroot_store::{Cause, Commit, CommitError, Error, Op, Options, Scan, ShardId, Store};
+use shardroot_store::{
+    Cause, Commit, CommitError, DEEDS_SHARD, Error, Info, Op, Options, Scan, ShardId, Store,
+};
 
 const SHARDS: u32 = 8;
 
@@ -34,7 +36,12 @@ fn key(number: u64) -> String {
 
 impl Node {
     fn new(seed: u64, memory: u64) -> Self {
+        Self::made_as(None, seed, memory)
+    }
+
+    fn made_as(identity: Option<Info>, seed: u64, memory: u64) -> Self {
         let options = Options {
+            identity,
             shards: Some(SHARDS),
             memory,
             history: Some(0),
@@ -410,6 +417,21 @@ fn a_shard_whose_log_is_damaged_is_refused_before_it_outgrows_the_budget() {
 }
 
 #[test]
+fn a_pool_can_still_drop_its_copy_in_such_a_shard() {
+    let info = Info { id: 1, epoch: 1, shards: SHARDS }.pooled();
+    let mut node = Node::made_as(Some(info), 8, 256 << 10);
+    node.fill(1, 0..10);
+    node.store.close().unwrap();
+    node.machine.disk().flip_bit(node.files(&[Dir::Logs])[0].path(), 50, 1);
+    node.reopen();
+    let step = || Commit::new().put(DEEDS_SHARD, "stage", "");
+    let copy = |number| node.store.commit(step().put(1, key(number), vec![7; 1000])).err();
+    assert!(matches!((0..1000).find_map(copy), Some(CommitError::Refused(Cause::Damaged, _))));
+    node.store.commit(Commit::new().delete_range(1, "a", "z")).unwrap_err();
+    node.store.commit(step().delete_range(1, "a", "z")).unwrap();
+}
+
+#[test]
 fn a_process_that_outgrows_its_allowance_takes_it_out_of_the_cache() {
     static RESIDENT: AtomicU64 = AtomicU64::new(0);
     let memory = 1 << 20;
@@ -508,4 +530,21 @@ fn a_read_whose_table_is_removed_under_it_starts_again() {
     });
     assert_eq!(node.store.get(1, key(0)).unwrap(), node.model.get(1, key(0).as_bytes()));
     assert!(node.files(&[Dir::Tables]).iter().all(|name| !tables.contains(name)));
+}
+
+/// Any call may hang, and `status` is most wanted then.
+#[test]
+#[expect(clippy::disallowed_methods, reason = "only a real thread can wait for a lock")]
+fn its_figures_can_be_had_during_any_call_to_the_disk() {
+    let mut node = Node::new(10, 32 << 10);
+    let store = node.store.clone();
+    node.process.set_hook(move |call| {
+        let (store, (answer, answered)) = (store.clone(), std::sync::mpsc::channel());
+        std::thread::spawn(move || answer.send(store.storage_stats().flushes));
+        assert!(answered.recv_timeout(Duration::from_secs(60)).is_ok(), "they wait for {call}");
+        Fault::None
+    });
+    node.fill(1, 0..300);
+    node.store.compact(None).unwrap();
+    node.process.clear_hook();
 }

@@ -70,7 +70,8 @@ async fn retire(&Args { partition, cancel, patience, ref seeds }: &Args) -> Resu
         ensure!(
             progressed.elapsed() < patience.timeout.0,
             "no range is leaving partition {partition}, and that goes on when it can. It needs another \
-             with all its nodes, room and a free shard: see `cluster status`, or add --cancel"
+             with all its nodes, room and a free shard, and a damaged range cannot leave: \
+             see `cluster status`, or add --cancel"
         );
         tokio::time::sleep(POLL).await;
         view = controller.overview(false).await?;

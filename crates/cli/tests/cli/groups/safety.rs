@@ -1,5 +1,7 @@
 //! What must wait for every copy, or for a backup.
 
+mod damage;
+
 use std::time::Duration;
 use std::{fs, thread};
 

@@ -16,12 +16,12 @@ use crate::format::entry::LoggedOp;
 use crate::pipeline::Pipeline;
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
 use crate::pipeline::batching::BATCH;
-use crate::pipeline::encoded::Asked;
+use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
 use crate::tree::{Reach, prefetch_reads};
-use crate::{Cause, CommitError, Identity, Result, ShardId, ledger};
+use crate::{Cause, CommitError, DEEDS_SHARD, Identity, Result, ShardId, ledger};
 
 const UNSETTLED: &str = "an earlier attempt must be settled first; retry on a new stream";
 const TOO_MANY_NAMES: &str = "this attempt did not run, since the store has no memory for another \
@@ -358,7 +358,9 @@ impl<'a> Round<'a> {
             (&self.overfull_on_peers, "that is on a follower, whose repair needs the third node"),
         ] {
             // Keys go on expiring meanwhile, so it must be possible to remove their rule.
-            if let Some(shard) = overfull.iter().find(|&&it| encoded.shards().any(|own| own == it))
+            let is_pooled = pipeline.shared.info.is_pooled();
+            let mut touched = overfull.iter().filter(|&&it| encoded.shards().any(|own| own == it));
+            if let Some(shard) = touched.find(|&&it| !(is_pooled && drops_a_copy(&encoded, it)))
                 && (encoded.has_puts || !encoded.has_rules)
             {
                 let message =
@@ -423,4 +425,12 @@ impl Pending {
     fn reads_keys(&self) -> bool {
         self.request.iter().flat_map(Request::keys_read).next().is_some()
     }
+}
+
+/// Whether `commit` changes a pool's records, and only deletes ranges in `shard`. Other partitions
+/// may wait for such a step, and it is small.
+fn drops_a_copy(commit: &Encoded, shard: ShardId) -> bool {
+    let is_range = |op| matches!(op, Asked::Logged(LoggedOp::DeleteRange { .. }));
+    commit.shards().any(|it| it == DEEDS_SHARD)
+        && commit.ops().all(|(its_shard, op)| its_shard != shard || is_range(op))
 }
