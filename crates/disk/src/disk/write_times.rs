@@ -2,8 +2,6 @@
 //!
 //! Before Linux 6.13, a write in the same tick of the clock as the store's own leaves no new time.
 
-#![expect(clippy::disallowed_methods, reason = "only a real disk has these times")]
-
 use std::collections::BTreeMap;
 use std::os::fd::BorrowedFd;
 
