@@ -1,14 +1,14 @@
-# 1091. One damaged follower makes valid commits `Invalid`
+# 1091. One damaged follower made valid commits `Invalid`
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** P74, P65: with three copies, one damaged copy needs nothing. `Invalid` means that the request is wrong, so callers do not send it again.
+**How it showed.** A follower had a garbled table in shard 0. A new client that read from followers failed its commits as `Invalid`, though the leader was sound.
 
-**Trigger.** A garbled table in shard 0 of the partition's first member, a follower. A TypeScript client with `followerReads` needs a route: it is new, or its group has moved.
+**Cause.** The client asked that follower for its routes, and nodes do not pass `Ranges` on. It took one copy's damage for final, and then for a wrong store.
 
-**Seen.** Commits fail as `Invalid` with "tables/00000-0.table (shard 0) is damaged", though the leader is sound. 3 of 3, and once in a storm, where it was not applied. The control holds.
+**Fix.** A call that any copy may answer goes to the next when one is damaged. `Ranges` does so from the leader too. If no copy is sound, the commit is `Refused` as `damaged`.
 
-**Cause.** `Client::ranges` asks `reader(0)`, and `Ranges` is not relayed. `Seeker::hear` (client/src/groups/seeker.rs) fails every waiting request on that one `DATA_LOSS`, and `From<Unsaved> for Fault` (hosted.rs) turns `Failed` into `Invalid`.
+**Test.** The script and its control hold. Script in CI: wrong/damaged-follower-makes-a-commit-invalid
 
-Expected to fail: wrong/damaged-follower-makes-a-commit-invalid
+**Cost.** None.

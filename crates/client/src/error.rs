@@ -46,6 +46,11 @@ impl Error {
         matches!(self, Error::Failed(why) if why.starts_with("moved"))
     }
 
+    /// Whether one copy has a damaged file. That says nothing of the request, or of other copies.
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, Error::Failed(why) if why.contains(" is damaged: "))
+    }
+
     /// Says which node an `Unavailable` came from.
     pub(crate) fn at(self, addr: &str) -> Self {
         match self {
@@ -86,6 +91,13 @@ impl From<shardroot_types::Error> for Error {
     fn from(error: shardroot_types::Error) -> Self {
         shardroot_wire::status_of(error).into()
     }
+}
+
+#[test]
+fn damage_is_told_from_other_failures_across_the_wire() {
+    let damage =
+        shardroot_types::Error::Damaged { file: "f".into(), shard: None, detail: "".into() };
+    assert!(Error::from(damage).is_damage() && !Error::retired().is_damage());
 }
 
 #[test]

@@ -266,11 +266,13 @@ impl From<Error> for Fault {
 
 impl From<Unsaved> for Fault {
     fn from(Unsaved { error, identity, stopped_by }: Unsaved) -> Self {
+        let is_damage = stopped_by.as_ref().is_some_and(Error::is_damage);
         match (error, identity, stopped_by.map(Self::from)) {
             (CommitError::Unknown(_, why), Some(identity), _) => {
                 Self::Unknown(identity.into(), why)
             }
             (.., Some(Self::Denied(why))) => Self::Denied(why),
+            (.., Some(Self::Failed(why))) if is_damage => Self::Refused(Cause::Damaged, why),
             (.., Some(Self::Failed(why))) | (CommitError::Invalid(why), ..) => Self::Invalid(why),
             (.., Some(Self::Closed)) => Self::Refused(Cause::Closed, "the client is closed".into()),
             (CommitError::Conflict(why), ..) => Self::Conflict(why),

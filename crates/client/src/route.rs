@@ -328,7 +328,7 @@ impl Route {
     {
         let attempts = async {
             let mut node = self.find(want, is_named).await?;
-            let mut pause = Backoff::default();
+            let (mut pause, mut damaged) = (Backoff::default(), 0);
             loop {
                 node = connect(node)?;
                 node = tokio::select! {
@@ -338,6 +338,14 @@ impl Route {
                             pause.wait().await;
                             // A copy that lags still says that it follows.
                             want = want.next();
+                            self.find(want, is_named).await?
+                        }
+                        // Nodes pass only some calls on to a sound copy.
+                        Err(error) if error.is_damage()
+                            && matches!(want, Want::Replica { .. })
+                            && damaged + 1 < node.info.members.len() =>
+                        {
+                            (damaged, want) = (damaged + 1, want.next());
                             self.find(want, is_named).await?
                         }
                         result => return result,

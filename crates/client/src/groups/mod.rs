@@ -28,6 +28,7 @@ use crate::commits::{Caller, Prepared, Unsaved};
 use crate::identity::Home;
 use crate::lane::TICK;
 use crate::route::{Failure, Node};
+use crate::search::Want;
 use crate::{
     Answer, Bytes, Client, Commit, CommitError, Error, Group, Outcome, Page, Read, Reads, Receipt,
     Result, Scan, Seq, ShardId, Versioned,
@@ -93,7 +94,13 @@ impl Client {
             route.seen.saw(list.seq);
             Ok(list)
         };
-        self.retry(route.reader(0), call).await
+        match self.retry(route.reader(0), call).await {
+            // Every request of a group needs this, so a damaged leader must not have the last word.
+            Err(error) if error.is_damage() && route.has_copies() => {
+                self.retry(Want::Replica { turn: 0 }, call).await
+            }
+            list => list,
+        }
     }
 
     /// Whether the first of the given addresses that answers with a store is of a pooled partition, or of a
