@@ -1,11 +1,15 @@
-# 1078. An old machine that boots after `cluster restore --at` applies the undone history's letters to the new cluster
+# 1078. An old machine delivers the letters of an undone history
 
-Status: open
+Status: fixed
 Found by: the tester of restores and recoveries
 
-**Promise.** Guarantee 1; "no client, cursor, observer or backup takes the new history for the old"; failures.md: an old node "never joins the new ones". The stated limit is only that what old nodes save is lost.
-**Trigger.** The cluster is off, and is restored to an earlier time. Some partition keeps its addresses, and another gets new machines. Later the latter's old machines boot, and do not hear the news in their first second. No client calls them.
-**Seen.** A letter from the undone history deletes a key that was saved after the restore: 3 of 3 (and 2 of 3 with a pause in place of a restart), control holds. In my storm it needed no outage at all: the old node checked in with the old catalogue, and 2,564 undone letters were applied.
-**Cause (by reading).** `PoolCall` has the cluster's nonce and the callee's generation as the caller knows it, and `admit.rs` refuses only a callee that is older. Nothing names the caller's own generation or era. `check_in` is best effort and gossip is every 10 s, so the old leader's courier finds the marks gone, and delivers its kept letters again. Its mover, reconcile and an old controller are just as unfenced.
+**How it showed.** A cluster was restored to an earlier time. One partition kept its addresses, and another got new machines. That one's old machines booted, and a letter from the undone history deleted a key that was saved after the restore.
 
-Expected to fail: lose/old-machine-delivers-undone-letters
+**Cause.** A call between partitions named only the cluster, whose nonce a restore keeps, and was refused only by a node older than its caller expected.
+
+**Fix.** A call names its caller's partition, generation and era, and is refused if the map has a later one. It is also refused if its caller has not heard of the called partition's own generation.
+That needs no map, and stops a caller of 0.4.0 too. Couriers, movers and reconciles all call this way. A controller's replacement names a node's id, which a restore draws anew.
+
+**Test.** Script in CI: lose/old-machine-delivers-undone-letters
+
+**Cost.** A node that misses the news of a recreation cannot call that partition until gossip brings it, in about 10 s.

@@ -117,7 +117,7 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
 /// Refuses the offer of nodes that a recovery or a recreation in `map` has gone on without.
 fn check_not_over(map: &ClusterMap, partition: u32, offer: &pb::Voters) -> Result<(), Status> {
     let own = (offer.generation, list_in(offer)?.map_or(0, |list| era(list.term())));
-    if map::placement(map, partition).is_some_and(|it| (it.generation, it.era) > own) {
+    if map::is_over(map, partition, own) {
         let why = format!("partition {partition} has gone on without this node");
         return Err(Status::failed_precondition(why));
     }

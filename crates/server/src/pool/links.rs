@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
+use shardroot_replication::era;
 use shardroot_store::observer::Origin;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
 use shardroot_wire::{dial_peer, trailers};
@@ -48,6 +49,25 @@ impl Service {
         let asks =
             Vec::from_iter(partitions.into_iter().map(|it| timeout(within, pool.survey(it))));
         join_all(asks).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// Refuses a node of another cluster, or one whose history may have been undone. A restore keeps the
+    /// cluster's nonce, and its old machines may start at any time.
+    pub(super) fn check_caller(&self, call: &pb::PoolCall) -> Result<(), Status> {
+        let own = self.standing();
+        let is_over = |pb::PoolCaller { partition, generation, era }| {
+            map::is_over(&self.replica.cluster_map(), partition, (generation, era))
+        };
+        let why = if call.cluster == 0 || call.cluster != own.cluster {
+            "this node is of another cluster"
+        } else if call.header.as_ref().is_some_and(|it| it.generation < own.generation) {
+            "the caller has yet to hear that this partition was created again"
+        } else if call.caller.is_some_and(is_over) {
+            "the caller's partition has gone on without it"
+        } else {
+            return Ok(());
+        };
+        Err(Status::failed_precondition(why))
     }
 
     pub(super) fn channel_to(&self, addr: &str) -> Result<Channel, Status> {
@@ -95,8 +115,17 @@ impl Fleet for Links {
         }
         let (generation, leaders) = (placement.generation, &service.pooling.lines.leaders);
         let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });
-        let request =
-            pb::PoolCall { header, cluster: standing.cluster, call: records::encode(&call) };
+        let caller = Some(pb::PoolCaller {
+            partition: standing.partition,
+            generation: standing.generation,
+            era: era(standing.term),
+        });
+        let request = pb::PoolCall {
+            header,
+            cluster: standing.cluster,
+            call: records::encode(&call),
+            caller,
+        };
 
         let mut rest = Vec::from_iter(placement.hosts.iter().map(|host| host.addr.as_str()));
         let (mut likeliest, mut why) = (leaders.lock().get(&partition).cloned(), String::new());

@@ -177,10 +177,8 @@ impl Groups for Rpc {
 #[tonic::async_trait]
 impl Pool for Rpc {
     async fn call(&self, request: Request<pb::PoolCall>) -> Result<Response<pb::PoolReply>> {
-        let pb::PoolCall { header, cluster, call } = request.into_inner();
-        if cluster == 0 || cluster != self.0.standing().cluster {
-            return Err(Status::failed_precondition("this node is of another cluster"));
-        }
+        self.0.check_caller(request.get_ref())?;
+        let pb::PoolCall { header, call, .. } = request.into_inner();
         let call = records::decode(&call).map_err(status_of)?;
         let answer = self.0.answer_call(&header.unwrap_or_default(), call).await?;
         Ok(Response::new(pb::PoolReply { reply: records::encode(&answer) }))
