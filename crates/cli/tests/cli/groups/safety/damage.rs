@@ -18,7 +18,8 @@ impl Pool {
         let value =
             |n: u64| String::from_iter((0..60).map(|at| format!("{:x}", noise.hash_one((n, at)))));
         let put = |n| json!({"op": "put", "key": format!("k{n}"), "value": value(n)});
-        self.apply(&[json!({"group": group, "ops": Vec::from_iter((0..300).map(put))})]);
+        let commit = |at| json!({"group": group, "ops": Vec::from_iter((at..at + 500).map(put))});
+        self.apply(&Vec::from_iter((0..12_000).step_by(500).map(commit)));
         self.last(&format!("cluster move --group={group} --to=1 --linger=0"));
         group
     }
@@ -29,9 +30,10 @@ impl Pool {
         stop();
         let tables = Path::new(self.cluster.nodes[1]["dir"].as_str().unwrap()).join("tables");
         let tables = tables.read_dir().unwrap().map(|it| it.unwrap().path());
-        let (len, table) = tables.map(|it| (it.metadata().unwrap().len(), it)).max().unwrap();
+        let (_, table) = tables.map(|it| (it.metadata().unwrap().len(), it)).max().unwrap();
         let table = fs::File::options().write(true).open(table).unwrap();
-        table.write_all_at(&vec![0xa5; len as usize / 2], 0).unwrap();
+        // Before the first block that a sample reads, so that a move begins.
+        table.write_all_at(&[0xa5; 16], 100).unwrap();
         let argv = self.cluster.nodes[1]["argv"].as_array().unwrap()[1..].iter();
         let node =
             shardroot(argv.map(|it| it.as_str().unwrap())).args(["--scrub-period=1s"]).spawn();
@@ -63,7 +65,8 @@ fn a_retiring_partition_keeps_only_its_damaged_range() {
     let group = pool.move_a_group();
     eventually("the old copy is dropped", || pool.states().is_empty().then_some(()));
     let _node = pool.garble(|| pool.kill(1));
-    pool.call(&format!("cluster move --group={group} --to=0")).run().fails_with("is damaged");
+    let back = pool.call(&format!("cluster move --group={group} --to=0"));
+    back.run().fails_with("of partition 1 is damaged");
     let _retire = pool.call("cluster retire --partition=1").spawn();
     eventually("the sound ranges leave", || {
         let ranges = pool.call("ranges --partition=1").run().lines();
