@@ -9,6 +9,6 @@ Found by: CI, on a loaded machine
 
 **Fix.** The call first waits for the answers that are under way.
 
-**Test.** `helper::a_cut_that_takes_only_padding_loses_nothing` meets it when 16 copies share two cores. No test forces it.
+**Test.** `a_checkpoint_covers_a_commit_whose_answer_is_still_under_way` holds the answer open, and fails without the fix. `helper::a_cut_that_takes_only_padding_loses_nothing` met it when 16 copies shared two cores.
 
 **What failed.** That test was first changed to ask again. A second reader refused this, since the test was right.

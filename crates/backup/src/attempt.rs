@@ -12,6 +12,7 @@ use shardroot_store::{self as store, Seq};
 use crate::backup::{newest_readable, unless_damaged, unless_refused};
 use crate::copier::Copier;
 use crate::fork::Dispute;
+use crate::hardware::Hardware;
 use crate::held::{Held, Unfinished};
 use crate::latest::Latest;
 use crate::line::{self, Owner};
@@ -70,6 +71,7 @@ pub struct Progress {
 struct Scene {
     snapshot: Snapshot,
     owner: Owner,
+    hardware: Option<Hardware>,
     numbers: Numbers,
     /// The packs that `last` needs, and those of full or unfinished backups.
     stock: Stock,
@@ -174,8 +176,10 @@ impl Attempt<'_> {
         let damage = read.as_ref().err().map(Error::to_string);
         let contents = unless_damaged(read)?.flatten();
         let image = contents.as_ref().map(|contents| &contents.image);
-        let continued =
-            |last| line::continued(place, (last, image), (&snapshot, &owner), self.scope.take_over);
+        let dir = snapshot.env().disk.location();
+        let hardware = (!owner.replicated).then(|| Hardware::of(dir)).transpose()?;
+        let ours = (&snapshot, &owner, hardware);
+        let continued = |last| line::continued(place, (last, image), ours, self.scope.take_over);
         let line = match last.as_ref().map_or(Ok(Ok(None)), continued)? {
             Ok(line) => line,
             Err(fork) => return Ok(Err(fork)),
@@ -200,6 +204,7 @@ impl Attempt<'_> {
         Ok(Ok(Scene {
             snapshot,
             owner,
+            hardware,
             numbers,
             stock,
             last,
@@ -217,7 +222,8 @@ impl Attempt<'_> {
     fn repeated(&self, scene: &Scene) -> Result<Option<Made>> {
         let Scene { snapshot, owner, stock, .. } = scene;
         let is_repeat = |base: &&Record| {
-            let same_owner = base.owner == Some(*owner) || !self.scope.take_over;
+            let same_owner = (base.owner, base.hardware) == (Some(*owner), scene.hardware)
+                || !self.scope.take_over;
             let is_wanted_anew = self.scope.full || scene.was_purged;
             (base.head, base.label()) == (snapshot.head(), owner.label)
                 && same_owner
@@ -297,6 +303,7 @@ impl Attempt<'_> {
             needs: Needs::default(),
             history: history.clone().and_then(Result::ok),
             trailer: Some(trailer),
+            hardware: scene.hardware,
         };
         let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
         record.needs = record.description().chain(blob_chunks).collect();

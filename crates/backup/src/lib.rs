@@ -37,6 +37,7 @@ mod extract;
 mod fault;
 mod folder;
 mod fork;
+mod hardware;
 mod held;
 mod history;
 mod inherit;

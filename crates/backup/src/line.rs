@@ -24,6 +24,7 @@ use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
 use crate::fork::Dispute;
+use crate::hardware::{Hardware, device_folder, disk_name};
 use crate::record::{self, Record, Start};
 use crate::{Error, Place, Result, history, lease, mounts};
 
@@ -103,8 +104,11 @@ impl Volume {
     fn of(dir: &Path) -> shardroot_store::Result<Self> {
         let device = dir.metadata().map_err(failed(dir))?.dev();
         let path = dir.canonicalize().map_err(failed(dir))?;
-        let own = format!("/sys/dev/block/{}:{}", libc::major(device), libc::minor(device));
-        let disk = disk_name(own.as_ref()).or_else(|| disk_name(&mounts::btrfs_device(&path)?));
+        // The disks of a btrfs of several change while it stays the same.
+        let disk = match mounts::btrfs_devices(&path).as_deref() {
+            Some([only]) => disk_name(only),
+            _ => disk_name(&device_folder(device)),
+        };
         Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()), disk })
     }
 
@@ -114,21 +118,11 @@ impl Volume {
     }
 }
 
-/// What a disk is called by its maker, which no copy of its bytes takes along. `own` is its folder in
-/// `/sys`, or that of a partition on it.
-fn disk_name(own: &Path) -> Option<u64> {
-    let disk = own.join(if own.join("partition").exists() { ".." } else { "." });
-    // Virtio, NVMe, SCSI, and a file that stands for a disk.
-    let names = ["serial", "device/serial", "device/wwid", "loop/backing_file"].into_iter();
-    let mut names = names.filter_map(|name| std::fs::read(disk.join(name)).ok());
-    names.find(|name| !name.trim_ascii().is_empty()).map(|name| short_hash(name.trim_ascii()))
-}
-
-fn short_hash(bytes: &[u8]) -> u64 {
+pub fn short_hash(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-fn failed(dir: &Path) -> impl FnOnce(std::io::Error) -> shardroot_store::Error {
+pub fn failed(dir: &Path) -> impl FnOnce(std::io::Error) -> shardroot_store::Error {
     |source| shardroot_store::Error::Io { file: dir.into(), source: source.into() }
 }
 
@@ -229,7 +223,7 @@ impl Owner {
 pub fn continued(
     place: &Place,
     (last, image): (&Record, Option<&Image>),
-    (snapshot, owner): (&Snapshot, &Owner),
+    (snapshot, owner, hardware): (&Snapshot, &Owner, Option<Hardware>),
     take_over: bool,
 ) -> Result<Result<Option<u64>, Dispute>> {
     let (info, head) = (snapshot.info(), snapshot.head());
@@ -276,6 +270,11 @@ pub fn continued(
     };
     let continues = same_epoch && break_in_history.is_none();
     let objection = break_in_history.or(to_owner.map(String::from));
+    let doubt = hardware.zip(last.hardware).and_then(|(ours, earlier)| ours.doubt(&earlier));
+    if let Some(doubt) = doubt.filter(|_| objection.is_none() && !take_over) {
+        let why = format!("may hold the backups of another copy of this store, since {doubt}");
+        return Ok(Err(Dispute { why, is_proven: false }));
+    }
     match objection {
         Some(why) if !take_over && (to_owner.is_none() || is_twin) => {
             Ok(Err(Dispute { why, is_proven }))

@@ -126,9 +126,9 @@ fn volumes() -> io::Result<Vec<PathBuf>> {
     Ok(mounts.values().filter(|it| is_on_itself(it) != Some(true)).map(|it| path(it[4])).collect())
 }
 
-/// The folder in `/sys` of the device under `real`, if that path is on a btrfs with no other. Files
-/// there do not give their device's number, and a mount may name any one of several.
-pub fn btrfs_device(real: &Path) -> Option<PathBuf> {
+/// The folders in `/sys` of the devices under `real`, if that path is on a btrfs. Files there do not
+/// give their device's number, and a mount may name any one of several.
+pub fn btrfs_devices(real: &Path) -> Option<Vec<PathBuf>> {
     let text = text_of(MOUNTED).ok()?;
     let mounts = text.lines().filter_map(|line| Some((path(line.split(' ').nth(4)?), line)));
     let above = mounts.filter(|(point, _)| real.starts_with(point));
@@ -136,8 +136,8 @@ pub fn btrfs_device(real: &Path) -> Option<PathBuf> {
     let source = path(line.split_once(" - btrfs ")?.1.split(' ').next()?);
     fs::read_dir("/sys/fs/btrfs").ok()?.flatten().find_map(|system| {
         let devices = Vec::from_iter(fs::read_dir(system.path().join("devices")).ok()?.flatten());
-        let [only] = &devices[..] else { return None };
-        (only.file_name() == source.file_name()?).then(|| only.path())
+        let is_ours = devices.iter().any(|it| Some(&*it.file_name()) == source.file_name());
+        is_ours.then(|| devices.iter().map(fs::DirEntry::path).collect())
     })
 }
 

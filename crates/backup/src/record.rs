@@ -15,6 +15,7 @@ use shardroot_store::format::{Label, VERSION, Versioned, is_readable, seal, unse
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
+use crate::hardware::Hardware;
 use crate::line::Owner;
 use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
 use crate::{Error, Place, Result};
@@ -58,6 +59,8 @@ pub struct Record {
     pub history: Option<History>,
     /// Releases up to 0.2.0 wrote none.
     pub trailer: Option<Trailer>,
+    /// That of a lone owner, from format 4 on.
+    pub hardware: Option<Hardware>,
 }
 
 /// The end of a [`Record`].

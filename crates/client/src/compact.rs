@@ -4,9 +4,10 @@ use std::collections::HashMap;
 
 use futures_util::future::join_all;
 use shardroot_wire::pb::{self, groups_client::GroupsClient};
+use tokio::time::Instant;
 
 use crate::fleet::check_name;
-use crate::route::Node;
+use crate::route::{Backoff, Node};
 use crate::search::{Want, serves};
 use crate::{Client, Error, Group, Result, ShardId};
 
@@ -132,10 +133,22 @@ impl Client {
         Ok(self.retry(Want::LEADER, |node| async { Ok(node) }).await?.members())
     }
 
+    /// A copy that serves, and is only too far behind its leader, has the client's timeout to catch up.
     async fn compact_copy(&self, addr: &str, request: pb::CompactRequest) -> Report {
         let route = self.route();
         let request = pb::CompactRequest { header: route.header(), ..request };
-        let response = route.fleet.rpc(addr)?.compact(request).await;
-        Ok(response.map_err(|status| route.failure(status).at(addr))?.into_inner())
+        let (began, mut pause) = (Instant::now(), Backoff::default());
+        loop {
+            let response = route.fleet.rpc(addr)?.compact(request.clone()).await;
+            match response.map_err(|status| route.failure(status).at(addr)) {
+                Err(Error::Unavailable(_))
+                    if began.elapsed() < route.fleet.config.timeout
+                        && self.fence_of(addr).await.is_ok() =>
+                {
+                    pause.wait().await
+                }
+                report => return Ok(report?.into_inner()),
+            }
+        }
     }
 }

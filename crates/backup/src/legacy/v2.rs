@@ -43,6 +43,11 @@ pub struct Record {
 impl Versioned for record::Record {
     type V1 = v1::Record;
     type V2 = Record;
+
+    /// It ends before `hardware`, and a zero is `None`.
+    fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        Some((postcard::from_bytes(&[bytes, &[0]].concat()).ok()?, &[]))
+    }
 }
 
 impl Upgrade<record::Record> for Record {
@@ -66,6 +71,7 @@ impl Upgrade<record::Record> for Record {
             needs: self.needs,
             history: self.history.upgrade(),
             trailer: self.trailer.upgrade(),
+            hardware: None,
         }
     }
 }

@@ -65,3 +65,20 @@ async fn a_copy_that_is_filled_again_after_its_part_is_purged_again() {
     assert!(reports.len() == 2 && reports.iter().all(|(_, it)| it.is_ok()), "{reports:?}");
     assert_eq!(refilled.barriers.load(SeqCst), 1);
 }
+
+#[tokio::test]
+async fn a_compaction_and_a_purge_wait_for_a_copy_that_lags() {
+    let trio = Trio::start(0, &Arc::default()).await;
+    let (client, slow) = (trio.client(0, Config::default()), &trio.members[2].0);
+    client.commit(Commit::new().put(1, "k", "v")).await.unwrap();
+    let lag_once = async || {
+        let before = slow.barriers.load(SeqCst);
+        slow.lags.store(true, SeqCst);
+        eventually("it is asked again", async || slow.barriers.load(SeqCst) > before + 1).await;
+        slow.lags.store(false, SeqCst);
+    };
+    let ((), compacted) = tokio::join!(lag_once(), client.compact(None));
+    assert_eq!(compacted.unwrap().len(), 3);
+    let ((), purged) = tokio::join!(lag_once(), client.purge(None));
+    assert_eq!(purged.unwrap().iter().filter(|(_, report)| report.is_ok()).count(), 3);
+}

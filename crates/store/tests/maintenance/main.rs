@@ -1,5 +1,6 @@
 //! Flushes, merges and the return of space, in a whole store on a simulated disk.
 
+mod checkpoints;
 mod forms;
 mod restart;
 mod windows;
