@@ -54,8 +54,14 @@ So its first answer is *unknown*, which the repeat cannot contradict ([the desig
 
 ## A perfect clone that backs up first
 
-A store is stopped, and its disk is copied to one that has the same name or none. In one run the original is mounted again, and in the other the copy. Then one commit and one backup
-are made. Every byte and name that the backup can read is the same in both. The first must be accepted and restored, so the second is too, until the original's next backup shows the fork.
+A store is stopped, and its disk is copied to one that has the same name. In one run the original is mounted again, and in the other the copy. Then one commit and one backup
+are made. Every byte and name that the backup can read is the same in both. To doubt the second is to doubt the first, so every lone store would need `--take-over` after every reboot, and an operator would give it
+from a boot script, which the clone has too. So only a store with no name at all is doubted (`bugs/1086`). The original's next backup shows the fork.
+
+## A first backup beneath a volume that nothing names
+
+A folder is given to a first backup. In one run it is meant to be on this disk. In the other a volume should be mounted there, which no table in sight lists, and which no backup has used. Nothing that can be read differs.
+Waiting brings no more, and a refusal would refuse every first backup. A marker made by a step of its own would land beneath the volume in the same way (`bugs/701`).
 
 ## Two of three disks at once
 

@@ -1,11 +1,16 @@
 # 1065. A recreation brings back a pool-wide rule that a restore undid, and healthy partitions delete by it
 
-Status: open
+Status: fixed
 Found by: the tester of restores and recoveries
 
-**Promise.** Guarantee 8, nothing goes unasked; rules.rs: no recovery may "bring back a removed rule in partitions that had no fault".
-**Trigger.** `cluster restore --at` undoes a mistaken `retention set --groups`. Before its first backup in the new epoch, partition 1 is lost and recreated by the manual. Later any other pool-wide rule is set. (The script starts the restored nodes without `--backup-to`, in place of a long first backup.)
-**Seen.** The recreation needs no flag. `retention list --groups` shows the undone rule again. After the next `retention set`, the key in partition 0 is deleted.
-**Cause (by reading).** `add-partition --recreate` accepts a seed from an earlier generation than the lost placement's, that is, from the undone history (`cluster restore` has such a check, `is_outdated`). `Pool::editions` takes the highest `edition`, even from a record of an old origin, and editions do not leap at a restore.
+**How it showed.** A restore undid a pool-wide rule. One partition was recreated from a backup of before that restore, and the next `retention set` spread the rule to all, which deleted by it.
 
-Expected to fail: lose/recreation-spreads-an-undone-rule
+**Cause.** The highest edition won, even in a record from before its partition's recovery. And a partition with no rules had no record to set against it.
+
+**Fix.** A record of its store's present epoch outranks any other. A partition that inherits no rules writes that down.
+
+**Test.** Script in CI: lose/recreation-spreads-an-undone-rule
+
+**Cost.** One commit in each partition that is added, restored or recovered, in a pool with no rules.
+
+**What is left.** The recreated partition's own groups are those of the backup that the operator restored, undone or not.

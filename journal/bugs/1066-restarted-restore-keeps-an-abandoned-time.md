@@ -1,11 +1,16 @@
 # 1066. A restore that is started over gives some partitions the abandoned run's time
 
-Status: open
+Status: fixed
 Found by: the tester of restores and recoveries
 
-**Promise.** restore.md: a restore "never falls back to an older backup by itself"; newest backups are "up to a period apart"; a partition restored after its last backup needs `--accept-data-loss`.
-**Trigger.** `cluster restore --take-over --at T` is interrupted (a node crashes) after partition 0 was created. The operator wants the newest backups instead, is told "Run that again, or empty all of their directories", empties them, and runs it with no `--at`.
-**Seen.** Exit 0 with no `--accept-data-loss`. Partition 0 is at T, however old, and partition 1 at its newest backup. The abandoned run had no catalogue, so it never served a group.
-**Cause (by reading).** A created partition takes its place over at once, so T's root is its newest backup. `Archive::root` takes it. The saved map shows that the restore never ended (every placement has its `intent`, and the others have `version` 0), but `root` ignores `intent`, and `served` filters out version 0, so the others are not called outdated either.
+**How it showed.** A `cluster restore --at` was interrupted and given up. A new one, of the newest backups, gave partition 0 the abandoned time and exited 0.
 
-Expected to fail: lose/restarted-restore-keeps-an-abandoned-time
+**Cause.** A partition took its place over as soon as it was created.
+
+**Fix.** Until the restore has made every partition, and a pool's catalogue, a restored partition writes nothing in its place. A plain one does once it has saved a commit of its own.
+
+**Test.** Script in CI: lose/restarted-restore-keeps-an-abandoned-time
+
+**Cost.** While it waits, it reports a fault of its backups.
+
+**Wrong guesses.** To wait until the command removes its intent would leave a serving cluster with no backups, if the command died at its last step.

@@ -1,11 +1,14 @@
 # 1074. A resumed restore exits 0 with no catalogue, and serves no group (1002 by another way)
 
-Status: open
+Status: fixed
 Found by: the tester of restores and recoveries
 
-**Promise.** restore.md: "After an interruption, the same command resumes"; "leave it out to use the old addresses".
-**Trigger.** `cluster restore --from B --take-over`, with no topology, is interrupted after the partitions are created and before the catalogue is. The same command is run a few seconds later.
-**Seen.** It exits 0, `cluster status --check` exits 0, and `get --group` times out.
-**Cause (by reading).** The restored partitions at once write leases whose map has no catalogue. `topology_of` then gives an empty `catalogue`. The guard of 1002 in `Restore::roots` looks only at partitions that are not started, so an explicit topology with no catalogue should pass on a rerun too.
+**How it showed.** A pool's restore with no topology was interrupted before its catalogue. The rerun exited 0, and no group was served.
 
-Expected to fail: stuck/resumed-restore-makes-no-catalogue
+**Cause.** The restored partitions had saved a map with no catalogue, and the check for one skipped partitions that were created.
+
+**Fix.** That of [1066](1066-restarted-restore-keeps-an-abandoned-time.md). The check now covers created partitions too.
+
+**Test.** Script in CI: stuck/resumed-restore-makes-no-catalogue
+
+**Cost.** None beyond 1066's.

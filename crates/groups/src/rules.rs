@@ -164,8 +164,10 @@ impl<F: Fleet> Pool<F> {
                 return Err(Fault::Unavailable(why));
             }
         }
-        let latest = all.iter().flat_map(|it| &it.1).max_by_key(|it| it.value.edition);
-        let latest = latest.map(|it| it.value.clone()).unwrap_or_default();
+        // A record from before its partition's recovery may be of a history that a restore has undone.
+        let records = all.iter().filter_map(|(site, seen)| Some((site, &seen.as_ref()?.value)));
+        let latest = records.max_by_key(|(site, it)| (it.origin == Some(site.origin), it.edition));
+        let latest = latest.map(|(_, it)| it.clone()).unwrap_or_default();
         Ok((all, latest))
     }
 
@@ -177,7 +179,8 @@ impl<F: Fleet> Pool<F> {
         wanted: &PoolRules,
     ) -> Result<bool> {
         let wanted = PoolRules { origin: Some(site.origin), ..wanted.clone() };
-        if seen.map_or(wanted.edition == 0, |seen| seen.value == wanted) {
+        // That there are no rules is written too, since only a record can outweigh an undone one.
+        if seen.is_some_and(|seen| seen.value == wanted) {
             return Ok(false);
         }
         self.list(site.partition).await?;

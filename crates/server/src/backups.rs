@@ -274,6 +274,7 @@ impl Schedule {
         self.date_from(&snapshot)?;
         self.state.holds_lease = false;
         let standing = self.service.replica.standing();
+        check_restore_stands(&self.service.replica.cluster_map(), standing.partition, &snapshot)?;
         let place = opening::open(&self.settings.to, standing.partition, &*snapshot.env().disk)?;
         let holder = Holder::admitted(&place, &standing.addr, &snapshot);
         let ((number, lease), map) = (Lease::read(&place)?, self.service.replica.cluster_map());
@@ -362,4 +363,19 @@ impl Schedule {
         }
         Ok(())
     }
+}
+
+/// An unfinished `cluster restore` may be given up. Its root must not become the newest backup then,
+/// nor its half-made map the saved one. So it leaves the place alone until it may have a caller's
+/// commit: a pool has none before all its partitions and its catalogue exist.
+fn check_restore_stands(map: &pb::ClusterMap, partition: u32, snapshot: &Snapshot) -> Result<()> {
+    let intent = map::placement(map, partition).and_then(|it| it.intent);
+    let Some(intent) = intent.filter(|it| it.restores) else { return Ok(()) };
+    let is_whole = map.placements.iter().all(|it| it.version > 0);
+    let stands = match snapshot.info().is_pooled() {
+        true => is_whole && map::placement(map, map::CATALOGUE).is_some(),
+        false => is_whole || snapshot.head().seq > intent.seq,
+    };
+    let why = "the cluster's restore has not ended: if it was interrupted, run it again";
+    stands.then_some(()).ok_or_else(|| Error::Invalid(why.into()))
 }

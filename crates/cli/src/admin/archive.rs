@@ -170,10 +170,11 @@ impl Archive {
         let Some(place) = Place::of_partition(&self.from, number)? else { return empty() };
         let Some(last) = Target::last_left(&place)? else { return empty() };
         let placement = map::placement(&self.map, number);
-        // A retired partition has made its last backup.
-        if placement.is_some_and(|it| it.retired.is_some())
-            && let Some(found) =
-                last.find(&place)?.filter(|it| at.is_none_or(|at| at.time >= it.made))
+        // A retired partition's last root stands for all later times.
+        if let Some(last_seq) = placement.and_then(|it| it.retired)
+            && let Ok(Some(found)) = Target::default().find(&place)
+            && found.head.seq >= last_seq
+            && at.is_none_or(|at| at.time >= found.made)
         {
             return Ok((Some(found), None));
         }

@@ -59,7 +59,12 @@ impl Restore<'_> {
             "that time is before the cluster's first commit: check the date, and its offset from UTC"
         );
         seeding::accept(&losses, self.accept_data_loss)?;
-        for (number, found) in &roots {
+        self.check_fit(&roots).map(|()| roots)
+    }
+
+    /// Refuses a topology that cannot serve `roots`.
+    fn check_fit(&self, roots: &BTreeMap<u32, Found>) -> Result<()> {
+        for (number, found) in roots {
             ensure!(
                 !found.info.is_pooled() || !self.topology.catalogue.is_empty(),
                 "partition {number} holds groups, which need a catalogue: give the topology a \
@@ -71,7 +76,7 @@ impl Restore<'_> {
                 "partition {number} has {shards} shards: leave `shards` out of the topology"
             );
         }
-        Ok(roots)
+        Ok(())
     }
 
     /// Gives the new map, and the roots of the partitions that did not serve before.
@@ -265,7 +270,9 @@ impl Restore<'_> {
 
     /// Refuses to finish a cluster whose `created` partitions came from other backups than these.
     fn check_stores(&self, created: &[u32], nodes: &[Description]) -> Result<()> {
-        for (number, found) in self.archive.roots(created, None, nodes)?.0 {
+        let roots = self.archive.roots(created, None, nodes)?.0;
+        self.check_fit(&roots)?;
+        for (number, found) in roots {
             let mut seats = self.group(nodes, number).iter().flat_map(|node| &node.seat);
             if let Some(seat) = seats.find(|seat| !is_store_of(seat.store, &found)) {
                 bail!(other_data(&seat.addr, number));
