@@ -116,7 +116,7 @@ fn refuse_unsaved(snapshot: &Snapshot, place: &Place) -> Result<()> {
 /// As [`backup`], for the process that has the store open, which knows more than an observer does.
 /// `look` gives the later roots. It relies on no pack that is known to be `damaged`.
 pub fn backup_latest(
-    mut latest: Latest,
+    latest: Latest,
     look: Look,
     place: &Place,
     damaged: &[Damage],
@@ -124,6 +124,19 @@ pub fn backup_latest(
     work: &Work,
 ) -> Result<Made> {
     place.prepare_key()?;
+    fork::claim_if_branch(place)?;
+    backup_or_fork(latest, look, place, damaged, scope, work)
+}
+
+/// The key of `place` must have been prepared.
+fn backup_or_fork(
+    mut latest: Latest,
+    look: Look,
+    place: &Place,
+    damaged: &[Damage],
+    scope: Scope,
+    work: &Work,
+) -> Result<Made> {
     let mut progress = Progress::avoiding(damaged);
     // A fork that is found after this was not the operator's to settle.
     let disputed = if scope.take_over { Forks::list(place)?.open() } else { None };
@@ -140,7 +153,10 @@ pub fn backup_latest(
             Ok(Ended::Forked(Dispute { why, is_proven })) => {
                 let fork = fork::note(place, is_proven)?;
                 let branch = place.inside(&fork::branch(fork))?;
-                let outcome = match backup_latest(latest, look, &branch, &[], scope, work) {
+                let made = branch.prepare_key();
+                let made =
+                    made.and_then(|()| backup_or_fork(latest, look, &branch, &[], scope, work));
+                let outcome = match made {
                     Ok(made) => format!("so its backup is number {} in {branch}", made.number),
                     Err(error) => format!("and its backup to {branch} says: {error}"),
                 };

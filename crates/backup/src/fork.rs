@@ -10,6 +10,7 @@
 //! leases/doubt-K        or cannot be ruled out
 //! leases/settled-K-N    and backup N took the place over
 //! fork-K/               its branch
+//! fork-K/leases/claimed which a store has since been given as its own place
 //! ```
 //!
 //! The notes are empty and are never replaced or removed. So no damage hides one, and keys that may
@@ -21,6 +22,8 @@ use bytes::Bytes;
 
 use crate::record::{Numbers, Record};
 use crate::{Error, Place, Result, lease, pack, record};
+
+const CLAIMED: &str = "claimed";
 
 /// Each fork of a place by its number. Only the last can be open.
 pub struct Forks(BTreeMap<u64, Fork>);
@@ -96,7 +99,26 @@ pub fn prune(place: &Place, oldest: u64) -> Result<()> {
     forks.into_keys().try_for_each(|fork| remove(place, &format!("{}/", branch(fork))))
 }
 
+/// Keeps prunes of the place around it away from a branch that a user has named as a destination.
+pub fn claim_if_branch(place: &Place) -> Result<()> {
+    let name = place.to_string();
+    let number = name.trim_end_matches('/').rsplit_once("fork-").map(|it| it.1.parse::<u64>());
+    match number {
+        Some(Ok(_)) if !is_claimed(place, "")? => {
+            place.put(&format!("{}/{CLAIMED}", lease::DIR), Bytes::new())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn is_claimed(place: &Place, prefix: &str) -> Result<bool> {
+    Ok(place.list(&format!("{prefix}{}", lease::DIR))?.iter().any(|it| it.0.ends_with(CLAIMED)))
+}
+
 fn remove(place: &Place, prefix: &str) -> Result<()> {
+    if is_claimed(place, prefix)? {
+        return Ok(());
+    }
     // A third copy forks the branch.
     for inner in Forks::list_under(place, prefix)?.0.into_keys() {
         remove(place, &format!("{prefix}{}/", branch(inner)))?;
