@@ -21,6 +21,7 @@ A comparison with history could confirm commits of plain puts for an hour after 
 
 **Taken out again.** A caller whose name has that form, and who reused a number, got another commit's receipt. That is the guess of 545, so it went with the others, and so did the test above.
 Every such retry is now *unknown*, which is never wrong. It concerns only commits in flight while a node of 0.1.0 stops.
+`under_load_such_a_retry_is_unknown_and_never_runs` requires that. So does `promise/upgrade-leaves-commits-unknown`, on real nodes of 0.1.0: 100,000 adds applied once each, and 3,405 were *unknown* with their `seq`.
 
 Known issue: the retry of a commit that 0.1.0 saved is answered *unknown*, with a message that names its `seq`. Pause writers while a partition upgrades from 0.1.0.
 

@@ -120,6 +120,30 @@ fn the_retry_of_a_commit_that_format_1_saved_gets_its_receipt() {
 }
 
 #[test]
+fn under_load_such_a_retry_is_unknown_and_never_runs() {
+    const LOAD: u64 = 20_000;
+    let dir = tempfile::tempdir().unwrap();
+    copy_dir(&Path::new(FIXTURE).join("store"), dir.path());
+    for round in 1..=2 {
+        let store = Store::open(dir.path(), Options::default()).unwrap();
+        let (stream, (done, outcomes)) = (store.stream(), std::sync::mpsc::channel());
+        for number in round * LOAD..(round + 1) * LOAD {
+            let (add, done) = (shardroot_store::Commit::new().add(1, "load", 1), done.clone());
+            stream.submit(add.id("load", number), drop);
+            stream.submit(commit(3), move |outcome| done.send(outcome).unwrap());
+        }
+        for outcome in outcomes.iter().take(LOAD as usize) {
+            let Err(CommitError::Unknown(Cause::Forgotten, why)) = &outcome else {
+                panic!("{outcome:?}")
+            };
+            assert!(why.contains("as seq 3 "), "{why}");
+        }
+        assert_eq!(store.head().seq, LAST + round * LOAD);
+        store.close().unwrap();
+    }
+}
+
+#[test]
 fn a_date_among_its_commits_is_refused_unless_dates_are_trusted() {
     let dir = tempfile::tempdir().unwrap();
     copy_dir(&Path::new(FIXTURE).join("store"), dir.path());
