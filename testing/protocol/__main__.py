@@ -1,0 +1,228 @@
+"""Checks identities and feeds through plain gRPC and TypeScript, while nodes fail and groups move.
+
+It needs the Python client's development environment, and SHARDROOT and SHARDROOT_JS.
+"""
+
+import argparse
+import json
+import random
+import re
+import shutil
+import signal
+import sys
+import threading
+import time
+import traceback
+from collections import Counter
+from itertools import count, islice
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path += [str(HERE.parent / it) for it in ("reproductions", "promises", "../examples")]
+
+import callers  # noqa: E402
+import grpc  # noqa: E402
+import verdicts  # noqa: E402
+from pools import Pool  # noqa: E402
+from record import Tally  # noqa: E402
+from wire import Fleet, covers  # noqa: E402
+
+import rig  # noqa: E402
+import shardroot  # noqa: E402
+
+parser = argparse.ArgumentParser(prog="python3 testing/protocol", description=__doc__)
+parser.add_argument("--plain", action="store_true")
+parser.add_argument("--replicas", type=int, default=3, help="of a pool")
+parser.add_argument("--shards", type=int, default=1024, help="of a pool")
+parser.add_argument("--seed", type=int, default=1)
+parser.add_argument("--seconds", type=float, default=60)
+parser.add_argument("--reconcile", action="store_true", help="also run that command, needlessly")
+parser.add_argument("--wide", action="store_true", help="first move 1.1 GB, into several shards")
+parser.add_argument("--retire", action="store_true", help="also begin and cancel retirements")
+parser.add_argument("--forge", action="store_true", help="also tell the judge lies")
+args = parser.parse_args()
+sys.excepthook = lambda *error: traceback.print_exception(*error) or rig.crashed(*error)
+rng, record, tally, faults = random.Random(args.seed), callers.Record(), Tally(), Counter()
+
+if args.plain:
+    cluster, names = rig.Cluster("--memory", "32MiB").form(), [None]
+    rig.settle_doubts(cluster.addr)
+    crews, at = [range(3)], ("--addr", cluster.addr)
+else:
+    cluster = Pool(partitions=3, replicas=args.replicas)
+    settings = cluster.topology.read_text()
+    cluster.topology.write_text(settings.replace("shards = 32", f"shards = {args.shards}"))
+    cluster.form()
+    names = [b"g0", b"g1", b"g", b"g/0", b"*", b"acme"]
+    crews, at = [cluster.nodes(it) for it in range(3)], cluster.at
+if args.wide:
+    span = next(it for it in rig.run("ranges", *at) if it["partition"] == 0)["positions"]
+    ballast, *names = islice((it for n in count() if covers(span, it := b"g%d" % n)), 7)
+    ballast = shardroot.Client(at[1]).group(ballast)
+    for n in range(550):
+        ballast.commit(shardroot.Commit().put(f"{n % 9}", f"{n:03}", rng.randbytes(2_000_000)))
+    time.sleep(10)
+    rig.spawn("cluster", "move", *at, "--range", span, "--to", 1, "--move-rate", "300kB")
+    time.sleep(2)
+    (incoming,) = (it for it in rig.run("ranges", *at) if it["state"] == "incoming")
+    rig.need(incoming["shards"] > 1, "the target has one shard")
+    for n in range(9):
+        ballast.commit(shardroot.Commit().delete_range(f"{n}", "004", None))
+fleet = Fleet([[cluster.addrs[n] for n in crew] for crew in crews])
+
+
+def keep(step, *given, pause=0.01, until=lambda: record.is_over):
+    def loop():
+        while not until():
+            try:
+                step(*given)
+            except grpc.RpcError as error:
+                code, text = error.code().name, error.details()
+                is_usual = code in ("UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED")
+                if not is_usual and not text.startswith("moved"):
+                    record.errors.append(f"{step.__name__} {code}: {text}")
+            except Exception:
+                tally.check("Run: no caller fails", False, traceback.format_exc()[-600:])
+                return
+            time.sleep(pause)
+
+    thread = threading.Thread(target=loop, daemon=True)
+    thread.start()
+    return thread
+
+
+def short_feed():
+    prefixes = rng.sample([b"k", b"k/1/m/", b"m/", b"\xff", b"t/1", b"n"], rng.randrange(3))
+    lanes = rng.sample(callers.LANES, rng.randrange(args.plain and not prefixes, 3))
+    is_snapshot = rng.random() < 0.5
+    feed = callers.Follower(
+        fleet, record, rng.choice(names), lanes, prefixes * args.plain, is_snapshot
+    )
+    ends = time.monotonic() + rng.uniform(0, 6)
+    keep(feed.step, until=lambda: time.monotonic() > ends).join()
+
+
+def move():
+    group = rng.choice(names).decode()
+    command = "cluster", "move", *at, "--group", group, "--to", rng.randrange(3)
+    mover = rig.spawn(*command)
+    if rng.random() < 0.3:
+        time.sleep(rng.uniform(0, 0.3))
+        faults["cancel"] += rig.call(*command, "--cancel").returncode == 0
+    faults["move"] += mover.wait() == 0
+
+
+def reconcile():
+    done = rig.call("cluster", "reconcile", *at)
+    faults["reconcile"] += done.returncode == 0
+    is_idle = not re.search("revived|lost|emptied", done.stdout)
+    tally.check("P144 P177 a needless reconcile loses nothing", is_idle, done.stdout)
+
+
+def retire():
+    command = "cluster", "retire", *at, "--partition", rng.randrange(3)
+    retiring = rig.spawn(*command)
+    time.sleep(rng.uniform(0, 12))
+    rig.kill(retiring)
+    faults["retire"] += rig.call(*command, "--cancel").returncode == 0
+
+
+def fault():
+    partition = rng.randrange(len(crews))
+    leader = cluster.addrs.index(fleet.leader(partition)[0].addr)
+    node = rng.choice([leader, rng.choice(crews[partition])])
+    kinds = ["kill", "term", "pause"] + ["wipe", "kill all"] * (len(crews[0]) > 1)
+    kind, child = rng.choice(kinds), cluster.children[node]
+    if kind == "wipe" and rig.call("cluster", "status", *at, "--check").returncode:
+        return
+    faults[kind] += 1
+    if kind == "pause":
+        child.send_signal(signal.SIGSTOP)
+        time.sleep(rng.uniform(0.2, 3))
+        child.send_signal(signal.SIGCONT)
+        return
+    for n in (hit := crews[partition] if kind == "kill all" else [node]):
+        (rig.stop if kind == "term" else rig.kill)(cluster.children[n])
+    if kind == "wipe":
+        shutil.rmtree(cluster.dirs[node])
+    time.sleep(rng.uniform(0, 1.5))
+    cluster.start(*hit)
+    if kind == "wipe":
+        time.sleep(2)
+        rig.within(60, lambda: not rig.call("cluster", "status", *at, "--check").returncode, 0.3)
+
+
+def judge(check):
+    pasts = {it.group: verdicts.Past(it.group, it.changes, record, check) for it in whole}
+    verdicts.judge_commits(record, pasts, check)
+    verdicts.judge_reads(record, pasts, check)
+    verdicts.judge_feeds(record, pasts, check)
+    if args.plain:
+        verdicts.judge_roots(record, pasts[None], shardroot.SetRetention(0, b"t/", 10**6), check)
+    else:
+        verdicts.judge_typescript(plans, printed.read_text().splitlines(), pasts, record, check)
+
+
+def forge():
+    saved = next(it for it in record.sent[100:] if it.outcome == "saved")
+    feed = max(record.feeds[len(whole) :], key=lambda it: len(it.changes))
+    lies = [(saved, "outcome", "refused"), (saved, "receipt", (1, *saved.receipt[1:]))]
+    lies += [(it, "changes", it.changes[:5] + it.changes[6:]) for it in (feed, whole[0])]
+    lies.append((feed, "changes", feed.changes[:6] + feed.changes[5:]))
+    for it, field, lie in lies:
+        truth, caught = getattr(it, field), Tally()
+        setattr(it, field, lie)
+        judge(caught.check)
+        setattr(it, field, truth)
+        tally.check("Run: a lie is caught", caught.violations, field)
+
+
+whole = [callers.Follower(fleet, record, it) for it in names]
+feeds = [keep(it.step, until=lambda: record.feeds_end) for it in whole]
+rule = "retention", "set", *at, "--after", "1s", "--keys"
+rig.run(*rule, "t/", *["--groups"] * (not args.plain))
+threads = [keep(callers.Writer(fleet, record, names, n, args.seed).run) for n in range(8)]
+threads += [keep(callers.repeat, fleet, record, rng) for _ in range(2)]
+threads += [keep(callers.read, fleet, record, rng, names) for _ in range(3)]
+threads += [keep(short_feed) for _ in range(6)] + [keep(fault, pause=1.5)]
+if not args.plain:
+    rig.run(*rule, "u/", "--group", names[0].decode())
+    threads += [keep(move, pause=0.5) for _ in range(2)]
+    threads += [keep(reconcile, pause=0.05) for _ in range(args.reconcile)]
+    threads += [keep(retire) for _ in range(2 * args.retire)]
+    plans = [dict(group=None, lanes=[], snapshot=n % 2 == 0, lag=n * 1500) for n in range(4)]
+    for n, group in enumerate(names):
+        lanes = [it.hex() for it in rng.sample(callers.LANES, n % 3)]
+        plans.append(dict(group=group.hex(), lanes=lanes, snapshot=n % 2 == 0, lag=n * 1000))
+    printed = rig.TMP / "typescript.jsonl"
+    argv = "node", HERE / "follow.mjs", at[1], json.dumps(plans)
+    node = rig.cleanup.start(argv, stdout=printed.open("w"))
+
+time.sleep(args.seconds)
+record.is_over = True
+rig.within(120, lambda: not any(it.is_alive() for it in threads))
+tally.check("Run: every caller ends", not any(it.is_alive() for it in threads))
+# For the last letters and expiries, and the feeds that lag.
+progress = None
+while progress != (
+    now := ([len(it.changes) for it in whole], args.plain or printed.stat().st_size)
+):
+    progress = now
+    time.sleep(15)
+record.dumps += [(it, time.monotonic(), [], *callers.dump(fleet, it, [])) for it in names]
+record.feeds_end = True
+for it in feeds:
+    it.join()
+judge(tally.check)
+if args.forge and not tally.violations:
+    forge()
+
+print(dict(faults), dict(Counter(it.outcome for it in record.sent)))
+for text, times in Counter(re.sub(r'"[^"]*"|\d+', "N", it)[:170] for it in record.errors).items():
+    print(f"{times:10,}  ({text})")
+for name, times in sorted(tally.checked.items()):
+    evidence = [text for broken, text in tally.violations if broken == name]
+    print(f"{times:10,}  {name}", *[f"({len(evidence)} FAILED)"] * bool(evidence))
+    for text in evidence[:2]:
+        print(f"{'':12}{text}")
+rig.verdict_now(not tally.violations, f"{len(tally.violations)} violations")
