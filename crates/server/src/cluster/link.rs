@@ -7,6 +7,8 @@
 //!
 //! Only the heartbeats' link has pings. On a slow network, one would time out behind the entries.
 
+mod uncopied;
+
 use std::collections::HashMap;
 use std::future::ready;
 use std::sync::Arc;
@@ -14,7 +16,6 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use shardroot_replication::{Input, Message, NodeId, Traffic};
-use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Envelope, Hello, Seat};
 use shardroot_wire::{dial_peer, dial_peer_untimed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -118,7 +119,7 @@ impl Dialled {
             let carried = async {
                 let dial = if is_bulk { dial_peer_untimed } else { dial_peer };
                 let channel = dial(&addr, shared.settings.tls.as_ref())?;
-                let answers = PeerClient::new(channel).link(envelopes).await?;
+                let answers = uncopied::link(channel, envelopes).await?;
                 deliver(&shared, answers.into_inner(), None).await
             };
             if let Err(status) = carried.await {

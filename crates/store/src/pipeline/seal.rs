@@ -95,7 +95,10 @@ impl Pipeline {
         }
         if sealing.own && self.shared.is_replica() {
             let LogEntry { index, term, ref note, .. } = sealing.entry;
-            self.propose(LogEntry::of(index, term, note.clone(), &batch));
+            let entry = LogEntry::of(index, term, note.clone(), &batch);
+            // The entry ends with the same bytes, and one copy of a large commit is enough.
+            batch.data = entry.batch.slice(entry.batch.len() - batch.data.len()..);
+            self.propose(entry);
         }
         Ok(batch)
     }

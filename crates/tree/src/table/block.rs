@@ -171,6 +171,9 @@ fn position(start: &[u8; 2]) -> usize {
     usize::from(u16::from_le_bytes(*start))
 }
 
+/// A writer's buffer keeps no more room than this, once a large value has passed through it.
+pub(super) const KEPT_BYTES: usize = 512 << 10;
+
 impl Builder {
     /// Adds a key above all before it, with the payload that `write` appends.
     pub fn add(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
@@ -210,6 +213,7 @@ impl Builder {
         out.extend_from_slice(&starts);
         out.extend_from_slice(&(self.keys.len() as u16).to_le_bytes());
         self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES);
         self.keys.clear();
     }
 }

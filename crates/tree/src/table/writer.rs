@@ -338,6 +338,7 @@ impl Output<'_> {
             false => self.plain_streak.saturating_sub(1),
         };
         body.clear();
+        body.shrink_to(block::KEPT_BYTES);
         let location = Location { offset, len: self.size() - offset };
         if self.pending.len() >= WRITE_BYTES {
             self.write(false)?;
@@ -364,6 +365,7 @@ impl Output<'_> {
         self.hasher.update(&self.pending);
         self.written += self.pending.len() as u64;
         self.pending.clear();
+        self.pending.shrink_to(block::KEPT_BYTES);
         // A crash can leave a longer file with this name, since its id was never published.
         if is_last && file.size()? > self.written {
             file.set_size(self.written)?;
