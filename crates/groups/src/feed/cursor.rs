@@ -55,7 +55,7 @@ pub(super) struct Place {
 
 impl PoolCursor {
     /// The start of a feed of `group` or the pool: `after` a cursor of such a feed, or else at the
-    /// present. A cursor remembers `snapshot`.
+    /// present. A cursor remembers `snapshot`. One that had none gets it after a reset.
     pub fn new(group: Option<&Group>, after: Option<Self>, snapshot: bool) -> Result<Self> {
         group.map_or(Ok(()), Group::check).map_err(Error::Invalid)?;
         let own = group.map_or_else(Positions::all, |it| Position::of(&it.name).into());
@@ -77,7 +77,10 @@ impl PoolCursor {
             };
             return Err(Error::Invalid(format!("that cursor is from a feed of {whose}")));
         }
-        Ok(Self { dumps: after.dumps || snapshot, ..after })
+        if snapshot && !after.dumps {
+            return Ok(Self { dumps: true, legs: vec![(Leg::Lost, own)], ..after });
+        }
+        Ok(after)
     }
 
     /// The nonce of the cluster that it is of, or 0 if that is not known.
@@ -198,6 +201,24 @@ impl FromStr for PoolCursor {
             _ => Err(Error::Invalid(
                 "that is no cursor of a feed of groups: give one as it came, or none".into(),
             )),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_types::Origin;
+
+    use super::*;
+
+    #[test]
+    fn a_cursor_gets_the_snapshot_that_is_asked_for_unless_it_has_had_one() {
+        let site = Site { partition: 0, origin: Origin { id: 1, epoch: 1 } };
+        for (had, asks) in [(false, false), (false, true), (true, false), (true, true)] {
+            let mut cursor = PoolCursor::new(None, None, had).unwrap();
+            cursor.place(Leg::At(Place { site, seq: 7, copy: 0, revived: 0 }), Positions::all());
+            let resumed = PoolCursor::new(None, Some(cursor), asks).unwrap();
+            assert_eq!(resumed.of(Leg::Lost) == Positions::all(), asks && !had);
         }
     }
 }
