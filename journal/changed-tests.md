@@ -17,3 +17,15 @@ A model that wrote none of these changes read them, from 98d22e3e to f286400d. I
 | The script of 983, and the models of `append` | One commit must do as two do | As strict together. Alone it would pass two equal wrong answers, but `append-counts-a-key-it-deleted` requires the exact keys |
 | Seven tests of reruns, `health.rs`, `seeds.rs`, `unreadable.rs`, `requests.rs`, `moves.py`, the storm of rules, planted bugs, workloads that send `born`, the scripts of 1017 and 1031 | A new trigger, flag or form of answer | As strict |
 | The storms of letters and revivals, `test_order.py`, `test_identities.py`, `healing.rs`, `handovers.rs`, `interruptions.rs`, `forks.rs`, `monitor.rs`, and tests of a lost map, a sole survivor, waiting letters, revocation and exit status 78 | An excuse is gone, or more is required | Stricter |
+
+## Since then, with bug 1045
+
+These were changed by the author of that fix.
+
+| Test | Change |
+|---|---|
+| `observer/freshness.rs` | Has no history again, as in 0.3.0 |
+| `observer/races.rs`, `storm/watcher.rs` | Short history excuses a refusal only if a commit after the root may have deleted something. [That excuse must stay](limits.md#the-last-returned-root-after-a-delete). The storm also still excuses a compaction, a small `pin_cap` and a lack of room |
+| Backups in tests of pools | Use `--durable`, and no empty commit. Those of `upkeep/saved.rs` keep it, since they restore to a time, which only a fresh backup covers |
+| `return_root` | Stays in two tests of `dump --dir` and `get --dir`. They need letters and moves that lie past every returned root, and those tools may show no other |
+| `cli/backup.rs` | Beside a live node `--in-flight` is refused, where `--durable` was |

@@ -154,3 +154,17 @@ The second load has the same input and destination in both. In the second run it
 | Renew only under a retention rule | A rule that is set later covers the keys too (`bugs/325`) |
 | Refuse equal keys | The rerun of a load that was cut short has them too |
 | Date every dump | `--ages` does. Lines that a program has written, and dumps that exist, still have no date |
+
+## The last returned root, after a delete
+
+Let R be the last returned root, and let a commit that no caller hears of delete a key of R. An observer may show no later root, and may not go back. Once history has passed that commit,
+no reader may get the value (bug 472). A dump or backup of R has it. So R is refused until a caller commits. `backup --durable` and `--addr` still give all that is saved.
+
+| Challenge | Why it fails |
+|---|---|
+| Serve R without that key | It would be a state that no commit made, under R's root |
+| Serve only R's other shards | That would help `get` and `scan`, and was not built. No dump, backup or audit could be whole |
+| Have the node return a root to itself | No caller could match what observers then show (bug 935) |
+
+The store does not ask whether the deleted key was in R, so any later delete counts. R also goes with history if its shards have since been rewritten much smaller, since that space is promised back. Writing its manifest again with the new files would keep both, and was not built.
+And it goes when the disk or `--pin-cap` needs its room, since no reader may stall the node.

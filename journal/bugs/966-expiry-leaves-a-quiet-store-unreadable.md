@@ -14,5 +14,4 @@ But once history has passed the expiry, no reader may get that value (bug 472). 
 
 **Test.** `promise/expiry-leaves-a-quiet-store-unreadable` required the read. It now requires that refusal, and that both tools work after the empty commit.
 
-**What is left.** The proof does not cover a crash or a hang-up whose unreturned commits delete nothing. The root goes there too, because the older manifest and records that lead to it may hold values that were deleted before it.
-To keep it would need a checkpoint at exactly that root. That was not built, and so the observers' storms still excuse a refusal of a stale root.
+**What was left.** The proof does not cover unreturned commits that delete nothing: bug 1045.

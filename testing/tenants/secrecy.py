@@ -39,12 +39,9 @@ class Secret:
     def check_backups(self):
         pool, plain = self.pool, self.pool.home / "plain"
         number = pool.run("locate", f"--group={chat.SECRET}")[0]["partition"]
-        # The manual's step, since the move that brought the value returned no root.
-        empty = pool.command("apply", pool.addr(), f"--partition={number}")
-        launch.system(*empty, input='{"ops":[]}')
         time.sleep(LAG["fresh"])
         crew = pool.crews[number]
-        launch.system(pool.binary, "backup", "--dir", crew[0].dir, "--to", plain, "--allow-stale")
+        launch.system(pool.binary, "backup", "--dir", crew[0].dir, "--to", plain, "--durable")
         pool.check("Backups: the search finds a value in a plain one", self.holders(plain))
         pool.check("Backups: an encrypted one hides it", not self.holders(pool.place))
 

@@ -73,6 +73,20 @@ impl Ledger {
         self.shown
     }
 
+    /// Whether a commit after `seq` may have deleted something, as one under a retention rule may.
+    pub fn may_have_deleted_after(&self, seq: Seq) -> bool {
+        self.entries.iter().any(|entry| {
+            let is_later = match (&entry.outcome, entry.seq) {
+                (_, Some(saved)) | (&Some(Ok(Receipt { seq: saved, .. })), _) => saved > seq,
+                (outcome, None) => outcome.is_none() && !entry.lost,
+            };
+            entry.commit.ops.iter().any(|op| match op {
+                Op::Delete { .. } | Op::DeleteRange { .. } | Op::Expire { .. } => is_later,
+                op => matches!(op, Op::SetRetention { .. }),
+            })
+        })
+    }
+
     /// The next commit's ticket.
     pub fn next_ticket(&self) -> Ticket {
         self.entries.len()

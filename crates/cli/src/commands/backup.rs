@@ -29,9 +29,9 @@ pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX with the usual AWS_* variables
     #[arg(long, required = true, value_name = "PLACE")]
     to: Option<String>,
-    /// Take a crashed node's directory, at the root that a reopen would report
+    /// Take all that is saved, returned or not. After a crash that is the root that a reopen would report
     // It gains no speed. Off, because that root may never have been returned. Turn it on to save
-    // the disk of a node that will not start again: journal/returned.md.
+    // the disk of a node that will not start again, or a quiet partition's letters: journal/returned.md.
     #[arg(long)]
     durable: bool,
     /// If a crashed replica's last commits are not known to be saved: keep them, though its partition
@@ -175,14 +175,14 @@ fn make(args: &Args, out: Output) -> Result<()> {
     args.key.apply()?;
     let (dir, to) = args.dir.as_ref().zip(args.to.as_ref()).expect("both are required");
     let snapshot = match args.durable {
-        true => of_crashed(dir, args.in_flight)?,
+        true => all_saved(dir, args.in_flight)?,
         false => Observer::open(dir)?.snapshot()?,
     };
     let status = snapshot.status();
     if let Some(stale) = status.stale.filter(|_| !args.allow_stale && !args.durable) {
         bail!(
-            "{} is stale: {stale}. To back it up anyway, pass --allow-stale, \
-             or --durable if its node crashed",
+            "{} is stale: {stale}. Pass --allow-stale for the last root that a commit returned, \
+             or --durable for all that it has saved",
             dir.display()
         );
     }
@@ -214,9 +214,16 @@ fn make(args: &Args, out: Output) -> Result<()> {
 }
 
 /// A lone store goes on from all that its log has. A replica's may end with commits that no other got.
-fn of_crashed(dir: &Path, in_flight: Option<InFlight>) -> Result<Snapshot> {
+fn all_saved(dir: &Path, in_flight: Option<InFlight>) -> Result<Snapshot> {
     let logged = match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {
-        Err(Error::Locked(_)) => bail!("a node has {} open: leave out --durable", dir.display()),
+        Err(Error::Locked(_)) => {
+            ensure!(
+                in_flight.is_none(),
+                "a node has {} open: leave out --in-flight",
+                dir.display()
+            );
+            return Ok(Observer::open(dir)?.all_saved()?);
+        }
         snapshot => snapshot?,
     };
     if !logged.catalog().overview.replicated || in_flight == Some(InFlight::Keep) {

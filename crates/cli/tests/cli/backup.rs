@@ -106,7 +106,7 @@ fn a_crashed_nodes_directory_is_stale_unless_asked_for() {
     let backup = |more: &[&str]| shardroot(["backup", "--to"]).args([&place]).dir(&dir).args(more);
     let mut node = Node::start(&dir, &["--shards=16", "--carry-limit=64KiB"]);
     let last = node.call(["apply", "--in-flight=1"]).input(puts(0..20)).run().success().last();
-    backup(&["--durable"]).run().fails_with("leave out --durable");
+    backup(&["--durable", "--in-flight=keep"]).run().fails_with("leave out --in-flight");
     node.process.stop(Signal::KILL);
 
     backup(&[]).run().fails_with("--allow-stale");

@@ -301,8 +301,12 @@ fn a_restored_partition_serves_only_what_a_reconcile_gives_it() {
     let (dir, backups) =
         (Path::new(pool.cluster.nodes[1]["dir"].as_str().unwrap()), pool.dir.path().join("b"));
     eventually("a backup has that", || {
-        pool.return_root(1);
-        let made = shardroot(["backup", "--to"]).args([&backups]).dir(dir).run().success().last();
+        let made = shardroot(["backup", "--durable", "--to"])
+            .args([&backups])
+            .dir(dir)
+            .run()
+            .success()
+            .last();
         (made["seq"] == pool.last("status --partition=1")["seq"]).then_some(())
     });
     pool.last(&format!("cluster move --group={leaves} --to=0"));

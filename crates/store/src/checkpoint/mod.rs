@@ -168,10 +168,12 @@ impl Checkpointer {
         let idle = self.shared.options.idle_checkpoint;
         let bytes = self.shared.replay_bytes().max(self.shared.ledger.lock().retired_bytes / 2);
         let enough = self.shared.checkpoint_bytes() / if gap >= SHORTEST_EASY_GAP { 4 } else { 1 };
+        // A commit will probably return the replayed root at once, which saves a checkpoint before it.
+        let awaits_return = schedule.has_replayed && !self.shared.ledger.lock().knows_returned();
         let due = match schedule.checkpoints.due {
             Some(retry) => now >= retry,
             None => {
-                bytes >= enough.max(1)
+                (bytes >= enough.max(1) && !awaits_return)
                     || self.shared.needs_checkpoint_for_room()
                     || (gap >= self.part_of_age() && self.has_segment_to_pass())
                     || (gap >= idle && quiet >= idle)
@@ -251,7 +253,7 @@ impl Checkpointer {
         let turns = if schedule.was_busy { self.turns(gap, now) } else { 1 };
         schedule.defers = turns > 1;
         drop(schedule);
-        Run::start(self.clone(), closed, requests, deadline, turns);
+        Run::start(self.clone(), closed, requests, deadline, turns, true);
     }
 
     /// Over how many checkpoints to spread the syncs of the logs, if they come `gap` apart. A log

@@ -12,6 +12,7 @@ use crate::format::manifest::{Manifest, Unsynced, remove_twins};
 use crate::format::{Dir, Name};
 use crate::garbage::Garbage;
 use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
+use crate::log::Reader;
 use crate::shared::Published;
 use crate::{Error, Result};
 
@@ -42,26 +43,42 @@ pub(super) struct Run {
     steps: usize,
     /// When it should end; `None` to hurry.
     deadline: Option<Duration>,
+    /// If it stops at the last returned root: whether the one that goes on from there closes the store.
+    then_closes: Option<bool>,
 }
 
 impl Run {
     /// Checkpoints the ledger's catalog, and then answers `requests`. It syncs its share of
     /// the logs, if they have that many `turns`.
+    ///
+    /// If that would pass the last returned root, and it `may_stop`, one is made at that root first.
+    /// Observers can then read the root without any record.
     pub fn start(
         checkpointer: Arc<Checkpointer>,
-        closed: bool,
+        mut closed: bool,
         requests: Vec<Done>,
         deadline: Option<Duration>,
-        turns: usize,
+        mut turns: usize,
+        may_stop: bool,
     ) {
         let shared = checkpointer.shared.clone();
         let base = shared.published();
+        let may_stop = may_stop && !shared.space.level().is_low();
+        let stop = may_stop.then(|| checkpointer.at_last_returned(&base)).flatten();
         let mut ledger = shared.ledger.lock();
-        let catalog = ledger.snapshot(&*shared.env.clock);
-        let (vouched, version, log_bytes) =
+        let mut catalog = ledger.snapshot(&*shared.env.clock);
+        let (vouched, mut version, mut log_bytes) =
             (ledger.saved().index, ledger.version, ledger.log_bytes);
-        let retired = std::mem::take(&mut ledger.retired);
-        ledger.retired_bytes = 0;
+        let (mut retired, mut then_closes) = (Vec::new(), None);
+        if let Some((mut earlier, bytes)) = stop {
+            earlier.overview.ages = catalog.overview.ages;
+            earlier.overview.ages.cut(earlier.position().head.seq);
+            (catalog, version, log_bytes) = (earlier, base.version, base.log_bytes + bytes);
+            (turns, then_closes) = (1, Some(std::mem::take(&mut closed)));
+        } else {
+            retired = std::mem::take(&mut ledger.retired);
+            ledger.retired_bytes = 0;
+        }
         drop(ledger);
 
         let mut unsynced = base.manifest.unsynced.clone();
@@ -86,6 +103,7 @@ impl Run {
             sends_first,
             mender,
             deadline,
+            then_closes,
         };
         run.sync_group();
     }
@@ -135,7 +153,7 @@ impl Run {
 
     fn publish(&self) -> Result<Option<Manifest>> {
         let (shared, base) = (&self.checkpointer.shared, &self.base);
-        let unchanged = base.is_final(self.version, self.vouched);
+        let unchanged = self.then_closes.is_none() && base.is_final(self.version, self.vouched);
         let is_upgraded = !base.has_old_pages();
         if unchanged && if self.closed { base.manifest.closed } else { is_upgraded } {
             return Ok(None);
@@ -205,6 +223,10 @@ impl Run {
                 Some(error)
             }
         };
+        // Even after a failure, which may be that of a log that has since been flushed.
+        if let Some(closed) = self.then_closes {
+            return Self::start(self.checkpointer, closed, self.requests, self.deadline, 1, false);
+        }
         shared.governor.note_checkpoint(failure.is_none());
         shared
             .governor
@@ -229,6 +251,27 @@ impl Run {
 }
 
 impl Checkpointer {
+    /// If the ledger's catalog has passed the last returned root, and `base` needs records to reach
+    /// it: the catalog there, and the bytes of those records.
+    fn at_last_returned(&self, base: &Published) -> Option<(Catalog, u64)> {
+        let ledger = self.shared.ledger.lock();
+        let root =
+            ledger.catalog.overview.last_returned.filter(|it| it.seq == ledger.returned())?;
+        drop(ledger);
+        if base.manifest.synced().head.seq >= root.seq {
+            return None;
+        }
+        let mut reader = Reader::new(self.shared.files.clone(), &base.manifest.overview);
+        let (mut catalog, mut bytes) = (base.catalog.clone(), 0);
+        while catalog.position().head.seq < root.seq {
+            let (record, _) = reader.next_or_mended(catalog.position()).ok()??;
+            catalog.apply(&record);
+            bytes += record.extent.len;
+        }
+        catalog.overview.note_returned(root);
+        (catalog.position().head == root).then_some((catalog, bytes))
+    }
+
     /// Moves on from `base` to a manifest that is now durable.
     fn put_in_force(
         &self,

@@ -17,7 +17,7 @@ pub(super) const DELAY: Duration = Duration::from_secs(30);
 
 /// The share of garbage that is worth rewriting a shard for. Under load it is higher, since
 /// ordinary merges are about to do the same for less.
-const GARBAGE_WHEN_IDLE: f64 = 0.2;
+pub(crate) const GARBAGE_WHEN_IDLE: f64 = 0.2;
 const GARBAGE_UNDER_LOAD: f64 = 0.42;
 /// On a tight disk the share falls, but no further than this. Less would cost too many writes.
 const LEAST_GARBAGE: f64 = 1.0 / 32.0;

@@ -49,13 +49,13 @@ pub use status::{Observed, Stale, Status};
 pub use turns::{TURN_BYTES, give_way};
 
 use self::follower::{Follower, Sight};
-use self::pin::{Pin, moved_on};
+use self::pin::{Pin, moved_on, not_kept};
 use self::source::Context;
 use self::view::View;
 use crate::catalog::Info;
 use crate::disk::Files;
 use crate::env::Env;
-use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Versioned};
+use crate::{Answer, Error, Page, Read, Result, Scan, Seq, ShardId, Versioned, watermark};
 
 /// A good pause between polls. It adds up to this much lag, and costs well under 1% of a core.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -90,11 +90,12 @@ struct Shared {
     follower: Mutex<Follower>,
 }
 
-/// Which root to pin, if the last checkpoint is past the last one returned.
+/// Which root to pin, if the store has passed the last one returned.
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
     Returned,
     InForce,
+    Saved,
 }
 
 impl Observer {
@@ -182,7 +183,17 @@ impl Observer {
     /// Pins the files that the store relies on, to check them or to copy them to a peer. That is the
     /// latest root, or the last checkpoint's if that is later. So it may never have been returned.
     pub fn files_in_force(&self) -> Result<Snapshot> {
-        let pinned = self.fresh_if_possible(|| self.look_again(|| self.pin(Reach::InForce)))?;
+        self.pin_beyond(Reach::InForce)
+    }
+
+    /// Pins all that a live node has said it has saved, which may never have been returned. It is to
+    /// a live node what [`Snapshot::durable`] is to a crashed one.
+    pub fn all_saved(&self) -> Result<Snapshot> {
+        self.pin_beyond(Reach::Saved)
+    }
+
+    fn pin_beyond(&self, reach: Reach) -> Result<Snapshot> {
+        let pinned = self.fresh_if_possible(|| self.look_again(|| self.pin(reach)))?;
         let Observed { value: mut snapshot, status } = pinned;
         if snapshot.head() == status.head {
             snapshot.status = status;
@@ -282,7 +293,12 @@ impl Observer {
         let mut pin = Pin::newest(self.files())?;
         let sight = self.sight()?;
         let ((source, _), status) = (sight.source()?, self.judge(&sight));
-        let old = kept.take().filter(|view| Arc::ptr_eq(&view.source, source));
+        let stamp = if reach == Reach::Saved { watermark::stamp(self.files())? } else { None };
+        let saved = stamp.map_or(0, |(seq, _)| seq);
+        let old =
+            kept.take().filter(|view| Arc::ptr_eq(&view.source, source) && saved <= sight.head.seq);
+        // Whether a retry has returned a root after the one that is kept. Only history leads there.
+        let mut is_late = false;
         let mut view = loop {
             if old.as_ref().is_some_and(|view| view.base.fingerprint == pin.fingerprint) {
                 break old.expect("it has just been looked at");
@@ -293,17 +309,24 @@ impl Observer {
                 // The manifest is ahead of the node's word, and itself proves a later return.
                 self.0.follower.lock().forget_trail();
                 return Err(moved_on());
-            } else if head.seq <= sight.head.seq {
+            } else if head.seq.max(saved) <= sight.head.seq {
                 break Arc::new(View::new(source.clone(), &pin, manifest, old.as_deref())?);
-            } else if reach == Reach::InForce {
-                let view = Arc::new(View::new(source.clone(), &pin, manifest, None)?);
+            } else if reach != Reach::Returned {
+                let mut view = View::new(source.clone(), &pin, manifest, None)?;
+                view.advance_to(saved)?;
+                view.catalog.overview.note_returned(sight.head);
+                let (head, view) = (view.head(), Arc::new(view));
                 let stale = status.stale.or(Some(Stale::Silent));
                 return Ok((Snapshot::new(pin, view, Status { head, stale })?, sight));
             }
+            is_late = manifest.overview.returned() != sight.head;
             pin = Pin::kept_by(self.files(), &manifest)?;
         };
         if view.head() != sight.head {
-            Arc::make_mut(&mut view).advance(sight.head)?;
+            match Arc::make_mut(&mut view).advance(sight.head) {
+                Err(Error::Damaged { .. }) if is_late => return Err(not_kept()),
+                advanced => advanced?,
+            }
         }
         if view.catalog.overview.last_returned.is_some() && self.0.context.own().is_none() {
             Arc::make_mut(&mut view).catalog.overview.note_returned(sight.head);

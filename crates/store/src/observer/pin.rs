@@ -66,13 +66,7 @@ impl Pin {
                 return pin;
             }
         }
-        Err(Error::Unavailable(
-            "the last root that a commit returned is no longer kept: later commits had no caller, \
-             as with an expiry, a letter or a crash, and history has passed them. Send the node any \
-             commit, even an empty one, or read from the node itself, or use `backup --durable` if \
-             it is down"
-                .into(),
-        ))
+        Err(not_kept())
     }
 
     fn lock(files: &Arc<Files>, generation: u64, in_force: u64) -> Result<Self> {
@@ -132,6 +126,15 @@ pub(crate) fn pinned_through(manifest: &Handle) -> Result<Option<Seq>> {
         *(if is_free_from(middle)? { &mut free } else { &mut needed }) = middle;
     }
     Ok(Some(needed))
+}
+
+pub(super) fn not_kept() -> Error {
+    Error::Unavailable(
+        "the last root that a commit returned is no longer kept: later commits had no caller, \
+         and deleted what it held, as an expiry does, or its room was needed. Use `backup \
+         --durable`, or read from the node itself, or send it any commit, even an empty one"
+            .into(),
+    )
 }
 
 /// The error of a look that a change in the directory spoiled.

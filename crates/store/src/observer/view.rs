@@ -11,7 +11,7 @@ use crate::disk::{Files, Handle, Mode};
 use crate::format::manifest::Manifest;
 use crate::format::{Extent, Name, aside, entry, sectors};
 use crate::layout::Copies;
-use crate::{Error, Head, Result, Root, ShardId};
+use crate::{Error, Head, Result, Root, Seq, ShardId};
 
 /// A manifest, and the records from there to some root.
 #[derive(Clone)]
@@ -82,13 +82,19 @@ impl View {
 
     /// Takes in the records up to `head`.
     pub fn advance(&mut self, head: Head) -> Result<()> {
+        self.advance_to(head.seq)?;
+        if self.head() == head { Ok(()) } else { Err(moved_on()) }
+    }
+
+    /// Takes in the records up to the one that has `seq`, which must be saved.
+    pub fn advance_to(&mut self, seq: Seq) -> Result<()> {
         let mut reader = self.source.reader();
         self.copies.take();
-        while self.head().seq < head.seq {
+        while self.head().seq < seq {
             let (record, _) = reader.next_needed(self.catalog.position())?;
             self.catalog.apply(&record);
         }
-        if self.head() == head { Ok(()) } else { Err(moved_on()) }
+        Ok(())
     }
 
     /// One of a shard's log files from `start` on, checked against the shard's root.

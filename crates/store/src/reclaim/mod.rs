@@ -20,7 +20,6 @@ pub(crate) use retained::Retained;
 
 use self::removals::Removals;
 use self::stretches::Stretches;
-use crate::Result;
 use crate::disk::STEP_BYTES;
 use crate::env::Pool;
 use crate::format::Name;
@@ -29,6 +28,7 @@ use crate::format::record::Place;
 use crate::garbage::Garbage;
 use crate::governor::{Backlog, Retry};
 use crate::shared::{Part, Published, Shared};
+use crate::{Result, Seq};
 
 /// Giving a log's booked space back may wait for the disk, and a checkpoint for the run that does
 /// it. So more logs than this are left to jobs of their own, of which there are this many.
@@ -179,7 +179,7 @@ impl Reclaimer {
             ),
         };
         if let Some(age) = self.shared.options.history_age() {
-            retained.own_pin.end_below(self.shared.seq_older_than(age));
+            retained.own_pin.outlive_history(self.shared.seq_older_than(age));
         }
         let for_moves = if history_cap > 0 {
             self.shared.space.level().affordable_history(total / 10)
@@ -188,7 +188,8 @@ impl Reclaimer {
         };
         let mut force = false;
         loop {
-            let manifest_bytes = retained.remove_manifests(&self.shared.files, force)?;
+            let is_bare = self.review_own_pin(&mut retained);
+            let manifest_bytes = retained.remove_manifests(&self.shared.files, force, is_bare)?;
             let mut held = self.expire_history(&mut retained, history_cap, for_moves)?;
             let first_index = self.shared.first_index.load(Ordering::SeqCst);
             let mut dead = retained.take_dead(&self.shared.files, first_index)?;
@@ -206,10 +207,18 @@ impl Reclaimer {
             held.pinned_bytes += manifest_bytes
                 + pinned.filter(|file| !file.is_guess).map(beyond_history).sum::<u64>();
             self.shared.counters.hold(held);
-            // It ends long before it could cost a reader its pin.
-            if own.is_some() && held.pinned_bytes > history_cap.min(pin_cap / 2) {
-                retained.own_pin.end();
-                continue;
+            if own.is_some() {
+                let is_large = held.pinned_bytes > history_cap;
+                if is_large && retained.own_pin.outlive_history(Seq::MAX) {
+                    continue;
+                }
+                // It ends long before it could cost a reader its pin.
+                if held.pinned_bytes > pin_cap / 2
+                    || (is_large && self.shared.space.level().is_low())
+                {
+                    retained.own_pin.end();
+                    continue;
+                }
             }
             force = held.pins > 0 && held.pinned_bytes > pin_cap;
             if !force {

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::history::Start;
 use super::last_returned::OwnPin;
-use crate::disk::{Files, Mode};
+use crate::disk::{Files, Handle, Mode};
 use crate::format::manifest::{Manifest, remove_twins};
+use crate::format::record::Position;
 use crate::format::{Dir, Name};
 use crate::garbage::Garbage;
 use crate::observer::pinned_through;
@@ -18,7 +19,10 @@ use crate::{Error, Result, Seq};
 /// A manifest that is still in the directory, or may be.
 pub(super) struct Kept {
     next_table: u64,
-    first_segment: u64,
+    /// See [`Manifest::synced`].
+    synced: Position,
+    /// The store holds it for a root that needs no record.
+    is_bare: bool,
     page_files: BTreeSet<u64>,
     /// Its readers need no commit after this one.
     through: Seq,
@@ -57,7 +61,8 @@ impl Retained {
                 Err(error) if error.is_unreadable() => {
                     let kept = Kept {
                         next_table: current.next_table,
-                        first_segment: 0,
+                        synced: Position::default(),
+                        is_bare: false,
                         page_files: pages_through(files, generation)?,
                         through: Seq::MAX,
                     };
@@ -74,13 +79,13 @@ impl Retained {
     }
 
     pub fn add_manifest(&mut self, manifest: &Manifest) {
-        let (next_table, first_segment) = (manifest.next_table, manifest.synced().end.segment);
         self.page_files.extend(manifest.page_files());
         self.manifests.insert(
             manifest.generation,
             Kept {
-                next_table,
-                first_segment,
+                next_table: manifest.next_table,
+                synced: manifest.synced(),
+                is_bare: false,
                 page_files: manifest.page_files(),
                 through: Seq::MAX,
             },
@@ -94,6 +99,10 @@ impl Retained {
         self.current = generation;
         self.garbage
             .extend(retired.into_iter().map(|file| Garbage { retired: generation, ..file }));
+    }
+
+    pub(super) fn synced(&self, generation: u64) -> Option<Position> {
+        self.manifests.get(&generation).map(|manifest| manifest.synced)
     }
 
     pub(super) fn is_pinned(&self, file: &Garbage) -> bool {
@@ -112,7 +121,8 @@ impl Retained {
             Name::Table { id, .. } => id < manifest.next_table,
             Name::Log { first_seq, .. } => first_seq <= manifest.through,
             Name::Segment { number, .. } => {
-                number >= manifest.first_segment
+                !manifest.is_bare
+                    && number >= manifest.synced.end.segment
                     && self.starts.get(&number).is_none_or(|start| start.seq <= manifest.through)
             }
             _ => true,
@@ -128,25 +138,26 @@ impl Retained {
     }
 
     /// Gives the size of the old manifests that stay, and of the pages that only they need.
-    pub(super) fn remove_manifests(&mut self, files: &Files, force_oldest: bool) -> Result<u64> {
+    pub(super) fn remove_manifests(
+        &mut self,
+        files: &Files,
+        force_oldest: bool,
+        is_own_bare: bool,
+    ) -> Result<u64> {
         let mut kept_bytes = 0;
         let old: Vec<u64> =
             self.manifests.range(..self.current).map(|(&generation, _)| generation).collect();
         for (at, generation) in old.into_iter().enumerate() {
             let name = Name::Manifest(generation);
             if self.own_pin.held() == Some(generation) {
+                // A reader that came while it was in force may be at a later root.
+                let kept = self.manifests.get_mut(&generation).expect("it was listed");
+                kept.is_bare = is_own_bare
+                    && (kept.is_bare || lock_twins(files, name)?.1 <= Some(kept.synced.head.seq));
                 kept_bytes += size_of_twins(files, name)?;
                 continue;
             }
-            let (mut locked, mut pinned) = (Vec::new(), None);
-            for twin in name.twins() {
-                let file = match files.try_open(twin, Mode::Write) {
-                    Err(error) if error.is_unreadable() => None,
-                    file => file?,
-                };
-                pinned = pinned.max(file.as_ref().map(pinned_through).transpose()?.flatten());
-                locked.extend(file);
-            }
+            let (_locked, pinned) = lock_twins(files, name)?;
             if let Some(through) = pinned {
                 if !(force_oldest && at == 0) {
                     // New readers can still come to a manifest that the one in force names.
@@ -194,6 +205,20 @@ impl Retained {
         }
         Ok(dead)
     }
+}
+
+/// Locks a manifest's twins if no reader has them, or else says how far the readers' pins reach.
+fn lock_twins(files: &Files, name: Name) -> Result<(Vec<Handle>, Option<Seq>)> {
+    let (mut locked, mut pinned) = (Vec::new(), None);
+    for twin in name.twins() {
+        let file = match files.try_open(twin, Mode::Write) {
+            Err(error) if error.is_unreadable() => None,
+            file => file?,
+        };
+        pinned = pinned.max(file.as_ref().map(pinned_through).transpose()?.flatten());
+        locked.extend(file);
+    }
+    Ok((locked, pinned))
 }
 
 fn size_of_twins(files: &Files, name: Name) -> Result<u64> {

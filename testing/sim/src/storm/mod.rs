@@ -34,6 +34,8 @@ struct Storm {
     watcher: Option<Watcher>,
     /// Since the observer was last fresh, the store has been compacted or has had small limits.
     may_give_up_root: bool,
+    /// It may also once a later commit has deleted something.
+    had_short_history: bool,
     rig: Rig,
     rng: Rng,
     tally: Arc<Mutex<Tally>>,
@@ -76,6 +78,7 @@ fn run(seed: u64, kind: Kind, verbose: bool) -> Tally {
     let mut storm = Storm {
         watcher: None,
         may_give_up_root: false,
+        had_short_history: false,
         rig,
         rng,
         tally: Arc::default(),
@@ -221,7 +224,7 @@ impl Storm {
         if self.rng.u8(..3) == 0 {
             self.rig.options = options(self.rig.options.shards.unwrap(), &mut self.rng);
         }
-        self.may_give_up_root |= self.has_small_limits();
+        self.note_limits();
         if self.verbose {
             println!("{:?}", self.rig.options);
         }

@@ -33,10 +33,13 @@ impl Storm {
         self.rig.ledger().observed(asked, Reads { head, answers });
         if !is_kept {
             self.note("observations of a root that was given up");
-            let has_cause = self.may_give_up_root || self.has_lacked_room();
+            let must_go =
+                self.had_short_history && self.rig.ledger().may_have_deleted_after(head.seq);
+            let has_cause = must_go || self.may_give_up_root || self.has_lacked_room();
             assert!(has_cause, "the last returned root was given up with no cause: {status:?}");
         } else if status.stale.is_none() {
-            self.may_give_up_root = self.has_small_limits();
+            (self.may_give_up_root, self.had_short_history) = (false, false);
+            self.note_limits();
         }
 
         match watcher.snapshot.as_ref().map(|snapshot| snapshot.read(&reads)) {
@@ -53,8 +56,9 @@ impl Storm {
     }
 
     /// The default limits on history and on pins are far above all that a storm writes.
-    pub(super) fn has_small_limits(&self) -> bool {
-        self.rig.options.history.is_some() || self.rig.options.pin_cap.is_some()
+    pub(super) fn note_limits(&mut self) {
+        self.had_short_history |= self.rig.options.history.is_some();
+        self.may_give_up_root |= self.rig.options.pin_cap.is_some();
     }
 
     fn has_lacked_room(&self) -> bool {

@@ -10,7 +10,7 @@ use shardroot_store::format::Name;
 use shardroot_store::observer::{Observer, ObserverOptions, Snapshot, Stale};
 use shardroot_store::{Commit, Error, Head, Scan, Store};
 
-use crate::stage::{SECOND, SHARDS, Stage, fresh, keeping_history, stale, tiny};
+use crate::stage::{SECOND, SHARDS, Stage, fresh, stale, tiny};
 
 fn is_record_sync(call: &Call) -> bool {
     call.kind == CallKind::Sync && matches!(call.name(), Some(Name::Segment { .. }))
@@ -150,7 +150,7 @@ fn a_closed_replica_is_stale_because_its_peers_may_go_on() {
 #[test]
 fn a_root_that_survived_a_crash_unreturned_stays_hidden_until_a_commit_returns_it() {
     for carry_limit in CARRY_LIMITS {
-        let mut stage = Stage::new(6, keeping_history(carry_limit));
+        let mut stage = Stage::new(6, tiny(carry_limit));
         let (returned, mut seat) = (stage.save(4), stage.seat());
         crash_before_returning(&mut stage);
         assert_eq!(stage.read_all(&mut seat), stale(returned, Stale::NoNode));

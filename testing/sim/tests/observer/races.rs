@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_sim::{CARRY_LIMITS, Fault, Model, Survival, Verdict};
-use shardroot_store::observer::{Cursor, Feed, Observed, Snapshot};
+use shardroot_store::observer::{Cursor, Feed, Observed, Observer, Snapshot};
 use shardroot_store::{Answer, Commit, Error, Head, Reads};
 
 use crate::stage::{SECOND, SHARDS, Seat, Stage, everything, fresh, keeping_history, tiny};
@@ -37,14 +37,22 @@ const DISTURBANCES: [(&str, Disturbance); 5] = [
     }),
 ];
 
-/// Reads every shard with no lock on the stage, since the observer's hook takes it.
-/// A store with no history keeps no root that a checkpoint has passed.
-fn unless_given_up<T>(stage: &Shared, read: Result<T, Error>) -> Option<T> {
+/// A store with no history keeps no root that has a deleted value.
+fn unless_given_up<T>(
+    stage: &Shared,
+    seat: &Seat,
+    read: impl FnOnce(&Observer) -> Result<T, Error>,
+) -> Option<T> {
+    let root = seat.observer.poll().unwrap().head;
+    let (read, stage) = (read(&seat.observer), stage.lock());
     let is_given_up =
         matches!(&read, Err(Error::Unavailable(why)) if why.contains("no longer kept"));
-    (!is_given_up || stage.lock().options.history != Some(0)).then(|| read.unwrap())
+    let has_cause =
+        stage.options.history == Some(0) && stage.ledger().may_have_deleted_after(root.seq);
+    (!(is_given_up && has_cause)).then(|| read.unwrap())
 }
 
+/// Reads every shard with no lock on the stage, since the observer's hook takes it.
 fn read_all(stage: &Shared, seat: &mut Seat) {
     let found = seat.observer.read(&everything()).unwrap();
     judge_all(stage, seat, found);
@@ -237,7 +245,7 @@ impl Reader {
     fn act(&mut self, stage: &Shared, choice: u8) {
         match choice {
             0 => {
-                let Some(snapshot) = unless_given_up(stage, self.seat.observer.snapshot()) else {
+                let Some(snapshot) = unless_given_up(stage, &self.seat, Observer::snapshot) else {
                     return;
                 };
                 stage.lock().judge(&mut self.seat.last, snapshot.status());
@@ -250,7 +258,7 @@ impl Reader {
             }
             2 => self.follow_feed(stage),
             3 => {
-                let found = unless_given_up(stage, self.seat.observer.read(&everything()));
+                let found = unless_given_up(stage, &self.seat, |it| it.read(&everything()));
                 found.into_iter().for_each(|found| judge_all(stage, &mut self.seat, found));
             }
             _ => {

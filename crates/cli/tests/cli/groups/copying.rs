@@ -11,10 +11,8 @@ impl Pool {
         let dir = self.cluster.nodes[0]["dir"].as_str().unwrap();
         let place = self.dir.path().join("saved").display().to_string();
         let seq = self.last("status --partition=0")["seq"].as_u64();
-        let backup = || {
-            self.return_root(0);
-            shardroot(["backup", "--dir", dir, "--to", &place]).run().lines().pop()
-        };
+        let backup =
+            || shardroot(["backup", "--durable", "--dir", dir, "--to", &place]).run().lines().pop();
         eventually("a backup has that", || backup().filter(|it| it["seq"].as_u64() >= seq));
         (dir, place)
     }

@@ -36,8 +36,7 @@ impl Pool {
         let seq = self.last(&format!("status --partition={at}"))["seq"].as_u64();
         std::fs::create_dir_all(self.dir.path().join("b")).unwrap();
         let backup = || {
-            self.return_root(at);
-            shardroot(["backup", "--to"]).args([&place]).dir(dir).run().lines().pop()
+            shardroot(["backup", "--durable", "--to"]).args([&place]).dir(dir).run().lines().pop()
         };
         eventually("a backup has that", || backup().filter(|it| it["seq"].as_u64() >= seq));
         move || {

@@ -37,7 +37,6 @@ impl Pool {
     }
 
     fn observe(&self, node: usize, words: &str) -> Call {
-        self.return_root(node);
         shardroot(words.split(' ')).dir(self.cluster.nodes[node]["dir"].as_str().unwrap())
     }
 }
@@ -107,7 +106,10 @@ fn an_observer_shows_only_what_its_store_serves_unless_asked() {
     pool.last("put --group=a --lane=y name new");
     for node in [0, 1] {
         let seq = pool.last(&format!("status --partition={node}"))["seq"].as_u64();
-        let seen = || pool.observe(node, "observe").run().last()["seq"].as_u64();
+        let seen = || {
+            pool.return_root(node);
+            pool.observe(node, "observe").run().last()["seq"].as_u64()
+        };
         eventually("the observer is there", || (seen() >= seq).then_some(()));
     }
     pool.observe(1 - to, "get --group=a --lane=y name").run().fails_with("does not serve");
@@ -133,7 +135,7 @@ fn one_group_is_restored_from_its_clusters_encrypted_backups() {
     fs::write(&key, "ab".repeat(32)).unwrap();
     let back_up = || {
         for node in [0, 1] {
-            let words = format!("backup --to={all}/partition-{node} --backup-key={key}");
+            let words = format!("backup --durable --to={all}/partition-{node} --backup-key={key}");
             let seq = pool.last(&format!("status --partition={node}"))["seq"].as_u64();
             let made = || pool.observe(node, &words).run().lines().pop()?["seq"].as_u64();
             eventually("a backup has that", || (made() >= seq).then_some(()));

@@ -100,6 +100,80 @@ fn it_is_readable_through_crashes_and_closes_until_the_age_of_history() {
     }
 }
 
+/// Stores that deleted their secret, returned that root, and long ago saved a put that they did not.
+fn stores_with_no_later_delete() -> impl Iterator<Item = (Node, Head)> {
+    let cases = [(0, false), (0, true), (1 << 30, false), (1 << 30, true)];
+    cases.into_iter().map(|(history, crashes)| {
+        let mut node = Node::new(Options { history: Some(history), ..options() });
+        node.store.commit(Commit::new().put(0, "key", SECRET)).unwrap();
+        node.store.commit(Commit::new().delete(0, "key").put(1, "other", "old")).unwrap();
+        let returned = node.store.head();
+        drop(node.store.commit_async(Commit::new().put(1, "other", "new")));
+        if crashes {
+            node.world.run_for(SECOND / 2);
+            node.machine.power_loss(Survival::Nothing);
+            node.reopen();
+        }
+        node.world.run_for(2 * AGE);
+        (node, returned)
+    })
+}
+
+#[test]
+fn it_outlasts_history_if_no_later_commit_has_deleted_anything() {
+    for (mut node, returned) in stores_with_no_later_delete() {
+        for _ in 0..2 {
+            let (observer, disk) = (node.observer(), node.machine.disk());
+            let found = observer.get(1, b"other").unwrap();
+            assert_eq!(
+                (found.status.head, &found.value.unwrap().value[..]),
+                (returned, &b"old"[..])
+            );
+            let in_force = observer.files_in_force().unwrap();
+            assert_eq!(audit::verify_kept(&observer, &in_force).unwrap(), []);
+            for segment in disk.names().into_iter().filter(|it| matches!(it, Name::Segment { .. }))
+            {
+                let bytes = disk.read(segment.path()).unwrap();
+                assert!(
+                    !bytes.windows(SECRET.len()).any(|it| it == SECRET),
+                    "history has not ended"
+                );
+            }
+            drop(in_force);
+            assert_no_write(&node, || {});
+            node.machine.power_loss(Survival::Nothing);
+            node.reopen();
+            node.world.run_for(2 * AGE);
+        }
+    }
+}
+
+#[test]
+fn its_manifest_cannot_stand_in_for_a_later_one_that_is_lost() {
+    for (node, _) in stores_with_no_later_delete() {
+        node.process.kill();
+        let (names, env) = (node.machine.disk().names(), node.machine.process().env());
+        let newest = names.into_iter().filter(|it| matches!(it, Name::Manifest(_))).max().unwrap();
+        newest.twins().iter().for_each(|twin| env.disk.remove(&twin.path()).unwrap());
+        let opened = Store::open_in(env, options()).map(|store| store.head());
+        assert!(matches!(opened, Err(Error::Damaged { .. })), "{opened:?}");
+    }
+}
+
+#[test]
+fn a_reader_that_asks_for_all_that_is_saved_gets_it_and_returns_nothing() {
+    let node = Node::new(options());
+    let returned = node.store.head();
+    drop(node.store.commit_async(Commit::new().put(0, "key", SECRET)));
+    for wait in [SECOND / 2, MINUTE] {
+        node.world.run_for(wait);
+        let observer = node.observer();
+        let all = observer.all_saved().unwrap();
+        assert!(all.head() == node.store.head() && all.get(0, b"key").unwrap().is_some());
+        assert_eq!(observer.snapshot().unwrap().head(), returned);
+    }
+}
+
 #[test]
 fn nothing_is_written_after_the_empty_commit_that_returns_a_root() {
     for wait in [AGE / 5, 2 * AGE] {

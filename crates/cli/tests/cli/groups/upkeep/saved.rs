@@ -23,11 +23,14 @@ impl Pool {
         self.dir.path().join("backups").display().to_string()
     }
 
-    /// Backs up all that `node` has saved.
+    /// Backs up all that `node` has saved. Only a backup that is fresh covers the time up to itself.
     fn save(&self, node: usize) {
         let words = format!("backup --to={}/partition-{node}", self.destination());
         let seq = self.last(&format!("status --partition={node}"))["seq"].as_u64();
-        let made = || self.observe(node, &words).run().lines().pop()?["seq"].as_u64();
+        let made = || {
+            self.return_root(node);
+            self.observe(node, &words).run().lines().pop()?["seq"].as_u64()
+        };
         eventually("a backup has that", || (made() >= seq).then_some(()));
     }
 
