@@ -63,3 +63,14 @@ On `e88debd0`, 13 scenarios of `testing/promises` passed, two of three seeds of 
 
 Each ran once, on a loaded machine, for at most four minutes. `stuck/second-recovery-seats-a-diverged-node` failed at its first recovery once in three runs, which is not traced. It then passed that step 30 times of 30 under load, and now prints the command's error.
 `promise/since-says-too-old-on-a-busy-node` could not tell, nor on 0.4.0.
+
+## Two storms that failed P43
+
+They are seed 8 of [the last audit](last-audit.md) and storm 93115 of [the closing runs](closing-losses.md), as far as the journal shows. Each had values of 8 MB, and only expiries after its last commit. Each then had a follower's directory refuse a dump.
+The first passed half of `--pin-cap`. The second had 24 MiB of history, which three replaced values pass. So both are [the root that cannot stay](limits.md#the-last-returned-root-after-a-delete). This is by reading: neither was run again.
+
+## A rebuilt node's late write
+
+[Thirty machines](thirty-machines.md) saw 48 KiB written 11 s or more after a rebuild, and in a third run a last checkpoint 14 s after the merges. So that write is probably the checkpoint that the merges need.
+Two rebuilds of 4,096 shards under 0.4.0, one begun under load and one after it, did not repeat the delay: both nodes were at rest within 3 s of being healthy.
+By reading, no checkpoint starts while the one before it removes its dead files, which an idle store does in one go. A disk that is slow to remove thousands of files would so delay it. That was not shown.

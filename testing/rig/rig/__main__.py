@@ -24,6 +24,9 @@ def main() -> int:
     merge = commands.add_parser("report", help="merge the --out folders of runs; needs matplotlib")
     merge.add_argument("runs", type=Path, nargs="+", help="for each run, a folder with all of them")
     merge.add_argument("--to", type=Path, required=True)
+    merge.add_argument(
+        "--round-trip", type=float, default=0, metavar="MS", help="allowed on top of a wait"
+    )
     args = parser.parse_args()
 
     if args.command == "report":

@@ -218,8 +218,7 @@ def main(args: argparse.Namespace) -> int:
         _speed(run) | _machines(run) | _isolation(run) | _faults(run) | _checks(run) for run in runs
     ]
     for run, each in zip(runs, figures, strict=True):
-        round_trip = each["round trip, ms"].get("median", 0)
-        each["targets missed"] = targets.missed(each, run.plan.replicas, round_trip)
+        each["targets missed"] = targets.missed(each, run.plan.replicas, args.round_trip)
     lines = [_row(["", *(run.name for run in runs)]), _row(["---"] * (len(runs) + 1))]
     lines += [_row([key, *(each[key] for each in figures)]) for key in figures[0]]
     for run, each in zip(runs, figures, strict=True):

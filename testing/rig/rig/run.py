@@ -82,13 +82,7 @@ class Run:
         inherited -= {(it["seq"], it["root"]) for it in shown}
         returned = self.by_partition["returned", partition]
         own = [it for it in returned if (it["seq"], it["root"]) not in inherited]
-        # The commits that found a pool, and a move's, return to no client of the rig's.
-        unheard = [(it["at"], it["until"] + 1) for it in moves]
-        if self.plan.groups:
-            unheard += [
-                (-self.plan.lead, it["until"] + MARGIN[0]) for it in self.by_kind["created"]
-            ]
-        return check.roots(own, shown, self.blind(partition) + unheard)
+        return check.roots(own, shown, self.blind(partition))
 
     def _check(self, partition: int) -> list[check.Broken]:
         def of(kind: str) -> list[Record]:
