@@ -62,7 +62,7 @@ A log that is flushed before its turn is removed with no write at all.
 says that the log is synced. The musts stand: a commit writes its shards before its record, and the record alone decides. Recovery already read
 from copies, and so did observers, images and backups; they now start at an earlier record, which history and pins keep. A checkpoint is whole, as before, when it is
 idle, requested or closing, on a low disk, when `--history` would not keep the copies anyway, and when checkpoints are over 7.5 s apart. So the
-customer's rate on the default memory never leaves a log.
+customer's rate on the default memory never leaves a log. Since bug 988, neither does any lone store.
 
 Logs are held back only while the kernel's dirty pages are under half of what [wakes its flusher](dirty-pages.md). A machine with little memory saves the syncs, and fewer of the bytes.
 

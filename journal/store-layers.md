@@ -69,10 +69,10 @@ The machine also ran out of process ids that day, which fails any of these tests
 
 Two other tests failed among those starved suites, of which 20 ended.
 
-- `a_node_answers_while_its_helper_waits_for_a_frozen_disk` failed in three, and in three more that were cut short. `status` got no answer in its 2 s. It was left as it is.
+- `a_node_answers_while_its_helper_waits_for_a_frozen_disk` failed in three, and in three more that were cut short. `status` got no answer in its 2 s. That was a real hang: see bug 1097.
 - `a_full_disk_refuses_commits_and_all_else_goes_on` failed in three: the delete was refused. The node gives up its reserve as the disk nears its end, and a filler that
   is still running takes that too. With a filler that was slowed on purpose, the delete was refused in 286 of the 290 runs in which it got the reserve, and in none of the other 700.
-  The manual states that limit. The test now pauses the node while it fills the disk, and a second reader accepted that.
+  The test was made to pause the node while it filled the disk, until bug 1077 was fixed.
 
 ## The checks at `993a28c4`
 

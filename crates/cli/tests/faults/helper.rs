@@ -5,6 +5,11 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use shardroot_store::disk::Files;
+use shardroot_store::env::Env;
+use shardroot_store::format::manifest::Manifest;
+use shardroot_store::layout::Layout;
+
 use crate::load::{Load, SHARDS};
 use crate::mounts::Mount;
 use crate::support::{self, Node, Signal, eventually};
@@ -32,7 +37,11 @@ fn waits_for_disk(pid: u32) -> bool {
 
 /// Starts a node, and loads it until its helper has logs mapped.
 fn busy_node(dir: &Path, load: &mut Load) -> (Node, u32) {
-    let node = Node::start(dir, &["--shards", SHARDS]);
+    busy_node_with(dir, load, &[])
+}
+
+fn busy_node_with(dir: &Path, load: &mut Load, flags: &[&str]) -> (Node, u32) {
+    let node = Node::start(dir, &[&["--shards", SHARDS], flags].concat());
     let helper = eventually("a helper maps logs", || {
         assert_eq!(load.send(&node, 500), [""; 0]);
         children(node.process.pid()).into_iter().find(|&pid| maps_logs(pid))
@@ -75,6 +84,40 @@ fn power_loss_amid_copies_loses_nothing_and_leaves_no_trace() {
             client.stop(Signal::KILL);
         });
         mount.restart();
+        load.audit(&dir);
+    }
+}
+
+/// Recovery reads the later parts from the records, so only a checkpoint makes a mapped write count.
+#[test]
+fn a_checkpoint_under_load_covers_the_logs_that_are_still_mapped() {
+    let Some(mount) = Mount::ext4() else { return };
+    let (dir, mut load) = (mount.path().join("store"), Load::new(9));
+    let covered = || {
+        let files = Files::new(Env::os(&dir).disk, 0);
+        let newest = Layout::newest_generation(&files).and_then(|it| Manifest::read(&files, it));
+        newest.map_or(0, |manifest| manifest.overview.position.head.seq)
+    };
+    for loses_power in [true, false, true] {
+        // So short a history calls for several checkpoints a second.
+        let (mut node, _) = busy_node_with(&dir, &mut load, &["--history", "2s"]);
+        assert_eq!(load.send(&node, 500), [""; 0]);
+        let copied = node.call(["status"]).run().success().last()["seq"].as_u64().unwrap();
+        eventually("a checkpoint covers those copies", || {
+            assert_eq!(load.send(&node, 500), [""; 0]);
+            (covered() >= copied).then_some(())
+        });
+        load.run_until_fault(node.call(["apply", "--in-flight", "400"]).spawn(), |client| {
+            support::signal(node.process.pid(), Signal::STOP);
+            if loses_power {
+                mount.cut_power();
+            }
+            node.process.stop(Signal::KILL);
+            client.stop(Signal::KILL);
+        });
+        if loses_power {
+            mount.restart();
+        }
         load.audit(&dir);
     }
 }
@@ -134,7 +177,11 @@ fn a_helper_dies_with_its_node_and_the_next_writer_waits_for_that() {
     support::signal(node.process.pid(), Signal::STOP);
     if maps_logs(helper) {
         support::signal(helper, Signal::STOP);
-        assert_eq!(locks("READ"), 1);
+        // A read of the machine's list can skip a line, and the helper may be dying already.
+        let files = fs::read_dir(format!("/proc/{helper}/fdinfo")).into_iter().flatten().flatten();
+        let held: String = files.flat_map(|file| fs::read_to_string(file.path())).collect();
+        let has_lock = held.lines().any(|line| line.contains("READ") && line.ends_with(&inode));
+        assert!(has_lock || !maps_logs(helper), "it can write, and holds no lock: {held}");
     }
     node.process.stop(Signal::KILL);
     eventually("the helper dies", || (locks("READ") == 0).then_some(()));
