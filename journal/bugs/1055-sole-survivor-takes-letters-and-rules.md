@@ -7,7 +7,9 @@ Found by: a reading of what the fix of 1008 had left
 
 **Cause.** The fix of 1008 barred callers' commits, and the pool makes these two on their behalf.
 
-**Fix.** Both wait as callers' commits do. The letter stays in its outbox. A rule that a client gives to another partition has copies there, and does not wait.
+**Fix.** The letter waits in its outbox, and the rule is refused. One that a client gives to another partition has copies there, and is taken.
+
+**What failed.** The rule first waited too. A client then tried the lost nodes as well, and its timeout could name one of those in place of the cause.
 
 **Test.** `groups::refusals::nor_does_it_take_a_letter_or_a_rule`, and `lose/sole-survivor-takes-letters-and-rules`.
 

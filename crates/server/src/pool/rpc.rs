@@ -137,8 +137,9 @@ impl Groups for Rpc {
         let after = after_micros.map(Duration::from_micros);
         Who::of(&request).changes_rule("every group", pattern, after);
         // Every partition gets the rule, but this may be the only one.
-        if let Some(why) = self.0.replica.bar_to_commits() {
-            return Err(Status::unavailable(why));
+        if let Some(why) = self.0.replica.bar_to_commits().filter(|_| self.0.replica.awaits_copy())
+        {
+            return Err(status(Fault::Refused(why.into())));
         }
         self.0
             .pool()

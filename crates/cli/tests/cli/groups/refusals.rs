@@ -15,7 +15,9 @@ fn leave_one_survivor(pool: &Pool, to: usize) -> &str {
     );
     // It is refused for as long as the survivor knows of a leader.
     eventually("it recovers", || shardroot(force.split(' ')).run().status.success().then_some(()));
-    eventually("it is reconciled", || pool.states().is_empty().then_some(()));
+    let is_stale =
+        || pool.call("ranges").run().success().lines().iter().any(|it| it["stale"] == true);
+    eventually("it is reconciled", || (pool.states().is_empty() && !is_stale()).then_some(()));
     kept
 }
 
@@ -39,7 +41,7 @@ fn nor_does_it_take_a_letter_or_a_rule() {
     let ops = [serde_json::json!({"op": "put", "key": "k", "value": "v"})];
     let send = [serde_json::json!({"group": "any", "ops": ops})];
     pool.apply(&[serde_json::json!({"group": sender, "ops": [], "send": send})]);
-    let set = format!("retention set --addr={kept} --groups --keys=t/ --after=1h --timeout=3s");
+    let set = format!("retention set --addr={kept} --groups --keys=t/ --after=1h");
     shardroot(set.split(' ')).run().fails_with("one copy");
     assert!(pool.last("get --group=any k")["value"].is_null());
 }

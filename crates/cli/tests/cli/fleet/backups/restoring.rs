@@ -78,7 +78,15 @@ fn an_old_node_at_the_newest_backup_s_root_does_not_pass_for_a_restored_one() {
     [lost, also_lost].into_iter().for_each(|machine| rig.destroy(machine));
     rig.start_all([lost, also_lost]);
     rig.signal(survivor, Signal::CONT);
-    eventually("it has seated a peer", || rig.path(lost).join("member").exists().then_some(()));
+    // Once it has missed its peers, it seats them only while an operator vouches for it.
+    let confirm = || rig.call_at(survivor, &["cluster", "confirm", &rig.addr(survivor)]).run();
+    let is_seated = || rig.path(lost).join("member").exists();
+    eventually("it has seated a peer", || {
+        if !is_seated() {
+            confirm();
+        }
+        is_seated().then_some(())
+    });
     restore(&rig, 1, 3, all.path()).run().fails_with("still run");
 }
 
