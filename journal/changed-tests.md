@@ -7,7 +7,7 @@ A model that wrote none of these changes read them, from 98d22e3e to f286400d. I
 | `promises/judge.py` | A planned restart may refuse a commit whose `born` has ended (901) | **Weaker.** It hides that a handover now refuses conditional commits with a caller's own identity, and does not tie the refusal to a restart. The manual states that cost |
 | The script of 966 | Requires a refusal, where it required a read | **Weaker.** The brief promises the read. The first script is kept as the expected failure of 1045 |
 | `return_root`, in tests of pools | A commit comes before a directory is read (935) | **Weaker.** It hides that `backup --dir` and `dump --dir` refuse beside a healthy, quiet partition. The brief promises them. See 1045 |
-| `traffic.rs`, `strace.rs` | A second sync, a read of one sector, and 17 other calls for 14 (909, 986) | **Weaker,** by the cost of those fixes. The bound still does not grow with the shards. Only `strace.rs` lists the calls of a shard's first mark |
+| `traffic.rs`, `strace.rs` | A second sync, and 17 calls for 14 (909) | **Weaker,** by the cost of that fix. The bound still does not grow with the shards. Only `strace.rs` lists the calls of a shard's first mark |
 | `steady.rs` | Logs that never left the cache do not count, and the limit is 6 for 8 | **Slightly weaker.** They go first by design, but now have no bound. A log synced before the trace can pass for one. No promise rests on it |
 | `maintenance`'s list of files | Leaves out marks | **Slightly weaker.** Marks that pile up would pass. The manual promises that space comes back |
 | `operators_word`, `Rig::off_for`, `FORCE` | Older recoveries get `--off`, and most `--one-copy` (911, 1008) | As strict, but they no longer run the default. `leases.rs` and `promise/default-recovery-waits-and-heals` do. No storm does |
@@ -29,3 +29,14 @@ These were changed by the author of that fix.
 | Backups in tests of pools | Use `--durable`, and no empty commit. Those of `upkeep/saved.rs` keep it, since they restore to a time, which only a fresh backup covers |
 | `return_root` | Stays in two tests of `dump --dir` and `get --dir`. They need letters and moves that lie past every returned root, and those tools may show no other |
 | `cli/backup.rs` | Beside a live node `--in-flight` is refused, where `--durable` was |
+
+## Bounds that were loosened before 0.4.0
+
+A model that wrote none of these changes read them, and ran the first two. Each bounds only a cost, so none was restored.
+
+| Test | Change | Why it hides no fault |
+|---|---|---|
+| `store/unreturned.rs` | Logs under 8 MiB, now under 16 | The old test sampled once, at the end, and let commits be refused. The new one takes the peak, and requires that all are saved. That is 12.7 MB, against 10.5 for awaited commits. It still holds the logs to the budget, which is what is promised |
+| `store/traffic.rs` | A checkpoint: 40 calls and 16 KiB, now 44 and 24 | The old count left out the manifest's twin, and allowed as much again for it. So the new bound is tighter. It finds 43 calls, with 4,096 shards as with 65,536 |
+| `maintenance/windows.rs` | A shard of 800 flushes may merge each byte 2.1 times, for 1.1 | Larger windows cost those writes. The bound of 1.1 stands at 100 and 400 flushes, and the manual says "once or twice" |
+| `maintenance/forms.rs` | Merged bytes 1.1, now 1.3 | Only in the last of ten steps, where three windows are merged again. The bounds on reads are unchanged |

@@ -99,7 +99,7 @@ After a power loss, the first run's disk is that of a run in which the sync succ
 ## A disk that another program keeps full
 
 A delete is saved only once its record is durable, and frees space only after a merge has written what remains. Both need blocks. The store can hold blocks in advance, but a fixed number, and
-a program that takes every block as it is freed leaves it no way to hold more. So some number of deletes uses up any reserve. Today's reserve is given up whole, which makes that number smaller than it need be (`bugs/051`).
+a program that takes every block as it is freed leaves it no way to hold more. So some number of deletes uses up any reserve. The [reserve](reserve.md) gives each write only what it lacks.
 
 ## Retries older than the table of receipts
 
