@@ -107,7 +107,12 @@ export class Client {
   /** Saves `commit` exactly once, or throws `Conflict`, `Refused` or `Unknown`. */
   commit(commit: Commit, options: Options & { identity?: Identity } = {}): Promise<Receipt> {
     const { identity, ...rest } = options;
-    return this.#send(() => Commit.fields(commit, identity && identityFields(identity)), rest);
+    const fields = () => {
+      // It has no fields, so the commit would get a new identity, and its repeat would apply again.
+      if (options instanceof Promise) throw new TypeError("options is a promise: await it");
+      return Commit.fields(commit, identity && identityFields(identity));
+    };
+    return this.#send(fields, rest);
   }
 
   /** An identity of your own for this group or partition, with `born`. Record it first. */

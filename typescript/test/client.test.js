@@ -83,6 +83,7 @@ test("what would be changed in silence is refused", async (t) => {
     () => client.scan({ shard: 0, prefx: "m/" }),
     () => client.scan({ shard: 0, prefix: undefined }),
     () => client.commit(count(), { client: "me", number: 1 }),
+    () => client.commit(count(), client.identity("me", 1)),
     () => client.watch(0, { prefix: "m/" }).next(),
     () => new Client("127.0.0.1:1", { timeout: 5 }),
     () => new Client("127.0.0.1:1", { tls: { ca: "a", cert: "b", key: "c", crls: "d" } }),

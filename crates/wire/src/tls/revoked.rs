@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::certificate::X509Certificate;
+use x509_parser::oid_registry::OID_X509_EXT_ISSUER_DISTRIBUTION_POINT;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
 #[derive(Default)]
@@ -47,6 +48,13 @@ pub(super) fn parse(file: &[u8], issuers: &[CertificateDer<'_>]) -> Result<Revok
                 "the list of {name} is of version 1, or has no next update: with OpenSSL, set crlnumber"
             ));
         }
+        // A handshake passes such a list by for a certificate out of its scope, even one that it names.
+        if list.extensions().iter().any(|it| it.oid == OID_X509_EXT_ISSUER_DISTRIBUTION_POINT) {
+            return Err(format!(
+                "the list of {name} has an issuing distribution point, so it may cover only some \
+                 certificates: give that authority's full list"
+            ));
+        }
         dates.extend(list.next_update().map(|it| it.timestamp()));
         // A handshake looks at only one list for each name.
         if !seen.insert(name.as_raw().to_vec()) {
@@ -54,6 +62,13 @@ pub(super) fn parse(file: &[u8], issuers: &[CertificateDer<'_>]) -> Result<Revok
         }
         let mut named = issuers.iter().filter(|(_, it)| it.subject() == name).peekable();
         is_foreign &= named.peek().is_none();
+        let may_not_sign = |(_, it): &(_, X509Certificate<'_>)| {
+            let usage = it.key_usage().ok().flatten();
+            it.subject() != it.issuer() && usage.is_some_and(|it| !it.value.crl_sign())
+        };
+        if named.clone().any(may_not_sign) {
+            return Err(format!("{name} lacks cRLSign, so its list would shut out all beneath it"));
+        }
         // It would shut out all whom another key of that name has signed.
         if !named.all(|(_, it)| list.verify_signature(it.public_key()).is_ok()) {
             return Err(format!("an authority called {name} did not sign the list of that name"));
