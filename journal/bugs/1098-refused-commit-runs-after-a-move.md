@@ -1,14 +1,14 @@
-# 1098. A refused commit is saved when it is repeated after a move, over a later value
+# 1098. A refused commit was saved when it was repeated after a move
 
-Status: open
+Status: fixed
 Found by: the tester of a pool on bad disks
 
-**Promise.** guarantees.md: a refused commit is not applied. The exception for an identity with no `born` names only "a restart or an election". P119: a move keeps receipts. It is a new way into the family of 1037 and 1051, and the balancer's moves need no fault.
+**How it showed.** A full disk refused a commit whose identity had no `born`. Its group moved, and another commit wrote the key. The repeat was saved, over that value.
 
-**Trigger.** `disk_full` refuses a commit under the caller's own identity, with no `born`. The group moves. Another commit writes the key. The first is repeated.
+**Cause.** No record listed a refusal's number, so the move did not hand it over.
 
-**Seen.** The repeat is saved, and replaces the later value. 3 of 3. With no move it is refused again. A storm of the patched build gave the lead.
+**Fix.** That of 1037. The next record lists it, and the commit is *unknown* until then.
 
-**Cause (by reading).** `Round::decide` (store/src/pipeline/order/round.rs) notes a number as used only for conflicts, invalid and unchanged commits. A refusal's number is only in the sequencer's memory. The move hands over its verdict, but `recognize` at the target goes by the client's highest number.
+**Test.** The script, whose first answer may now be *unknown*, and its control hold. Script in CI: wrong/refused-commit-runs-after-a-move
 
-Expected to fail: wrong/refused-commit-runs-after-a-move
+**Cost.** See 1037.

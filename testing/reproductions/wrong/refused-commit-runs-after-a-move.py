@@ -1,4 +1,4 @@
-"""A refused commit never applies, but for a repeat after a restart or an election (guarantees.md).
+"""A commit that a full disk turned down never applies once a later one is saved (clients.md).
 
 A full disk refuses a commit under an identity with no `born`. Its group moves, with no restart,
 and the commit is repeated. With `control` the disk gets room, and the group stays.
@@ -28,7 +28,7 @@ def put(key, value, **more):
 launch.call(["dd", "if=/dev/zero", f"of={disk / 'filler'}", "bs=1M"])
 need(within(10, lambda: "error" in put("other", "v" * 100_000)), "the disk is not full")
 first = put("k", "old" * 50_000, id={"client": "api", "n": 1})
-need(first.get("error") == "refused", f"it is not refused: {first}")
+need("disk_full" in first.get("message", ""), f"it is not refused: {first}")
 (disk / "filler").unlink()
 if "control" not in sys.argv:
     pool.move(name, 1)
