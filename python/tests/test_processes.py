@@ -56,6 +56,36 @@ def test_children_may_use_or_close_an_inherited_client_while_their_parent_does(p
     assert program(text, first) == ["False", "20", "True"]
 
 
+def test_a_fork_while_the_first_receipt_is_made_copies_no_lock_held(program):
+    text = """
+    import contextlib, ctypes
+    client, children, (turn, give_turn) = Client(ADDR), [], os.pipe()
+    libc = ctypes.PyDLL(None)  # Its calls keep the interpreter.
+    # On one core, a thread of higher priority takes the interpreter as soon as it is let go.
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+    sys.setswitchinterval(1000)
+    def fork():
+        with contextlib.suppress(PermissionError):
+            os.sched_setscheduler(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+        os.read(turn, 1)
+        libc.usleep(200_000)
+        if not (child := os.fork()):
+            signal.alarm(30)
+            client.commit(COUNT)
+            os._exit(0)
+        children.append(child)
+    def before_the_receipt(frame, event, function):
+        if event == "c_call" and function.__name__ == "outcome":
+            libc.write(give_turn, b"1", 1)
+    forker = background(fork)
+    sys.setprofile(before_the_receipt)
+    client.commit(COUNT)
+    forker.join()
+    print(*[os.waitpid(it, 0)[1] for it in children])
+    """
+    assert program(text) == ["0"]
+
+
 PARTLY = [GEVENT.replace("()", f"({it}=False)") for it in ("thread", "select")]
 
 
