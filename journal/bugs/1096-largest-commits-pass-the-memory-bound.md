@@ -7,4 +7,7 @@ Found by: the fixer of bug 832
 
 **Cause,** by reading. The request, the batch, the shards' logs and the feeds each hold such a commit whole, and four copies are all of the 128 MiB that come on top of the budget.
 
+**What failed.** A feed's changes shared large values with their batch. The peak was still 241 and 228 MiB, and the other two nodes had about 150, so that was undone.
+Left to try: let the shards' logs and the feeds' messages share the batch too, and free a request's buffer once it is encoded.
+
 Expected to fail: promise/largest-commits-pass-the-memory-bound
