@@ -9,7 +9,7 @@ Found by: the tester of a pool on bad disks
 
 **Fix.** A new copy avoids shards that are known to be damaged. A move that fails, with such a shard in its copy at a lone end, is cancelled with the reason. The check saves its place twice a second, and the command goes by that.
 
-**Test.** `stuck/move-into-a-damaged-free-shard-never-ends`, and for the cancel, `a_retiring_partition_keeps_only_its_damaged_range`. No test times the command out during a check.
+**Test.** `stuck/move-into-a-damaged-free-shard-never-ends`, and for the cancel, `a_move_that_meets_damage_is_cancelled`. No test times the command out during a check.
 
 **Cost.** One more call for each move, and two small commits a second during its check. A node of 0.4.0 does not know that call, and counts as undamaged.
 

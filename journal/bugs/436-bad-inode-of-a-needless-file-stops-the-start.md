@@ -20,6 +20,10 @@ has the name that the next batch needs for that shard. A dump that went on witho
 **Since then.** Readers take a `watermark` with a bad inode for no node, so the store can be read and backed up. A dump needs shard 0's log only if that has a load.
 A purge leaves an earlier mark that it cannot remove: `erasure::a_purge_goes_on_though_the_mark_of_the_last_has_a_bad_inode` fails without that.
 
-Known issue: a bad inode on `lock`, `watermark` or a log that a torn commit had started keeps a node closed. Check the file system.
+A writer that finds a bad inode on `watermark` uses `second-watermark` from then on, and readers ask that one if nobody holds the first. `lock` still keeps a second writer out.
+This was also run on ext4, with the inode's mode cleared. A torn or refused commit's log stays where it is, until an open can remove it. Commits to its shard are refused if they need its name, until another has taken that `seq`.
+The tests are `a_store_opens_though_its_watermark_has_a_bad_inode` and `a_store_opens_though_the_log_of_a_torn_commit_has_a_bad_inode`.
 
-Expected to fail: testing/sim/tests/store/unreadable.rs::a_store_opens_though_its_watermark_has_a_bad_inode
+Known issue: a bad inode on `lock` keeps a node closed. One on a log that a torn commit had started refuses that shard's commits, until another shard takes one. Check the file system.
+
+Expected to fail: testing/sim/tests/store/unreadable.rs::a_store_opens_though_its_lock_has_a_bad_inode

@@ -29,6 +29,8 @@ pub enum Name {
     Lock,
     /// Empty. The writer's locks on it tell observers what was returned.
     Watermark,
+    /// Takes its place for good, once a writer has found it with a bad inode.
+    SecondWatermark,
     /// Space that is given up when the disk fills, so that deletes still work.
     Reserve,
     /// A replica's last space, for the entries that keep its partition led.
@@ -133,6 +135,7 @@ impl Name {
         match self {
             Name::Lock
             | Name::Watermark
+            | Name::SecondWatermark
             | Name::Reserve
             | Name::Ballast
             | Name::Replica
@@ -189,6 +192,7 @@ impl Name {
         match self {
             Name::Lock => "lock".into(),
             Name::Watermark => "watermark".into(),
+            Name::SecondWatermark => "second-watermark".into(),
             Name::Reserve => "reserve".into(),
             Name::Ballast => "ballast".into(),
             Name::Replica => "replica".into(),
@@ -222,6 +226,7 @@ impl Name {
             None => [
                 Name::Lock,
                 Name::Watermark,
+                Name::SecondWatermark,
                 Name::Reserve,
                 Name::Ballast,
                 Name::Replica,

@@ -6,7 +6,6 @@
 
 use crate::Result;
 use crate::disk::{Files, Mode};
-use crate::names::Name;
 
 /// One bit of that length.
 #[derive(Clone, Copy)]
@@ -28,13 +27,13 @@ impl Files {
     /// Says that `work` has begun, or that all of it is durable.
     pub fn note(&self, work: Unfinished, is_unfinished: bool) -> Result<()> {
         let _turn = self.noting.lock();
-        let old = self.size(Name::Watermark)?.unwrap_or(0);
+        let old = self.size(self.watermark())?.unwrap_or(0);
         let new = if is_unfinished { old | work as u64 } else { old & !(work as u64) };
-        if new == old { Ok(()) } else { self.open(Name::Watermark, Mode::Create)?.set_size(new) }
+        if new == old { Ok(()) } else { self.open(self.watermark(), Mode::Create)?.set_size(new) }
     }
 
     /// Whether the directory is marked as being in the middle of `work`.
     pub fn is_unfinished(&self, work: Unfinished) -> Result<bool> {
-        Ok(self.size(Name::Watermark)?.unwrap_or(0) & work as u64 != 0)
+        Ok(self.size(self.watermark())?.unwrap_or(0) & work as u64 != 0)
     }
 }

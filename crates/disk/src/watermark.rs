@@ -9,10 +9,12 @@
 
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::disk::{Files, Handle, Lock, Mode};
 use crate::names::Name;
+use crate::unfinished::Unfinished;
 use crate::{Error, Result, Seq};
 
 /// The gaps between them keep the kernel from joining them.
@@ -46,16 +48,51 @@ pub struct Mark {
     pub run: u64,
 }
 
+impl Files {
+    /// The file that this writer uses.
+    pub(crate) fn watermark(&self) -> Name {
+        if self.has_second_watermark.load(Relaxed) {
+            Name::SecondWatermark
+        } else {
+            Name::Watermark
+        }
+    }
+
+    /// A file with a bad inode can be neither opened nor replaced. The error may pass, but by then
+    /// the second has the word on what is [`Unfinished`].
+    pub(crate) fn choose_watermark(&self) -> Result<()> {
+        let is_bad = self.size(Name::Watermark).is_err_and(|error| error.is_unreadable());
+        self.has_second_watermark
+            .store(is_bad || self.size(Name::SecondWatermark)?.is_some(), Relaxed);
+        if is_bad {
+            self.note(Unfinished::Voiding, true)?;
+            self.note(Unfinished::Cuts, true)?;
+        }
+        Ok(())
+    }
+}
+
+/// The file that a live node holds, and its run.
+fn held(files: &Files) -> Result<Option<(Handle, u64)>> {
+    // By path each time: a starting node replaces the file.
+    let ask = |name| {
+        let Some(file) = files.try_open(name, Mode::Read)? else { return Ok(None) };
+        Ok(file.exclusive_lock_start(RUNS)?.map(|run| (file, run)))
+    };
+    match ask(Name::Watermark) {
+        first @ Ok(Some(_)) => first,
+        first => ask(Name::SecondWatermark)?.map_or(first, |second| Ok(Some(second))),
+    }
+}
+
 /// Asks the node. `None` if no node is live.
 pub fn read(files: &Files) -> Result<Option<Mark>> {
-    // By path each time: a starting node replaces the file.
-    let file = match files.try_open(Name::Watermark, Mode::Read) {
-        Ok(Some(file)) => file,
+    let (file, run) = match held(files) {
+        Ok(Some(found)) => found,
         Err(error) if !error.is_unreadable() => return Err(error),
-        // No node can start on a bad inode, and the store must still be read and backed up.
+        // No node uses a bad inode, and the store must still be read and backed up.
         _ => return Ok(None),
     };
-    let Some(run) = file.exclusive_lock_start(RUNS)? else { return Ok(None) };
     // The time first. Read second, it could vouch for a later `seq` than the one that was seen.
     let micros =
         file.exclusive_lock_start(MICROS)?.map_or(0, |start| start.saturating_sub(MICROS.start));
@@ -69,13 +106,13 @@ pub fn read(files: &Files) -> Result<Option<Mark>> {
 
 /// The live node's epoch, which its manifest may not have yet. 0 if no node says.
 pub fn epoch(files: &Files) -> Result<u64> {
-    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(0) };
+    let Some((file, _)) = held(files)? else { return Ok(0) };
     Ok(file.exclusive_lock_start(EPOCHS)?.map_or(0, |start| start.saturating_sub(EPOCHS.start)))
 }
 
 /// A `seq`, and a date by which the live node had saved it.
 pub fn stamp(files: &Files) -> Result<Option<(Seq, u64)>> {
-    let Some(file) = files.try_open(Name::Watermark, Mode::Read)? else { return Ok(None) };
+    let Some((file, _)) = held(files)? else { return Ok(None) };
     let read = |range: Range<u64>| {
         let start = file.exclusive_lock_start(range.clone())?;
         Ok::<_, Error>(start.and_then(|start| start.checked_sub(range.start)))
@@ -97,8 +134,8 @@ impl Watermark {
         let run = RUNS.start + (random >> 5);
         // A reader's lock on the old file is in the way, so start a new one. No other user can
         // open that until it is locked, and no observer looks at its name.
-        let draft = Name::Draft(Name::Watermark.dir());
-        for name in std::iter::once(Name::Watermark).chain([draft; 100]) {
+        let (own, draft) = (files.watermark(), Name::Draft(Name::Watermark.dir()));
+        for name in std::iter::once(own).chain([draft; 100]) {
             if name == draft {
                 files.remove(draft)?;
             }
@@ -113,8 +150,8 @@ impl Watermark {
                 && lock(run..RUNS.end)?
             {
                 if name == draft {
-                    files.copy_permissions(Name::Watermark, draft)?;
-                    files.rename(draft, Name::Watermark)?;
+                    files.copy_permissions(own, draft)?;
+                    files.rename(draft, own)?;
                 }
                 return Ok(Self { file, run, stamped: 0 });
             }

@@ -70,7 +70,8 @@ impl Census {
                 if let Some(name) = entry?.file_name().to_str().ok().filter(|it| is_needed(dir, it))
                 {
                     let path = dir.path().join(name);
-                    files.insert(path.clone(), identity(top, &path)?);
+                    // Recovery says whether the store can do without one that has a bad inode.
+                    files.extend(identity(top, &path).ok().map(|it| (path, it)));
                 }
             }
             folders.push(Folder { dir, files, settled_at: None, due: Instant::now() });

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub struct Files {
     disturbance: OnceLock<Error>,
     /// Held while foreign writes are checked, so that no caller passes before the verdict.
     checking: parking_lot::Mutex<()>,
+    /// Set if the writer uses the second watermark.
+    pub(crate) has_second_watermark: AtomicBool,
     /// Held while the watermark's length changes.
     pub noting: parking_lot::Mutex<()>,
 }
@@ -87,6 +89,7 @@ impl Files {
             watch,
             disturbance,
             checking: Default::default(),
+            has_second_watermark: false.into(),
             noting,
         }
     }
@@ -152,7 +155,7 @@ impl Files {
         lock.change(|| self.disk.outwait_helpers())?;
         self.writes.during(|| self.disk.adopt()).map_err(dir_error(Dir::Top))?;
         self.forget_all();
-        Ok(lock)
+        self.choose_watermark().map(|()| lock)
     }
 
     /// Watches the directory for as long as the writer's `lock` is held. See [`Disk::watch`].

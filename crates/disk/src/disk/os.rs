@@ -151,8 +151,12 @@ impl Disk for OsDisk {
         }
         // A writer holds its locks on these for as long as it runs.
         let is_withheld = flags.contains(OFlags::CREATE)
-            && Name::parse(Dir::Top, path.to_str().unwrap_or_default())
-                .is_some_and(|name| matches!(name, Name::Lock | Name::Watermark | Name::Draft(_)));
+            && Name::parse(Dir::Top, path.to_str().unwrap_or_default()).is_some_and(|name| {
+                matches!(
+                    name,
+                    Name::Lock | Name::Watermark | Name::SecondWatermark | Name::Draft(_)
+                )
+            });
         let open = || self.open_untouched(path, flags, permissions);
         let file = if is_withheld { forks::open_withheld(open) } else { open() }?;
         let mut file = OsFile::new(file.into(), self.sync_delay);

@@ -240,7 +240,8 @@ fn survey(
         |state: &ShardState| if replicated { state.last_seq() } else { state.flushed_seq };
     let (mut orphans, mut next_table) = (Vec::new(), layout.manifest.next_table);
     for name in unnamed {
-        let size = files.removable_size(name)?.unwrap_or(0);
+        let removable = files.removable_size(name)?;
+        let size = removable.unwrap_or(0);
         match name {
             // Flushed or replaced by an image, and kept for readers or for history. Which records
             // name it is not known. It is removed later, so its name must never be used again, and
@@ -253,6 +254,11 @@ fn survey(
             Name::Table { id, .. } if id < layout.manifest.next_table.max(u64::MAX / 2) => {
                 next_table = next_table.max(id + 1);
                 orphans.push(Garbage::new(name, size, 0));
+            }
+            // No record names it. A batch that needs its name is refused, or writes over it.
+            Name::Log { .. } if removable.is_none() => {
+                let file = name.path().display().to_string();
+                tracing::warn!(file, "a torn commit's log has a bad inode: check the file system");
             }
             _ => {
                 cuts.push((name, 0));

@@ -350,10 +350,61 @@ fn a_store_opens_and_is_read_though_its_reserve_or_its_list_of_runs_has_a_bad_in
 }
 
 #[test]
-#[should_panic(expected = "the store does not open")]
 fn a_store_opens_though_its_watermark_has_a_bad_inode() {
     let mut node = Node::new(roomy_options(1, 0));
     crash_with_a_bad_inode(&mut node, Name::Watermark, roomy_options(1, 0));
+    // The error passes, first for observers and then for the writer.
+    for (fails, reopens) in [(true, false), (false, false), (false, true)] {
+        if reopens {
+            node.process.kill();
+            node.reopen();
+        }
+        let returned = node.store.commit(put_in([0])).unwrap().seq;
+        drop(node.store.commit_async(put_in([0])));
+        node.world.run_for(MINUTE / 120);
+        assert_eq!(node.store.head().seq, returned + 1);
+        let reader = node.machine.process();
+        if fails {
+            fail_inode_of(&reader, Name::Watermark);
+        }
+        let files = shardroot_store::disk::Files::new(reader.read_only_env().disk, 1);
+        assert_eq!(shardroot_store::watermark::read(&files).unwrap().unwrap().seq, returned);
+        let observer = Observer::open_in(reader.read_only_env(), Default::default()).unwrap();
+        assert_eq!(observer.snapshot().unwrap().head().seq, returned);
+    }
+}
+
+#[test]
+fn a_store_opens_though_the_log_of_a_torn_commit_has_a_bad_inode() {
+    for passes in [false, true] {
+        let options = roomy_options(2, 1 << 20);
+        let (mut node, torn) = (Node::new(options.clone()), Node::new(options.clone()));
+        torn.store.commit(Commit::new().put(0, "torn", vec![7; 500])).unwrap();
+        let log = Name::Log { shard: 0, first_seq: 1 };
+        node.machine.disk().write(log.path(), &torn.machine.disk().read(log.path()).unwrap());
+        crash_with_a_bad_inode(&mut node, log, options);
+        if passes {
+            node.process.clear_hook();
+        } else {
+            node.store.commit(put_in([0])).expect_err("it needs that name");
+            node.world.run_for(MINUTE);
+            node.store.commit(put_in([1])).unwrap();
+        }
+        node.store.commit(put_in([0])).unwrap();
+        node.machine.power_loss(Survival::Nothing);
+        node.reopen();
+        node.store.checkpoint().unwrap();
+        let entries = node.store.scan(Scan::all(0)).unwrap().entries;
+        assert_eq!(Vec::from_iter(entries.into_iter().map(|it| it.key)), ["key"]);
+        assert_eq!(audit::verify(&node.observer().snapshot().unwrap(), drop).unwrap().damage, []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the store does not open")]
+fn a_store_opens_though_its_lock_has_a_bad_inode() {
+    let mut node = Node::new(roomy_options(1, 0));
+    crash_with_a_bad_inode(&mut node, Name::Lock, roomy_options(1, 0));
 }
 
 #[test]

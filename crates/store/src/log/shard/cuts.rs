@@ -76,7 +76,11 @@ impl ShardLogs {
         self.files.note(Unfinished::Cuts, true)?;
         if len == 0 {
             self.release(shard, first_seq);
-            self.files.remove(name)?;
+            match self.files.remove(name) {
+                // It stays, as at an open, or no other shard could take a commit.
+                Err(_) if self.files.size(name).is_err_and(|it| it.is_unreadable()) => {}
+                removed => removed?,
+            }
         } else if let Some(file) = self.files.try_open(name, Mode::Write)? {
             file.set_size(len)?;
         }

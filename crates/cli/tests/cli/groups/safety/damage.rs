@@ -24,16 +24,15 @@ impl Pool {
         group
     }
 
-    /// Garbles the largest table of partition 1, and has a new run of its node find that.
-    fn garble(&self, stop: impl FnOnce()) -> Running {
+    /// Garbles `len` bytes at the start of the largest table of partition 1, and has a new run of its node find that.
+    fn garble(&self, len: usize, stop: impl FnOnce()) -> Running {
         self.last("compact --partition=1");
         stop();
         let tables = Path::new(self.cluster.nodes[1]["dir"].as_str().unwrap()).join("tables");
         let tables = tables.read_dir().unwrap().map(|it| it.unwrap().path());
         let (_, table) = tables.map(|it| (it.metadata().unwrap().len(), it)).max().unwrap();
         let table = fs::File::options().write(true).open(table).unwrap();
-        // Before the first block that a sample reads, so that a move begins.
-        table.write_all_at(&[0xa5; 16], 100).unwrap();
+        table.write_all_at(&vec![0xa5; len], 100).unwrap();
         let argv = self.cluster.nodes[1]["argv"].as_array().unwrap()[1..].iter();
         let node =
             shardroot(argv.map(|it| it.as_str().unwrap())).args(["--scrub-period=1s"]).spawn();
@@ -49,7 +48,7 @@ fn a_moved_copy_stays_while_the_new_one_is_known_to_be_damaged() {
     // Backups that fail hold the drop back, until the source is down.
     let mut held = pool.restart_with(1, &["--backup-every=1h", "--backup-to=/dev/null/none"]);
     pool.move_a_group();
-    let _target = pool.garble(|| {
+    let _target = pool.garble(16, || {
         pool.kill(0);
         held.stop(Signal::KILL);
     });
@@ -60,13 +59,21 @@ fn a_moved_copy_stays_while_the_new_one_is_known_to_be_damaged() {
 }
 
 #[test]
-fn a_retiring_partition_keeps_only_its_damaged_range() {
+fn a_move_that_meets_damage_is_cancelled() {
     let pool = Pool::start(1);
     let group = pool.move_a_group();
-    eventually("the old copy is dropped", || pool.states().is_empty().then_some(()));
-    let _node = pool.garble(|| pool.kill(1));
+    // Before the first block that a sample reads, so that the move begins.
+    let _node = pool.garble(16, || pool.kill(1));
     let back = pool.call(&format!("cluster move --group={group} --to=0"));
     back.run().fails_with("of partition 1 is damaged");
+}
+
+#[test]
+fn a_retiring_partition_keeps_only_its_damaged_range() {
+    let pool = Pool::start(1);
+    pool.move_a_group();
+    eventually("the old copy is dropped", || pool.states().is_empty().then_some(()));
+    let _node = pool.garble(1 << 20, || pool.kill(1));
     let _retire = pool.call("cluster retire --partition=1").spawn();
     eventually("the sound ranges leave", || {
         let ranges = pool.call("ranges --partition=1").run().lines();
