@@ -7,7 +7,7 @@ Found by: the tester of restores and recoveries
 
 **Cause.** A partition took its place over as soon as it was created.
 
-**Fix.** Until the restore has made every partition, and a pool's catalogue, a restored partition writes nothing in its place. A plain one does once it has saved a commit of its own.
+**Fix.** Until the restore has made every partition, and a pool's catalogue, a restored partition writes nothing in its place.
 
 **Test.** Script in CI: lose/restarted-restore-keeps-an-abandoned-time
 

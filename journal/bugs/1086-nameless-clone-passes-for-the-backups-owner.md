@@ -7,7 +7,7 @@ Found by: the review of stated limits, as the rest of [43](043-volume-copy-takes
 
 **Cause.** The lack of a name that differed counted as proof of the same disk.
 
-**Fix.** A lone store's record notes its attachment (boot, device and `diskseq`), its machine's UUID, and the names of all the disks beneath it. After a new attachment some name must agree, and none may differ.
+**Fix.** A lone store's record notes its attachment (boot, device and `diskseq`), its machine's UUID, and the names of all the disks beneath it. No name may differ, and after a new attachment some name must agree.
 Otherwise the backup goes to a fork, and no restore chooses. A replica needs none of this, since its partition writes it.
 
 **Test.** Script in CI: lose/clone-on-a-nameless-disk-takes-over-backups, which 0.4.0 fails. Layers and UUIDs have only unit tests, in `hardware.rs`: the kernel at hand has no LVM, RAID or DMI.

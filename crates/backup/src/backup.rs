@@ -124,7 +124,10 @@ pub fn backup_latest(
     work: &Work,
 ) -> Result<Made> {
     place.prepare_key()?;
-    fork::claim_if_branch(place)?;
+    // Another store must take a branch over, by whatever path it comes. The copy that forked need not.
+    if scope.take_over || place.to_string().contains("/fork-") {
+        fork::claim(place)?;
+    }
     backup_or_fork(latest, look, place, damaged, scope, work)
 }
 

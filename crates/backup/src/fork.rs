@@ -99,15 +99,11 @@ pub fn prune(place: &Place, oldest: u64) -> Result<()> {
     forks.into_keys().try_for_each(|fork| remove(place, &format!("{}/", branch(fork))))
 }
 
-/// Keeps prunes of the place around it away from a branch that a user has named as a destination.
-pub fn claim_if_branch(place: &Place) -> Result<()> {
-    let name = place.to_string();
-    let number = name.trim_end_matches('/').rsplit_once("fork-").map(|it| it.1.parse::<u64>());
-    match number {
-        Some(Ok(_)) if !is_claimed(place, "")? => {
-            place.put(&format!("{}/{CLAIMED}", lease::DIR), Bytes::new())
-        }
-        _ => Ok(()),
+/// Notes that `place` is a destination itself, in case it lies in another as a branch.
+pub fn claim(place: &Place) -> Result<()> {
+    match is_claimed(place, "")? {
+        true => Ok(()),
+        false => place.put(&format!("{}/{CLAIMED}", lease::DIR), Bytes::new()),
     }
 }
 

@@ -3,6 +3,7 @@
 //! A clone has every byte of its original, so only names that no copy takes along can show which of
 //! the two is backing up. Where they do not show it, the place [forks](crate::fork).
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -29,11 +30,12 @@ impl Hardware {
         let path = dir.canonicalize().map_err(failed(dir))?;
         let mut devices = mounts::btrfs_devices(&path).unwrap_or_default();
         devices.push(device_folder(number));
-        let mut disks = Vec::from_iter(devices.iter().flat_map(|it| names_beneath(it)));
-        disks.sort_unstable();
-        disks.dedup();
+        let layers = Vec::from_iter(devices.iter().flat_map(|it| layers(it)));
+        let disks = BTreeSet::from_iter(layers.iter().filter_map(|it| disk_name(it)));
+        // A device's number is given out again, and its `diskseq` is not.
+        let turns = layers.iter().filter_map(|it| name_in(&disk_of(it).join("diskseq")));
         let boot = name_in("/proc/sys/kernel/random/boot_id".as_ref());
-        let attachment = (boot, number, name_in(&disk_of(&device_folder(number)).join("diskseq")));
+        let attachment = (boot, number, BTreeSet::from_iter(turns));
         Ok(Self {
             attachment: short_hash(&record::serialized(&attachment)),
             machine: name_in("/sys/class/dmi/id/product_uuid".as_ref()),
@@ -46,9 +48,8 @@ impl Hardware {
         let is_same = |ours: Option<u64>, theirs| Some(ours? == theirs?);
         match (is_same(self.machine, earlier.machine), is_same(self.disks, earlier.disks)) {
             (Some(false), _) => Some("it is on another machine"),
-            _ if self.attachment == earlier.attachment => None,
             (_, Some(false)) => Some("it is on other disks"),
-            (None, None) => Some(
+            (None, None) if self.attachment != earlier.attachment => Some(
                 "it has been mounted again, and neither its disks nor its machine show a serial \
                  number",
             ),
@@ -69,10 +70,10 @@ pub fn disk_name(device: &Path) -> Option<u64> {
     files.into_iter().find_map(|file| name_in(&disk_of(device).join(file)))
 }
 
-/// The names of a device's disks, through LVM, RAID and encryption, whose own names a clone keeps.
-fn names_beneath(device: &Path) -> Vec<u64> {
+/// A device and all beneath it, through LVM, RAID and encryption, whose own names a clone keeps.
+fn layers(device: &Path) -> Vec<PathBuf> {
     let parts = fs::read_dir(disk_of(device).join("slaves")).into_iter().flatten().flatten();
-    parts.flat_map(|part| names_beneath(&part.path())).chain(disk_name(device)).collect()
+    parts.flat_map(|part| layers(&part.path())).chain([device.into()]).collect()
 }
 
 fn disk_of(device: &Path) -> PathBuf {
@@ -102,7 +103,10 @@ mod tests {
         let links =
             [("dm-0/slaves/md0", "md0"), ("md0/slaves/a", "vda/vda2"), ("md0/slaves/b", "sda")];
         links.iter().for_each(|(link, target)| symlink(at(target), at(link)).unwrap());
-        let mut names = [names_beneath(&at("dm-0")), vec![short_hash(b"A"), short_hash(b"B")]];
+        let mut names = [
+            layers(&at("dm-0")).iter().filter_map(|it| disk_name(it)).collect(),
+            vec![short_hash(b"A"), short_hash(b"B")],
+        ];
         names.iter_mut().for_each(|it| it.sort_unstable());
         assert_eq!(names[0], names[1]);
     }
@@ -114,10 +118,8 @@ mod tests {
             let earlier = Hardware { attachment: 1, machine, disks };
             let restarted = Hardware { attachment: 2, ..earlier };
             let is_doubted = |it: Hardware| it.doubt(&earlier).is_some();
-            assert!(
-                !is_doubted(Hardware { disks: Some(2), ..earlier }),
-                "a volume may grow in use"
-            );
+            assert!(!is_doubted(earlier));
+            assert_eq!(is_doubted(Hardware { disks: Some(2), ..earlier }), disks.is_some());
             assert_eq!(is_doubted(restarted), machine.or(disks).is_none());
             assert_eq!(
                 is_doubted(Hardware { machine: Some(2), disks: Some(1), ..restarted }),

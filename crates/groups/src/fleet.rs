@@ -36,6 +36,11 @@ pub trait Fleet {
     /// Every partition but the catalogue, plain ones too, in order.
     fn partitions(&self) -> Vec<u32>;
 
+    /// The highest generation of any partition. Each restore of the cluster raises it.
+    fn generation(&self) -> u64 {
+        0
+    }
+
     /// Whether this node is of `partition`, and callers' commits there wait for a second copy.
     fn awaits_copy(&self, _partition: u32) -> bool {
         false

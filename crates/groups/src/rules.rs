@@ -26,6 +26,8 @@ pub const POOL: &str = "r/pool";
 /// What the keys of a group's rules have after the `!`. A value is a pattern and an age.
 pub const OWN: &str = "r";
 const MOST_OF_THE_POOL: usize = 256;
+/// An edition's low bits count changes. Above them is the generation of the last restore.
+const EDITION_BITS: u32 = 24;
 
 /// The rules that hold for every group, as one partition has them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,9 +167,15 @@ impl<F: Fleet> Pool<F> {
             }
         }
         // A record from before its partition's recovery may be of a history that a restore has undone.
-        let records = all.iter().filter_map(|(site, seen)| Some((site, &seen.as_ref()?.value)));
-        let latest = records.max_by_key(|(site, it)| (it.origin == Some(site.origin), it.edition));
-        let latest = latest.map(|(_, it)| it.clone()).unwrap_or_default();
+        let records = all.iter().filter_map(|(site, seen)| {
+            seen.as_ref().map(|it| (it.value.origin == Some(site.origin), &it.value))
+        });
+        let latest = records.max_by_key(|&(is_current, it)| (is_current, it.edition));
+        let (is_current, mut latest) = latest.map(|it| (it.0, it.1.clone())).unwrap_or_default();
+        if !is_current {
+            // What a restore has chosen must outrank what it undid, even once neither is current.
+            latest.edition = latest.edition.max(self.0.generation() << EDITION_BITS);
+        }
         Ok((all, latest))
     }
 

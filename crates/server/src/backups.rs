@@ -366,16 +366,14 @@ impl Schedule {
 }
 
 /// An unfinished `cluster restore` may be given up. Its root must not become the newest backup then,
-/// nor its half-made map the saved one. So it leaves the place alone until it may have a caller's
-/// commit: a pool has none before all its partitions and its catalogue exist.
+/// nor its half-made map the saved one. So it leaves the place alone until all partitions exist, and
+/// a pool's catalogue.
 fn check_restore_stands(map: &pb::ClusterMap, partition: u32, snapshot: &Snapshot) -> Result<()> {
     let intent = map::placement(map, partition).and_then(|it| it.intent);
-    let Some(intent) = intent.filter(|it| it.restores) else { return Ok(()) };
-    let is_whole = map.placements.iter().all(|it| it.version > 0);
-    let stands = match snapshot.info().is_pooled() {
-        true => is_whole && map::placement(map, map::CATALOGUE).is_some(),
-        false => is_whole || snapshot.head().seq > intent.seq,
-    };
+    let has_catalogue = map::placement(map, map::CATALOGUE).is_some();
+    let is_whole = map.placements.iter().all(|it| it.version > 0)
+        && (has_catalogue || !snapshot.info().is_pooled());
+    let stands = is_whole || intent.is_none_or(|it| !it.restores);
     let why = "the cluster's restore has not ended: if it was interrupted, run it again";
     stands.then_some(()).ok_or_else(|| Error::Invalid(why.into()))
 }

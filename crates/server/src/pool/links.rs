@@ -163,6 +163,10 @@ impl Fleet for Links {
         self.0.replica.map().partitions.iter().filter(exists).map(|it| it.id).collect()
     }
 
+    fn generation(&self) -> u64 {
+        self.0.replica.map().partitions.iter().map(|it| it.generation).max().unwrap_or(0)
+    }
+
     fn awaits_copy(&self, partition: u32) -> bool {
         self.0.standing().partition == partition && self.0.replica.awaits_copy()
     }
