@@ -201,6 +201,9 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [born-in-groups](born-in-groups.md) | Where an identity is judged, and when it needs `born` |
 | [kept-letters](kept-letters.md) | A sender keeps a letter until its receiver cannot lose it |
 | [copied-stores](copied-stores.md) | What an open does about a store that was copied or linked |
+| [proof-of-no-effect](proof-of-no-effect.md) | When a commit that applied nothing may be called refused |
+| [swaps](swaps.md) | How a replacement takes its vote in one step |
+| [peers-version-4](peers-version-4.md) | Why a partition does not mix 0.4.0 with its successor |
 | [leads](leads.md) | What testers tried without a find, and what they left |
 | [changed-tests](changed-tests.md) | The tests that the fixes after 0.4.0 changed, by a reader who wrote none |
 | [cost-after-0.4.0](cost-after-0.4.0.md) | What those fixes cost in speed, taken together |
