@@ -54,8 +54,8 @@ impl<F: Fleet> Pool<F> {
                     let deed = Part { state: State::Owned, ..part.value.clone() };
                     self.step(&survey, Commit::new().replace(part, [deed]), Carry::Nothing).await?;
                 }
-                Ok(Some(Fate::Waits)) | Err(_) => waits = true,
-                Ok(_) => {}
+                Ok(Some(Fate::Waits | Fate::Pending)) | Err(_) => waits = true,
+                Ok(None | Some(Fate::Goes(_) | Fate::Lost | Fate::Passed(_))) => {}
             }
         }
         Ok(waits)
