@@ -74,3 +74,34 @@ The first passed half of `--pin-cap`. The second had 24 MiB of history, which th
 [Thirty machines](thirty-machines.md) saw 48 KiB written 11 s or more after a rebuild, and in a third run a last checkpoint 14 s after the merges. So that write is probably the checkpoint that the merges need.
 Two rebuilds of 4,096 shards under 0.4.0, one begun under load and one after it, did not repeat the delay: both nodes were at rest within 3 s of being healthy.
 By reading, no checkpoint starts while the one before it removes its dead files, which an idle store does in one go. A disk that is slow to remove thousands of files would so delay it. That was not shown.
+
+## A pool on bad disks
+
+On `59f9f8f8`. **Held:** eight storms with 640,000 saved commits, three of them on a build that was patched to split sooner. Moves of 1.1 GB in two shards, with kills. Read errors and hung reads at a source with letters waiting.
+Full sources, targets and catalogues, and a sender that kept letters fill. The brakes. `watch --since` on a repaired leader. 204,000 scans over 30 fetches. A repair beside a drain.
+
+**A blunt check.** The earlier storm's fault `damage` looked in a folder that no store has, so its passes show nothing.
+
+**Seen, and not traced:** in two storms `retire` took over 300 s beside an operator's moves. Two retirements at once both begin, and both commands fail.
+
+**Left:** a split of the real build; `catalogue_on` with a short map; a paused leader's old placement; the zones of catalogue nodes; `TERMS_KEPT`; a feed at a cancelled seal whose target was retired.
+
+## Plain gRPC and the library
+
+On `59f9f8f8`. **Held:** 17 storms of `testing/protocol` with 427,000 saved commits and 1,042 faults, though two failed checks, one surely and one probably through the checker. Its check of undelivered letters is weak.
+1,249 rounds of `testing/embedded`. 405,000 client names through moves. TypeScript under overload. Races of retirement.
+
+**Newly judged under faults:** P26, P35, P36, P38, P104, P113, P144, P169, P179, P183, P184, P187 to P189, P200, P201, P204, P215, P321 and P338, five of them in part.
+
+**Seen, with no script:** twice, `Store::open` gave `Locked` just after its writer was killed. `follow({ after: null })` starts at the present.
+
+**Left:** an identity's `home` after its store is seeded under another number; `commit_async` counts a root as returned before it is polled; `Uring::reap`; `dump --at` after forced recoveries.
+
+## Restores and recoveries
+
+On `59f9f8f8`, on tmpfs. `testing/recoveries` checked 260 rounds, with 81 restores and 651 interrupted commands. **Held:** a fork in an encrypted pool; a full destination; backups of 0.4.0; `--take-over` from a lagging follower;
+`dump --from` after a recreation; a schedule whose records were removed; interrupted growth and `drain`.
+
+**Seen, and not filed:** a restore beside a live old catalogue can exit 1 after it has created partitions. `watch --prefix` against 0.3.0 prints other keys. A recreation takes a backup of an earlier generation with no flag.
+
+**Left:** letters that are released after five minutes, under recoveries; S3.
