@@ -1,12 +1,16 @@
-# 1108. REGRESSION of 1035: after `force-recover`, the first `replace` stops the partition, and can cost saved commits
+# 1108. A survivor stops when its first new node joins
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of recoveries
 
-**Promise.** failures.md's recipe for two lost nodes: force the third on, then replace the others.
-**Trigger.** Just that recipe, where the new node needs an image (a partition older than its history, or seeded, or restored), and `replace` follows at once, as from a script, with no commit or checkpoint between. On an idle store a pause of 2 s failed, and 5 s or more held.
-**Seen.** The survivor fails with "it has led from an old disk, as node NEW shows". No leader, no reads or commits, and `replace` fails. 5 of 5, once with a short history and no seed. First seen in the storm of recoveries, for over 3 minutes. The build before the fixes holds, 2 of 2, and so does the control.
-**Loss.** With the script's `one-copy`, the survivor saves a commit during the fetch. The `force-recover` that status then advises goes on from the NEW node, though the survivor runs, and a read gives the older value. 3 of 3; the earlier build and the control hold. The survivor says that it holds saved commits.
-**Cause.** The image ends at the last commit, before the recovery's entry. So it has the old three voters, and yet the new epoch. `stature` (node/outgrown.rs) then says `Grown`, since the store's epoch equals `log_epoch`, and `is_outgrown_by` holds at the sole survivor. A node that `is_left_behind` should tell no stature, or `shares_epoch` should compare the logs' eras.
+**How it showed.** A node was forced on, and a lost one was replaced at once. When the new node had fetched its image, the survivor stopped as an old disk. A second recovery then went on from the new node, and dropped a saved commit. The fix of 1035 brought this in.
 
-Expected to fail: stuck/survivor-stops-when-its-first-new-node-joins
+**Cause.** An image ends at the last commit, before the recovery's entry, and yet has the new epoch. So it showed three voters in the survivor's epoch.
+
+**Fix.** A hello gives its count of voters with the epoch that the same membership records. Counts are compared only if those agree.
+
+**Test.** `old_logs::a_survivor_is_not_taken_for_an_old_disk_beside_its_own_image`, and `stuck/survivor-stops-when-its-first-new-node-joins`.
+
+**Wrong guess.** That a store gets an epoch only with its entry.
+
+**Cost.** A few bytes in a hello.

@@ -13,7 +13,14 @@ use crate::peers::Peer;
 
 /// How many vote, by a node's log. It follows a hello, where release 0.4.0 does not look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Stature {
+pub(crate) struct Stature {
+    /// That of its membership. An image can bring its store a recovery's epoch before that entry.
+    epoch: u64,
+    voters: Voters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Voters {
     /// Only that node, whose last saved commit is `seq`, in `line`.
     Sole { seq: Seq, line: u64 },
     /// A second voter's promotion has been committed.
@@ -21,16 +28,21 @@ pub(crate) enum Stature {
 }
 
 impl Node {
-    /// It is told beside the store's epoch, so it must be of that one.
     pub(super) fn stature(&self) -> Option<Stature> {
-        if self.store.info().epoch != self.log_epoch() {
-            None
-        } else if self.votes_alone() {
+        let voters = if self.votes_alone() {
             let seq = self.store.head().seq;
-            Some(Stature::Sole { seq, line: self.store.line_of(seq) })
+            Voters::Sole { seq, line: self.store.line_of(seq) }
         } else {
-            self.has_grown().then_some(Stature::Grown)
-        }
+            self.has_grown().then_some(Voters::Grown)?
+        };
+        Some(Stature { epoch: self.members.epoch, voters })
+    }
+
+    /// Who votes by the log of `peer`, if that has the same forced recoveries as this one.
+    fn voters_at(&self, peer: &Peer) -> Option<Voters> {
+        let is_comparable =
+            |it: &Stature| it.epoch == self.members.epoch && self.shares_epoch(peer);
+        peer.stature.filter(is_comparable).map(|it| it.voters)
     }
 
     fn has_grown(&self) -> bool {
@@ -40,20 +52,18 @@ impl Node {
 
     /// Whether this log is from before a growth that the one at `peer` has.
     pub fn is_outgrown_by(&self, peer: &Peer) -> bool {
-        peer.stature == Some(Stature::Grown) && self.votes_alone() && self.shares_epoch(peer)
+        self.votes_alone() && self.voters_at(peer) == Some(Voters::Grown)
     }
 
     /// The other way round.
     pub fn has_outgrown(&self, peer: &Peer) -> bool {
-        matches!(peer.stature, Some(Stature::Sole { .. }))
-            && self.has_grown()
-            && self.shares_epoch(peer)
+        self.has_grown() && matches!(self.voters_at(peer), Some(Voters::Sole { .. }))
     }
 
     /// Whether `id` has saved a commit alone under a `seq` that is another's here.
     pub fn has_parted_from(&self, id: NodeId) -> bool {
-        let stature = self.peers.get(id).and_then(|peer| peer.stature);
-        let Some(Stature::Sole { seq, line: line @ 1.. }) = stature else { return false };
+        let voters = self.peers.get(id).and_then(|peer| self.voters_at(peer));
+        let Some(Voters::Sole { seq, line: line @ 1.. }) = voters else { return false };
         ![0, line].contains(&self.store.line_of(seq))
     }
 }

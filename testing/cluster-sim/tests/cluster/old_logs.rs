@@ -349,3 +349,20 @@ fn a_recovery_heeds_a_rival_that_answers_though_another_has_gone() {
     let refusal = cluster.request(VETERAN, crate::FORCE).unwrap_err().to_string();
     assert!(refusal.contains("has saved commits that this node lacks"), "{refusal}");
 }
+
+/// The image ends at the last commit, and so names the three voters from before the recovery.
+#[test]
+fn a_survivor_is_not_taken_for_an_old_disk_beside_its_own_image() {
+    for seed in 0..4 {
+        let (mut cluster, _) = grown(seed, Arbiter::Operator);
+        cluster.stop_clients();
+        (1..3).for_each(|node| cluster.kill(node));
+        cluster.run_for(ms(3000));
+        assert_eq!(cluster.request(0, crate::FORCE), Ok(()));
+        let new = cluster.add_node();
+        cluster.start(new);
+        let request = Request::Replace { old: id(1), new: cluster.nodes[new].config.me.clone() };
+        assert_eq!(cluster.request(0, request), Ok(()));
+        cluster.wait_for("a second voter", |it| crate::votes(it, new));
+    }
+}
