@@ -285,11 +285,12 @@ impl Schedule {
             && holder.as_ref().ok().is_none_or(|it| it.recency(&lease.holder).is_lt())
             && lease.holder.is_peer_of(&snapshot)?
             && let Ok(theirs) = pb::ClusterMap::decode(&lease.map[..])
-            && map::has_abandoned(&map, &theirs, standing.partition)
+            && let was_its_leader = map::has_left_own_recovery(&map, &theirs, &standing)
+            && (was_its_leader || map::has_abandoned(&map, &theirs, standing.partition))
         {
             // The lease keeps that map until it is renewed, so one that is interrupted begins again.
-            if let (pb::Role::Leader, None, Ok(began)) = (standing.role, &self.running, complete_at)
-            {
+            let is_its_turn = was_its_leader || standing.role == pb::Role::Leader;
+            if let (true, None, Ok(began)) = (is_its_turn, &self.running, complete_at) {
                 tracing::warn!(%place, "taking the backups over from an abandoned recovery");
                 let plan = Plan { take_over: true, ..self.plan(snapshot, began) };
                 self.running = Some(Round::start(plan, place));
