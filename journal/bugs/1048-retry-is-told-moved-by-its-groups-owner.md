@@ -1,4 +1,4 @@
-# 1048. A retry is told `moved` by its group's owner (NEW with the fix of 973, 796e1827)
+# 1048. A retry is told `moved` by its group's owner
 
 Status: fixed
 Found by: the tester of the last record

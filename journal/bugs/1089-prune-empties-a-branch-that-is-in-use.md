@@ -1,4 +1,4 @@
-# 1089. A prune deletes every backup of another store that has taken a settled `fork-1` over (journal/leads.md, now with a script)
+# 1089. A prune deletes every backup of another store that has taken a settled `fork-1` over
 
 Status: fixed
 Found by: the tester of restores and recoveries

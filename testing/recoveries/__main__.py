@@ -4,10 +4,7 @@ Each round loses some of the cluster beside moves, letters, backups and a retire
 saved commit may be gone only if a lost partition took it in its last seconds, none that was gone is
 back, and each surviving commit's letter has applied once. A restore to a quiet time must be exact.
 
-    PYTHONPATH=testing/reproductions python testing/recoveries SEED SECONDS REPLICAS PERIOD [known]
-
-With `known`, letters that are sent just as a survivor is paused are not judged
-(bug 1049), nor those of an undone history, which old machines deliver.
+    PYTHONPATH=testing/reproductions python testing/recoveries SEED SECONDS REPLICAS PERIOD
 """
 
 import itertools
@@ -40,7 +37,7 @@ dice, began = random.Random(SEED), time.time()
 children, crews, retiring = {}, {}, set()
 sent = {group: {} for group in GROUPS}  # by id: when it was saved, "unknown" or "gone"
 homes = {group: set() for group in GROUPS}  # where it may have been in this round
-quiet_times, record, refused, unjudged, ids = [], [], set(), set(), itertools.count()
+quiet_times, record, refused, ids = [], [], set(), itertools.count()
 
 
 def say(*words):
@@ -174,8 +171,6 @@ def lose_some():
         if len(crews[it]) == 3 and dice.random() < 0.5:
             survivors[it] = dice.choice(crews[it])
             children[survivors[it]].send_signal(signal.SIGSTOP)
-    if survivors and "known" in sys.argv:
-        unjudged.update(f"{it:08}" for now in [next(ids)] for it in range(now - 16, now + 64))
     time.sleep(dice.choice((0, 1, 3)))
     say("losing", victims, "but for", survivors)
     lose(*(addr for it in victims for addr in crews[it] if addr != survivors.get(it)))
@@ -208,7 +203,7 @@ def lose_all(stop):
     command = ["cluster", "restore", "--from", BACKUPS, write_topology(), "--take-over"]
     if past:
         command += ["--at", past[0]]
-        refused.update(*([] if "known" in sys.argv else sent.values()))
+        refused.update(*sent.values())
         refused.difference_update(*past[3].values())
         for group, commits in sent.items():
             commits.update({it: 0 if it in past[2][group] else "gone" for it in commits})
@@ -291,10 +286,10 @@ def check(victims=frozenset(), since=0, until=0):
     def astray():
         letters = read("in") or {it: {} for it in GROUPS}
         late = [it for names in own.values() for it in names if it not in letters[receiver(it)]]
-        got = [it for each in letters.values() for it in each.items() if it[0] not in unjudged]
+        got = [it for each in letters.values() for it in each.items()]
         if wrong := [it for it in got if it[1] != b"1" or it[0] in refused]:
             fail(f"doubled, refused or undone letters came: {len(wrong)}, as {wrong[:9]}")
-        return sorted(set(late) - unjudged)
+        return sorted(set(late))
 
     if not within(100, lambda: not astray(), 1):
         fail(f"letters are missing: {astray()[:9]}")

@@ -1,7 +1,7 @@
 //! Keeps a place from being started beneath a volume that is not mounted.
 //!
 //! Such a volume leaves a plain folder behind, and a backup may not write in the store's directory.
-//! So a mount point is known from `/etc/fstab`, or from a list that this user's backups keep.
+//! So a mount point is known from `/etc/fstab`, from systemd's mount units, or from a list that this user's backups keep.
 
 use std::cell::LazyCell;
 use std::collections::HashMap;
@@ -14,6 +14,7 @@ use std::{env, fs, thread};
 use crate::{Error, Result};
 
 const EXPECTED: &str = "/etc/fstab";
+const UNITS: &str = "/etc/systemd/system";
 const MOUNTED: &str = "/proc/self/mountinfo";
 /// How those two spell a path's blanks.
 const ESCAPES: [(&str, &str); 4] =
@@ -148,7 +149,8 @@ fn expected(mounted: &[PathBuf], folder: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) 
     let is_off =
         |path: &Path| lists(mounted, path) && !ways.iter().flatten().any(|it| it.starts_with(path));
     let (mut near, mut far) = (Vec::new(), Vec::new());
-    for entry in table(EXPECTED).unwrap_or_default().into_iter().filter(|it| it.is_absolute()) {
+    let entries = table(EXPECTED).unwrap_or_default().into_iter().chain(points_of_units());
+    for entry in entries.filter(|it| it.is_absolute()) {
         match followed(&entry, &is_off, MOST_LINKS) {
             Some(point) => near.push(point),
             None if lists(mounted, &entry) => {}
@@ -156,6 +158,15 @@ fn expected(mounted: &[PathBuf], folder: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) 
         }
     }
     (near, far)
+}
+
+fn points_of_units() -> impl Iterator<Item = PathBuf> {
+    let files = fs::read_dir(UNITS).into_iter().flatten().flatten().map(|it| it.path());
+    files.filter(|it| it.extension().is_some_and(|kind| kind == "mount")).filter_map(|unit| {
+        let text = text_of(unit).ok()?;
+        let mut settings = text.lines().filter_map(|line| line.split_once('='));
+        Some(settings.rfind(|(name, _)| name.trim() == "Where")?.1.trim().into())
+    })
 }
 
 /// Those of `entries` that can be resolved in time, with no links, and what kept the others from it.

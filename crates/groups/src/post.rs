@@ -68,7 +68,7 @@ pub struct Outbox {
 #[derive(Clone, Copy, Default)]
 pub struct Author {
     line: u64,
-    /// An earlier run may have written the same commit.
+    /// Another run may write the same commit, or have done so.
     may_repeat: bool,
 }
 
@@ -118,7 +118,9 @@ impl Author {
     /// That of `store`, for a commit with this identity.
     pub fn of(store: &shardroot_store::Store, id: Option<&Identity>) -> Self {
         let (line, since) = (store.own_line(), id.and_then(|id| id.since));
-        Self { line, may_repeat: since.is_none_or(|seq| store.line_of(seq) != line) }
+        // A lone store can go back to an old disk with no revival.
+        let is_first = store.is_replica() && since.is_some_and(|seq| store.line_of(seq) == line);
+        Self { line, may_repeat: !is_first }
     }
 }
 

@@ -274,7 +274,7 @@ impl Schedule {
         self.date_from(&snapshot)?;
         self.state.holds_lease = false;
         let standing = self.service.replica.standing();
-        check_restore_stands(&self.service.replica.cluster_map(), standing.partition, &snapshot)?;
+        check_restore_stands(&self.service.replica.cluster_map(), standing.partition)?;
         let place = opening::open(&self.settings.to, standing.partition, &*snapshot.env().disk)?;
         let holder = Holder::admitted(&place, &standing.addr, &snapshot);
         let ((number, lease), map) = (Lease::read(&place)?, self.service.replica.cluster_map());
@@ -368,13 +368,14 @@ impl Schedule {
 
 /// An unfinished `cluster restore` may be given up. Its root must not become the newest backup then,
 /// nor its half-made map the saved one. So it leaves the place alone until all partitions exist, and
-/// a pool's catalogue.
-fn check_restore_stands(map: &pb::ClusterMap, partition: u32, snapshot: &Snapshot) -> Result<()> {
+/// the catalogue if it is to have one.
+fn check_restore_stands(map: &pb::ClusterMap, partition: u32) -> Result<()> {
     let intent = map::placement(map, partition).and_then(|it| it.intent);
     let has_catalogue = map::placement(map, map::CATALOGUE).is_some();
-    let is_whole = map.placements.iter().all(|it| it.version > 0)
-        && (has_catalogue || !snapshot.info().is_pooled());
-    let stands = is_whole || intent.is_none_or(|it| !it.restores);
+    let is_whole = |it: pb::Intent| {
+        map.placements.iter().all(|it| it.version > 0) && (has_catalogue || !it.adds_catalogue)
+    };
+    let stands = intent.filter(|it| it.restores).is_none_or(is_whole);
     let why = "the cluster's restore has not ended: if it was interrupted, run it again";
     stands.then_some(()).ok_or_else(|| Error::Invalid(why.into()))
 }

@@ -121,6 +121,11 @@ impl Store {
         outcome(receiver)
     }
 
+    /// Whether it is a copy in a replicated partition.
+    pub fn is_replica(&self) -> bool {
+        self.core.is_replica()
+    }
+
     /// The highest number below 10^12 that a key of `shards` has had while it was above the `seq`.
     pub fn highest_count(&self, shards: std::ops::Range<ShardId>) -> Result<Seq> {
         let of = |shard| self.core.tree(shard).highest_count(&self.core.forest);

@@ -307,7 +307,12 @@ impl Restore<'_> {
 
     fn intent(&self) -> Intent {
         let micros = |at: SystemTime| at.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-        Intent { at_micros: self.at.map(|at| micros(at.time) as u64), seq: 0, restores: true }
+        Intent {
+            at_micros: self.at.map(|at| micros(at.time) as u64),
+            seq: 0,
+            restores: true,
+            adds_catalogue: !self.topology.catalogue.is_empty(),
+        }
     }
 
     /// The saved map may name nodes that an earlier run has restored, which are among `nodes`.
