@@ -1,11 +1,16 @@
 # 1107. Copy in place through a hard link goes unnoticed
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of store
 
-**Regression of 1046/1057: bug 986 is back for this way in.** Promise: what is called saved is kept.
-Trigger: an older commit log is written in place through another name of the same inode, such as a `cp -al` snapshot's. That is unusual.
-Seen: 10 of 10 commits were called saved after the copy had closed its file, and the store then does not open. 2 of 2. The control (the store's own name) holds. ci2 holds.
-Cause: the watch is on the directory `commits`, and the kernel tells only the directory of the name that was used. The read-back that caught it is gone. A watch on each open segment's inode would see it. An overlay's upper directory is probably alike (not tried).
+**How it showed.** An older commit log was written in place through a hard link. Ten commits were called saved after that, and the store then did not open.
 
-Expected to fail: lose/copy-in-place-through-a-hard-link-goes-unnoticed
+**Cause.** The fix of 1046 watched the directory, which hears only of writes under its own names.
+
+**Fix.** The newest eight segments that the store has opened are also watched as files.
+
+**Test.** `nor_after_one_that_is_written_through_a_hard_link`, and `lose/copy-in-place-through-a-hard-link-goes-unnoticed`.
+
+**Cost.** Up to eight more inotify watches for each store.
+
+**What is left.** A write through a link is missed if it touches only segments before those eight, or if the user has no watch left.

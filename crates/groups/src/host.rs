@@ -60,7 +60,11 @@ impl Host {
                 self.sieve.lock().sift(&mut found, &positions)?;
                 Reply::Read(found)
             }
-            Ask::Spread(copy) => Reply::Spread(spread_of(store, copy)?),
+            Ask::Spread(copy) => Reply::Spread(match spread_of(store, copy) {
+                // It only sizes a move's new copy, and the sound groups must be able to leave.
+                Err(shardroot_store::Error::Damaged { .. }) => Default::default(),
+                spread => spread?,
+            }),
             Ask::HighestCount(shards) => Reply::HighestCount(store.highest_count(shards)?),
             Ask::Damaged => Reply::Damaged(Self::damaged(store)),
             Ask::Weigh { rest, large } => {

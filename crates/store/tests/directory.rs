@@ -135,6 +135,13 @@ fn write_in_place(blocks: &[(fs::File, u64, &[u8])]) {
     blocks.iter().for_each(|(file, at, block)| file.write_all_at(block, *at).unwrap());
 }
 
+fn segment_in_use(dir: &Path) -> PathBuf {
+    let has_records =
+        |path: &PathBuf| fs::read(path).is_ok_and(|it| it.iter().any(|&byte| byte != 0));
+    let files = fs::read_dir(dir.join("commits")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(has_records).max().unwrap()
+}
+
 fn assert_overwritten(store: &Store, what: &str) {
     put(store, 3).expect_err(what);
     let why = store.check_directory().unwrap_err().to_string();
@@ -146,7 +153,7 @@ fn nothing_is_saved_after_an_older_commit_log_is_written_over_it_in_place() {
     for disk in DISKS {
         for meanwhile in ["nothing", "a restart", "commits", "a new segment"] {
             let (_home, dir, mut store) = open_on(disk);
-            let older = contents(&dir.join("commits"));
+            let older = contents(&segment_in_use(&dir));
             put(&store, 2).unwrap();
             let blocks = differences(&older);
             match meanwhile {
@@ -182,12 +189,49 @@ fn nor_after_the_records_of_a_copy_that_went_its_own_way() {
 }
 
 #[test]
+fn nor_after_one_that_is_written_through_a_hard_link() {
+    for (disk, restarts) in DISKS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (home, dir, mut store) = open_on(disk);
+        let link = home.path().join("link");
+        fs::hard_link(segment_in_use(&dir), &link).unwrap();
+        let older = contents(&link);
+        put(&store, 2).unwrap();
+        if restarts {
+            // An open would give the store a file of its own.
+            drop(store);
+            fs::remove_file(&link).unwrap();
+            store = open_at(&dir, disk);
+            fs::hard_link(segment_in_use(&dir), &link).unwrap();
+        }
+        write_in_place(&differences(&older));
+        assert_overwritten(&store, "through a link");
+    }
+}
+
+#[test]
+fn a_hole_in_history_from_before_the_open_stops_nothing() {
+    for (disk, record) in DISKS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let (_home, dir, store) = open_on(disk);
+        (0..3).for_each(|shard| _ = put(&store, shard).unwrap());
+        store.close().unwrap();
+        let segment = segment_in_use(&dir);
+        let file = fs::File::options().write(true).open(segment).unwrap();
+        let hole = [(file, record * BLOCK as u64, &[0; BLOCK][..])];
+        write_in_place(&hole);
+        let store = open_at(&dir, disk);
+        put(&store, 2).unwrap();
+        write_in_place(&hole);
+        put(&store, 2).unwrap();
+    }
+}
+
+#[test]
 fn a_write_that_leaves_the_records_or_only_damages_one_stops_nothing() {
     for disk in DISKS {
         let (_home, dir, store) = open_on(disk);
-        let segments = contents(&dir.join("commits")).into_keys();
+        let first = segment_in_use(&dir);
         (0..300).for_each(|_| _ = put(&store, 0).unwrap());
-        for path in segments.take(2) {
+        for path in [first, segment_in_use(&dir)] {
             let (bytes, garbled) = (fs::read(&path).unwrap(), [0xa5; BLOCK]);
             for block in [&bytes[..BLOCK], &garbled, &bytes[..BLOCK]] {
                 write_in_place(&[(fs::File::options().write(true).open(&path).unwrap(), 0, block)]);

@@ -25,7 +25,6 @@ pub fn tiny_options(shards: u32, carry_limit: u64) -> Options {
         history: Some(0),
         carry_limit,
         checkpoint_bytes: 48 << 10,
-        defers_log_syncs: true,
         segment_bytes: 32 << 10,
         descriptors: Some(64),
         ..Options::creating()

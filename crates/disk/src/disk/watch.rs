@@ -10,7 +10,7 @@
 
 #![expect(clippy::disallowed_methods, reason = "only the real disk has this watch")]
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
 use std::io;
 use std::mem::MaybeUninit;
@@ -26,10 +26,11 @@ use rustix::io::Errno;
 
 use super::census::Census;
 use super::claim::{Claim, refusal};
-use super::write_times::WriteTimes;
+use super::write_times::{self, WriteTimes};
 use super::{Watch, power_loss};
 use crate::names::{Dir, Name};
 
+const WRITES: WatchFlags = WatchFlags::MODIFY.union(WatchFlags::CLOSE_WRITE);
 const VET_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -80,7 +81,10 @@ enum Means {
 
 struct Queue {
     inotify: OwnedFd,
+    lock: i32,
     dirs: Vec<(i32, Dir)>,
+    /// The newest that the store has opened. A write through a hard link shows only on the file itself.
+    segments: Mutex<BTreeMap<Name, i32>>,
 }
 
 impl Disturbance {
@@ -173,10 +177,13 @@ impl OsWatch {
 
     /// Hears that the store has opened `segment` for writing.
     pub fn note_opened(&self, segment: Name) {
-        if let Means::Census { write_times, .. } = &self.means
-            && write_times.lock().note(self.claim.dir(), segment)
-        {
-            self.note_written(segment);
+        match &self.means {
+            Means::Queue(queue) => queue.watch_segment(&self.location, segment),
+            Means::Census { write_times, .. } => {
+                if write_times.lock().note(self.claim.dir(), segment) {
+                    self.note_written(segment);
+                }
+            }
         }
     }
 
@@ -236,10 +243,13 @@ impl OsWatch {
             {
                 let is_write =
                     report.events().intersects(ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE);
-                if !(is_write && path.starts_with(Dir::Commits.path())) {
-                    self.note_lost(&path, report.events().contains(ReadFlags::DELETE));
-                } else if let Some(segment) = segment_at(&path) {
-                    self.note_written(segment);
+                match segment_at(&path) {
+                    // Only its directory tells of a segment's name.
+                    Some(segment) if is_write || report.file_name().is_none() => {
+                        self.note_written(segment)
+                    }
+                    None if is_write && path.starts_with(Dir::Commits.path()) => {}
+                    _ => self.note_lost(&path, report.events().contains(ReadFlags::DELETE)),
                 }
             }
         }
@@ -289,18 +299,40 @@ impl Queue {
         let inotify = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
         let watch = |path: &Path, what| inotify::add_watch(&inotify, location.join(path), what);
         // `cp` overwrites files in place. No store writes to its lock, so that gives a copy away.
-        watch(&Name::Lock.path(), WatchFlags::MODIFY)?;
+        let lock = watch(&Name::Lock.path(), WatchFlags::MODIFY)?;
         let changes = WatchFlags::DELETE | WatchFlags::MOVE;
-        let writes = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE;
-        let wanted = |dir| if dir == Dir::Commits { changes | writes } else { changes };
+        let wanted = |dir| if dir == Dir::Commits { changes | WRITES } else { changes };
         let dirs = dirs.map(|dir| Ok((watch(dir.path(), wanted(dir))?, dir)));
-        Ok(Self { dirs: dirs.collect::<io::Result<_>>()?, inotify })
+        Ok(Self {
+            dirs: dirs.collect::<io::Result<_>>()?,
+            lock,
+            segments: Mutex::default(),
+            inotify,
+        })
+    }
+
+    /// If that fails, its directory still reports the writes under its own name.
+    fn watch_segment(&self, location: &Path, segment: Name) {
+        let Ok(number) = inotify::add_watch(&self.inotify, location.join(segment.path()), WRITES)
+        else {
+            return;
+        };
+        let mut segments = self.segments.lock();
+        // A reused file keeps its number.
+        segments.retain(|_, other| *other != number);
+        segments.insert(segment, number);
+        if segments.len() > write_times::MOST {
+            segments
+                .pop_first()
+                .inspect(|oldest| _ = inotify::remove_watch(&self.inotify, oldest.1));
+        }
     }
 
     /// What a report is about, unless the store can do without that.
     fn path_of(&self, watched: i32, entry: Option<&CStr>) -> Option<PathBuf> {
         let Some(&(_, dir)) = self.dirs.iter().find(|(number, _)| *number == watched) else {
-            return Some(Name::Lock.path());
+            let segment = self.segments.lock().iter().find(|it| *it.1 == watched).map(|it| *it.0);
+            return segment.or((watched == self.lock).then_some(Name::Lock)).map(Name::path);
         };
         let Some(entry) = entry else { return Some(dir.path().into()) };
         let entry = entry.to_str().ok()?;

@@ -10,7 +10,7 @@ use rustix::fs::{AtFlags, StatxFlags, statx};
 use crate::names::Name;
 
 /// Each look asks about this many segments, the newest that the store has opened.
-const MOST: usize = 8;
+pub(super) const MOST: usize = 8;
 
 #[derive(Default)]
 pub(super) struct WriteTimes(BTreeMap<Name, (i64, u32)>);
@@ -22,7 +22,7 @@ impl WriteTimes {
         let Ok(time) = found.map(|it| (it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec)) else {
             return false;
         };
-        let is_news = self.0.insert(segment, time) != Some(time);
+        let is_news = self.0.insert(segment, time).is_some_and(|known| known != time);
         if self.0.len() > MOST {
             self.0.pop_first();
         }

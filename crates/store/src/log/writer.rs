@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use self::overwrites::Seen;
 use super::Segments;
 use crate::Result;
 use crate::disk::{Files, Handle, Mode};
@@ -34,6 +35,7 @@ pub(crate) struct Writer {
     uncarried: u64,
     open: Option<Arc<OpenSegment>>,
     buffer: Vec<u8>,
+    seen: Seen,
 }
 
 impl OpenSegment {
@@ -52,8 +54,16 @@ impl OpenSegment {
 }
 
 impl Writer {
-    pub fn new(files: Arc<Files>, segments: Arc<Segments>, salt: u64, last: Position) -> Self {
+    /// The open has read the records after `synced`, up to the `last`.
+    pub fn new(
+        files: Arc<Files>,
+        segments: Arc<Segments>,
+        salt: u64,
+        synced: Position,
+        last: Position,
+    ) -> Self {
         Self {
+            seen: Seen::after(synced, &files, &segments),
             files,
             segments,
             salt,

@@ -37,7 +37,8 @@ impl Opening {
         let first_index = first_index(&segments, &mut layout);
         let (state, hash_tree) = (self.state(&layout, &tail), hash_tree(&layout, &tail)?);
         let (salt, last) = (layout.manifest.overview.salt, layout.last());
-        let writer = Writer::new(self.files.clone(), segments.clone(), salt, last);
+        let writer =
+            Writer::new(self.files.clone(), segments.clone(), salt, layout.manifest.synced(), last);
 
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
         let random = (env.random)();

@@ -94,8 +94,11 @@ fn run(seed: u64, kind: Kind, verbose: bool) -> Tally {
 }
 
 fn options(shards: u32, rng: &mut Rng) -> Options {
+    let scale = rng.u8(..9);
     Options {
-        memory: (4 << 10) << rng.u8(..9),
+        memory: (4 << 10) << scale,
+        // As a replica does, in about half of the storms.
+        defers_log_syncs: scale.is_multiple_of(2),
         history: rng.bool().then(|| rng.u64(..200_000)),
         carry_cap: 500 << rng.u8(..12),
         checkpoint_bytes: (16 << 10) << rng.u8(..6),

@@ -6,10 +6,11 @@
 
 use super::Writer;
 use crate::Result;
-use crate::disk::{Handle, Mode};
+use crate::disk::{Files, Handle, Mode};
 use crate::format::Name;
-use crate::format::record::{ALIGN, Header, Place};
-use crate::format::sectors::has_unwritten;
+use crate::format::record::{ALIGN, Header, Place, Position};
+use crate::format::sectors::{SECTOR, has_unwritten};
+use crate::log::Segments;
 
 /// What lies just before a place in a segment.
 #[derive(Clone, Copy)]
@@ -19,12 +20,40 @@ enum Before {
     Record { checksum: u32 },
 }
 
+/// Where the records start that this run has read or written. An earlier hole may be old damage,
+/// and costs only history.
+pub(super) struct Seen {
+    after: Position,
+    /// Whether the sector before them was written, at the open. Any older copy lacks that too.
+    had_last_sector: bool,
+}
+
+impl Seen {
+    pub fn after(after: Position, files: &Files, segments: &Segments) -> Self {
+        // Opened for writing, a segment is watched under all of its names.
+        let open = |name| files.open(name, Mode::Write).ok();
+        let mut opened = segments.within(after.end.segment..u64::MAX).into_iter().map(open);
+        let had_last_sector = opened
+            .next()
+            .flatten()
+            .is_some_and(|it| has_sector_before(&it, after.end).unwrap_or(false));
+        opened.for_each(drop);
+        Self { after, had_last_sector }
+    }
+}
+
+fn has_sector_before(segment: &Handle, end: Place) -> Result<bool> {
+    let Some(offset) = end.offset.checked_sub(SECTOR as u64) else { return Ok(false) };
+    Ok(!has_unwritten(&segment.read(offset, SECTOR)?, Place { offset, ..end }))
+}
+
 impl Writer {
     /// Fails, and counts as a disturbance, if records in `segment` have been written over.
     pub fn check_not_overwritten(&self, segment: Name) -> Result<()> {
         let start = Place { segment: segment.segment_number(), offset: 0 };
-        let has_records =
-            start < self.last.end && self.segments.name(start.segment) == Some(segment);
+        let has_records = start.segment >= self.seen.after.end.segment
+            && start < self.last.end
+            && self.segments.name(start.segment) == Some(segment);
         if has_records && self.is_chain_broken(segment, start).unwrap_or(false) {
             return Err(self.files.disturbed(segment, "overwritten"));
         }
@@ -37,6 +66,13 @@ impl Writer {
         if size < segment.segment_size() {
             // That is found by its length.
             return Ok(false);
+        }
+        let Seen { after, had_last_sector } = self.seen;
+        if place.segment == after.end.segment {
+            if had_last_sector && !has_sector_before(&file, after.end)? {
+                return Ok(true);
+            }
+            (place, before) = (after.end, Before::Record { checksum: after.checksum });
         }
         let is_unwritten =
             |place: Place, len| file.read(place.offset, len).map(|it| has_unwritten(&it, place));
