@@ -1,4 +1,4 @@
-//! The table of receipts can take more than a small budget, so it is held once. This is a program of
+//! The table of receipts can take much of the budget, so it is held once. This is a program of
 //! its own, since it counts all of the process's allocations.
 
 use peak_alloc::PeakAlloc;
@@ -32,7 +32,8 @@ fn assert_small(what: &str, work: impl FnOnce()) {
 #[test]
 fn nothing_makes_a_second_copy_of_the_receipts() {
     let dir = tempfile::tempdir().unwrap();
-    let options = Options { shards: Some(1), memory: 16 << 20, ..Options::creating() };
+    // The least budget that keeps the whole table.
+    let options = Options { shards: Some(1), memory: 512 << 20, ..Options::creating() };
     let store = Store::open(dir.path(), options).unwrap();
     (0..RECEIPTS).step_by(100).for_each(|at| save_for_each_client(&store, at..at + 100));
     assert_eq!(store.head().seq, RECEIPTS * CLIENTS + RECEIPTS / 100);
