@@ -354,8 +354,17 @@ fn a_recovery_heeds_a_rival_that_answers_though_another_has_gone() {
 #[test]
 fn a_survivor_is_not_taken_for_an_old_disk_beside_its_own_image() {
     for seed in 0..4 {
-        let (mut cluster, _) = grown(seed, Arbiter::Operator);
+        let mut cluster = Cluster::with(seed, Arbiter::Operator);
+        cluster.create_alone();
+        cluster.add_client(ms(20));
+        // A lone store's commits reach a peer only in an image.
+        cluster.run_for(ms(500));
+        assert!(cluster.enrol());
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.await_health();
+        await_commit(&mut cluster);
         cluster.stop_clients();
+        cluster.run_for(ms(1000));
         (1..3).for_each(|node| cluster.kill(node));
         cluster.run_for(ms(3000));
         assert_eq!(cluster.request(0, crate::FORCE), Ok(()));
@@ -364,5 +373,6 @@ fn a_survivor_is_not_taken_for_an_old_disk_beside_its_own_image() {
         let request = Request::Replace { old: id(1), new: cluster.nodes[new].config.me.clone() };
         assert_eq!(cluster.request(0, request), Ok(()));
         cluster.wait_for("a second voter", |it| crate::votes(it, new));
+        assert!(cluster.counts["images installed"] > 2);
     }
 }
