@@ -1,12 +1,16 @@
-# 1106. Copy from before the upgrade saves lost commits
+# 1106. A copy from before the upgrade saves lost commits
 
-Status: open
-Found by: the tester of the fixes of store
+Status: fixed
+Found by: the tester of the fixes of the store
 
-**Left by 912 and 1038.** Promise: a lone node notices a copy of its files. journal/limits.md says what is left needs "the very inodes"; this does not.
-Trigger: no catalogue; `cp -r` of a lone node's directory just before the upgrade from 0.4.0; upgrade; growth; a start on the copy with the peers down.
-Seen: it serves at once, gives an old value, and confirms a commit that the partition lacks. 2 of 2; the same on ci2. The control (copy made after the upgrade) holds.
-Cause: the seat that /work/w/old/shardroot-0.4.0 writes has no `home`, and `seat::is_copied` then says false.
-A fix costs one `confirm` at the upgrade of a lone node with no catalogue. Cheaper, though not airtight: a copied `member` mostly has a time of birth well after its store's own dates, or after its mtime.
+**How it showed.** With no catalogue, a lone node's directory was copied under 0.4.0. The node was upgraded, grew, and was started on the copy. It gave an old value, and confirmed a commit that its partition lacks.
 
-Expected to fail: lose/copy-from-before-the-upgrade-saves-lost-commits
+**Cause.** The seats of 0.4.0 name no directory, and the fixes of 912 and 1038 took that for the original.
+
+**Fix.** Such a seat waits as a copy does. A new lone seat names its directory from its first write.
+
+**Test.** `seat::tests::a_lone_seat_that_names_no_directory_may_be_a_copy`, and `lose/copy-from-before-the-upgrade-saves-lost-commits`.
+
+**Not chosen.** The seat's `origin` misses a copy into the same directory, and file times miss `cp -r`.
+
+**Cost.** A lone node of a cluster with no catalogue needs one `cluster confirm` after its upgrade.

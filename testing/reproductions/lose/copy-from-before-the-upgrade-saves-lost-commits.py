@@ -9,7 +9,7 @@ import shutil
 import sys
 
 import rig
-from rig import TMP, Cluster, call, need, run, topology, verdict, within
+from rig import TMP, Cluster, call, confirm, need, run, topology, verdict, within
 
 need("SHARDROOT_0_4" in os.environ, "this needs the binary of 0.4.0")
 new, rig.BIN = rig.BIN, os.environ["SHARDROOT_0_4"]
@@ -28,6 +28,7 @@ rig.BIN = new
 cluster.start(1, 2)
 if "control" in sys.argv:
     cluster.start(0)
+    confirm(first)
     run("get", *at, "k")
     cluster.stop(0)
 shutil.copytree(cluster.dirs[0], TMP / "copy")

@@ -84,7 +84,9 @@ pub async fn await_leave(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String
         let checked = match !is_new && !has_catalogue && seat::is_copied(shared, seat).await {
             true => {
                 lone::check_map(seat, map::placement(&map, seat.partition))?;
-                Err(Doubt::NoList("its directory is a copy, with no catalogue to ask".into()))
+                let is =
+                    if seat.home.is_some() { "is" } else { "is from 0.4.0 or earlier, and may be" };
+                Err(Doubt::NoList(format!("its directory {is} a copy, with no catalogue to ask")))
             }
             false => check(shared, seat, is_new).await,
         };

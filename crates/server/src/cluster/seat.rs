@@ -169,9 +169,10 @@ fn founder(pb::Founder { directory, device, path, disk }: pb::Founder) -> Founde
     Founder { directory, device, path, disk }
 }
 
-/// Whether the directory, or its seat's file, is another than the one with which `seat` last served alone.
+/// Whether the directory, or its seat's file, may be another than the one with which `seat` last served
+/// alone. Release 0.4.0 did not record that.
 pub(super) async fn is_copied(shared: &Shared, seat: &Seat) -> bool {
-    let (dir, Some(home)) = (shared.dir().to_owned(), seat.home) else { return false };
+    let (dir, Some(home)) = (shared.dir().to_owned(), seat.home) else { return true };
     let is_home = move || is_origin(founder(home), &dir, name_file(&dir.join(FILE))?);
     !blocking(is_home).await.unwrap_or(false)
 }
@@ -183,7 +184,7 @@ fn name_file(path: &Path) -> Result<u64> {
 
 /// Records that `seat` serves alone in this directory. It serves without that too, as it must on a full disk.
 pub(super) async fn settle_in(shared: &Shared, seat: &Seat) {
-    if (seat.home.is_none() || is_copied(shared, seat).await)
+    if is_copied(shared, seat).await
         && let Err(error) = outdate_copies(shared, seat).await
     {
         tracing::warn!("a copy of this directory may pass for it: {error}");
@@ -192,14 +193,16 @@ pub(super) async fn settle_in(shared: &Shared, seat: &Seat) {
 
 /// Writes `seat` to a new file that names itself. An earlier one cannot, even if it is written over this.
 pub(super) async fn outdate_copies(shared: &Shared, seat: &Seat) -> Result<()> {
-    let (disk, seat, file) = (shared.env.disk.clone(), seat.clone(), Path::new(FILE));
-    let failed = move |error: std::io::Error| Error::Io { file: file.into(), source: error.into() };
-    blocking(move || {
-        let (dir, draft) = (disk.location(), files::begin(&*disk, file).map_err(failed)?);
-        let home = Some(to_wire(origin_of(dir, name_file(&dir.join(draft))?)?));
-        files::write(&*disk, file, &Seat { home, ..seat }).map_err(failed)
-    })
-    .await
+    let (disk, seat) = (shared.env.disk.clone(), seat.clone());
+    blocking(move || write_at_home(&*disk, seat)).await.map(drop)
+}
+
+fn write_at_home(disk: &dyn Disk, mut seat: Seat) -> Result<Seat> {
+    let (dir, file) = (disk.location(), Path::new(FILE));
+    let failed = |error: std::io::Error| Error::Io { file: file.into(), source: error.into() };
+    let draft = files::begin(disk, file).map_err(failed)?;
+    seat.home = Some(to_wire(origin_of(dir, name_file(&dir.join(draft))?)?));
+    files::write(disk, file, &seat).map(|()| seat).map_err(failed)
 }
 
 pub(super) fn store_id(Info { id, epoch, shards }: Info) -> StoreId {
@@ -384,7 +387,10 @@ impl Shared {
             if let Some(held) = load(&*shared.env.disk, &shared.settings).map_err(status_of)? {
                 check(&held, &seat)?;
             }
-            files::write(&*shared.env.disk, Path::new(FILE), &seat)?;
+            let seat = match seat.lone {
+                true => write_at_home(&*shared.env.disk, seat).map_err(status_of)?,
+                false => files::write(&*shared.env.disk, Path::new(FILE), &seat).map(|()| seat)?,
+            };
             label(&shared, &seat);
             tracing::info!("this is now {}", describe(&seat));
             let _ = shared.seat.set(seat);
@@ -433,6 +439,20 @@ mod tests {
         }
         shared.take_seat(sound.clone(), async |_| Ok(())).await.unwrap();
         assert_eq!(seat_of(dir.path()), Some(sound));
+    }
+
+    #[tokio::test]
+    async fn a_lone_seat_that_names_no_directory_may_be_a_copy() {
+        let (dir, addr) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".to_owned());
+        let cluster = Some("c".into());
+        let settings = Settings { cluster, advertise: addr.clone(), tls: None, fetch_rate: 1 };
+        let env = shardroot_store::env::Env::os(dir.path());
+        let shared = super::super::Member::open(env, Default::default(), settings).unwrap().0;
+        let cluster = Some(ClusterId { name: "c".into(), nonce: 1 });
+        let old = Seat { cluster, addr, id: 1, lone: true, ..Seat::default() };
+        shared.take_seat(old.clone(), async |_| Ok(())).await.unwrap();
+        assert!(!is_copied(&shared, &seat_of(dir.path()).unwrap()).await);
+        assert!(is_copied(&shared, &old).await);
     }
 
     #[test]
