@@ -209,6 +209,22 @@ fn nor_after_one_that_is_written_through_a_hard_link() {
 }
 
 #[test]
+#[should_panic(expected = "a commit is saved behind the hole")]
+fn without_inotify_a_copy_that_leaves_no_new_time_is_noticed() {
+    // The store may look between a write and the return of the time.
+    for _ in 0..20 {
+        let (_home, dir, store) = open_on(OsDisk::without_inotify);
+        let older = contents(&segment_in_use(&dir));
+        put(&store, 2).unwrap();
+        let blocks = differences(&older);
+        let time = blocks[0].0.metadata().and_then(|it| it.modified()).unwrap();
+        write_in_place(&blocks);
+        blocks[0].0.set_modified(time).unwrap();
+        assert_overwritten(&store, "a commit is saved behind the hole");
+    }
+}
+
+#[test]
 fn a_hole_in_history_from_before_the_open_stops_nothing() {
     for (disk, record) in DISKS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         let (_home, dir, store) = open_on(disk);
