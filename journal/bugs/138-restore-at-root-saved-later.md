@@ -30,6 +30,6 @@ bytes, and so do all later backups. Yet a restore to 4 s must have the commit in
 the time before the receipt takes a second sync, which can stall in the same way. Replicas have the same pair of runs with no
 power cut: a paused follower ends with the same records whether the other saved the commit at once or was paused too.
 
-**Limits.** A wait of under a second is not listed, so a root can be that late. A follower's own stamp is on its own clock. Records of earlier releases have no stamps, and go by their dates.
+**Limits.** A wait of under a second is not listed, so a root could be that late: see [1111](1111-restore-at-keeps-a-commit-saved-just-after.md) and [1112](1112-restore-at-keeps-a-backups-last-commit.md). A follower's own stamp is on its own clock. Records of earlier releases have no stamps, and go by their dates.
 
 **Cost.** About 15 bytes in a record, one reading of the clock for each batch, and two lock calls in a tick in which something was saved. Not timed.

@@ -13,6 +13,7 @@ use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, Options, Store};
 
 use crate::lines::{back_up, copy, end_history, roll_back, scene};
+use crate::moments::Scene;
 use crate::support::assert_invalid;
 
 #[test]
@@ -50,6 +51,43 @@ fn a_machine_that_was_put_back_with_its_memory_is_told_by_its_shards_or_dates() 
         end_history(&real);
         assert_invalid(back_up(&real, &place, false), "other commits up to seq 4");
     }
+}
+
+/// The first backup of a machine that went back to seq 1 with its clock, wrote its shard again and
+/// purged. One that `keeps_line` stands for a machine whose memory went back too.
+fn backup_after_a_rollback_with_no_sign(keeps_line: bool) -> shardroot_backup::Result<()> {
+    let scene = Scene::new();
+    let run = |line: u64, values: &[&'static str], purges: bool| {
+        let store =
+            Scene::open(Env { random: Arc::new(move || line), ..scene.machine.process().env() });
+        for &value in values {
+            store.commit(Commit::new().put(0, "k", value)).unwrap();
+        }
+        if purges {
+            assert!(store.purge(None).unwrap().held_by.is_empty());
+        }
+        store.close().unwrap();
+    };
+    run(7, &["shared"], false);
+    let (disk, then) = (scene.machine.disk().copy(), scene.machine.wall_micros());
+    scene.after(60_000);
+    run(7, &["lost"], false);
+    scene.back_up();
+    scene.machine.swap_disk(disk);
+    scene.machine.jump_wall_clock(then as i64 - scene.machine.wall_micros() as i64);
+    run(if keeps_line { 7 } else { 1 << 40 }, &["one", "two", "three"], true);
+    scene.try_backup()
+}
+
+#[test]
+fn a_disk_that_was_put_back_with_its_clock_is_told_by_its_line() {
+    assert_invalid(backup_after_a_rollback_with_no_sign(false), "other commits up to seq 2");
+}
+
+#[test]
+#[should_panic(expected = "Err(Gap")]
+fn a_machine_that_was_put_back_with_its_memory_and_clock_is_refused() {
+    assert_invalid(backup_after_a_rollback_with_no_sign(true), "other commits up to seq 2");
 }
 
 #[test]

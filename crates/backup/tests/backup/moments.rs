@@ -111,34 +111,38 @@ fn a_time_before_the_first_backup_of_an_empty_store_is_refused() {
 }
 
 /// A simulated machine, and a place for its store's backups.
-struct Scene {
-    machine: Machine,
+pub struct Scene {
+    pub machine: Machine,
     world: World,
     subject: Subject,
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let world = World::new(1);
         Self { machine: world.machine(), world, subject: Subject::new(1, 1) }
     }
 
-    fn open(env: Env) -> Store {
+    pub fn open(env: Env) -> Store {
         Store::open_in(env, Options { shards: Some(1), ..Options::creating() }).unwrap()
     }
 
     /// Lets time pass, and gives the time then.
-    fn after(&self, millis: u64) -> SystemTime {
+    pub fn after(&self, millis: u64) -> SystemTime {
         self.world.run_for(Duration::from_millis(millis));
         UNIX_EPOCH + Duration::from_micros(self.machine.wall_micros())
     }
 
-    fn back_up(&self) {
+    pub fn back_up(&self) {
+        self.try_backup().unwrap();
+    }
+
+    pub fn try_backup(&self) -> shardroot_backup::Result<()> {
         let env = self.machine.process().env();
         let disk = Arc::new(Located(env.disk.clone(), self.subject.temp.path().into()));
         let observer = Observer::open_in(Env { disk, ..env }, Default::default()).unwrap();
         let (snapshot, place) = (observer.snapshot().unwrap(), self.subject.folder());
-        backup(snapshot, &place, Scope::default(), &Work::default()).unwrap();
+        backup(snapshot, &place, Scope::default(), &Work::default()).map(drop)
     }
 
     /// What `time` gives with commits in flight dropped and kept. If those differ, it must be refused
@@ -208,4 +212,39 @@ fn a_time_when_the_node_was_down_is_refused_only_if_nothing_had_noted_its_last_c
         assert_eq!([down, up].map(|time| scene.seqs_at(time)), [expected, [2, 2]]);
         process.kill();
     }
+}
+
+/// What a restore gives for a time just after commit 2 was made, and for one just after it was
+/// saved, under a second later. `more` commits follow it before the backup.
+fn seqs_around_a_short_wait(more: usize) -> [u64; 2] {
+    let scene = Scene::new();
+    let process = scene.machine.process();
+    let store = Scene::open(process.env());
+    store.commit(any_put()).unwrap();
+    let waiting = scene.after(1500) + Duration::from_millis(100);
+    let (machine, once) = (scene.machine.clone(), std::sync::Once::new());
+    process.set_hook(move |call| {
+        if call.kind == CallKind::Sync {
+            once.call_once(|| machine.jump_wall_clock(800_000));
+        }
+        Fault::None
+    });
+    store.commit(any_put()).unwrap();
+    process.clear_hook();
+    let (saved, _) = (scene.after(0), scene.after(1500));
+    (0..more).for_each(|_| _ = store.commit(any_put()).unwrap());
+    scene.back_up();
+    process.kill();
+    [waiting, saved].map(|time| Target::at(&scene.subject.folder(), time).unwrap().seq.unwrap())
+}
+
+#[test]
+fn a_commit_that_was_saved_just_after_a_time_is_not_restored_to_it() {
+    assert_eq!(seqs_around_a_short_wait(1), [1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "it was saved later")]
+fn nor_is_one_that_is_the_last_of_its_backup() {
+    assert_eq!(seqs_around_a_short_wait(0), [1, 2], "it was saved later");
 }
