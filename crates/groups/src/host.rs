@@ -180,8 +180,9 @@ impl Host {
     ) -> Result<Reply> {
         store.keep_for_mover(copy.number, after);
         let (key, cursor) = ((store.fence(), copy), Cursor::at(store.info(), after));
-        let kept =
-            self.feeds.lock().extract_if(.., |it| it.0 == key && it.1.cursor() == cursor).next();
+        // A mover names no line. The fence shows that the store has kept its course.
+        let is_there = |feed: &Feed| Cursor { line: 0, ..feed.cursor() } == cursor;
+        let kept = self.feeds.lock().extract_if(.., |it| it.0 == key && is_there(&it.1)).next();
         let mut feed = match kept {
             Some((_, feed)) => feed,
             None => Observer::of_saved(store, ObserverOptions { memory: FEED_MEMORY })?

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use shardroot_groups::fleet::{Ask, Call};
+use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::Stage;
-use shardroot_groups::{Positions, Seat};
+use shardroot_groups::{Host, Positions, Seat};
+use shardroot_store::format::Name;
 use shardroot_store::{Commit, Scan, Seq};
 
 use crate::partition::Partition;
@@ -51,6 +52,22 @@ fn a_move_pushes_nothing_out_of_its_targets_history() {
     fill(&mut storm, to, &moved);
     storm.world.run_for(Duration::from_secs(30));
     assert!(!can_read(&mut storm.partitions[to], &seat, cursor), "callers' bytes still count");
+}
+
+#[test]
+fn a_mover_that_goes_on_where_it_was_keeps_its_feed() {
+    let (storm, at, seat) = scene();
+    let before = storm.partitions[at].store.head().seq;
+    let commit = Commit::new().put(0, "key", "value");
+    let saved = storm.tenants[0].send(&storm.partitions[at].store, &seat, commit).unwrap();
+    let (source, host) = (&storm.partitions[at], Host::default());
+    let opens_a_feed = |after| {
+        let ask = Ask::Changes { after, copy: seat.copy, positions: Positions::all() };
+        let (reply, calls) = source.process.trace(|| host.answer(&source.store, ask));
+        assert!(matches!(reply, Ok(Reply::Changes { reached, .. }) if reached == saved.seq));
+        calls.iter().any(|call| matches!(call.name(), Some(Name::Manifest { .. })))
+    };
+    assert_eq!([before, saved.seq, before].map(opens_a_feed), [true, false, true]);
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub struct Partition {
     /// With one, every call fails so.
     pub fault: Option<Fault>,
     host: Host,
-    process: Process,
+    pub process: Process,
     machine: Machine,
     options: Options,
     pub backup: (SimDisk, Origin, Seq),
