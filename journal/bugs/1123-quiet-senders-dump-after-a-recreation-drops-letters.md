@@ -1,12 +1,16 @@
 # 1123. The fix of 1093 does not hold on a quiet sender
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of letters
 
-**Promise.** "After a recovery, `dump --dir` fails until the sender has heard from those again. Stop the writes, and dump senders before their receivers" (groups.md).
-**Trigger.** That of 1093, without its script's `return_root(0)`: with writes stopped, as the manual says.
-**Seen.** Both dumps exit 0, and neither has the letter: 3 of 3, in round 0. `control` holds.
-**Cause.** An observer shows the last root that was returned. The commit of `pool/revived` returns none, so `are_in_doubt` reads a snapshot from before it. The window lasts until the letter comes again, some 2 s.
-**Way out.** Read that record at the last saved root, or refuse a sender with kept letters while the saved root is ahead.
+**How it showed.** Just after a receiver's recreation, its dump and that of a quiet sender's directory both lacked a letter, and exited 0.
 
-Expected to fail: lose/quiet-senders-dump-after-a-recreation-drops-letters
+**Cause.** The sender notes the revival in a commit that returns no root, so its observers did not see the note.
+
+**Fix.** The dump also looks for that note in all that is saved. It prints nothing from there.
+
+**Test.** Script in CI: lose/quiet-senders-dump-after-a-recreation-drops-letters
+
+**Cost.** A dump of a directory with outboxes begins a second later.
+
+**What failed.** Without that second, the script still failed. A node says what it has saved only at its next tick.

@@ -133,17 +133,18 @@ impl Client {
         Ok(self.retry(Want::LEADER, |node| async { Ok(node) }).await?.members())
     }
 
-    /// A copy that serves, and is only too far behind its leader, has the client's timeout to catch up.
+    /// A follower that is too far behind its leader, has the client's timeout to catch up.
     async fn compact_copy(&self, addr: &str, request: pb::CompactRequest) -> Report {
         let route = self.route();
         let request = pb::CompactRequest { header: route.header(), ..request };
+        let follows = |info: pb::NodeInfo| info.role() == pb::Role::Follower;
         let (began, mut pause) = (Instant::now(), Backoff::default());
         loop {
             let response = route.fleet.rpc(addr)?.compact(request.clone()).await;
             match response.map_err(|status| route.failure(status).at(addr)) {
                 Err(Error::Unavailable(_))
                     if began.elapsed() < route.fleet.config.timeout
-                        && self.fence_of(addr).await.is_ok() =>
+                        && route.fleet.locate(addr).await.is_ok_and(follows) =>
                 {
                     pause.wait().await
                 }

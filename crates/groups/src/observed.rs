@@ -122,8 +122,13 @@ impl Observed {
         let part = self.part_at(Position::of(&outbox.from)).map(|it| &it.value);
         let Some(part) = part.filter(|it| !self.survey.is_stale(it)) else { return Ok(false) };
         let letters = Letters::new(part.copy, |it| self.snapshot.scan(it));
-        Ok(letters.first_waiting(outbox)?.is_none_or(|id| id > last)
-            && !letters.are_in_doubt(outbox)?)
+        Ok(letters.first_waiting(outbox)?.is_none_or(|id| id > last) && !self.doubts(outbox)?)
+    }
+
+    /// Whether the receiver of `outbox` may have gone back since it was seen to have those letters.
+    pub fn doubts(&self, outbox: &Outbox) -> Result<bool> {
+        let Some(part) = self.part_at(Position::of(&outbox.from)) else { return Ok(false) };
+        Letters::new(part.value.copy, |it| self.snapshot.scan(it)).are_in_doubt(outbox)
     }
 
     /// Where the groups that it shows lie. Snapshots of a pool's stores are of different moments, so

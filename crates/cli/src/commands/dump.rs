@@ -12,13 +12,12 @@ use shardroot_store::{Bytes, Item, Seq, ShardId};
 
 use super::restore::{InFlightArg, parse_time};
 use crate::args::{BackupKey, Place, Remote, Target};
+use crate::groups::dump::OBSERVER_LAG;
 use crate::groups::{self, GroupArgs, Sealed};
 use crate::json::{DumpSource, Field, HeadLine, key_mark};
 use crate::output::{Output, ReaderGone};
 use crate::{progress, runtime};
 
-/// A root that is not stale has all that was saved this long ago.
-const OBSERVER_LAG: Duration = Duration::from_secs(1);
 /// About how much of a shard's tables one thread reads at a time.
 const PART_BYTES: u64 = 1 << 20;
 
@@ -171,7 +170,12 @@ fn print(args: Args, out: Output) -> Result<()> {
             if args.groups && !args.sealed.sealed && !args.allow_stale {
                 std::thread::sleep(OBSERVER_LAG);
             }
-            dump.of_directory(|| observe(&Observer::open(dir)?, &args), args.sealed.sealed)
+            let all_saved = || Ok(Observer::open(dir)?.all_saved()?);
+            dump.of_directory(
+                || observe(&Observer::open(dir)?, &args),
+                all_saved,
+                args.sealed.sealed,
+            )
         }
         Place::Dir(dir) => dump_dir(dir, &args, out),
         Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),

@@ -18,6 +18,8 @@ use crate::{progress, runtime};
 
 /// How long a directory's letters may take to arrive, and how often it looks.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(100)];
+/// A root that is not stale has all that was saved this long ago.
+pub const OBSERVER_LAG: Duration = Duration::from_secs(1);
 
 /// What to print.
 pub struct Dump {
@@ -95,6 +97,7 @@ impl Dump {
     pub fn of_directory(
         &self,
         observe: impl Fn() -> Result<Snapshot>,
+        all_saved: impl Fn() -> Result<Snapshot>,
         shows_sealed: bool,
     ) -> Result<()> {
         let (mut snapshot, began) = (observe()?, Instant::now());
@@ -114,15 +117,22 @@ impl Dump {
         if !self.without_letters {
             let (last, began) = (snapshot.head().seq, Instant::now());
             let mut now = Observed::new(snapshot, shows_sealed)?;
+            let outboxes = groups.outboxes(self.group.as_ref())?;
+            // The news that a receiver has gone back returns no root, and takes a moment to show.
+            if !outboxes.is_empty() {
+                std::thread::sleep(OBSERVER_LAG);
+            }
+            let mut saved = Observed::new(all_saved()?, shows_sealed)?;
             let mut is_late = false;
-            for outbox in groups.outboxes(self.group.as_ref())? {
-                while !now.has_delivered(&outbox, last)? {
+            for outbox in outboxes {
+                while !now.has_delivered(&outbox, last)? || saved.doubts(&outbox)? {
                     if is_late {
                         return refuse(outbox);
                     }
                     is_late = began.elapsed() >= PATIENCE[0];
                     std::thread::sleep(PATIENCE[1]);
                     now = Observed::new(observe()?, shows_sealed)?;
+                    saved = Observed::new(all_saved()?, shows_sealed)?;
                 }
             }
         }
