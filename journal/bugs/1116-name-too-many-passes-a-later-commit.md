@@ -1,13 +1,14 @@
-# 1116. A commit turned away for its name applies behind a later one (new with the fix of 201; reopens 903)
+# 1116. A commit turned away for its name applied behind a later one
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities
 
-**Promise.** clients.md: "A commit that ended as unknown ... never applies behind a later one of the same client"; the identity in `Unknown` "only finds out".
-**Trigger.** A moved-in tenant's 570,000 client names fill the traces' share of `--memory 32MiB`. A neighbour's commit under `group.identity("api-7", 1)` is Unknown. The same client saves "later".
-The operator moves the noisy tenant away. Finding out with `error.identity` now runs the commit, and the key holds "earlier". No fault is needed.
-**Seen.** Every run, see results; `control` (no move) holds.
-**Cause.** `round.rs::judge`: `is_a_name_too_many` answers Unknown(Forgotten) without using up the number or moving the fence. The client takes that as final, and hands out the current `born`. Traces are per copy, so room can return under the same fence and tenure.
-Also seen here: one tenant's names shut every other tenant of the partition out of new names, `identity()`'s included.
+**How it showed.** A store had no memory for another name (201), so a commit was *unknown*. Its client saved a later value. Once there was room, finding out ran the commit.
 
-Expected to fail: lose/name-too-many-passes-a-later-commit
+**Cause.** That answer uses up no number, and the client handed out the current `born`.
+
+**Fix.** When a node's answer is *unknown*, the identity that is handed out only looks up.
+
+**Test.** The script and its control hold. Script in CI: lose/name-too-many-passes-a-later-commit
+
+**Cost.** None. One group's names still use up the share of its whole partition, until it is moved away.

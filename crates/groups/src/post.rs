@@ -239,11 +239,12 @@ pub(crate) fn post(
         return Err(format!("letter too large: {bytes} bytes, and the limit is {LETTER_BYTES}"));
     }
     let prefix = own_key(copy, sender, OUTBOX, &to.name, "");
+    let is_bare = |id: &Identity| id.born.is_none_or(|born| born == Identity::FINDS_OUT);
     // A group's `born` lets a commit run in one course alone. A client moves its own on as it retries.
     let stamp = id
-        .filter(|id| !id.is_born_in_group)
+        .filter(|id| !id.is_born_in_group || is_bare(id))
         .map(|id| xxh3_128(&[&scope.digest[..], &id.number.to_le_bytes(), &id.client].concat()));
-    let may_repeat = author.may_repeat || id.is_some_and(|id| id.born.is_none());
+    let may_repeat = author.may_repeat || id.is_some_and(is_bare);
     let (lanes, course) = (to.lanes, revived ^ author.line);
     let value =
         Envelope { revived, lanes, ops, stamp, course, may_repeat, is_named: false }.encode();

@@ -117,7 +117,9 @@ impl Translator {
 
         if let Some(id) = &mut commit.id {
             let copy = if id.follows_group() { copy.number } else { Scope::STAYS };
-            if let Some(seat) = seat.filter(|_| id.is_born_in_group) {
+            if let Some(seat) = seat.filter(|_| {
+                id.is_born_in_group && id.born != Some(shardroot_types::Identity::FINDS_OUT)
+            }) {
                 // Under one leader the fence and the tenure only rise, so their sum never returns.
                 id.born = id.born.map(|sum| sum.wrapping_sub(seat.tenure));
             }

@@ -239,6 +239,10 @@ pub fn number_ahead(key: &[u8], version: Seq) -> Seq {
 }
 
 impl Identity {
+    /// The `born` that asks about a commit which was first sent with none. It starts no commit, and
+    /// proves nothing of that one's repeats, so it is told only what a bare identity would be.
+    pub const FINDS_OUT: u64 = 1;
+
     /// Commit `number` of `client`.
     pub fn new(client: impl Into<Bytes>, number: u64) -> Self {
         Self { client: client.into(), number, ..Self::default() }

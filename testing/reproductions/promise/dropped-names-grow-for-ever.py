@@ -28,7 +28,7 @@ sender.wait()
 seq = run("status", "--addr", addr)[0]["seq"]
 new = lines([{"id": {"client": "new", "n": 1}, "ops": [put(1, "k", "v")]}])
 answer = call("apply", "--addr", addr, stdin=new).stdout
-need(seq > ALL * 0.9 or "`--memory`" in answer, f"only {seq} were saved")
+need(seq > ALL * 0.9 or (seq >= 524_288 and "`--memory`" in answer), f"only {seq} were saved")
 peak = peak_mib(node)
 stop(node)
 node, addr = serve(store, *flags)

@@ -81,11 +81,19 @@ impl Request {
     fn fail(&mut self, error: CommitError, stopped_by: Option<&Error>) {
         let identity = self.commit.id.clone().map(Identity::from).map(|id| Identity {
             settled_below: 0,
-            // Nothing keeps its place under a later fence, or if it was never sent. There it must not run.
-            born: id
-                .born
-                .filter(|_| self.foreign && self.sent_under.1 != 0)
-                .or(Some(self.sent_under.1)),
+            // It must not run where nothing keeps its place: under a later fence, if it was never
+            // sent, or once a node has answered it and later commits have gone on.
+            born: Some(match (&error, id.born) {
+                (CommitError::Unknown(Cause::Forgotten, _), None) => Identity::FINDS_OUT,
+                (CommitError::Unknown(Cause::Forgotten, _), Some(born))
+                    if born != Identity::FINDS_OUT =>
+                {
+                    0
+                }
+                (_, Some(born @ Identity::FINDS_OUT)) => born,
+                (_, Some(born)) if self.foreign && self.sent_under.1 != 0 => born,
+                _ => self.sent_under.1,
+            }),
             ..id
         });
         let done = std::mem::replace(&mut self.done, Box::new(drop));

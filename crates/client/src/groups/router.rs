@@ -340,7 +340,9 @@ fn pin(mut unsaved: Unsaved, (partition, tenure): (u32, Seq)) -> Unsaved {
 
 /// A caller's own identity follows its group. If its lane has given it a fence, that becomes a group's `born`.
 fn bind_to_tenure(mut unsaved: Unsaved, tenure: Seq) -> Unsaved {
-    if let Some(id) = unsaved.identity.as_mut().filter(|id| !id.is_born_in_group) {
+    if let Some(id) = unsaved.identity.as_mut().filter(|id| !id.is_born_in_group)
+        && id.born != Some(Identity::FINDS_OUT)
+    {
         id.born = id.born.map(|fence| fence.wrapping_add(tenure));
     }
     unsaved

@@ -46,13 +46,12 @@ fn recall(ledger: &mut Ledger, reply: &Reply) -> Outcome {
 
 /// `outcome`, or *unknown* if it claims more than the store can prove.
 fn proven(ledger: &Ledger, reply: &Reply, outcome: Outcome) -> Outcome {
-    use CommitError::{Conflict, Invalid, Refused, Unknown};
+    use CommitError::{Invalid, Refused, Unknown};
     let Some(id) = &reply.id else { return outcome };
     let doubt = match &outcome {
         Err(Unknown(..) | Refused(Cause::Moved, _)) => return outcome,
         Err(error @ Invalid(_)) if *error == reused(id) => return outcome,
-        Err(Refused(..)) if id.may_have_posted => POSTED,
-        Err(Conflict(_)) if id.may_have_posted && id.born.is_none() => POSTED,
+        Err(_) if id.may_have_posted => POSTED,
         _ if reply.unborn().is_some_and(|id| !ledger.has_recorded(id)) => UNRECORDED,
         _ => return outcome,
     };

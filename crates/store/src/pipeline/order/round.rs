@@ -169,7 +169,10 @@ impl<'a> Round<'a> {
             pending.reply.turn_away(Cause::Fenced, UNSETTLED);
             return None;
         }
-        let is_only_looked_up = id.and_then(|id| id.born).is_some_and(|born| born != self.fence);
+        let is_only_looked_up = id.and_then(|id| id.born).is_some_and(|born| born != self.fence)
+            || id.is_some_and(|id| {
+                pending.reply.finds_out && !self.sequencer.is_open(id, pending.reply.digest)
+            });
         let mut recognize = |id: &Identity| self.recognize(id, pending.reply.digest);
         let verdict = match id.and_then(|id| recognize(id).or_else(|| recognize(&id.twin()?))) {
             Some(verdict) => verdict,
@@ -298,7 +301,8 @@ impl<'a> Round<'a> {
             client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
-        let is_void = matches!(verdict, Verdict::Unchanged) || verdict.is_rejection();
+        let is_void =
+            matches!(verdict, Verdict::Unchanged | Verdict::Retry) || verdict.is_rejection();
         let open = Open { seq: *seq, digest: reply.digest, transient };
         client.open = (id.born.is_none() && !is_void).then_some(open);
         if id.follows_group() && client.saved_by.is_none() {
