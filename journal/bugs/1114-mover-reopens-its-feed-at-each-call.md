@@ -1,4 +1,4 @@
-# 1114. A mover's feed was opened again at each call (new with 930)
+# 1114. A mover's feed was opened again at each call
 
 Status: fixed
 Found by: a fixer, from reading

@@ -270,8 +270,9 @@ pub fn continued(
     };
     let continues = same_epoch && break_in_history.is_none();
     let objection = break_in_history.or(to_owner.map(String::from));
+    // A partition that was restored or recreated is known by its label, on any machine.
     let doubt = hardware.zip(last.hardware).and_then(|(ours, earlier)| ours.doubt(&earlier));
-    if let Some(doubt) = doubt.filter(|_| objection.is_none() && !take_over) {
+    if let Some(doubt) = doubt.filter(|_| same_epoch && objection.is_none() && !take_over) {
         let why = format!("may hold the backups of another copy of this store, since {doubt}");
         return Ok(Err(Dispute { why, is_proven: false }));
     }

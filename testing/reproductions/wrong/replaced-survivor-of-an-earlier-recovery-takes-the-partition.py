@@ -54,7 +54,8 @@ for attempt in range(12):
 else:
     need(False, "the first recovery never drew the higher era")
 
-clock.shift(0)
+if "stays-slow" not in sys.argv:
+    clock.shift(0)
 at = ("--addr", ",".join(addrs[n] for n in (SECOND, *NEW)))
 for old, new in zip((FIRST, DEAD), NEW, strict=True):
     run("cluster", "replace", addrs[old], addrs[new], "--addr", addrs[SECOND])
