@@ -40,3 +40,25 @@ A model that wrote none of these changes read them, and ran the first two. Each 
 | `store/traffic.rs` | A checkpoint: 40 calls and 16 KiB, now 44 and 24 | The old count left out the manifest's twin, and allowed as much again for it. So the new bound is tighter. It finds 43 calls, with 4,096 shards as with 65,536 |
 | `maintenance/windows.rs` | A shard of 800 flushes may merge each byte 2.1 times, for 1.1 | Larger windows cost those writes. The bound of 1.1 stands at 100 and 400 flushes, and the manual says "once or twice" |
 | `maintenance/forms.rs` | Merged bytes 1.1, now 1.3 | Only in the last of ten steps, where three windows are merged again. The bounds on reads are unchanged |
+
+## From f286400d to 277fe3fa
+
+A model that wrote none of these changes read them, and the changes to the guarantees and limits. It ran only the script of 1020. Added tests are not listed.
+
+| Test or promise | Change | Verdict |
+|---|---|---|
+| The script of 1020 | A slow clock orders the eras, and is put right before the replacements | **Weaker.** With the clock left slow, the healthy members stopped answering in two runs of two, at ad112122. The control held. So that fix needs clocks that agree |
+| The script of 1037, and tests in `identities.rs`, `unchanged.rs` and `forwarding.rs` | They accept *unknown*, or send `born` to keep their refusal | **A narrower promise.** With no `born`, a disk error, a full disk or a conflict is now *unknown*. The repeat can still replace a later value, though it contradicts no answer |
+| The script of 201, and the limits | New names may be turned away. A small budget keeps a quarter of the receipts | **Weaker.** The script has no floor on the names taken, though `identities.rs` has. Stricter on memory |
+| The guarantees and limits | Four more exceptions: a letter after a backup by hand, two dumps around a move, ages that 0.4.0 took over, and a copy in place with no inotify | **Narrower.** The first two have [proofs](limits.md). The third is a choice, and the fourth is open as 1127. The exceptions for clones have shrunk |
+| `bugs.toml` | The scripts of 201, 997, 1037 to 1039 and 1042 to 1044 left CI when they were closed | **Slightly weaker.** That is the usual rule, but only the script of 201 judges its peak |
+| `groups/refusals.rs` | Waits until no range is stale | **Slightly weaker.** No move to the survivor is tried before that |
+| The script of 1045 | A crash and a letter, in place of an expiry | Rightly replaced: a deleted value must go with history. The first case is still refused, which the script of 966 requires |
+| `observer/races.rs`, `storm/watcher.rs` | Short history excuses a lost root only after a delete | Stricter. But any retention rule counts as a delete, though the storm's rules never expire a key |
+| The script of 1026 | Two releases must refuse each other | Rightly replaced. The stated upgrade restarts all three nodes together |
+| Three scripts of `salvage` | One needs 0.4.0, and two accept "needs no salvage" | Rightly replaced. Each still requires every key |
+| The store's simulated tests | Logs are synced as a lone store now does. Half of the storms and `unsynced.rs` defer that | As strict. For a while they deferred by default, which hid the path that ships |
+| `maintenance/restart.rs`, `full_disk.rs`, `receipt_memory.rs` | An open may flush, the reserve goes in parts, and a whole table needs 512 MiB | Rightly replaced, with their fixes |
+| `shortened.rs` | The copy in place moved to `directory.rs` | Stricter in its cases. It waits 20 ms for a new file time, which 1127 does without |
+| `restoring.rs`, `faults/helper.rs`, `cluster/races.rs`, `safety/damage.rs`, the model, simulated clients, planted bugs, the rig's round trip, backups with `--durable`, and the other scripts | A new trigger, flag or form of answer | As strict |
+| `confirmed.rs`, `progress.rs`, `unreadable.rs`, `freshness.rs`, `traffic.rs`, `upgrade.rs`, `faults/main.rs`, `seat.rs`, the storm's resends, the checkers of the rig, tenants and recoveries, and the scripts of 966 and 1049 | An excuse is gone, or more is required | Stricter |
