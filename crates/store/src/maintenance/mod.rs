@@ -27,7 +27,6 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
-pub(crate) use reviews::GARBAGE_WHEN_IDLE;
 pub use stats::{ShardStats, StorageStats};
 pub use warm_up::WarmUp;
 

@@ -8,6 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use crate::space::GARBAGE_WHEN_IDLE;
 use crate::space::Level;
 use crate::tree::{Survey, TableMeta, Unreviewed};
 use crate::{Map, ShardId};
@@ -15,9 +16,7 @@ use crate::{Map, ShardId};
 /// How long a change waits for its review while commits go on.
 pub(super) const DELAY: Duration = Duration::from_secs(30);
 
-/// The share of garbage that is worth rewriting a shard for. Under load it is higher, since
-/// ordinary merges are about to do the same for less.
-pub(crate) const GARBAGE_WHEN_IDLE: f64 = 0.2;
+/// It is above [`GARBAGE_WHEN_IDLE`], since ordinary merges are about to do the same for less.
 const GARBAGE_UNDER_LOAD: f64 = 0.42;
 /// On a tight disk the share falls, but no further than this. Less would cost too many writes.
 const LEAST_GARBAGE: f64 = 1.0 / 32.0;

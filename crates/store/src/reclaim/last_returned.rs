@@ -18,8 +18,8 @@ use crate::catalog::ShardState;
 use crate::format::entry::{self, LoggedOp};
 use crate::format::manifest::Manifest;
 use crate::log::{Reader, batch_of};
-use crate::maintenance::GARBAGE_WHEN_IDLE;
 use crate::shared::Published;
+use crate::space::GARBAGE_WHEN_IDLE;
 use crate::{Result, Seq};
 
 /// One run searches about this much for deletes, since checkpoints wait for it.
