@@ -394,3 +394,6 @@ impl SpaceGuard {
         self.reserve.make(size, margin(&level))
     }
 }
+
+/// The share of garbage that is worth rewriting a shard of an idle store for.
+pub(crate) const GARBAGE_WHEN_IDLE: f64 = 0.2;
