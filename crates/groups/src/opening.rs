@@ -159,7 +159,8 @@ impl<F: Fleet> Pool<F> {
 
     async fn overrule(&self, rival: &Move) -> Result<()> {
         let why = "an operator's move came first";
-        self.cancel(&rival.positions, rival.target.partition, why).await.map(drop)
+        // By now the operator's own move may be open in its place.
+        self.cancel_if(|it| it.id == rival.id, rival.target.partition, why).await.map(drop)
     }
 
     async fn find_deed(
@@ -231,14 +232,26 @@ impl<F: Fleet> Pool<F> {
     /// Has the target of a `booking` open it, or cancel it if it cannot.
     pub(crate) async fn open(&self, booking: &Move) -> Result<()> {
         let (site, key) = (booking.target, Stage::key(booking.id));
-        let survey = self.survey(site.partition).await?;
+        let survey = loop {
+            let survey = self.survey(site.partition).await?;
+            let census = survey.census.as_ref();
+            if (survey.site, census.map(|it| it.value)) != (site, Some(booking.census)) {
+                return Err(Fault::Changed(
+                    "the target or the catalogue has been recovered".into(),
+                ));
+            }
+            if self.record::<Stage>(site.partition, key.clone()).await?.1.is_some() {
+                return Ok(());
+            }
+            // The controller may have opened a move since this one was booked.
+            match survey.incoming() {
+                Some((_, rival)) if rival.is_automatic && !booking.is_automatic => {
+                    self.overrule(rival).await?
+                }
+                _ => break survey,
+            }
+        };
         let census = survey.census.as_ref();
-        if (survey.site, census.map(|it| it.value)) != (site, Some(booking.census)) {
-            return Err(Fault::Changed("the target or the catalogue has been recovered".into()));
-        }
-        if self.record::<Stage>(site.partition, key.clone()).await?.1.is_some() {
-            return Ok(());
-        }
         let shards = self.room(site, 0..0).await?.shards;
         let copy = new_copy(&survey, shards, &self.damaged(site).await, booking.shards);
         let commit = Commit::new().when(DEEDS_SHARD, key.clone(), Expect::Absent);
@@ -268,10 +281,17 @@ impl<F: Fleet> Pool<F> {
     /// Cancels the move of any of `positions` to partition `to`, unless it has been taken. It gives that
     /// move. Its source then serves again by itself.
     pub async fn cancel(&self, positions: &Positions, to: u32, why: &str) -> Result<Option<Move>> {
+        self.cancel_if(|it| it.positions.overlaps(positions), to, why).await
+    }
+
+    async fn cancel_if(
+        &self,
+        is_meant: impl Fn(&Move) -> bool,
+        to: u32,
+        why: &str,
+    ) -> Result<Option<Move>> {
         let survey = self.survey(to).await?;
-        let Some((part, booked)) =
-            survey.incoming().filter(|it| it.1.positions.overlaps(positions))
-        else {
+        let Some((part, booked)) = survey.incoming().filter(|it| is_meant(it.1)) else {
             return Ok(None);
         };
         let (commit, carry) =

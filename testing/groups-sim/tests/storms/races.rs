@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call};
 use shardroot_groups::records::{Pace, Part, Saved, encode};
-use shardroot_groups::{Fault, Position, Positions, Verdict, keys};
+use shardroot_groups::{Fault, Order, Position, Positions, Verdict, keys};
 use shardroot_store::{Cause, Commit, CommitError, Op, Scan};
 
 use crate::storm::{Storm, Weather};
@@ -331,4 +331,24 @@ fn a_lone_source_starts_though_the_target_of_a_decided_move_is_down() {
     storm.finish(async move |pool| assert!(pool.decide_seals(site, 1, seq).await.unwrap()));
     storm.partitions[1].fault = Some(Fault::Unavailable("it is down".into()));
     storm.finish(async |pool| pool.vouch(0).await.unwrap());
+}
+
+#[test]
+fn the_controller_s_move_gives_way_though_it_opened_after_the_operator_looked() {
+    let mut storm = founded();
+    let deed = storm.surveys()[0].parts[0].clone();
+    let order = Order { positions: deed.value.positions, from: 0, tenure: deed.version, to: 1 };
+    let is_opening = |to, call: &Call| to == 1 && has_op(call, |_| true);
+    storm.command(async move |pool| drop(pool.obey(&order, Default::default()).await));
+    let automatic = storm.catch(is_opening);
+    let wanted = storm.surveys()[2].parts[0].value.positions.clone();
+    let positions = wanted.clone();
+    storm.command(async move |pool| drop(pool.start(&positions, 1, Default::default()).await));
+    storm.catch(is_opening);
+    storm.deliver(1, automatic).unwrap();
+    assert!(storm.surveys()[1].incoming().unwrap().1.is_automatic);
+
+    storm.command(async |pool| pool.tidy(1, &mut Default::default()).await.unwrap());
+    storm.pass(Duration::from_secs(10));
+    assert_eq!(storm.surveys()[1].incoming().unwrap().1.positions, wanted);
 }

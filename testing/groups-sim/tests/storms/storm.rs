@@ -159,7 +159,7 @@ impl Storm {
     }
 
     /// Lets the tasks run, and their calls arrive.
-    fn pass(&mut self, span: Duration) {
+    pub fn pass(&mut self, span: Duration) {
         self.pass_until(span, |_, _| false);
     }
 
