@@ -14,3 +14,16 @@ on pinned nodes with 4,096 shards and 1 ms added to every fsync. Both builds use
 
 The lone node's median fits the second sync of [bug 909](bugs). No fix was timed by itself.
 The tail on one core was worse in each pair of runs, and that is not traced. Both builds' tails are far above the README's on this machine.
+
+The same runs, of `4483ac46` and the later `f54ba8f2`:
+
+| Setting | Build | p50, ms | p99, ms | First node's CPU, µs a commit |
+|---|---|---|---|---|
+| A lone node, two cores | Before | 3.1, 3.2, 3.2 | 6, 19, 14 | 28, 32, 32 |
+| | After | **5.8, 6.0, 6.0** | **32, 27, 34** | **34, 35, 35** |
+| Three copies, one core each | Before | 4.8, 4.5, 5.1 | 35, 77, 140 | 25, 23, 27 |
+| | After | 5.0, 4.7, 5.1 | 96, 65, 58 | 26, 24, 27 |
+| Three copies, two cores, five reads a commit | Before | 4.5, 4.1, 4.4 | 62, 50, 74 | 55, 53, 55 |
+| | After | 4.0, 4.2, 4.4 | 58, 79, 55 | 51, 54, 54 |
+
+This time the tail on one core lay within 0.4.0's own spread. The lone node is slower again. It no longer defers its logs' syncs (988), which is the likely cause, and was not timed alone.
