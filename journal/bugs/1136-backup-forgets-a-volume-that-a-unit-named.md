@@ -1,14 +1,14 @@
-# 1136. REGRESSION of 1117: a volume that a unit named is not remembered
+# 1136. A volume that a unit named is not remembered
 
-Status: open
-Found by: the tester of the fixes of backups
+Status: fixed
+Found by: the tester of the last fixes of backups
 
-**Promise.** backup.md: backups notice the absence of "a volume that they have used before".
+**How it showed.** Once a volume's mount unit was deleted, a backup went beneath it, though backups had used it.
 
-**Trigger.** A backup goes to a volume that a mount unit names. The unit is removed, and the volume is not mounted.
+**Cause.** The fix of 1117 also stopped such volumes from being noted.
 
-**Seen.** After: the next backup exits 0 on the disk beneath (3 of 3). Before: it is refused (2 of 2). The control holds.
+**Fix.** They are noted again.
 
-**Cause.** `mounts::remember` writes no note for a point that `expected` lists, which now includes units.
+**Test.** Script in CI: lose/backup-forgets-a-volume-that-a-unit-named
 
-Expected to fail: lose/backup-forgets-a-volume-that-a-unit-named
+**Cost.** None.

@@ -1,14 +1,14 @@
 # 1137. A first backup goes beneath a volume whose unit is outside /etc (1117 by another way)
 
-Status: open
-Found by: the tester of the fixes of backups
+Status: fixed
+Found by: the tester of the last fixes of backups
 
-**Promise.** backup.md: with the volume in "a mount unit", backups refuse to start on the disk beneath.
+**How it showed.** As 1117, with a unit that a package had installed.
 
-**Trigger.** The unit is in /usr/lib/systemd/system, and is enabled by a link in `local-fs.target.wants`.
+**Cause.** Only the top of `/etc/systemd/system` was read.
 
-**Seen.** The backup exits 0 beneath the volume: 2 of 2 after, and 1 of 1 before. The control holds.
+**Fix.** So are the links that enable units. Units that are not enabled, such as `tmp.mount`, name no volume.
 
-**Cause.** `points_of_units` reads only the top of /etc/systemd/system.
+**Test.** Script in CI: lose/backup-goes-beneath-a-packaged-mount-unit
 
-Expected to fail: lose/backup-goes-beneath-a-packaged-mount-unit
+**Cost.** None.

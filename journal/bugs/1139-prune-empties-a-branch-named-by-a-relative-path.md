@@ -1,14 +1,14 @@
 # 1139. A prune empties a branch that is given as `fork-1` (1089 and 1104 by another way)
 
-Status: open
-Found by: the tester of the fixes of backups
+Status: fixed
+Found by: the tester of the last fixes of backups
 
-**Promise.** backup.md: `prune` always keeps the newest backup.
+**How it showed.** As 1089, with `--to fork-1`.
 
-**Trigger.** After a fork is settled, the copy that forked goes on with `cd PLACE; backup --to fork-1`. PLACE is pruned.
+**Cause.** The fix of 1104 looked for a slash before that name.
 
-**Seen.** All of its backups are deleted (3 of 3 after). `./fork-1` holds. Before, both spellings fail.
+**Fix.** It needs none.
 
-**Cause.** 1104 changed the test of the name to `contains("/fork-")`. By reading, the test of 1089 matched this spelling.
+**Test.** Script in CI: lose/prune-empties-a-branch-named-by-a-relative-path
 
-Expected to fail: lose/prune-empties-a-branch-named-by-a-relative-path
+**Cost.** None.

@@ -1,14 +1,14 @@
-# 1140. REGRESSION of 1066 and 1103: a restore that was cut at its very end later stops all backups
+# 1140. A restore that was cut at its very end later stops all backups
 
-Status: open
-Found by: the tester of the fixes of backups
+Status: fixed
+Found by: the tester of the last fixes of backups
 
-**Promise.** restore.md: backups wait only "until every partition exists, with the catalogue".
+**How it showed.** After a restore that was killed at its very end, an interrupted `add-partition` stopped all backups.
 
-**Trigger.** `cluster restore` is killed once all of that exists. The cluster is healthy and backs up. Later an `add-partition` is interrupted and loses its machine.
+**Cause.** The fix of 1066 waited for every planned partition.
 
-**Seen.** After: the other partitions stop their backups, with "the restore has not ended: run it again" (4 of 4), and that rerun is refused (2 of 2). Before: backups go on (3 of 3). The control holds.
+**Fix.** It waits only for those that the restore planned.
 
-**Cause.** Only the command clears the intent, and `check_restore_stands` counts every placement at version 0, also those that the restore did not plan.
+**Test.** Script in CI: stuck/old-restores-intent-stops-all-backups
 
-Expected to fail: stuck/old-restores-intent-stops-all-backups
+**Cost.** None.

@@ -6,13 +6,9 @@ use std::time::SystemTime;
 use shardroot_store::Seq;
 
 use crate::fork::Forks;
-use crate::history::read_run;
 use crate::pack::{Needs, Stock};
 use crate::record::{self, Numbers, Record};
 use crate::{Covered, Error, Place, Result, Target};
-
-/// In microseconds. A commit that waited any longer is in a stall.
-const SHORT_WAIT: u64 = 1_000_000;
 
 /// A time to restore.
 #[derive(Clone, Copy, Debug)]
@@ -57,17 +53,17 @@ impl Target {
         forks.expect_settled(place)?;
         let stock = Stock::list(place)?;
         let mut search = Search { place, numbers, stock, forks, time, met_doubt: false };
-        if in_flight == Some(InFlight::Keep) {
-            return search.run(InFlight::Keep);
+        if let Some(in_flight) = in_flight {
+            return search.run(in_flight);
         }
         let dropped = search.run(InFlight::Drop);
-        if in_flight.is_some() || !search.met_doubt {
-            return search.without_late_commits(dropped?);
+        if !search.met_doubt {
+            return dropped;
         }
         let kept = search.run(InFlight::Keep)?;
         let seq = |target: Option<Self>| target.and_then(|it| it.seq).unwrap_or(0);
         let without = match dropped {
-            Ok(dropped) if seq(dropped) == seq(kept) => return search.without_late_commits(kept),
+            Ok(dropped) if seq(dropped) == seq(kept) => return Ok(kept),
             Ok(dropped) => format!(
                 "--in-flight drop for seq {}, which may lack commits that were saved by then",
                 seq(dropped)
@@ -126,39 +122,6 @@ impl Search<'_> {
         }
         self.met_doubt |= saved < made;
         Ok(saved)
-    }
-
-    /// Leaves out the commits that were made in the second before the time, and that later records
-    /// stamp as saved only after it.
-    fn without_late_commits(&self, target: Option<Target>) -> Result<Option<Target>> {
-        let Some(Target { backup: Some(number), seq: Some(seq) }) = target else {
-            return Ok(target);
-        };
-        let record = Record::read(self.place, number)?;
-        let history = record.usable_history(&self.numbers.kept);
-        let Some(history) = history.filter(|it| it.base_seq < seq && seq < record.head.seq) else {
-            return Ok(target);
-        };
-        let last_second = self.time.saturating_sub(SHORT_WAIT)..=self.time;
-        // The batches in flight may begin in the run before.
-        let (earlier, runs) = history.runs.split_at(history.runs_to(seq).len().saturating_sub(2));
-        let mut kept = earlier.last().map_or(history.base_seq, |&(end, _)| end);
-        for (_, chunk) in runs {
-            self.stock.meets(&[chunk].into_iter().collect())?;
-            for (batch, _) in read_run(self.place, chunk, record.info.shards)? {
-                let (made, stamp) = (&batch.summary, batch.summary.saved);
-                if made.head.seq <= seq && !last_second.contains(&made.time) {
-                    kept = made.head.seq;
-                }
-                if stamp.time <= self.time {
-                    kept = kept.max(stamp.seq);
-                }
-                if kept.max(stamp.seq) >= seq {
-                    return Ok(Some(Target { backup: Some(number), seq: Some(kept.min(seq)) }));
-                }
-            }
-        }
-        Ok(target)
     }
 
     fn run(&mut self, in_flight: InFlight) -> Result<Option<Target>> {

@@ -97,7 +97,9 @@ pub fn remember(folder: &Path) -> io::Result<()> {
     let (real, mounted) = (folder.canonicalize()?, volumes()?);
     let point = below_root(&real).find(|point| lists(&mounted, point));
     let Some((point, list)) = point.zip(list_of_seen()) else { return Ok(()) };
-    if lists(&expected(&mounted, folder).0, point)
+    // A unit may be deleted along with its mount.
+    let has_unit = points_of_units().any(|it| it == point);
+    if (!has_unit && lists(&expected(&mounted, folder).0, point))
         || table(&list).is_ok_and(|seen| lists(&seen, point))
     {
         return Ok(());
@@ -160,8 +162,10 @@ fn expected(mounted: &[PathBuf], folder: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) 
     (near, far)
 }
 
+/// A unit that lies elsewhere is enabled by a link in one of the folders here.
 fn points_of_units() -> impl Iterator<Item = PathBuf> {
-    let files = fs::read_dir(UNITS).into_iter().flatten().flatten().map(|it| it.path());
+    let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let files = list(UNITS.into()).flat_map(move |it| list(it.clone()).chain([it]));
     files.filter(|it| it.extension().is_some_and(|kind| kind == "mount")).filter_map(|unit| {
         let text = text_of(unit).ok()?;
         let mut settings = text.lines().filter_map(|line| line.split_once('='));

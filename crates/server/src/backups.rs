@@ -285,12 +285,11 @@ impl Schedule {
             && holder.as_ref().ok().is_none_or(|it| it.recency(&lease.holder).is_lt())
             && lease.holder.is_peer_of(&snapshot)?
             && let Ok(theirs) = pb::ClusterMap::decode(&lease.map[..])
-            && let was_its_leader = map::has_left_own_recovery(&map, &theirs, &standing)
-            && (was_its_leader || map::has_abandoned(&map, &theirs, standing.partition))
+            && map::has_abandoned(&map, &theirs, standing.partition)
         {
             // The lease keeps that map until it is renewed, so one that is interrupted begins again.
-            let is_its_turn = was_its_leader || standing.role == pb::Role::Leader;
-            if let (true, None, Ok(began)) = (is_its_turn, &self.running, complete_at) {
+            if let (pb::Role::Leader, None, Ok(began)) = (standing.role, &self.running, complete_at)
+            {
                 tracing::warn!(%place, "taking the backups over from an abandoned recovery");
                 let plan = Plan { take_over: true, ..self.plan(snapshot, began) };
                 self.running = Some(Round::start(plan, place));
@@ -370,12 +369,21 @@ impl Schedule {
 /// nor its half-made map the saved one. So it leaves the place alone until all partitions exist, and
 /// the catalogue if it is to have one.
 fn check_restore_stands(map: &pb::ClusterMap, partition: u32) -> Result<()> {
-    let intent = map::placement(map, partition).and_then(|it| it.intent);
-    let has_catalogue = map::placement(map, map::CATALOGUE).is_some();
-    let is_whole = |it: pb::Intent| {
-        map.placements.iter().all(|it| it.version > 0) && (has_catalogue || !it.adds_catalogue)
+    let Some(own) = map::placement(map, partition) else { return Ok(()) };
+    let Some(intent) = own.intent.filter(|it| it.restores) else { return Ok(()) };
+    // A later command's plan is no part of the restore.
+    let is_awaited =
+        |it: &pb::Placement| it.version == 0 && it.intent.is_some_and(|it| it.restores);
+    // Once an operator has recreated a partition, no rerun takes the restore up again.
+    let can_resume = map::partitions(map).iter().all(|it| it.generation <= own.generation);
+    let lacking = if map.placements.iter().any(is_awaited) {
+        "some partitions"
+    } else if intent.adds_catalogue && can_resume && map::placement(map, map::CATALOGUE).is_none() {
+        "its catalogue, which `cluster add-catalogue` can also make"
+    } else {
+        return Ok(());
     };
-    let stands = intent.filter(|it| it.restores).is_none_or(is_whole);
-    let why = "the cluster's restore has not ended: if it was interrupted, run it again";
-    stands.then_some(()).ok_or_else(|| Error::Invalid(why.into()))
+    Err(Error::Invalid(format!(
+        "the cluster's restore has not ended, and lacks {lacking}: if it was interrupted, run it again"
+    )))
 }

@@ -222,6 +222,8 @@ fn all_saved(dir: &Path, in_flight: Option<InFlight>) -> Result<Snapshot> {
                 "a node has {} open: leave out --in-flight",
                 dir.display()
             );
+            // A node says what it has saved only at its next tick.
+            std::thread::sleep(crate::groups::dump::OBSERVER_LAG);
             return Ok(Observer::open(dir)?.all_saved()?);
         }
         snapshot => snapshot?,

@@ -9,13 +9,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shardroot_replication::era;
 use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 use tokio::sync::watch;
 
 use super::files;
-use crate::Standing;
 
 const FILE: &str = "map";
 /// A second copy, which is written first. Without it, the only node of partition 0 could
@@ -87,42 +85,18 @@ fn later(held: Placement, placement: Placement) -> Placement {
 /// tell this from a recovery that was forced on a node which had been replaced before.
 fn is_abandoned(recovery: &Placement, other: &Placement) -> bool {
     let left = |id| other.departures.iter().find(|it| it.node == id).map(|it| it.micros);
-    has_gained_no_node(recovery, other)
+    let is_known = |id| left(id).is_some() || other.hosts.iter().any(|it| it.id == id);
+    recovery.era > other.era
         && recovery.written.is_some_and(|it| left(it.node) > Some(it.micros))
-}
-
-fn has_gained_no_node(recovery: &Placement, other: &Placement) -> bool {
-    let known =
-        || other.hosts.iter().map(|it| it.id).chain(other.departures.iter().map(|it| it.node));
-    recovery.era > other.era && recovery.hosts.iter().all(|host| known().any(|id| id == host.id))
-}
-
-/// Both maps' placements of `partition`, if they are of one generation.
-fn rivals(maps: [&ClusterMap; 2], partition: u32) -> Option<(&Placement, &Placement)> {
-    let (own, theirs) = placement(maps[0], partition).zip(placement(maps[1], partition))?;
-    ((&maps[0].cluster, own.generation) == (&maps[1].cluster, theirs.generation))
-        .then_some((own, theirs))
-}
-
-/// Whether a node that serves with this `standing` once led the recovery that `other` has its partition
-/// in. It has then been emptied, and filled by those that the recovery went on without.
-pub(crate) fn has_left_own_recovery(
-    map: &ClusterMap,
-    other: &ClusterMap,
-    standing: &Standing,
-) -> bool {
-    rivals([map, other], standing.partition).is_some_and(|(own, theirs)| {
-        let me = own.hosts.iter().find(|host| *host.addr == *standing.addr);
-        era(standing.term) < theirs.era
-            && has_gained_no_node(theirs, own)
-            && me.zip(theirs.written).is_some_and(|(me, written)| me.id == written.node)
-    })
+        && recovery.hosts.iter().all(|host| is_known(host.id))
 }
 
 /// Whether `map` shows that `partition` has gone on without the recovery that `other` has it in.
 pub(crate) fn has_abandoned(map: &ClusterMap, other: &ClusterMap, partition: u32) -> bool {
-    rivals([map, other], partition).is_some_and(|(own, theirs)| {
-        later(own.clone(), theirs.clone()).abandoned.contains(&theirs.era)
+    let both = placement(map, partition).zip(placement(other, partition));
+    both.is_some_and(|(own, theirs)| {
+        (&map.cluster, own.generation) == (&other.cluster, theirs.generation)
+            && later(own.clone(), theirs.clone()).abandoned.contains(&theirs.era)
     })
 }
 
