@@ -62,3 +62,11 @@ A model that wrote none of these changes read them, and the changes to the guara
 | `shortened.rs` | The copy in place moved to `directory.rs` | Stricter in its cases. It waits 20 ms for a new file time, which 1127 does without |
 | `restoring.rs`, `faults/helper.rs`, `cluster/races.rs`, `safety/damage.rs`, the model, simulated clients, planted bugs, the rig's round trip, backups with `--durable`, and the other scripts | A new trigger, flag or form of answer | As strict |
 | `confirmed.rs`, `progress.rs`, `unreadable.rs`, `freshness.rs`, `traffic.rs`, `upgrade.rs`, `faults/main.rs`, `seat.rs`, the storm's resends, the checkers of the rig, tenants and recoveries, and the scripts of 966 and 1049 | An excuse is gone, or more is required | Stricter |
+
+It then read what followed, up to 7dbee698.
+
+| Test or promise | Change | Verdict |
+|---|---|---|
+| The scripts of 201 and 1020, and `bugs.toml` | A floor on the names, and the slow clock is open as 1132. CI again runs the scripts of 201, 1037, 1038 and 1044 | Stricter |
+| The guarantees | They state *unknown* with no `born`. Four exceptions are now known issues | Stricter, but for that *unknown*. The ages that 0.4.0 took over have no test |
+| `backup/moments.rs` | The test of 1111 is expected to fail | Right, since its fix was taken back. It requires the same |
