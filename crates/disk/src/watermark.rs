@@ -87,12 +87,7 @@ fn held(files: &Files) -> Result<Option<(Handle, u64)>> {
 
 /// Asks the node. `None` if no node is live.
 pub fn read(files: &Files) -> Result<Option<Mark>> {
-    let (file, run) = match held(files) {
-        Ok(Some(found)) => found,
-        Err(error) if !error.is_unreadable() => return Err(error),
-        // No node uses a bad inode, and the store must still be read and backed up.
-        _ => return Ok(None),
-    };
+    let Some((file, run)) = held_if_readable(files)? else { return Ok(None) };
     // The time first. Read second, it could vouch for a later `seq` than the one that was seen.
     let micros =
         file.exclusive_lock_start(MICROS)?.map_or(0, |start| start.saturating_sub(MICROS.start));
@@ -112,13 +107,18 @@ pub fn epoch(files: &Files) -> Result<u64> {
 
 /// A `seq`, and a date by which the live node had saved it.
 pub fn stamp(files: &Files) -> Result<Option<(Seq, u64)>> {
-    let Some((file, _)) = held(files)? else { return Ok(None) };
+    let Some((file, _)) = held_if_readable(files)? else { return Ok(None) };
     let read = |range: Range<u64>| {
         let start = file.exclusive_lock_start(range.clone())?;
         Ok::<_, Error>(start.and_then(|start| start.checked_sub(range.start)))
     };
     // The `seq` first, since it is raised last. A node that has just started has no date yet.
     Ok(read(SAVED_SEQS)?.zip(read(SAVED_DATES)?.filter(|&date| date > 0)))
+}
+
+/// No node uses a bad inode, and the store must still be read and backed up.
+fn held_if_readable(files: &Files) -> Result<Option<(Handle, u64)>> {
+    held(files).or_else(|error| if error.is_unreadable() { Ok(None) } else { Err(error) })
 }
 
 /// The node's side.

@@ -24,14 +24,18 @@ class Session:
     def __del__(self):
         self.client.commit(self.leave)
 
-faulthandler.dump_traceback_later(12)
+def watched(count):
+    for n in range(count):
+        faulthandler.dump_traceback_later(12, exit=True)
+        yield n
+
 client = Client(sys.argv[1], timeout=2)
-for n in range(200):
+for n in watched(200):
     client.commit(Commit().put(2, str(n), "message"))
 if "exit" in sys.argv:
     session = Session(client, "only")
 else:
-    for n in range(200):
+    for n in watched(200):
         Session(client, str(n))
         pages = [client.scan(Scan(2)) for _ in range(5)]
         del pages
@@ -41,7 +45,7 @@ print("done", flush=True)
 
 _, addr = serve(TMP / "store", "--shards", 8)
 try:
-    code = subprocess.run([sys.executable, "-c", PROGRAM, addr, *sys.argv[1:]], timeout=15)
+    code = subprocess.run([sys.executable, "-c", PROGRAM, addr, *sys.argv[1:]], timeout=600)
 except subprocess.TimeoutExpired:
-    verdict(False, "with a timeout of 2 s, the program still hung after 15 s")
+    verdict(False, "with a timeout of 2 s, the program never ended")
 verdict(code.returncode == 0, f"the program ended with {code.returncode}")

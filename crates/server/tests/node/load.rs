@@ -310,6 +310,8 @@ async fn a_stalled_store_pushes_back_and_then_catches_up() {
         stream::repeat(batch).take(120).inspect(move |_| _ = counter.fetch_add(1, SeqCst));
     let replies = rig.rpc().commit_stream(batches).await.unwrap().into_inner();
     eventually("the queue is full", async || offered.load(SeqCst) >= 3).await;
+    // Until then, the commit below would take the stream's place, and wait for ever.
+    eventually("the store has one", async || rig.store.memory().held(Use::Commits) > 1 << 20).await;
     sleep(Duration::from_millis(300)).await;
     assert!(offered.load(SeqCst) < 20, "the node took {offered:?} MiB");
 
