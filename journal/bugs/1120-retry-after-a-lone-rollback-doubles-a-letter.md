@@ -11,4 +11,4 @@ Found by: the tester of the fixes of letters
 
 **Test.** Script in CI: wrong/retry-after-a-lone-rollback-doubles-a-letter
 
-**Cost.** A key at the receiver for a week, for each letter from a lone partition.
+**Cost.** A key at the receiver for each letter from a lone partition. It can [stay for good](1145-stubs-outlast-an-erasure.md).

@@ -1,11 +1,14 @@
-# 1143. REGRESSION of 1123: a dump of groups fails on a bad inode of `watermark`
+# 1143. A dump of groups fails on a bad inode of `watermark`
 
-Status: open
-Found by: the tester of the fixes of moves
+Status: fixed
+Found by: the tester of the last fixes of moves
 
-**Promise.** Bug 436: "Readers take a `watermark` with a bad inode for no node, so the store can be read and backed up."
-**Trigger.** That inode is bad, and no node is live. The store needs no letters.
-**Seen.** After: 3 of 3 exit 1, "watermark is damaged". Before: 0 of 2. The control holds. `--without-letters` works.
-**Cause.** The dump now calls `all_saved`, whose `watermark::stamp(..)?` (crates/store/src/observer/mod.rs:296) does not forgive an unreadable file as `watermark::read` does.
+**How it showed.** With a bad inode on `watermark`, a dump of groups exited 1.
 
-Expected to fail: stuck/dump-of-groups-fails-on-a-bad-watermark
+**Cause.** The fix of 1123 reads the stamp there, and only the mark's reader forgave a bad inode.
+
+**Fix.** Both share that code.
+
+**Test.** Script in CI: stuck/dump-of-groups-fails-on-a-bad-watermark
+
+**Cost.** None.

@@ -1,11 +1,14 @@
-# 1144. 1045: `backup --durable` beside a live node lacks the last saved commits
+# 1144. `backup --durable` beside a live node lacks the last saved commits
 
-Status: open
-Found by: the tester of the fixes of moves
+Status: fixed
+Found by: the tester of the last fixes of moves
 
-**Promise.** backup.md: it "copies all that the node has saved, returned or not". It replaced the empty commit in the recipe for pools.
-**Trigger.** No fault. The backup starts just after a read has shown a letter, or just after `cluster move` returns.
-**Seen.** 15 of 20 lacked the letter and exited 0. They say stale, but so do whole ones. With an empty commit first: 0 of 10. After a move, the source's backup was at seq 4 and 6 where status then gave 7. No loss was shown.
-**Cause.** `all_saved` trusts the stamp, which the node sets only at its next tick. The dump of 1123 waits for that, and the backup does not. Most changed tests sleep or retry.
+**How it showed.** A backup that began just after a read had shown a letter lacked it.
 
-Expected to fail: promise/durable-backup-lacks-a-saved-letter
+**Cause.** A node says what it has saved only at its next tick.
+
+**Fix.** The backup waits out the second that observers may lag.
+
+**Test.** Script in CI: promise/durable-backup-lacks-a-saved-letter
+
+**Cost.** It begins a second later.

@@ -1,4 +1,4 @@
-# 1145. 1120: each letter of a lone partition leaves 40 bytes that no erasure frees
+# 1145. Each letter of a lone partition leaves 40 bytes that no erasure frees
 
 Status: open
 Found by: the tester of the fixes of moves
