@@ -70,3 +70,6 @@ It then read what followed, up to 7dbee698.
 | The scripts of 201 and 1020, and `bugs.toml` | A floor on the names, and the slow clock is open as 1132. CI again runs the scripts of 201, 1037, 1038 and 1044 | Stricter |
 | The guarantees | They state *unknown* with no `born`. Four exceptions are now known issues | Stricter, but for that *unknown*. The ages that 0.4.0 took over have no test |
 | `backup/moments.rs` | The test of 1111 is expected to fail | Right, since its fix was taken back. It requires the same |
+
+A third reader found `a_stalled_store_pushes_back_and_then_catches_up` as strict: it had hung once, and now waits for its precondition. `stuck/python-finalizer-hangs-the-client` once passed its 15 s on a loaded machine,
+which 96 runs did not repeat, so a true hang is not ruled out. It now bounds each step and prints the stacks. On that reader's advice, it also fails if a finalizer's commit does.

@@ -11,7 +11,7 @@ import sys
 from rig import TMP, serve, verdict
 
 PROGRAM = """
-import faulthandler, sys
+import faulthandler, os, sys
 from shardroot import Client, Commit, Scan
 
 class Session:
@@ -29,6 +29,7 @@ def watched(count):
         faulthandler.dump_traceback_later(12, exit=True)
         yield n
 
+sys.unraisablehook = lambda _, end=os._exit: end(1)
 client = Client(sys.argv[1], timeout=2)
 for n in watched(200):
     client.commit(Commit().put(2, str(n), "message"))
