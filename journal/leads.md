@@ -105,3 +105,12 @@ On `59f9f8f8`, on tmpfs. `testing/recoveries` checked 260 rounds, with 81 restor
 **Seen, and not filed:** a restore beside a live old catalogue can exit 1 after it has created partitions. `watch --prefix` against 0.3.0 prints other keys. A recreation takes a backup of an earlier generation with no flag.
 
 **Left:** letters that are released after five minutes, under recoveries; S3.
+
+## The fixes from 1054 on
+
+**Held:** eight upgrades from 0.4.0 under load, 253 replacements with kills, and 94 forced recoveries.
+
+**Seen once, and not traced:** a new node was down after kills during its `replace`. `a_handover_refuses_nothing_when_every_disk_is_slow` and one test of `storms` each failed in an unfinished build.
+
+**Left:** one tenant's client names can shut its neighbours out of new names (201). `is_over` ignores an abandoned recovery (1078). A clone whose disk has the same serial number could be told by its network address.
+With `--accept-partial-commits`, 1061 and 1088 can still happen. The model lacks the rules of 1064 and 1070. A second `load` could ask whether to renew (454).
