@@ -22,8 +22,9 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "promises"))  # For `r
 
 import chat
 import secrecy
+from faults import BAD_DISKS, FULL_DECK, SCRUB_PERIOD, SHORT_DECK, Faults
 from lies import check_lies
-from machines import Faults, Pool
+from machines import Pool
 from record import Tally
 from replay import History, judge
 from users import LANGUAGES, Users
@@ -51,10 +52,11 @@ REQUIRED = [
 
 def play(pool, history, args):
     secret, users = secrecy.Secret(pool), Users(pool, history, args.seed)
+    deck = (SHORT_DECK if args.short else FULL_DECK) + BAD_DISKS * 2 * args.bad_disks
     faults = Faults(pool, random.Random(args.seed))
     users.start()
     old_key = users.threads.submit(lambda: time.sleep(30) or secrecy.change_key(pool))
-    faults.play(args.seconds)
+    faults.play(deck, args.seconds)
     users.stop()
     pool.run("cluster", "auto", "--balance=off")
     time.sleep(20)  # For the last letters, expiries and backups.
@@ -76,7 +78,9 @@ def main():
     parser = argparse.ArgumentParser(prog="python3 testing/tenants", description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/shardroot"))
     parser.add_argument("--seed", type=int, default=1, help="picks the requests and the faults")
-    parser.add_argument("--seconds", type=float, default=1, help="of faults, in whole decks of 24")
+    parser.add_argument("--seconds", type=float, default=1, help="of faults, in whole decks")
+    parser.add_argument("--short", action="store_true", help="a deck of 8 faults, not 24")
+    parser.add_argument("--bad-disks", action="store_true", help="add 10 faults of disks to it")
     parser.add_argument("--forge", action="store_true", help="also tell the judge lies")
     args = parser.parse_args()
     # As the first process of a namespace, it takes every node and mount with it when it ends.
@@ -87,21 +91,23 @@ def main():
     gc.disable()  # Its pauses over a large history would stop the load.
     home, tally = Path(tempfile.mkdtemp(prefix="tenants-")), Tally()
     history, problem = History(time.time() - time.monotonic()), None
+    flags, harmed = [f"--scrub-period={SCRUB_PERIOD}s"] * args.bad_disks, {}
     with launch.Launcher() as launcher:
         try:
-            play(Pool(args.binary.resolve(), home, launcher, tally), history, args)
+            play(Pool(args.binary.resolve(), home, launcher, tally, flags, harmed), history, args)
         except Exception as error:
             traceback.print_exception(problem := error)
     tally.check("Run: it finishes", not problem, repr(problem))
     for log in home.glob("*.log"):
         tally.check("Run: no command panics", b"panicked" not in log.read_bytes(), log)
-        tally.check("Run: no node finds damage", b"found damage" not in log.read_bytes(), log)
+        while_sound = log.read_bytes()[: harmed.get(log)]
+        tally.check("Run: no node finds damage", b"found damage" not in while_sound, log)
     (home / "history.pickle").write_bytes(pickle.dumps(history))
     if history.orders:
         tally.add(judge(history))
     if args.forge and not tally.violations:
         tally.add(check_lies(history))
-    for name in REQUIRED:
+    for name in REQUIRED + ["Faults: files harmed"] * args.bad_disks:
         tally.check("Run: each check was made", tally.checked[name], name)
     report(tally, history)
     if tally.violations:

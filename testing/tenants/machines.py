@@ -1,10 +1,9 @@
-"""A pool with a catalogue, spares, TLS and encrypted backups, and the faults of its machines."""
+"""A pool with a catalogue, spares, TLS and encrypted backups."""
 
 import itertools
 import json
 import os
 import secrets
-import shutil
 import signal
 import time
 from subprocess import DEVNULL
@@ -44,7 +43,7 @@ class Machine:
     def start(self):
         pool = self.pool
         words = ["serve", "--cluster", self.cluster, "--dir", self.dir, "--listen", self.addr]
-        words += ["--memory=16MiB", "--history=64MiB", "--backup-key", pool.key]
+        words += ["--memory=16MiB", "--history=64MiB", "--backup-key", pool.key, *pool.flags]
         if self.cluster == "pool":
             words += ["--backup-to", pool.place, "--backup-every=4s", "--backup-keep=40s"]
         with self.disk.with_suffix(".log").open("a") as log:
@@ -57,6 +56,11 @@ class Machine:
         # It sizes its threads by the cores that it is given.
         cores = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(self.process.pid, (cores * 4)[4 * self.number % len(cores) :][:4])
+
+    def expect_damage(self):
+        """From here on, its log may speak of damage."""
+        log = self.disk.with_suffix(".log")
+        self.pool.harmed.setdefault(log, log.stat().st_size)
 
     def stop(self, how=signal.SIGKILL):
         self.pool.check("Run: no node ends by itself", self.process.poll() is None, self.addr)
@@ -75,7 +79,9 @@ class Machine:
 
 
 class Pool:
-    def __init__(self, binary, home, launcher, tally):
+    def __init__(self, binary, home, launcher, tally, flags, harmed):
+        """Each node gets `flags`. `harmed` takes each log's size when its node was damaged."""
+        self.flags, self.harmed = flags, harmed
         self.binary, self.home, self.launcher, self.check = binary, home, launcher, tally.check
         self.certs, self.place, self.key = home / "certs", home / "place", home / "backup.key"
         self.machines, self.numbers = {}, itertools.count(1)
@@ -158,108 +164,3 @@ class Pool:
         self.leaders = [
             self.machines[it["addr"]] for crew in crews for it in crew if it["role"] == "leader"
         ]
-
-
-class Faults:
-    """Each method but `play` is one fault, and gets a leader or another member, and its crew."""
-
-    KINDS = ("kill", "term", "pause", "cut", "power", "empty", "old", "lose", "zone")
-
-    def __init__(self, pool, rng):
-        self.pool, self.rng = pool, rng
-
-    def play(self, seconds):
-        """Plays whole decks, so that every kind has its turn."""
-        end, deck = time.monotonic() + seconds, [*self.KINDS, *self.KINDS[:5] * 3]
-        while time.monotonic() < end:
-            for kind in self.rng.sample(deck, len(deck)):
-                crew = self.rng.choice(self.pool.crews)
-                victim = self.rng.choice(crew + [it for it in crew if it in self.pool.leaders] * 2)
-                self.pool.note(kind, victim.addr)
-                getattr(self, kind)(victim, crew)
-                self.pool.check(f"Faults: {kind}", True)
-                self.pool.heal()
-                time.sleep(self.rng.uniform(0, 2))
-
-    def _wait(self):
-        time.sleep(self.rng.choice((0.05, 0.4, 1.5, 3)))
-
-    def _restart(self, victims, how=signal.SIGKILL, meanwhile=lambda _: None):
-        for it in victims:
-            it.stop(how)
-        for it in victims:
-            meanwhile(it)
-        self._wait()
-        for it in victims:
-            it.start()
-
-    def _cut(self, victims, meanwhile):
-        drops = "".join(
-            f"meta skgid {GROUP_ID + it.number} drop; ip daddr {it.host} drop;" for it in victims
-        )
-        chain = f"chain out {{ type filter hook output priority 0; {drops} }};"
-        launch.system("nft", f"table ip cut {{ {chain} }}")
-        meanwhile()
-        launch.system("nft", "delete table ip cut")
-
-    def _some(self, victim, crew):
-        return self.rng.choice(([victim], [victim], crew, self.pool.leaders))
-
-    def kill(self, victim, crew):
-        self._restart(self._some(victim, crew))
-
-    def term(self, victim, crew):
-        self._restart(self._some(victim, crew), signal.SIGTERM)
-
-    def pause(self, victim, crew):
-        for it in (victims := self._some(victim, crew)):
-            it.process.send_signal(signal.SIGSTOP)
-        self._wait()
-        for it in victims:
-            it.process.send_signal(signal.SIGCONT)
-
-    def cut(self, victim, crew):
-        self._cut(self._some(victim, crew), self._wait)
-
-    def power(self, victim, crew):
-        def lose_power(machine):
-            disks.shut_down(machine.disk)
-            machine.unmount()
-            machine.mount()
-
-        self._restart(self.rng.choice(([victim], crew, self.pool.all())), meanwhile=lose_power)
-
-    def empty(self, victim, _):
-        self._restart([victim], meanwhile=lambda it: shutil.rmtree(it.dir))
-
-    def old(self, victim, _):
-        def put_back(_):
-            shutil.rmtree(victim.dir)
-            copy.rename(victim.dir)
-            launch.system("sync", "--file-system", victim.dir)  # Or a power loss would damage it.
-
-        copy = victim.disk / "old"
-        self._restart([victim], meanwhile=lambda _: launch.system("cp", "-a", victim.dir, copy))
-        time.sleep(4)
-        self._restart([victim], meanwhile=put_back)
-
-    def lose(self, victim, _):
-        began = time.monotonic()
-        victim.scrap()
-        self.pool.heal()
-        took = time.monotonic() - began
-        self.pool.check(
-            "Spares: a lost machine is replaced, and not early", took > REPLACE_AFTER, took
-        )
-
-    def zone(self, victim, _):
-        def look():
-            time.sleep(2 * REPLACE_AFTER)
-            auto = self.pool.run("cluster", "status")[0]["auto"]
-            self.pool.check("Spares: a lost zone sets the brakes", auto and auto["braked"], auto)
-
-        before = list(map(set, self.pool.crews))
-        # The zone's spare stays in reach, so only the brakes keep it from being used.
-        self._cut([it for crew in before for it in crew if it.zone == victim.zone], look)
-        self.pool.heal()
-        self.pool.check("Spares: the brakes hold", list(map(set, self.pool.crews)) == before)
