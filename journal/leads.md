@@ -114,3 +114,6 @@ On `59f9f8f8`, on tmpfs. `testing/recoveries` checked 260 rounds, with 81 restor
 
 **Left:** one tenant's client names can shut its neighbours out of new names (201). `is_over` ignores an abandoned recovery (1078). A clone whose disk has the same serial number could be told by its network address.
 With `--accept-partial-commits`, 1061 and 1088 can still happen. The model lacks the rules of 1064 and 1070. A second `load` could ask whether to renew (454).
+
+**Beside all other stages of CI,** `wrong/retire-says-emptied-before-the-last-take` and `stuck/retry-is-told-moved-by-its-groups-owner` each failed in its setup once. Neither repeated in over ten tries, and neither is traced.
+The scripts now run after the other stages. The forgeries of `testing/tenants` crash on a record that is too thin.

@@ -49,6 +49,7 @@ for target in 1, 0, 1, 0:
     need(mover.returncode == 0, "a move failed")
 need(unknown, "no commit ended as unknown")
 if "control" not in sys.argv:
-    need(all("root" in it for it in send(2)), "the group is not served")
+    unsaved = [it for it in send(2) if "root" not in it]
+    need(not unsaved, f"the group is not served: {unsaved[:1]}")
 left = [it["message"] for it in send(1) if it.get("error") == "unknown"]
 verdict(not left, f"{len(left)} of {len(unknown)} repeats stay unknown {left[:1]}")
