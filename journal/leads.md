@@ -117,3 +117,4 @@ With `--accept-partial-commits`, 1061 and 1088 can still happen. The model lacks
 
 **Beside all other stages of CI,** `wrong/retire-says-emptied-before-the-last-take` and `stuck/retry-is-told-moved-by-its-groups-owner` each failed in its setup once. Neither repeated in over ten tries, and neither is traced.
 The scripts now run after the other stages. The forgeries of `testing/tenants` crash on a record that is too thin.
+In a later run, a move of the second script took over three minutes, and one of `promise/restore-makes-a-pooled-partition-plain` was cancelled. So load is not the whole cause. CI skips those two if their setup fails.
