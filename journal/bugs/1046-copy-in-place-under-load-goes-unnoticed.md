@@ -17,4 +17,4 @@ Found by: the tester of the last record
 
 **Not built.** Stopping on any foreign write. A forked child can close the store's own handle late, and that looks the same.
 
-**What is left.** Commits that the copy itself writes over are gone. With no inotify, which `status` warns of, a copy is missed if all of its writes share their time with the store's own, or lie before the last eight segments of this run: see 1127.
+**What is left.** Commits that the copy itself writes over are gone. With no inotify, the times could miss a copy: see 1127.

@@ -170,7 +170,9 @@ impl Shared {
 
     pub fn checkpoint_bytes(&self) -> u64 {
         // A crash undoes the flushes since the last checkpoint, and their logs must fit in memory.
-        self.options.checkpoint_bytes.clamp(1, (self.options.memory / 2).max(16 << 20))
+        // With no reports of writes, each sync also reads those records back.
+        let most = if self.files.may_miss_writes() { 0 } else { self.options.memory / 2 };
+        self.options.checkpoint_bytes.clamp(1, most.max(16 << 20))
     }
 
     pub fn seq_older_than(&self, age: Duration) -> Seq {

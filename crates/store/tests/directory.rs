@@ -209,14 +209,19 @@ fn nor_after_one_that_is_written_through_a_hard_link() {
 }
 
 #[test]
-#[should_panic(expected = "a commit is saved behind the hole")]
 fn without_inotify_a_copy_that_leaves_no_new_time_is_noticed() {
     // The store may look between a write and the return of the time.
-    for _ in 0..20 {
-        let (_home, dir, store) = open_on(OsDisk::without_inotify);
+    for later_commits in [0, 3].repeat(10).into_iter().chain([300]) {
+        let (_home, dir, store) = open();
+        drop(store);
+        let env = Env { disk: Arc::new(OsDisk::new(&dir).without_inotify()), ..Env::os(&dir) };
+        // Behind a checkpoint, the hole would cost no commit.
+        let idle_checkpoint = Duration::from_secs(3600);
+        let store = Store::open_in(env, Options { idle_checkpoint, ..options() }).unwrap();
         let older = contents(&segment_in_use(&dir));
         put(&store, 2).unwrap();
         let blocks = differences(&older);
+        (0..later_commits).for_each(|_| _ = put(&store, 0).unwrap());
         let time = blocks[0].0.metadata().and_then(|it| it.modified()).unwrap();
         write_in_place(&blocks);
         blocks[0].0.set_modified(time).unwrap();
@@ -377,6 +382,8 @@ fn a_store_and_its_hard_linked_copy_leave_each_other_alone() {
 
     let writer = Store::open(&copy, options()).unwrap();
     writer.commit(Commit::new().put(1, "large", "x".repeat(2 << 20))).unwrap();
+    // A root is released to observers after its reply, and before the next.
+    put(&writer, 3).unwrap();
     assert!(observer.get(1, b"large").unwrap().value.is_some());
     assert!(contents(&dir) == before);
     // Nor do they share a lock.

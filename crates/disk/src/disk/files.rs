@@ -185,6 +185,11 @@ impl Files {
         self.check_undisturbed()
     }
 
+    /// See [`Watch::may_miss_writes`].
+    pub fn may_miss_writes(&self) -> bool {
+        self.watch.get().and_then(Weak::upgrade).is_some_and(|watch| watch.may_miss_writes())
+    }
+
     /// Fails, and counts as a disturbance, if `file` has less than the `len` that it is known to
     /// have had. A write past its end would hide that behind a hole.
     pub fn check_not_shortened(&self, file: &Handle, len: u64) -> Result<()> {

@@ -155,6 +155,8 @@ pub trait Watch: Send + Sync {
     fn look(&self) -> Option<&str>;
     /// Takes a segment of the commit log that something else may have written to before the last look.
     fn take_written(&self) -> Option<Name>;
+    /// Whether a write can go unreported for good.
+    fn may_miss_writes(&self) -> bool;
 }
 
 /// An open file. Dropping it releases its locks.

@@ -292,6 +292,10 @@ impl Watch for OsWatch {
     fn take_written(&self) -> Option<Name> {
         self.segments.lock().written_by_others.pop_first()
     }
+
+    fn may_miss_writes(&self) -> bool {
+        matches!(self.means, Means::Census { .. })
+    }
 }
 
 impl Queue {

@@ -1,6 +1,6 @@
 //! Stands in for inotify's reports of writes to the commit log, by the times that they leave.
 //!
-//! Before Linux 6.13, a write in the same tick of the clock as the store's own leaves no new time.
+//! A write during the store's own leaves no new time, nor before Linux 6.13 does one in the same tick.
 
 use std::collections::BTreeMap;
 use std::os::fd::BorrowedFd;

@@ -61,6 +61,7 @@ impl Pipeline {
         let now = self.shared.now();
         self.shared.counters.synced(now - started);
         self.shared.governor.congestion.synced(now - started, now);
+        self.read_back_if_unwatched();
         self.fail_if_disturbed();
 
         let mut state = self.state.lock();

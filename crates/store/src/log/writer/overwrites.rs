@@ -50,24 +50,35 @@ fn has_sector_before(segment: &Handle, end: Place) -> Result<bool> {
 impl Writer {
     /// Fails, and counts as a disturbance, if records in `segment` have been written over.
     pub fn check_not_overwritten(&self, segment: Name) -> Result<()> {
-        let start = Place { segment: segment.segment_number(), offset: 0 };
-        let has_records = start.segment >= self.seen.after.end.segment
-            && start < self.last.end
-            && self.segments.name(start.segment) == Some(segment);
-        if has_records && self.is_chain_broken(segment, start).unwrap_or(false) {
+        if self.is_overwritten(segment, &self.seen) {
             return Err(self.files.disturbed(segment, "overwritten"));
         }
         Ok(())
     }
 
-    fn is_chain_broken(&self, segment: Name, mut place: Place) -> Result<bool> {
+    /// The first segment in which records have been written over, of those that follow `after`.
+    pub fn overwritten_after(&self, after: Position) -> Option<Name> {
+        let seen = Seen { after, had_last_sector: false };
+        let mut segments = self.segments.within(after.end.segment..u64::MAX).into_iter();
+        segments.find(|&segment| self.is_overwritten(segment, &seen))
+    }
+
+    fn is_overwritten(&self, segment: Name, seen: &Seen) -> bool {
+        let start = Place { segment: segment.segment_number(), offset: 0 };
+        let has_records = start.segment >= seen.after.end.segment
+            && start < self.last.end
+            && self.segments.name(start.segment) == Some(segment);
+        has_records && self.is_chain_broken(segment, start, seen).unwrap_or(false)
+    }
+
+    fn is_chain_broken(&self, segment: Name, mut place: Place, seen: &Seen) -> Result<bool> {
         let file = self.files.open(segment, Mode::Read)?;
         let (size, mut before) = (file.size()?, Before::Nothing);
         if size < segment.segment_size() {
             // That is found by its length.
             return Ok(false);
         }
-        let Seen { after, had_last_sector } = self.seen;
+        let Seen { after, had_last_sector } = *seen;
         if place.segment == after.end.segment {
             if had_last_sector && !has_sector_before(&file, after.end)? {
                 return Ok(true);
