@@ -134,6 +134,11 @@ A receiver that then returns to that backup loses the letter, with all its other
 | Have the backup tell the node | Letters would be kept until the next one, which may never come. A schedule is the promise that it will |
 | Refuse the restore, or wait | Neither brings the letter back, and the backup's other data would be lost too |
 
+## A dump of an older copy of a receiver's directory
+
+A lone receiver's directory is copied, and a letter then arrives. A dump of the copy is the same call on the same bytes as in a run with no letter, so it succeeds without that, wherever the copy is put.
+Until a node has started on it and reached the sender, the sender's directory has the same bytes as in a run with no copy, so its dump succeeds too. The receiver's dump is of an earlier moment than its sender's, against the manual's order.
+
 ## Dumps of two directories around a move
 
 A group moves from A to B. B is dumped before the move is booked, and A after it has ended. B's dump is the same call on the same bytes as in a run with no move. A's is the same as in a run where B is dumped after it.

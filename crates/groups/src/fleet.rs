@@ -114,6 +114,8 @@ pub enum Ask {
     HighestCount(Range<ShardId>),
     /// The shards with damage that no peer can repair.
     Damaged,
+    /// Has `senders` deliver again what `receivers` lack, since their lone node has begun this `run`.
+    Recall { run: u64, senders: Positions, receivers: Positions },
 }
 
 impl Ask {
@@ -177,6 +179,8 @@ pub enum Reply {
     Weigh(Box<Weights>),
     HighestCount(Seq),
     Damaged(Vec<ShardId>),
+    /// The senders that have done so.
+    Recall(Positions),
 }
 
 /// See [`Ask::Digest`].

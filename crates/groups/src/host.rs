@@ -34,7 +34,7 @@ pub struct Host {
 }
 
 impl Host {
-    /// Answers all but a commit, and may wait for the disk. It knows of no other replica and no backup.
+    /// Answers all that write nothing, and may wait for the disk. It knows of no other replica and no backup.
     pub fn answer(&self, store: &Store, ask: Ask) -> Result<Reply> {
         Ok(match ask {
             Ask::Read(reads) => Reply::Read(store.read(&reads)?),
@@ -70,7 +70,9 @@ impl Host {
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
             }
-            Ask::Commit { .. } => return Err(Fault::Refused("a commit is no read".into())),
+            Ask::Commit { .. } | Ask::Recall { .. } => {
+                return Err(Fault::Refused("that is no read".into()));
+            }
         })
     }
 

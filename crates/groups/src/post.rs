@@ -26,6 +26,7 @@
 
 mod book;
 mod courier;
+mod recall;
 mod search;
 
 use std::fmt;
@@ -102,8 +103,8 @@ struct Delivered {
     has_stubs: bool,
     /// The receiver was erased after it had the letters up to this id, so those must leave the files too.
     erased: Option<Seq>,
-    /// The pool's last revival that the sender's store knew of, before the receiver was last asked.
-    revival: Seq,
+    /// The sum of the [`SETBACKS`](recall::SETBACKS) in the sender's store, before the receiver was last asked.
+    setbacks: u64,
 }
 
 /// The receiver had the letters up to `id` by its store's `seq`.

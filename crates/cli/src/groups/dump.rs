@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_backup::Moment;
-use shardroot_client::LaneEntries;
+use shardroot_client::{Config, LaneEntries};
 use shardroot_groups::{Entry, Letters, Observed, Position, Positions};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Seq};
@@ -75,7 +75,16 @@ struct Extra {
 impl Dump {
     pub fn of_cluster(&self, remote: &Remote, has_ages: bool) -> Result<()> {
         let reader = runtime::block_on(remote.connect())?.group(self.named().clone());
-        let mut dump = runtime::block_on(reader.dump())?;
+        let (mut dump, began) = (runtime::block_on(reader.dump())?, Instant::now());
+        while dump.awaits_letters && !dump.has_letters && !self.without_letters {
+            ensure!(
+                began.elapsed() < remote.timeout.map_or(Config::default().timeout, |it| it.0),
+                "the lone node of this group has started, and may lack letters until every pooled \
+                 partition has answered it: bring those back, or add --without-letters"
+            );
+            std::thread::sleep(PATIENCE[1]);
+            dump = runtime::block_on(reader.dump())?;
+        }
         if dump.has_letters && !self.without_letters {
             return refuse("from this group");
         }

@@ -16,6 +16,8 @@ pub struct GroupDump {
     pub partition: u32,
     /// Whether the group has sent letters that may not have arrived. It does not have those.
     pub has_letters: bool,
+    /// Whether its lone node has started, and may lack letters that senders have yet to deliver again.
+    pub awaits_letters: bool,
     /// `None` after the last.
     chunks: Option<Streaming<pb::GroupChunk>>,
 }
@@ -35,10 +37,11 @@ impl GroupReader {
             let request = pb::GroupDumpRequest { header: Some(header), group: Some(group) };
             let mut chunks = rpc(&node).dump(request).await?.into_inner();
             let first = chunks.message().await?.ok_or_else(cut_short)?;
-            Ok((parse_head(first.head.as_ref())?, first.has_letters, Some(chunks)))
+            Ok((parse_head(first.head.as_ref())?, first, Some(chunks)))
         };
-        let ((head, has_letters, chunks), partition) = self.call(true, open).await?;
-        Ok(GroupDump { head, partition, has_letters, chunks })
+        let ((head, first, chunks), partition) = self.call(true, open).await?;
+        let pb::GroupChunk { has_letters, awaits_letters, .. } = first;
+        Ok(GroupDump { head, partition, has_letters, awaits_letters, chunks })
     }
 }
 

@@ -11,8 +11,8 @@ use shardroot_types::{
 };
 
 use super::book::Book;
+use super::recall::SETBACKS;
 use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox};
-use crate::catalogue::REVIVED;
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
@@ -46,8 +46,8 @@ pub struct Round<'a, F> {
     /// The receiver's marks and stubs, by key, as of its `seq` `seen`.
     known: HashMap<Bytes, Option<Seq>>,
     seen: Seq,
-    /// See [`Delivered::revival`].
-    revival: Seq,
+    /// See [`Delivered::setbacks`].
+    setbacks: u64,
 }
 
 impl<F: Fleet> Courier<F> {
@@ -65,10 +65,14 @@ impl<F: Fleet> Courier<F> {
     ) -> Result<Round<'a, F>> {
         let to = self.find(Position::of(&outbox.to)).await?;
         let get = Read::Get { shard: seat.copy.first_shard, key: outbox.record(seat.copy) };
-        let gets = vec![get, Read::Get { shard: DEEDS_SHARD, key: REVIVED.into() }];
+        let mut gets = vec![get];
+        gets.extend(SETBACKS.map(|key| Read::Get { shard: DEEDS_SHARD, key: key.into() }));
         let (_, mut reads) = self.pool.read(site.partition, Some(site.origin), gets).await?;
-        let revival = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
-        let revival = revival.map_or(Ok(0), |it| records::decode(&it.value))?;
+        let mut setbacks = 0;
+        for _ in SETBACKS {
+            let found = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
+            setbacks ^= found.map_or(Ok(0), |it| records::decode::<u64>(&it.value))?;
+        }
         let found = reply!(reads.answers.pop(), Some(Answer::Value(found)) => found);
         let (version, (delivered, known, seen)) =
             (found.as_ref().map(|it| it.version), Default::default());
@@ -81,7 +85,7 @@ impl<F: Fleet> Courier<F> {
             delivered,
             known,
             seen,
-            revival,
+            setbacks,
         };
         if let Some(found) = found {
             let record: Delivered = records::decode(&found.value)?;
@@ -218,10 +222,10 @@ impl<F: Fleet> Round<'_, F> {
 
     /// Tells the sender of the `last` letter that has just come, and deletes those that are secured.
     async fn settle(&self, last: Option<(u64, Seq)>) -> Result<()> {
-        let ((site, seat), before, revival) = (self.from, self.delivered, self.revival);
+        let ((site, seat), before, setbacks) = (self.from, self.delivered, self.setbacks);
         // Another store's `seq`s say nothing of this one's backups.
         let mut after =
-            before.filter(|it| it.site == self.to.0).map(|it| Delivered { revival, ..it });
+            before.filter(|it| it.site == self.to.0).map(|it| Delivered { setbacks, ..it });
         let moved = before.filter(|_| after.is_none()).map(|it| (it.course, it.last.id));
         let (mut commit, mut erased) = (Commit::new(), before.and_then(|it| it.erased));
         if let Some(record) = after {
@@ -257,7 +261,7 @@ impl<F: Fleet> Round<'_, F> {
                 last,
                 has_stubs,
                 erased,
-                revival,
+                setbacks,
             });
         }
         if after == before && before.is_some() == self.version.is_some() {

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use shardroot_types::{Commit, DEEDS_SHARD, Expect, Item, Op, Page, Result, Scan, Seq};
 
+use super::recall::SETBACKS;
 use super::{DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, names_in};
-use crate::catalogue::REVIVED;
 use crate::keys::{self, Copy};
 use crate::records::{Saved, Site};
 use crate::{Position, Positions, records};
@@ -117,9 +117,12 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
 
     /// Whether its receiver may have gone back since it was seen to have the kept letters of `outbox`.
     pub fn are_in_doubt(&self, outbox: &Outbox) -> Result<bool> {
-        let revival = self.first(Scan::prefix(DEEDS_SHARD, REVIVED))?;
-        let revival = revival.map_or(Ok(0), |it| records::decode(&it.value))?;
-        Ok(self.delivered(outbox)?.is_some_and(|it| it.value.revival < revival))
+        let mut setbacks = 0;
+        for key in SETBACKS {
+            let found = self.first(Scan::prefix(DEEDS_SHARD, key))?;
+            setbacks ^= found.map_or(Ok(0), |it| records::decode::<u64>(&it.value))?;
+        }
+        Ok(self.delivered(outbox)?.is_some_and(|it| it.value.setbacks != setbacks))
     }
 
     /// Those of `outbox`, if there are any.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shardroot_groups::keys::Copy;
 use shardroot_groups::records::{Part, Saved, Site};
-use shardroot_groups::{Host, Letters, Outbox, Positions};
+use shardroot_groups::{Host, Letters, Outbox, Position, Positions};
 use shardroot_store::{Deed, Seq, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep};
@@ -41,7 +41,9 @@ impl Service {
             // Letters that came with a move are older than its deed.
             let waiting =
                 self.await_letters(&own, copy, found, up_to.max(deed.version), deadline).await?;
-            if waiting.is_empty() {
+            if self.awaits_letters(&store) && positions.contains(Position::of(&group)) {
+                reply.waiting.push("that its lone node may have lost before it started".into());
+            } else if waiting.is_empty() {
                 cleared.add(&positions);
             }
             for (outbox, id) in waiting {
@@ -68,9 +70,11 @@ impl Service {
                 let letters = Letters::new(copy, |it| store.scan(it));
                 let (mut waiting, mut arrived) = (Vec::new(), Vec::new());
                 for outbox in outboxes {
-                    // A round between these two reads can only make it look again.
-                    let kept = letters.kept(&outbox)?;
-                    match letters.first_waiting(&outbox)?.filter(|id| *id <= last) {
+                    // A round between these reads can only make it look again.
+                    let (is_doubted, kept) =
+                        (letters.are_in_doubt(&outbox)?, letters.kept(&outbox)?);
+                    let doubted = kept.as_ref().filter(|_| is_doubted).map(|it| it.last);
+                    match letters.first_waiting(&outbox)?.filter(|id| *id <= last).or(doubted) {
                         Some(id) => waiting.push((outbox, id)),
                         None => arrived.extend(kept.map(|it| (it.site, (outbox, it.last)))),
                     }

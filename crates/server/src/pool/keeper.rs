@@ -48,6 +48,7 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
     }
     tokio::join!(
         vouch(&service),
+        super::recall::recall(&service),
         carry_on(&service),
         thaw(&service),
         tidy(&service),

@@ -141,7 +141,7 @@ impl Fleet for Links {
                 // Release 0.4.0 cannot decode it, and has not kept the answer.
                 Err(status)
                     if status.code() == Code::InvalidArgument
-                        && matches!(call.ask, Ask::HighestCount(_)) =>
+                        && matches!(call.ask, Ask::HighestCount(_) | Ask::Recall { .. }) =>
                 {
                     return Err(Fault::Refused(format!(
                         "{addr} runs an older release: upgrade {name} first"

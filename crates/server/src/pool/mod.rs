@@ -13,6 +13,7 @@
 //! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
 //! | `posted` | Tells those tasks of new letters and rules |
 //! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |
+//! | `recall` | Has senders deliver again what a lone node lacks when it starts |
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
@@ -27,6 +28,7 @@ mod meter;
 mod post;
 mod posted;
 mod queries;
+mod recall;
 mod release;
 mod rpc;
 mod scour;
@@ -60,4 +62,5 @@ pub(crate) struct Pooling {
     news: watch::Sender<()>,
     /// Set once this node has no deed that its disk's age could have brought back.
     vouched: SetOnce<()>,
+    recalls: recall::Recalls,
 }

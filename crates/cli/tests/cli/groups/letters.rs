@@ -5,7 +5,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use super::Pool;
-use crate::support::{Running, eventually, program, shardroot};
+use crate::support::{Running, Signal, eventually, program, shardroot};
 
 impl Pool {
     /// A commit of `from` that adds 1 to the `key` of `to`.
@@ -49,6 +49,28 @@ impl Pool {
             ));
             running
         }
+    }
+
+    /// Restarts a lone node, and gives what starts it on a copy of its directory from in between.
+    fn disk_copy(&self, at: usize) -> impl FnOnce() -> Running {
+        let (dir, copy) =
+            (self.cluster.nodes[at]["dir"].as_str().unwrap(), self.dir.path().join("copy"));
+        self.kill(at);
+        program("cp").args(["-a", dir]).args([&copy]).run().success();
+        let running = self.cluster.restart(at);
+        move || {
+            drop(running);
+            std::fs::remove_dir_all(dir).unwrap();
+            std::fs::rename(copy, dir).unwrap();
+            self.cluster.restart(at)
+        }
+    }
+
+    /// Sends a letter, and waits until its sender knows that it came.
+    fn deliver(&self, from: &str, to: &str) {
+        self.send(&Self::letter(from, to, "n"));
+        let dump = || self.call(&format!("dump --group={from}")).run().status.success();
+        eventually("it arrives", || dump().then_some(()));
     }
 }
 
@@ -206,4 +228,18 @@ fn a_dump_of_a_directory_has_the_letters_between_its_groups() {
     };
     let ran = eventually("it is dumped", || dump().filter(|it| it.status.success()));
     assert_eq!(ran.last()["value"], "500");
+}
+
+#[test]
+fn a_lone_receiver_on_an_old_disk_is_dumped_only_once_its_letters_have_come_again() {
+    let (pool, from, to) = two_groups();
+    let go_back = pool.disk_copy(1);
+    pool.deliver(&from, &to);
+    pool.cluster.signal(0, Signal::STOP);
+    let _node = go_back();
+    pool.last(&format!("put --group={to} k v"));
+    let refused = pool.call(&format!("dump --group={to} --timeout=3s")).run();
+    pool.cluster.signal(0, Signal::CONT);
+    refused.fails_with("--without-letters");
+    assert_eq!(pool.last(&format!("dump --group={to}"))["key"], "n");
 }

@@ -1,0 +1,41 @@
+//! Tells senders that a lone node has started, perhaps on an older copy of its disk.
+//!
+//! That keeps its store and epoch, so nothing else shows that it may lack letters which it had.
+
+use shardroot_types::Commit;
+
+use crate::catalogue::REVIVED;
+use crate::edits::Edits;
+use crate::fleet::{Ask, Call, Reply, reply};
+use crate::{Fault, Fleet, Pool, Positions, Result};
+
+const RECALLED: &str = "pool/recalled";
+/// The numbers among a store's records that change when a receiver of its letters may have gone back.
+/// They are summed by XOR.
+pub(super) const SETBACKS: [&str; 2] = [REVIVED, RECALLED];
+
+impl<F: Fleet> Pool<F> {
+    /// See [`Ask::Recall`].
+    pub async fn recall(
+        &self,
+        partition: u32,
+        run: u64,
+        [senders, receivers]: [Positions; 2],
+    ) -> Result<Positions> {
+        let ask = Ask::Recall { run, senders: senders.clone(), receivers };
+        let done = match self.0.call(partition, Call { origin: None, ask }).await {
+            Err(Fault::Plain(_)) => Positions::default(),
+            // Release 0.4.0 keeps no letter that has arrived.
+            Err(Fault::Refused(_)) => {
+                self.survey(partition).await?.deeds().map(|it| &it.value.positions).collect()
+            }
+            answer => reply!(answer?.1, Reply::Recall(done) => done),
+        };
+        Ok(done.common(&senders))
+    }
+
+    /// What has a store count no kept letter as arrived, until its receiver has been asked again.
+    pub fn doubt_arrivals(&self) -> Commit {
+        Commit::new().record(RECALLED, &self.0.random())
+    }
+}
