@@ -1,14 +1,16 @@
 # 1151. Watch of a prefix gives other keys on an older node
 
-Status: open
+Status: fixed
 Found by: the tester of upgrades and alerts
 
-**Promise.** `watch --help`: "Show only operations that may change a key with this prefix". P345.
+**How it showed.** `watch --prefix` against a node of 0.3.0 or earlier printed other prefixes' commits, and exited 0. Two earlier testers had seen it.
 
-**Trigger.** This build's `watch --addr --prefix` against a node of 0.3.0 or earlier. The manual says to upgrade clients last, so it is minor. But step 3 installs the new binary, which is the command line too, while old nodes run.
+**Cause.** Those nodes ignore `WatchRequest.prefixes`, and the client trusted them.
 
-**Seen.** It prints the commits of other prefixes, and exits 0. 3 of 3 with 0.3.0, once each with 0.1.0 and 0.2.0. The control holds. Two earlier testers saw it, and filed nothing. `dump --prefix` against 0.1.0 refuses, with "upgrade it".
+**Fix.** The client sifts what it gets, with the sieve that nodes use, which moved to the crate of types.
 
-**Cause.** By reading: the old node ignores `WatchRequest.prefixes`, and the client neither filters nor checks that it was heeded (`watch_cluster`, crates/cli/src/commands/watch.rs).
+**Test.** `test_watch_keeps_to_its_prefix_if_the_node_ignores_it`, and the script `wrong/watch-of-a-prefix-gives-other-keys-on-an-older-node`.
 
-Expected to fail: wrong/watch-of-a-prefix-gives-other-keys-on-an-older-node
+**Cost.** A feed with prefixes tests and copies each operation once more. That was not timed.
+
+**Wrong guesses.** To refuse at the first foreign key, as `dump` refuses, would have let other prefixes' range deletes through.

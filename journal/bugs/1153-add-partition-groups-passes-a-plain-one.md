@@ -1,14 +1,14 @@
 # 1153. Add partition groups passes a plain one
 
-Status: open
+Status: fixed
 Found by: the tester of the tables and growth
 
-**Promise.** P133: a partition added with `--groups` fills by itself. Minor: nothing is lost.
+**How it showed.** `add-partition` was run without `--groups`, and then again with it. The second run exited 0, and the partition stayed plain.
 
-**Trigger.** `add-partition` without `--groups`, by a slip, and then again with it, in a pool that has ranges.
+**Cause.** A rerun returned before the check of the store's kind and shard count.
 
-**Seen.** 3 of 3: the second run prints the partition and exits 0. It stays plain, and no group can move there. Control, 1 of 1, holds. Seen once: a different `--shards` passes too.
+**Fix.** A rerun makes that check too. For a node that has a seat, the error no longer advises emptying its directory.
 
-**Cause, by reading.** `add_before` (crates/cli/src/commands/cluster/add_partition.rs) returns for `plan.version > 0` before `Shards::check`.
+**Test.** `promise/add-partition-groups-passes-a-plain-one`.
 
-Expected to fail: promise/add-partition-groups-passes-a-plain-one
+**Cost.** None.

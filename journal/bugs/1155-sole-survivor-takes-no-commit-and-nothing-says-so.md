@@ -1,14 +1,14 @@
 # 1155. Sole survivor takes no commit and nothing says so
 
-Status: open
+Status: fixed
 Found by: the tester of upgrades and alerts
 
-**Promise.** P69 ("a waiting node gives the way out" in `cluster status`), P373 (`shardroot_leader`: "1 if it takes commits"), P374 ("Partition N takes no commits").
+**How it showed.** After a forced recovery with no `--one-copy`, commits waited for a second copy. No alert fired, and `cluster status` showed nothing critical.
 
-**Trigger.** The runbook "Two of three machines are gone", without `--one-copy`.
+**Cause.** The fix of 1008 barred commits, and told only their callers.
 
-**Seen.** Every commit fails, as designed. But `shardroot_leader` is 1, so `ShardrootNoLeader` does not fire (13 minutes under a real Prometheus; only `NodeDown` did, for the two lost nodes, which an operator has by then silenced or unlisted). `cluster status` has only two `degraded` lines "is down": nothing `critical`, and no word that commits wait. 3 of 3, and the control holds.
+**Fix.** A node's description carries the bar, `cluster status` calls it critical with its way out, and `shardroot_leader` is 0. That covers a new partition that waits for a witness too.
 
-**Cause.** The fix of 1008 added `Replica::bar_to_commits` (crates/server/src/cluster/mod.rs). Neither `Description` and `health::problems` nor `monitor::metrics::render` ask it. By reading, the other bar, an unwitnessed new partition, has the same gap.
+**Test.** `promise/sole-survivor-takes-no-commit-and-nothing-says-so`.
 
-Expected to fail: promise/sole-survivor-takes-no-commit-and-nothing-says-so
+**Cost.** None.

@@ -12,6 +12,7 @@ mod proof;
 mod read;
 pub mod retention;
 pub mod roots;
+mod sieve;
 
 pub use appended::{Ahead, Appends};
 pub use bytes::Bytes;
@@ -25,6 +26,7 @@ pub use proof::Proof;
 pub use read::{Answer, Item, Page, Read, Reads, Scan, Versioned, prefix_end};
 pub use retention::Retention;
 pub use roots::{Head, Root};
+pub use sieve::{Sieve, Span};
 
 /// A commit's place in the store's one order. A new store is at 0.
 pub type Seq = u64;

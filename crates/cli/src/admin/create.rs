@@ -273,10 +273,12 @@ impl Shards {
                      and not {asked}"
                 );
             }
+            let way_out =
+                if node.seat.is_some() { "give other nodes" } else { "empty its directory" };
             ensure!(
                 !self.are_pooled || store.is_none_or(seeding::is_pooled),
-                "nothing was changed: {addr} holds a plain store, which cannot take groups: empty \
-                 its directory, or leave --groups out"
+                "nothing was changed: {addr} holds a plain store, which cannot take groups: \
+                 {way_out}, or leave --groups out"
             );
             ensure!(
                 !self.are_pooled || count.or(self.asked) != Some(1),

@@ -43,6 +43,9 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
             if placement.version == 0 { "it is planned, but not created" } else { "no leader" };
         found.push((Severity::Critical, why.to_owned()));
     }
+    if let Some(why) = leader.map(|leader| &leader.bar_to_commits).filter(|why| !why.is_empty()) {
+        found.push((Severity::Critical, why.clone()));
+    }
     if leader.is_some_and(|leader| leader.changing) {
         found.push((Severity::Degraded, "its members are changing".to_owned()));
     }

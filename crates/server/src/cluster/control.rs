@@ -249,6 +249,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         sync_latency_micros: sync_latency.as_micros() as u64,
         unreadable: unreadable.unwrap_or_default(),
         stall: standing.stall.as_deref().unwrap_or_default().into(),
+        bar_to_commits: shared.bar_to_commits().unwrap_or_default().into(),
         last_term,
         restoring,
         disk_fault: if disk == DiskHealth::Sound { String::new() } else { disk.to_string() },

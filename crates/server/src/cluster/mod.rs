@@ -261,16 +261,7 @@ impl Replica for Member {
     }
 
     fn bar_to_commits(&self) -> Option<&'static str> {
-        if self.awaits_copy() {
-            return Some(
-                "a forced recovery has left one copy, so commits wait for a second: `cluster \
-                 replace` a lost node, or start it on an empty directory",
-            );
-        }
-        self.0.is_unwitnessed().then_some(
-            "this partition is new, and takes no commit until a node of another knows of it: start \
-             those, or run the command that creates it again",
-        )
+        self.0.bar_to_commits()
     }
 
     fn is_source(&self) -> bool {
@@ -317,6 +308,19 @@ impl View {
 }
 
 impl Shared {
+    fn bar_to_commits(&self) -> Option<&'static str> {
+        if self.view.borrow().awaits_copy {
+            return Some(
+                "a forced recovery has left one copy, so commits wait for a second: `cluster \
+                 replace` a lost node, or start it on an empty directory",
+            );
+        }
+        self.is_unwitnessed().then_some(
+            "this partition is new, and takes no commit until a node of another knows of it: start \
+             those, or run the command that creates it again",
+        )
+    }
+
     fn dir(&self) -> &Path {
         self.env.disk.location()
     }

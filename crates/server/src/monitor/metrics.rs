@@ -159,7 +159,11 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     let mut gauges = vec![
         ("members", "How many nodes its partition has", info.members.len().max(1) as f64),
         ("ready", "1 if it answers reads and has not stalled", flag(is_ready)),
-        ("leader", "1 if it takes commits", flag(info.role() == Role::Leader)),
+        (
+            "leader",
+            "1 if it takes commits",
+            flag(info.role() == Role::Leader && !is_held_up(service)),
+        ),
         // A float would lose the elections beside the era of a forced recovery.
         ("term", "Changes with each election", (info.term % (1 << 48)) as f64),
         ("queue_ratio", "How full the queue of commits is", service.queue_ratio()),
@@ -196,6 +200,14 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("a string takes any text");
     text
+}
+
+/// Whether commits wait, or are turned away, though the node may lead. No counter shows those.
+fn is_held_up(service: &Service) -> bool {
+    let replica = &service.replica;
+    replica.standing().stall.is_some()
+        || replica.bar_to_commits().is_some()
+        || replica.store().is_some_and(|store| store.disk_health().hangs())
 }
 
 type Reading = (&'static str, &'static str, f64);

@@ -4,7 +4,7 @@
 //! that stand beside its `*`, and may hold others, so `c/*/m/` matches `c/ann+bob/m/1` and not
 //! `c/1/draft/m/1`. That leaves one way to match, which is found without going back.
 
-pub use shardroot_types::retention::pattern::{STAR, check};
+pub use shardroot_types::retention::pattern::{STAR, check, prefix};
 
 #[cfg(test)]
 thread_local! {
@@ -27,11 +27,6 @@ pub fn matched<'a>(pattern: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
         }
     }
     Some(&key[..key.len() - rest.len()])
-}
-
-/// What every key that matches begins with.
-pub fn prefix(pattern: &[u8]) -> &[u8] {
-    pattern.split(|&byte| byte == STAR).next().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -3,6 +3,11 @@
 /// Stands for one part of a key, between separators.
 pub const STAR: u8 = b'*';
 
+/// What every key that matches begins with.
+pub fn prefix(pattern: &[u8]) -> &[u8] {
+    pattern.split(|&byte| byte == STAR).next().unwrap_or_default()
+}
+
 /// Refuses a pattern whose reach its author may have mistaken.
 pub fn check(pattern: &[u8]) -> Result<(), String> {
     if pattern.is_empty() {

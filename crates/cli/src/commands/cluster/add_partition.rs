@@ -99,6 +99,7 @@ async fn add_before(
             args.recreate.is_none() || is_done,
             "these nodes still hold partition {number}: try `cluster force-recover`, or empty their directories"
         );
+        Shards { asked: args.shards, usual: None, are_pooled: args.groups }.check(&nodes)?;
         let serves = |reports: &[Report]| reports.iter().all(Report::serves);
         let placement = create::settled(&fleet, &plan, args.patience, serves).await?;
         fleet.spread(&map).await;

@@ -2,11 +2,8 @@
 
 use std::ops::Bound;
 
-use shardroot_tree::retention::pattern;
-use shardroot_types::prefix_end;
-
-use super::{Change, Selection};
-use crate::{Bytes, Op, Result, ShardId};
+use crate::retention::pattern;
+use crate::{Bytes, Change, Op, Read, Result, Selection, ShardId, prefix_end};
 
 /// A [`Selection`] in the form for testing operations. The default keeps all.
 #[derive(Clone, Debug, Default)]
@@ -57,7 +54,8 @@ impl<'a> Span<'a> {
 }
 
 impl Sieve {
-    pub(super) fn of_shards(shards: &[ShardId]) -> Self {
+    /// Keeps all keys of `shards`, or of all shards if none is given.
+    pub fn of_shards(shards: &[ShardId]) -> Self {
         Selection { shards: shards.to_vec(), prefixes: Vec::new() }.into()
     }
 
@@ -72,11 +70,14 @@ impl Sieve {
     }
 
     /// Fails if it names a shard that a store of `count` lacks.
-    pub(super) fn check(&self, count: u32) -> Result<()> {
-        self.shards.iter().try_for_each(|&shard| super::get(shard, b"").validate(count))
+    pub fn check(&self, count: u32) -> Result<()> {
+        self.shards
+            .iter()
+            .try_for_each(|&shard| Read::Get { shard, key: Bytes::new() }.validate(count))
     }
 
-    pub(super) fn has_shard(&self, shard: ShardId) -> bool {
+    /// Whether it keeps any key of `shard`.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
         self.shards.is_empty() || self.shards.binary_search(&shard).is_ok()
     }
 
