@@ -1,14 +1,14 @@
-# 1150. Letter doubles after an abandoned growth
+# 1150. A letter doubles after an abandoned growth
 
-Status: open
+Status: fixed
 Found by: the tester of the tables and growth
 
-**Promise.** Each letter applies once (groups.md). Bug 1120 by another way in.
+**How it showed.** As 1120, but the lone sender once had `add-replicas` and `--abandon`: one debit, and two credits.
 
-**Trigger.** As 1120, but the lone sender once had `add-replicas` and `--abandon`. The snapshot is from its present run.
+**Cause.** A letter left no stub if its store was a replica's. It is that during and after a growth, though it has one copy.
 
-**Seen.** 3 of 3: debit 1, credit 2 at a healthy partition. Control (never grew, same rollback), 1 of 1: credit 1.
+**Fix.** `Author::of` is told whether the node votes alone.
 
-**Cause, by reading.** `Author::of` (crates/groups/src/post.rs) leaves no stub if `store.is_replica()`. A store stays a replica after an abandoned growth, and is one during a growth, though it has one copy and can go back with no revival. It should ask whether the node votes alone.
+**Test.** Script in CI: wrong/letter-doubles-after-an-abandoned-growth
 
-Expected to fail: wrong/letter-doubles-after-an-abandoned-growth
+**Cost.** Such a node's letters leave stubs, as a lone one's do.

@@ -117,10 +117,10 @@ struct Arrival {
 #[cfg(feature = "host")]
 impl Author {
     /// That of `store`, for a commit with this identity.
-    pub fn of(store: &shardroot_store::Store, id: Option<&Identity>) -> Self {
+    pub fn of(store: &shardroot_store::Store, is_lone: bool, id: Option<&Identity>) -> Self {
         let (line, since) = (store.own_line(), id.and_then(|id| id.since));
-        // A lone store can go back to an old disk with no revival.
-        let is_first = store.is_replica() && since.is_some_and(|seq| store.line_of(seq) == line);
+        // A node that votes alone can go back to an old disk with no revival.
+        let is_first = !is_lone && since.is_some_and(|seq| store.line_of(seq) == line);
         Self { line, may_repeat: !is_first }
     }
 }

@@ -80,6 +80,8 @@ pub struct Standing {
     pub leader: Option<Arc<str>>,
     /// The addresses of all of the partition's nodes.
     pub members: Arc<[String]>,
+    /// Its replica knows of only one voter among those.
+    pub is_sole_voter: bool,
     /// Why the replica is recovering or waiting.
     pub detail: Option<Arc<str>>,
     /// Why it fails its reads or its commits, though it leads or follows.
@@ -87,6 +89,11 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// Whether no other node votes, so that none would notice if this one were on an old disk.
+    pub(crate) fn is_lone(&self) -> bool {
+        self.is_sole_voter || self.members.len() <= 1
+    }
+
     /// Makes it down if the directory of `store` is no longer whole.
     pub(crate) fn check_directory(&mut self, store: Option<&Store>) {
         if let Some(Err(error)) = store.map(Store::check_directory) {

@@ -227,6 +227,7 @@ impl Driver {
             leader: leader.map(Into::into),
             detail: waiting.map(Into::into),
             stall: stall.map(Into::into),
+            is_sole_voter,
             ..self.standing_by.clone()
         };
         if !hosts.is_empty() {

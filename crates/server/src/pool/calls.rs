@@ -76,9 +76,7 @@ impl Service {
                         Ok(Reply::Secured(seq.min(self.secured(&store).await)))
                     }
                     // A peer will repair them.
-                    Ok(Reply::Damaged(_)) if standing.members.len() > 1 => {
-                        Ok(Reply::Damaged(Vec::new()))
-                    }
+                    Ok(Reply::Damaged(_)) if !standing.is_lone() => Ok(Reply::Damaged(Vec::new())),
                     Ok(Reply::Weigh(mut weights)) => {
                         weights.load = self.deeds.1.take();
                         Ok(Reply::Weigh(weights))

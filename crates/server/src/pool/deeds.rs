@@ -42,7 +42,10 @@ pub(crate) struct View {
 }
 
 /// The same for the commits of one message. A plain store has none.
-pub(crate) struct Placer(Option<(Arc<View>, Store)>);
+pub(crate) struct Placer {
+    deeds: Option<(Arc<View>, Store)>,
+    is_lone: bool,
+}
 
 impl Deeds {
     /// Those of a pooled `store`, at its latest root.
@@ -69,8 +72,8 @@ impl Deeds {
     }
 
     /// Call it after [`refresh`](Self::refresh), and as late as may be.
-    pub fn placer(&self, store: &Store) -> Placer {
-        Placer(self.last(store).map(|view| (view, store.clone())))
+    pub fn placer(&self, store: &Store, is_lone: bool) -> Placer {
+        Placer { deeds: self.last(store).map(|view| (view, store.clone())), is_lone }
     }
 
     /// Places `reads`. Those of a group get the handle to make them with.
@@ -129,7 +132,7 @@ impl Placer {
         // Its retry may have been saved elsewhere, and no receipt of that comes back with the group.
         // So it must not run under a tenure that began after it was sent.
         let stays = commit.id.as_ref().is_some_and(|id| !id.follows_group());
-        let placed = match (&self.0, commit.group.take()) {
+        let placed = match (&self.deeds, commit.group.take()) {
             (None, None) => Ok(()),
             (Some(_), None) if commit.parts() == 0 => Ok(()),
             (Some(_), None) => Err(POOLED.into()),
@@ -148,7 +151,7 @@ impl Placer {
                 seat.inspect(|_| view.meter.count(position));
                 TRANSLATOR.with_borrow_mut(|it| {
                     if !commit.letters.is_empty() {
-                        it.author = Author::of(store, commit.id.as_ref());
+                        it.author = Author::of(store, self.is_lone, commit.id.as_ref());
                     }
                     it.commit((&group, position), seat, commit)
                 })

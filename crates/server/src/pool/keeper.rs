@@ -60,11 +60,20 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
 }
 
 impl Service {
+    /// Whether it is lone, or has led so since it started. Peers that have copied it prove nothing.
+    pub(crate) fn has_led_alone(&self) -> bool {
+        let (standing, known) = (self.replica.standing(), &self.pooling.has_led_alone);
+        if standing.is_lone() && standing.role == pb::Role::Leader {
+            known.get_or_init(|| ());
+        }
+        standing.is_lone() || known.get().is_some()
+    }
+
     /// Holds a request back while this is a lone node whose deeds may be from an old disk. To answer
     /// `moved` would not do, since the same tenure may yet hold for the next commit.
     pub(crate) async fn await_vouching(&self) -> Result<(), Status> {
         let vouched = &self.pooling.vouched;
-        if vouched.initialized() || self.replica.standing().members.len() > 1 {
+        if vouched.initialized() || !self.has_led_alone() {
             return Ok(());
         }
         let why = "this lone node has started, and has yet to hear that none of its groups has moved away";
@@ -75,7 +84,7 @@ impl Service {
 async fn vouch(service: &Arc<Service>) {
     loop {
         let standing = service.standing();
-        if standing.role == pb::Role::Leader && standing.members.len() <= 1 {
+        if standing.role == pb::Role::Leader && service.has_led_alone() {
             let asked = service.pool().vouch(standing.partition).await;
             if note("this lone node cannot serve its groups yet", asked).is_some() {
                 return service.pooling.vouched.set(()).unwrap_or(());

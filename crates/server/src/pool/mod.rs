@@ -60,6 +60,7 @@ pub(crate) struct Pooling {
     is_backed_up: OnceLock<bool>,
     /// Told when this node has changed a copy's state.
     news: watch::Sender<()>,
+    has_led_alone: OnceLock<()>,
     /// Set once this node has no deed that its disk's age could have brought back.
     vouched: SetOnce<()>,
     recalls: recall::Recalls,

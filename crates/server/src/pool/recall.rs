@@ -69,9 +69,9 @@ pub(super) async fn recall(service: &Arc<Service>) {
 }
 
 impl Service {
-    /// Whether `store` may lack letters that their senders count as arrived.
-    pub(super) fn awaits_letters(&self, store: &Store) -> bool {
-        !store.is_replica() && !self.pooling.recalls.has_ended.load(SeqCst)
+    /// Whether it may lack letters that their senders count as arrived.
+    pub(super) fn awaits_letters(&self) -> bool {
+        self.has_led_alone() && !self.pooling.recalls.has_ended.load(SeqCst)
     }
 
     /// Answers `Ask::Recall`. It writes only if it has letters for those `receivers`.
