@@ -55,6 +55,7 @@ mod prune;
 mod record;
 mod restore;
 mod site;
+mod stamps;
 mod work;
 
 pub use backup::{Made, Scope, backup, backup_checked, backup_latest};

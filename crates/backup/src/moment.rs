@@ -8,6 +8,7 @@ use shardroot_store::Seq;
 use crate::fork::Forks;
 use crate::pack::{Needs, Stock};
 use crate::record::{self, Numbers, Record};
+use crate::stamps::{Saved, Stamps};
 use crate::{Covered, Error, Place, Result, Target};
 
 /// A time to restore.
@@ -20,7 +21,7 @@ pub struct Moment {
 }
 
 /// What to do with commits that were made by a time, and are not known to have been saved until
-/// after it. Only a wait of over a second counts.
+/// after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InFlight {
     /// Restore them, though they may have been saved later.
@@ -102,26 +103,23 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// The root that `record` gives for the time. The `next` backup may know more of when its last
-    /// commits were saved.
-    fn seq_in(
-        &mut self,
-        record: &Record,
-        next: Option<&Record>,
-        in_flight: InFlight,
-    ) -> Result<Seq> {
+    /// The root that `record` gives for the time. The `later` backups, newest first, may know more of
+    /// when its last commits were saved.
+    fn seq_in(&mut self, record: &Record, later: &[Record], in_flight: InFlight) -> Result<Seq> {
         let image = record.contents(self.place, &self.stock)?.image;
         let made = image.seq_at(self.time);
         let mut saved = image.saved_by(self.time, made);
-        if saved == made || in_flight == InFlight::Keep {
+        if saved < made && in_flight == InFlight::Keep {
             return Ok(made);
         }
-        if let Some(next) = next.filter(|next| next.continues(record)) {
+        if let Some(next) = later.last().filter(|next| saved < made && next.continues(record)) {
             let image = next.contents(self.place, &self.stock)?.image;
             saved = saved.max(image.saved_by(self.time, made));
         }
-        self.met_doubt |= saved < made;
-        Ok(saved)
+        let stamps = Stamps { place: self.place, numbers: &self.numbers, time: self.time };
+        let Saved { seq, is_in_doubt } = stamps.saved((record, &image), later, saved)?;
+        self.met_doubt |= saved < made || is_in_doubt;
+        Ok(if is_in_doubt && in_flight == InFlight::Keep { made } else { seq })
     }
 
     fn run(&mut self, in_flight: InFlight) -> Result<Option<Target>> {
@@ -155,7 +153,7 @@ impl Search<'_> {
         (found, seq): (&Record, Seq),
         in_flight: InFlight,
     ) -> Result<bool> {
-        if self.seq_in(rival, None, in_flight)? > seq {
+        if self.seq_in(rival, &[], in_flight)? > seq {
             return Ok(false);
         }
         let image = |record: &Record| record.contents(self.place, &self.stock).map(|it| it.image);
@@ -182,7 +180,7 @@ impl Search<'_> {
         // A backup's root may be hours older than its record, so its image decides.
         let (mut before, mut after) = (None::<Record>, None);
         while let Some(record) = records.pop() {
-            let seq = self.seq_in(&record, records.last(), in_flight)?;
+            let seq = self.seq_in(&record, &records, in_flight)?;
             if before.as_ref().is_none_or(|it| !record.continues(it)) {
                 // Until its line began, the earlier one went on, whether or not that is still kept.
                 let start = record.start(before.is_some());

@@ -214,9 +214,9 @@ fn a_time_when_the_node_was_down_is_refused_only_if_nothing_had_noted_its_last_c
     }
 }
 
-/// What a restore gives for a time just after commit 2 was made, and for one just after it was
-/// saved, under a second later. `more` commits follow it before the backup.
-fn seqs_around_a_short_wait(more: usize) -> [u64; 2] {
+/// [`Scene::seqs_at`] a time just after commit 2 was made, and one just after it was saved, under a
+/// second later. `then` comes before the backup.
+fn seqs_around_a_short_wait(then: impl Fn(&Scene, &Store)) -> [[u64; 2]; 2] {
     let scene = Scene::new();
     let process = scene.machine.process();
     let store = Scene::open(process.env());
@@ -232,20 +232,48 @@ fn seqs_around_a_short_wait(more: usize) -> [u64; 2] {
     store.commit(any_put()).unwrap();
     process.clear_hook();
     let (saved, _) = (scene.after(0), scene.after(1500));
-    (0..more).for_each(|_| _ = store.commit(any_put()).unwrap());
+    then(&scene, &store);
     scene.back_up();
     process.kill();
-    [waiting, saved].map(|time| Target::at(&scene.subject.folder(), time).unwrap().seq.unwrap())
+    [waiting, saved].map(|time| scene.seqs_at(time))
 }
 
 #[test]
-#[should_panic(expected = "it was saved later")]
 fn a_commit_that_was_saved_just_after_a_time_is_not_restored_to_it() {
-    assert_eq!(seqs_around_a_short_wait(1), [1, 2], "it was saved later");
+    let seqs = seqs_around_a_short_wait(|_, store| _ = store.commit(any_put()).unwrap());
+    assert_eq!(seqs, [[1, 1], [2, 2]]);
 }
 
 #[test]
-#[should_panic(expected = "it was saved later")]
 fn nor_is_one_that_is_the_last_of_its_backup() {
-    assert_eq!(seqs_around_a_short_wait(0), [1, 2], "it was saved later");
+    let seqs = seqs_around_a_short_wait(|scene, store| {
+        scene.back_up();
+        store.commit(any_put()).unwrap();
+    });
+    assert_eq!(seqs, [[1, 1], [2, 2]]);
+}
+
+#[test]
+fn a_time_within_a_short_wait_that_no_record_has_stamped_is_refused() {
+    assert_eq!(seqs_around_a_short_wait(|_, _| ()), [[1, 2], [2, 2]]);
+}
+
+#[test]
+fn the_stamp_of_a_quick_restart_leaves_no_commit_out() {
+    let scene = Scene::new();
+    let process = scene.machine.process();
+    let store = Scene::open(process.env());
+    store.commit(any_put()).unwrap();
+    scene.after(1500);
+    store.commit(any_put()).unwrap();
+    let returned = scene.after(50);
+    process.kill();
+    scene.after(300);
+    let process = scene.machine.process();
+    let store = Scene::open(process.env());
+    scene.after(1500);
+    store.commit(any_put()).unwrap();
+    scene.back_up();
+    process.kill();
+    assert_eq!(scene.seqs_at(returned), [1, 2]);
 }

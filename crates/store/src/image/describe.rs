@@ -118,6 +118,11 @@ impl Image {
         self.catalog.overview.stalls.saved_by(wall_micros, made)
     }
 
+    /// See [`Stalls::in_doubt_after`](crate::catalog::Stalls::in_doubt_after).
+    pub fn in_doubt_after(&self, wall_micros: u64) -> Option<Seq> {
+        self.catalog.overview.stalls.in_doubt_after(wall_micros)
+    }
+
     /// How old its commits are at least, for [`adopt_ages`](crate::ReplicaLog::adopt_ages).
     pub fn ages(&self, clock: &dyn crate::env::Clock) -> Bytes {
         self.catalog.overview.ages.export(clock)

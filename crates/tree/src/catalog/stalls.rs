@@ -94,6 +94,19 @@ impl Stalls {
             all.ended.iter().filter(|stall| (stall.first.since..stall.until).contains(&time));
         open.map(|stall| stall.first.after).fold(made, Seq::min)
     }
+
+    /// Whether a batch that was `made` then may still have been waiting at `time`, and not be listed.
+    pub fn may_omit(made: u64, time: u64) -> bool {
+        time < made.saturating_add(SECOND)
+    }
+
+    /// The root that the records have stamped, unless the batches after it are known to have been
+    /// saved by `time`, or would be listed.
+    pub fn in_doubt_after(&self, time: u64) -> Option<Seq> {
+        let (first, last) = self.waiting.front().zip(self.waiting.back())?;
+        let was_seen = self.seen.seq > last.after && self.seen.time <= time;
+        (!was_seen && Self::may_omit(last.since, time)).then_some(first.after)
+    }
 }
 
 impl Stall {
