@@ -1,5 +1,6 @@
 //! Makes a backup, over as many pins as that takes.
 
+use shardroot_store::catalog::Lineage;
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
@@ -9,7 +10,7 @@ use crate::fork::{self, Dispute, Forks};
 use crate::latest::{Latest, Look};
 use crate::pack::{PackId, Stock};
 use crate::record::{Numbers, Record};
-use crate::{Damage, Error, Lease, Place, Result, Work};
+use crate::{Covered, Damage, Error, Lease, Place, Result, Work, history, lease};
 
 /// A backup gives up after this many pins in a row that left it no nearer its end.
 const PATIENCE: u32 = 3;
@@ -131,6 +132,51 @@ pub fn backup_latest(
     backup_or_fork(latest, look, place, damaged, scope, work)
 }
 
+/// As [`backup_latest`], for a partition that may have gone on without the forced recovery that has
+/// its place, or may only be its old disks. If it has every commit of the newest backup, no restore
+/// loses by its taking the place over. Otherwise the place forks.
+pub fn backup_rival(latest: Latest, look: Look, place: &Place, work: &Work) -> Result<Made> {
+    place.prepare_key()?;
+    let (snapshot, notes) = (&latest.snapshot, place.list(lease::DIR)?);
+    let has_all = match Numbers::list(place)?.kept.last() {
+        None => true,
+        Some(&newest) => match unless_damaged(Record::read(place, newest))? {
+            Some(last) if last.head.seq <= snapshot.head().seq => {
+                history::lineage_of_record(snapshot, &last)? == Lineage::Follows
+                    && lease::if_whole(Covered::expect_none_after(place, &notes, &last))?.is_some()
+            }
+            _ => false,
+        },
+    };
+    if has_all && Forks::of(&notes).open().is_none() {
+        let scope = Scope { take_over: true, ..Scope::default() };
+        return backup_latest(latest, look, place, &[], scope, work);
+    }
+    let why = "has the backups of a forced recovery that this node's partition lacks".into();
+    branch_off(latest, look, place, Dispute { why, is_proven: true }, Scope::default(), work)
+}
+
+/// Notes a fork, and backs up to its branch. The error says how that went.
+fn branch_off(
+    latest: Latest,
+    look: Look,
+    place: &Place,
+    Dispute { why, is_proven }: Dispute,
+    scope: Scope,
+    work: &Work,
+) -> Result<Made> {
+    let fork = fork::note(place, is_proven)?;
+    let branch = place.inside(&fork::branch(fork))?;
+    let made = branch.prepare_key();
+    let outcome = match made.and_then(|()| backup_or_fork(latest, look, &branch, &[], scope, work))
+    {
+        Ok(made) => format!("so its backup is number {} in {branch}", made.number),
+        Err(error) => format!("and its backup to {branch} says: {error}"),
+    };
+    let advice = fork::advice(place, fork, is_proven);
+    Err(Error::Invalid(format!("{place} {why}, {outcome}. {advice}")))
+}
+
 /// The key of `place` must have been prepared.
 fn backup_or_fork(
     mut latest: Latest,
@@ -153,18 +199,8 @@ fn backup_or_fork(
             Err(Error::Gap { made, after, why }) => {
                 return settle(&made).and(Err(Error::Gap { made, after, why }));
             }
-            Ok(Ended::Forked(Dispute { why, is_proven })) => {
-                let fork = fork::note(place, is_proven)?;
-                let branch = place.inside(&fork::branch(fork))?;
-                let made = branch.prepare_key();
-                let made =
-                    made.and_then(|()| backup_or_fork(latest, look, &branch, &[], scope, work));
-                let outcome = match made {
-                    Ok(made) => format!("so its backup is number {} in {branch}", made.number),
-                    Err(error) => format!("and its backup to {branch} says: {error}"),
-                };
-                let advice = fork::advice(place, fork, is_proven);
-                return Err(Error::Invalid(format!("{place} {why}, {outcome}. {advice}")));
+            Ok(Ended::Forked(dispute)) => {
+                return branch_off(latest, look, place, dispute, scope, work);
             }
             // A schedule's backup may be of a root that was saved just now, or was never returned.
             Ok(Ended::Behind(seq)) => match latest.reaching(seq, look)? {

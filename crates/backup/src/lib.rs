@@ -58,7 +58,7 @@ mod site;
 mod stamps;
 mod work;
 
-pub use backup::{Made, Scope, backup, backup_checked, backup_latest};
+pub use backup::{Made, Scope, backup, backup_checked, backup_latest, backup_rival};
 pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
 pub use error::{Error, Result};
 pub use extract::extract;

@@ -31,10 +31,11 @@ use shardroot_wire::pb;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::Standing;
 use crate::cluster::map;
 use crate::service::Service;
 use audit::Audit;
-use round::{Done, Plan, Round};
+use round::{Claim, Done, Plan, Round};
 use saved::{Pinned, Saved};
 
 /// Looks at the place in one period.
@@ -263,7 +264,25 @@ impl Schedule {
     fn plan(&self, snapshot: Snapshot, began: SystemTime) -> Plan {
         let (settings, saved, damaged) =
             (self.settings.clone(), self.saved.clone(), self.damaged.clone());
-        Plan { settings, saved, snapshot, began, damaged, prunes: false, take_over: false }
+        Plan { settings, saved, snapshot, began, damaged, prunes: false, claim: Claim::Owner }
+    }
+
+    /// This node's claim to a place that a forced recovery has, whose map is `theirs`. A node that led
+    /// the recovery, and now serves without it, was emptied and filled again, or is on an old disk.
+    /// It gives the recovery's other nodes time to show that they run.
+    fn claim_against(
+        &self,
+        theirs: &pb::ClusterMap,
+        ours: &pb::ClusterMap,
+        standing: &Standing,
+    ) -> Option<Claim> {
+        if map::has_abandoned(ours, theirs, standing.partition) {
+            return Some(Claim::Heir);
+        }
+        let recovery = map::placement(theirs, standing.partition)?;
+        let me = recovery.hosts.iter().find(|host| *host.addr == *standing.addr)?;
+        let has_left = recovery.written?.node == me.id && era(standing.term) < recovery.era;
+        (has_left && self.seen.1.elapsed() >= 2 * self.lapse()).then_some(Claim::Rival)
     }
 
     /// Reads the lease, renews or takes it if this node may, and starts a backup if one is due.
@@ -278,6 +297,9 @@ impl Schedule {
         let place = opening::open(&self.settings.to, standing.partition, &*snapshot.env().disk)?;
         let holder = Holder::admitted(&place, &standing.addr, &snapshot);
         let ((number, lease), map) = (Lease::read(&place)?, self.service.replica.cluster_map());
+        if number != self.seen.0 {
+            self.seen = (number, Instant::now());
+        }
         let own = map::placement(&map, standing.partition);
         if own.is_some_and(|own| own.abandoned.contains(&era(standing.term))) {
             return Ok(());
@@ -285,22 +307,19 @@ impl Schedule {
             && holder.as_ref().ok().is_none_or(|it| it.recency(&lease.holder).is_lt())
             && lease.holder.is_peer_of(&snapshot)?
             && let Ok(theirs) = pb::ClusterMap::decode(&lease.map[..])
-            && map::has_abandoned(&map, &theirs, standing.partition)
+            && let Some(claim) = self.claim_against(&theirs, &map, &standing)
         {
             // The lease keeps that map until it is renewed, so one that is interrupted begins again.
-            if let (pb::Role::Leader, None, Ok(began)) = (standing.role, &self.running, complete_at)
-            {
-                tracing::warn!(%place, "taking the backups over from an abandoned recovery");
-                let plan = Plan { take_over: true, ..self.plan(snapshot, began) };
+            let is_its_turn = claim == Claim::Rival || standing.role == pb::Role::Leader;
+            if let (true, None, Ok(began)) = (is_its_turn, &self.running, complete_at) {
+                tracing::warn!(%place, "claiming the backups from an abandoned recovery");
+                let plan = Plan { claim, ..self.plan(snapshot, began) };
                 self.running = Some(Round::start(plan, place));
             }
             return Ok(());
         }
         let holder = holder?;
         self.fork = expect_no_fork(&place).err().map(|fork| fork.to_string());
-        if number != self.seen.0 {
-            self.seen = (number, Instant::now());
-        }
         let was_mine = lease.as_ref().is_some_and(|lease| lease.holder.is(&holder));
         let recency = lease.as_ref().map_or(Ordering::Equal, |lease| holder.recency(&lease.holder));
         // A clone may have this node's address too.

@@ -11,7 +11,7 @@ import sys
 import time
 from datetime import UTC, datetime
 
-from rig import TMP, call, free_addrs, kill, need, parse, run, spawn, stop, verdict, within
+from rig import TMP, call, confirm, free_addrs, kill, need, parse, run, spawn, stop, verdict, within
 
 from harness.launch import three_zones, topology
 
@@ -59,6 +59,7 @@ for entry in store.iterdir():  # The directory itself stays, as in a volume's ro
     shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
 shutil.copytree(TMP / "snapshot", store, dirs_exist_ok=True)
 node = start(1)
+confirm(addrs[1])
 root = put("right copy")
 await_backup(place / "fork-1", lambda it: it.get("root") == root)
 kill(node)

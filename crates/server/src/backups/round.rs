@@ -6,7 +6,8 @@ use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
 use shardroot_backup::{
-    Covered, Damage, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, prune,
+    Covered, Damage, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, backup_rival,
+    prune,
 };
 use shardroot_store::observer::{Snapshot, give_way};
 
@@ -26,8 +27,17 @@ pub(super) struct Plan {
     /// Packs that it must not rely on.
     pub damaged: Vec<Damage>,
     pub prunes: bool,
-    /// See [`Scope::take_over`].
-    pub take_over: bool,
+    pub claim: Claim,
+}
+
+/// By what right a round adds to the place.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Claim {
+    Owner,
+    /// The forced recovery that has the place was abandoned. See [`Scope::take_over`].
+    Heir,
+    /// It may have been. See [`backup_rival`].
+    Rival,
 }
 
 /// A backup that was made.
@@ -79,14 +89,17 @@ impl Round {
 
 impl Plan {
     fn back_up(self, place: &Place) -> Result<Done> {
-        let Self { settings, saved, snapshot, began, damaged, take_over, .. } = self;
-        let scope = Scope { take_over, ..Scope::default() };
+        let Self { settings, saved, snapshot, began, damaged, claim, .. } = self;
+        let scope = Scope { take_over: claim == Claim::Heir, ..Scope::default() };
         let work = Work { rate: settings.rate, jobs: JOBS, ..Work::default() };
         let failures = &saved.service.metrics.backups.failures;
 
         let (info, look) = (snapshot.info(), || Ok(saved.pin()?.and_then(Pinned::latest)));
         let latest = Latest::saved_by(snapshot, began);
-        let result = backup_latest(latest, &look, place, &damaged, scope, &work);
+        let result = match claim {
+            Claim::Rival => backup_rival(latest, &look, place, &work),
+            _ => backup_latest(latest, &look, place, &damaged, scope, &work),
+        };
         let (made, has_gap) = match result {
             Err(Error::Gap { made, after, why }) => {
                 let seq = made.head.seq;

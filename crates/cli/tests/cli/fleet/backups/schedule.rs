@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use serde_json::Value;
+use shardroot_wire::pb::DescribeRequest;
 use tempfile::TempDir;
 
 use super::{
@@ -11,6 +13,7 @@ use super::{
 };
 use crate::fleet::recreation::recreate;
 use crate::fleet::rig::Rig;
+use crate::fleet::slips::ask;
 use crate::support::{Signal, eventually, shardroot};
 
 fn schedule(rig: &mut Rig, to: &Path) {
@@ -198,4 +201,66 @@ fn a_partition_that_is_recreated_from_its_place_s_owner_goes_on_in_that_place() 
     rig.start(2);
     recreate(&rig, &[2]).run().success();
     put_and_back_up(&rig, 0, 1, "later", all.path());
+}
+
+/// Machine 0 is forced on, backs up after saving `its_own`, and is emptied. The other two go on, and
+/// fill it again. Gives the root of their last commit.
+fn refill_a_survivor(its_own: Option<&str>) -> (TempDir, Rig, Value) {
+    let all = TempDir::new().unwrap();
+    let mut rig = scheduled(3, all.path());
+    rig.init(1, 3).run().success();
+    let first = put_and_back_up(&rig, 0, 0, "shared", all.path());
+    eventually("the survivor has it", || {
+        shardroot(["get", "--shard=1", "k"])
+            .dir(rig.path(0))
+            .run()
+            .lines()
+            .pop()
+            .filter(|it| it["value"] == "shared")
+    });
+    rig.healthy();
+    rig.kill(0);
+    rig.put(1, 0, "without the survivor").run().success();
+    eventually("the others need it no more", || {
+        let node = ask(&rig, 1, async |mut it| it.describe(DescribeRequest::default()).await);
+        node.ok()?.into_inner().members.into_iter().find(|it| !it.voter)
+    });
+    rig.put(1, 0, "after its demotion").run().success();
+    (1..3).for_each(|machine| rig.kill(machine));
+    rig.start(0);
+    let force = ["cluster", "force-recover", "--partition=0", "--accept-data-loss", "--one-copy"];
+    eventually("a recovery", || rig.call(&force).run().lines().pop());
+    if let Some(value) = its_own {
+        put_and_back_up(&rig, 0, 0, value, all.path());
+    }
+    eventually("the recovery has the place", || {
+        backups(all.path(), 0)
+            .into_iter()
+            .find(|it| it["epoch"] != first["epoch"] && it["root"].is_string())
+    });
+    rig.destroy(0);
+    rig.start_all(1..3);
+    let root = rig.put(1, 0, "later").run().success().last()["root"].clone();
+    rig.start(0);
+    (all, rig, root)
+}
+
+#[test]
+fn a_partition_that_has_all_the_commits_of_an_emptied_survivor_takes_its_backups_back() {
+    let (all, rig, root) = refill_a_survivor(None);
+    eventually("it backs up", || backups(all.path(), 0).into_iter().find(|it| it["root"] == root));
+    let restore = shardroot(["restore", "--from"]).args([all.path().join("partition-0")]);
+    assert_eq!(restore.dir(rig.path("look")).run().success().last()["root"], root);
+}
+
+#[test]
+fn one_that_lacks_a_commit_of_an_emptied_survivor_forks_the_place() {
+    let (all, rig, root) = refill_a_survivor(Some("only in its backup"));
+    let place = all.path().join("partition-0");
+    eventually("it backs up to a branch", || {
+        let listed = shardroot(["backup", "list", "--from"]).args([place.join("fork-1")]).run();
+        listed.lines().into_iter().find(|it| it["root"] == root)
+    });
+    let restore = shardroot(["restore", "--from"]).args([&place]);
+    restore.dir(rig.path("look")).run().fails_with("have parted");
 }
