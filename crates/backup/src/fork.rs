@@ -160,7 +160,10 @@ impl Forks {
             let is_proven = self.0[&fork].is_proven;
             let cause = match is_proven {
                 true => "two copies of this store seem to have parted",
-                false => "it is not known whether this store went on from its earlier backups",
+                false => {
+                    "it is not known whether this store went on from its earlier backups, since its \
+                     history no longer reaches them, or it may be on another machine or disk"
+                }
             };
             Err(Error::Invalid(format!("{cause}. {}", advice(place, fork, is_proven))))
         })
