@@ -1,14 +1,10 @@
-# 1158. Growing nodes old disk outbids a groups owner
+# 1158. A growing node's old disk outbids a group's owner
 
-Status: open
+Status: fixed
 Found by: the tester of the tables and growth
 
-**Promise.** A saved commit stays (P59, P76). Bug 710 by another way in. The commit that is lost was saved by a partition that was only paused.
+**How it showed.** As 1149, and a neighbour in the old range was then moved while the true owner was paused. That gave the old deed a higher tenure, and the owner's saved put was lost.
 
-**Trigger.** As `growing-nodes-old-disk-takes-a-moved-group-back`, and a neighbour in the old range is then written and moved while the true owner is paused.
+**Cause and fix.** Those of [1149](1149-growing-nodes-old-disk-takes-a-moved-group-back.md).
 
-**Seen.** 3 of 3: 15 s after the owner resumes, the group has the value from before its move, and the owner's saved put is gone. Control (no growth), 1 of 1, holds.
-
-**Cause, by reading.** The same: `await_vouching` and `vouch` (crates/server/src/pool/keeper.rs) count learners as peers. The split gives the old deed a tenure above the owner's. One fix should end both.
-
-Expected to fail: lose/growing-nodes-old-disk-outbids-a-groups-owner
+**Test.** Script in CI: lose/growing-nodes-old-disk-outbids-a-groups-owner
