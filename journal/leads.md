@@ -82,8 +82,6 @@ Full sources, targets and catalogues, and a sender that kept letters fill. The b
 
 **A blunt check.** The earlier storm's fault `damage` looked in a folder that no store has, so its passes show nothing.
 
-**Seen, and not traced:** in two storms `retire` took over 300 s beside an operator's moves. Two retirements at once both begin, and both commands fail.
-
 **Left:** a split of the real build; `catalogue_on` with a short map; a paused leader's old placement; the zones of catalogue nodes; `TERMS_KEPT`; a feed at a cancelled seal whose target was retired.
 
 ## Plain gRPC and the library
@@ -115,6 +113,6 @@ On `59f9f8f8`, on tmpfs. `testing/recoveries` checked 260 rounds, with 81 restor
 **Left:** one tenant's client names can shut its neighbours out of new names (201). `is_over` ignores an abandoned recovery (1078). A clone whose disk has the same serial number could be told by its network address.
 With `--accept-partial-commits`, 1061 and 1088 can still happen. The model lacks the rules of 1064 and 1070. A second `load` could ask whether to renew (454).
 
-**Beside all other stages of CI,** `wrong/retire-says-emptied-before-the-last-take` and `stuck/retry-is-told-moved-by-its-groups-owner` each failed in its setup once. Neither repeated in over ten tries, and neither is traced.
-The scripts now run after the other stages. The forgeries of `testing/tenants` crash on a record that is too thin.
-In a later run, a move of the second script took over three minutes, and one of `promise/restore-makes-a-pooled-partition-plain` was cancelled. So load is not the whole cause. CI skips those two if their setup fails.
+**Beside all other stages of CI,** `wrong/retire-says-emptied-before-the-last-take` and `stuck/retry-is-told-moved-by-its-groups-owner` each failed in its setup once.
+The first ran `retire` before either restarted node listened. With their starts a second late it fails in the same words, and it now waits for them. The second met bug 1163, and `promise/restore-makes-a-pooled-partition-plain` 1164.
+The forgeries of `testing/tenants` crash on a record that is too thin.

@@ -30,6 +30,9 @@ const KEY_BYTES: usize = 128;
 const CLOSE: Duration = Duration::from_millis(20);
 /// Or once so many rounds in a row had little to apply, since the way there is then just slow.
 const LIGHT_ROUNDS: u32 = 10;
+/// Or once a round with much to apply has gained nothing on the last, since only the seal can then stop
+/// the callers. They wait for one more round. If the last took over this, mere balance is not worth that.
+const BEARABLE: Duration = Duration::from_secs(5);
 /// The second pass only reads, so it may go this much faster.
 const CHECK_SPEED: usize = 8;
 /// A mover that has been held up makes up for this much at most.
@@ -218,9 +221,11 @@ impl<F: Fleet> Mover<'_, F> {
     /// The source, if it still has the deed that the move began with, or the move's own seal.
     async fn source(&self) -> Result<Survey> {
         let source = self.pool.survey(self.booked.source.partition).await?;
-        let has_range = self.deed_in(&source).or(self.seal_in(&source)).is_some();
-        if source.site != self.booked.source || !has_range {
-            return Err(Fault::Refused("its range was moved, split or recovered meanwhile".into()));
+        if source.site != self.booked.source {
+            return Err(Fault::Refused("its source was recovered meanwhile".into()));
+        }
+        if self.deed_in(&source).or(self.seal_in(&source)).is_none() {
+            return Err(Fault::Refused(Stage::OUTDATED.into()));
         }
         Ok(source)
     }
@@ -309,7 +314,7 @@ impl<F: Fleet> Mover<'_, F> {
     /// Follows the source until little is left, and then has it stop serving. It also gives the time
     /// of that, unless an earlier mover did it.
     async fn seal(&mut self) -> Result<(Saved<Part>, Option<Duration>)> {
-        let mut light_rounds = 0;
+        let (mut light_rounds, mut last) = (0, (u64::MAX, Duration::MAX));
         loop {
             let (began, commits, source) = (self.pool.0.now(), self.commits, self.source().await?);
             if let Some(seal) = self.seal_in(&source) {
@@ -318,9 +323,22 @@ impl<F: Fleet> Mover<'_, F> {
             self.follow_to(source.seq).await?;
             let carry = self.hand_over().await?;
             self.save(carry).await?;
-            light_rounds = if self.commits <= commits + 2 { light_rounds + 1 } else { 0 };
             let now = self.pool.0.now();
-            if now - began > CLOSE && light_rounds < LIGHT_ROUNDS {
+            let (saved, took) = (self.commits - commits, now - began);
+            light_rounds = if saved <= 2 { light_rounds + 1 } else { 0 };
+            let is_futile = light_rounds == 0 && saved >= last.0 && took >= last.1;
+            last = (saved, took);
+            if is_futile
+                && took > BEARABLE
+                && self.booked.is_automatic
+                && source.retirement.is_none()
+            {
+                return Err(Fault::Refused(format!(
+                    "{} takes commits faster than partition {} can copy them",
+                    self.booked.positions, self.target.site.partition
+                )));
+            }
+            if took > CLOSE && light_rounds < LIGHT_ROUNDS && !is_futile {
                 continue;
             }
             let deed = self.deed_in(&source).expect("it has the deed or the seal");

@@ -108,7 +108,9 @@ impl<F: Fleet> Pool<F> {
                 self.survey(partition).await.ok().and_then(|it| Some(it.incoming()?.1.clone()));
             rivals.extend(rival.filter(|it| it.positions.overlaps(&deed.value.positions)));
         }
-        if let Some(rival) = rivals.iter().find(|it| order.is_some() || !it.is_automatic) {
+        if order.is_some() && !rivals.is_empty() {
+            return Err(Fault::Changed("another move has begun".into()));
+        } else if let Some(rival) = rivals.iter().find(|it| !it.is_automatic) {
             return Err(busy(rival));
         }
         let reply = self.ask(source.site, Ask::Spread(deed.value.copy)).await?;
@@ -158,9 +160,9 @@ impl<F: Fleet> Pool<F> {
     }
 
     async fn overrule(&self, rival: &Move) -> Result<()> {
-        let why = "an operator's move came first";
+        let to = rival.target.partition;
         // By now the operator's own move may be open in its place.
-        self.cancel_if(|it| it.id == rival.id, rival.target.partition, why).await.map(drop)
+        self.cancel_if(|it| it.id == rival.id, to, Stage::OVERRULED).await.map(drop)
     }
 
     async fn find_deed(
@@ -269,6 +271,9 @@ impl<F: Fleet> Pool<F> {
                     commit.unchanged(CENSUS, census).unchanged(COPIES, survey.copies.as_ref());
                 let commit = commit.record(COPIES, &copy.number).record(part.key(), &part);
                 commit.record(key, &Stage::Copying(progress))
+            }
+            (Some((_, rival)), _) if booking.is_automatic && !rival.is_automatic => {
+                commit.record(key, &Stage::Cancelled(Stage::OVERRULED.into()))
             }
             (rival, _) => {
                 let why = rival.map_or_else(|| no_shards(&survey), |(_, rival)| busy(rival));

@@ -225,6 +225,11 @@ impl Default for Pace {
 }
 
 impl Stage {
+    /// Why a move is cancelled whose deed has changed since it was booked. A new one may succeed.
+    pub const OUTDATED: &str = "its range was moved or split meanwhile";
+    /// Why one of the controller's is, when it gives way.
+    pub(crate) const OVERRULED: &str = "an operator's move came first";
+
     /// That of the move `id`.
     pub fn key(id: u64) -> Bytes {
         format!("m/{id:016x}").into()

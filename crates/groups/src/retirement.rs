@@ -14,20 +14,33 @@ impl<F: Fleet> Pool<F> {
     /// Has `partition` take no more ranges, so that the controller empties it.
     pub async fn retire(&self, partition: u32) -> Result<()> {
         let survey = self.list(partition).await?.survey;
-        if survey.retirement.is_some() {
+        match survey.retirement.map(|it| it.value) {
+            Some(Retirement::Ended) => return Ok(()),
+            Some(Retirement::Begun) => {}
+            None if self.has_heir(partition).await? => {
+                let commit = Commit::new().when(DEEDS_SHARD, RETIREMENT, Expect::Absent);
+                let commit = commit.record(RETIREMENT, &Retirement::Begun);
+                self.commit(survey.site, commit, Carry::Nothing).await?;
+                self.list(partition).await?;
+            }
+            None => {
+                return Err(Fault::Refused(format!(
+                    "no other partition could take the groups of partition {partition}: add one first"
+                )));
+            }
+        }
+        // Each is listed before it looks again, so of two that began at once, one at least sees the other.
+        if self.has_heir(partition).await? {
             return Ok(());
         }
+        self.reinstate(partition).await?;
+        Err(Fault::Changed("all other partitions are being retired too".into()))
+    }
+
+    async fn has_heir(&self, partition: u32) -> Result<bool> {
         let stays =
             |(at, it): (&u32, &Listing)| *at != partition && it.origin.is_some() && !it.is_retiring;
-        if !self.catalogue().await?.listings.iter().any(stays) {
-            return Err(Fault::Refused(format!(
-                "no other partition could take the groups of partition {partition}: add one first"
-            )));
-        }
-        let commit = Commit::new().unchanged(RETIREMENT, survey.retirement.as_ref());
-        self.commit(survey.site, commit.record(RETIREMENT, &Retirement::Begun), Carry::Nothing)
-            .await?;
-        self.list(partition).await.map(drop)
+        Ok(self.catalogue().await?.listings.iter().any(stays))
     }
 
     /// Takes that back, unless it has ended.

@@ -9,7 +9,7 @@ import sys
 
 from pools import Pool
 
-from rig import call, need, next_line, run, spawn, verdict, within
+from rig import await_listening, call, need, next_line, run, spawn, verdict, within
 
 pool = Pool().form()
 name = pool.group_in(0)
@@ -30,6 +30,7 @@ pool.start(0)
 pool.kill(1)
 pool.flags = ("--fsync-delay", "300ms")
 pool.start(1)
+await_listening(*pool.addrs)
 retirer = spawn("cluster", "retire", *pool.at, "--partition", 0, stdout=subprocess.PIPE)
 need(within(40, lambda: ranges(0)[0]["state"] == "sealed", 0), "the range was not sealed")
 if "control" not in sys.argv:

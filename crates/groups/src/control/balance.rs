@@ -146,6 +146,11 @@ impl Balancer {
         }
         orders
     }
+
+    /// Notes that `order` came to nothing for a passing reason, so that its next wait is the shortest.
+    pub(super) fn excuse(&mut self, order: &Order) {
+        self.given.iter_mut().filter(|it| it.0 == *order).for_each(|it| it.2 = 0);
+    }
 }
 
 impl<'a> Plan<'a> {

@@ -23,8 +23,8 @@ pub use machines::{Machines, Member, Node, Probed};
 pub use roster::{Duty, Roster, Settings, Spare};
 
 use crate::fleet::{Ask, Call, Reply};
-use crate::records::{Move, Retirement};
-use crate::{CATALOGUE, Order, Pool, Positions, Result, Weights};
+use crate::records::{Move, Retirement, Stage};
+use crate::{CATALOGUE, Fault, Order, Pool, Positions, Result, Weights};
 use machines::Crew;
 use spares::{Found, Look};
 
@@ -39,6 +39,8 @@ pub struct Controller {
     crews: BTreeMap<u32, Crew>,
     spares: BTreeMap<String, Found>,
     balancer: Balancer,
+    /// The moves that it began and has not seen end, each with its id.
+    begun: Vec<(Order, u64)>,
     /// The positions that no partition served at the last look.
     unserved: Positions,
     looked: Option<Duration>,
@@ -199,6 +201,7 @@ impl Controller {
         stores: &BTreeMap<u32, Weights>,
         view: &mut Overview,
     ) {
+        self.review_moves(pool, stores).await;
         let fit = stores.iter().filter(|(at, store)| !store.is_held && self.crews[at].is_steady());
         let sources = BTreeSet::from_iter(fit.map(|(partition, _)| *partition));
         let targets = sources.iter().copied().filter(|it| self.crews[it].missing.is_empty());
@@ -206,9 +209,32 @@ impl Controller {
         let scale = (pool.0.now(), M::SHARD_BYTES);
         let orders = self.balancer.plan(stores, (sources, targets), &settings, scale);
         let started = join_all(orders.iter().map(|order| pool.obey(order, settings.pace))).await;
-        for (Order { positions, from, to, .. }, started) in orders.into_iter().zip(started) {
+        for (order, started) in orders.into_iter().zip(started) {
+            let Order { positions, from, to, .. } = &order;
             let what = format!("moving {positions} from partition {from} to {to}");
+            match &started {
+                Ok(booked) => self.begun.extend(booked.as_ref().map(|it| (order, it.id))),
+                Err(Fault::Unavailable(_) | Fault::Changed(_)) => self.balancer.excuse(&order),
+                Err(Fault::Refused(_) | Fault::Plain(_)) => {}
+            }
             view.actions.push((what, started.map(|booked| view.moves.extend(booked))));
+        }
+    }
+
+    /// A move that gave way to an operator's is no less likely to succeed the next time.
+    async fn review_moves<M: Machines>(&mut self, pool: &Pool<M>, stores: &BTreeMap<u32, Weights>) {
+        let has_ended = |(order, id): &mut (Order, u64)| {
+            stores
+                .get(&order.to)
+                .is_some_and(|it| it.incoming.as_ref().is_none_or(|it| it.id != *id))
+        };
+        let ended = Vec::from_iter(self.begun.extract_if(.., has_ended));
+        let stages = join_all(ended.iter().map(|(order, id)| pool.stage(order.to, *id))).await;
+        let gave_way = Stage::Cancelled(Stage::OVERRULED.into());
+        for ((order, _), stage) in ended.iter().zip(stages) {
+            if matches!(stage, Ok(Some(it)) if it.value == gave_way) {
+                self.balancer.excuse(order);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod checks;
 mod consumer;
 mod expiry;
 mod history;
+mod interrupted;
 mod limits;
 mod mail;
 mod network;

@@ -104,3 +104,31 @@ impl Machines for Small {
         panic!("a partition was removed before its history had expired")
     }
 }
+
+#[test]
+fn a_retirement_goes_on_however_often_it_gave_way() {
+    let mut storm = crate::races::founded();
+    let surveys = storm.surveys();
+    storm.finish(async move |pool| {
+        let (pool, mut controller) = (Pool(Small(pool.0)), Controller::default());
+        pool.amend(|it| it.settings.balances = false).await.unwrap();
+        for deed in surveys[0].deeds().skip(1) {
+            pool.start(&deed.value.positions, 1, Default::default()).await.unwrap();
+            pool.carry_on(1).await.unwrap();
+        }
+        pool.retire(0).await.unwrap();
+        for turn in 0..20 {
+            let mut rounds = 0..10;
+            let to = loop {
+                assert!(rounds.next().is_some(), "it has given way {turn} times, and rests");
+                match controller.round(&pool).await.unwrap().moves.pop() {
+                    Some(booked) => break booked.target.partition,
+                    None => pool.0.sleep(Duration::from_secs(1)).await,
+                }
+            };
+            let other = &surveys[3 - to as usize].parts[0].value.positions;
+            pool.start(other, to, Default::default()).await.unwrap();
+            pool.cancel(other, to, "asked").await.unwrap();
+        }
+    });
+}

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
+use shardroot_groups::records::Stage;
 use shardroot_groups::{Position, Positions};
 use shardroot_store::Group;
 use shardroot_wire::pb::{MoveRequest, MoveStage, MoveState};
@@ -100,7 +101,7 @@ async fn follow(args: &Args, positions: String) -> Result<Line> {
     };
 
     let mut state = ask(None).await?;
-    let MoveState { id, from, shards, .. } = state;
+    let MoveState { mut id, mut from, mut shards, .. } = state;
     let (bar, mut polls) = (progress::items("moving", 2 * u64::from(shards)), 0);
     let line = |from, end| Ok(Line { positions: positions.clone(), from, to, end });
     let mut progressed = Instant::now();
@@ -112,6 +113,13 @@ async fn follow(args: &Args, positions: String) -> Result<Line> {
             MoveStage::None => return line(to, End::Needless { already_there: true }),
             MoveStage::Cancelled if args.cancel => {
                 return line(from, End::Cancelled { cancelled: true });
+            }
+            // A move that has given way to this one may still seal the range, which ends its tenure.
+            MoveStage::Cancelled if state.reason == Stage::OUTDATED => {
+                state = ask(None).await?;
+                MoveState { id, from, shards, .. } = state;
+                bar.set_length(2 * u64::from(shards));
+                continue;
             }
             MoveStage::Cancelled => bail!("the move was cancelled: {}", state.reason),
             MoveStage::Taken if state.pause_micros.is_some() || polls >= PAUSE_POLLS => {

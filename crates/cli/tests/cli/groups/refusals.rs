@@ -1,7 +1,9 @@
 //! Moves that must fail and say why, and leave their group in service.
 
+use serde_json::json;
+
 use super::Pool;
-use crate::support::{eventually, shardroot};
+use crate::support::{Cluster, Signal, eventually, shardroot};
 
 /// Forces the partition `to` on with one node, and gives that one's address.
 fn leave_one_survivor(pool: &Pool, to: usize) -> &str {
@@ -60,4 +62,26 @@ fn a_group_that_is_moving_away_is_not_already_there() {
     pool.last(&format!("{away} --cancel"));
     pool.last(&back);
     assert_eq!(pool.home_of("a"), home);
+}
+
+#[test]
+fn a_move_is_booked_anew_if_another_has_changed_its_range() {
+    let dir = tempfile::tempdir().unwrap();
+    let pool = Pool { cluster: Cluster::start(&dir, 3, 1, &["--groups", "--shards=32"]), dir };
+    pool.last("cluster auto --balance=off --move-rate=1KB");
+    let put = |n: u32| json!({"op": "put", "key": n.to_string(), "value": "v".repeat(1000)});
+    pool.apply(&[json!({"group": "a", "ops": Vec::from_iter((0..8).map(put))})]);
+    let found = pool.last("locate --group=a");
+    let [slow, other] = [1, 2].map(|it| (found["partition"].as_u64().unwrap() as usize + it) % 3);
+    let mover = pool.call(&format!("cluster move --group=a --to={slow}")).spawn();
+    eventually("it opens", || (pool.states() == ["incoming"]).then_some(()));
+
+    // A silent target cannot tell of its move, so the next position may leave the range.
+    pool.cluster.signal(slow, Signal::STOP);
+    let next = u64::from_str_radix(found["position"].as_str().unwrap(), 16).unwrap() + 1;
+    pool.last("cluster auto --move-rate=1MB");
+    pool.last(&format!("cluster move --range={next:012x}-{next:012x} --to={other}"));
+    pool.cluster.signal(slow, Signal::CONT);
+    assert_eq!(mover.line()["to"], slow);
+    assert_eq!(pool.home_of("a"), slow);
 }

@@ -1,0 +1,19 @@
+# 1163. A move to a slow target never ends beside steady callers
+
+Status: fixed
+Found by: CI, in the setup of `stuck/retry-is-told-moved-by-its-groups-owner`
+
+**How it showed.** The move of a group of one key ran for minutes while its target was starved. With syncs of 100 ms and 4,000 new client names a second, it had not ended after 40 s.
+
+**Cause.** The source was sealed only after a round of under 20 ms, or ten in a row of at most two commits. Callers that fill a third commit in each round prevent both, whether the target keeps pace or falls behind.
+The starved target fell behind: its rounds took 4, 8 and 28 s, and its profile was flat.
+
+**Fix.** The source is also sealed after a heavy round that was no lighter and no shorter than the last. If that took over 5 s, a move that only balances or splits is cancelled instead, and names the cause.
+
+**What failed.** The first version let every move go on following after such a long round. The script then still never ended.
+
+**Test.** `interrupted::a_move_ends_though_its_target_never_gains_on_the_callers` and `a_long_pause_is_made_for_an_operator_but_not_for_balance`.
+
+**Cost.** Such a move's pause is one more round. It was 1 to 2 s with syncs of 100 ms, and 8 s with a starved target, and nothing bounds it. `--cancel` ends it.
+
+**Not built.** A brake on the callers at the source would shorten that pause. It would also hasten the copy of a large range whose callers outrun its target, which still slows with every page.

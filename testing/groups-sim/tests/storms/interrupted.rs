@@ -1,0 +1,95 @@
+//! Steps between whose calls others act.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::{Fault, Fleet, Order, Pool, Position, Result};
+use shardroot_store::Commit;
+use shardroot_store::observer::Origin;
+
+use crate::network::Network;
+use crate::races::founded;
+use crate::tenant::Tenant;
+
+/// The network, and what happens before each call.
+struct Interrupted<F>(Network, F);
+
+impl<F: AsyncFn(u32, &Ask)> Fleet for Interrupted<F> {
+    async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
+        self.1(partition, &call.ask).await;
+        self.0.call(partition, call).await
+    }
+
+    fn partitions(&self) -> Vec<u32> {
+        self.0.partitions()
+    }
+
+    fn now(&self) -> Duration {
+        self.0.now()
+    }
+
+    async fn sleep(&self, span: Duration) {
+        self.0.sleep(span).await;
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+}
+
+/// In each round callers write more than two of the mover's commits hold, and it takes `longer` than the last.
+fn move_a_busy_group(longer: Duration, is_automatic: bool) -> bool {
+    let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+    let (store, site, seat) = storm.home_of(b"a");
+    let (to, rounds) = (u32::from(site.partition == 0), Cell::new(0));
+    storm.finish(async move |pool| {
+        let (positions, from) = (Position::of(b"a").into(), site.partition);
+        let order = Order { positions, from, tenure: seat.tenure, to };
+        match is_automatic {
+            true => pool.obey(&order, Default::default()).await.unwrap(),
+            false => pool.start(&order.positions, to, Default::default()).await.unwrap(),
+        };
+        let write = async |_, ask: &Ask| {
+            if let Ask::Clients { .. } = ask {
+                assert!(rounds.replace(rounds.get() + 1) < 30, "the move never ends");
+                let puts = (0..5000).fold(Commit::new(), |all, n| all.put(0, n.to_string(), ""));
+                tenant.send(&store, &seat, puts).ok();
+                pool.0.sleep(longer * rounds.get()).await;
+            }
+        };
+        Pool(Interrupted(pool.0.clone(), write)).carry_on(to).await.unwrap();
+    });
+    storm.home_of(b"a").1.partition == to
+}
+
+#[test]
+fn a_move_ends_though_its_target_never_gains_on_the_callers() {
+    assert!(move_a_busy_group(Duration::from_millis(100), true));
+}
+
+#[test]
+fn a_long_pause_is_made_for_an_operator_but_not_for_balance() {
+    assert_eq!(
+        [false, true].map(|it| move_a_busy_group(Duration::from_secs(4), it)),
+        [true, false]
+    );
+}
+
+#[test]
+fn of_the_last_two_partitions_only_one_is_retired() {
+    let mut storm = founded();
+    storm.finish(async |pool| {
+        pool.retire(2).await.unwrap();
+        let rival = async |to, ask: &Ask| {
+            if let (0, Ask::Commit { .. }) = (to, ask) {
+                pool.retire(1).await.ok();
+            }
+        };
+        Pool(Interrupted(pool.0.clone(), rival)).retire(0).await.unwrap_err();
+        pool.retire(1).await.unwrap();
+        assert!(matches!(pool.retire(0).await, Err(Fault::Refused(_))));
+    });
+    let leave = Vec::from_iter(storm.surveys().iter().map(|it| it.retirement.is_some()));
+    assert_eq!(leave, [false, true, true]);
+}
