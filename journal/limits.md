@@ -139,16 +139,6 @@ A receiver that then returns to that backup loses the letter, with all its other
 A lone receiver's directory is copied, and a letter then arrives. A dump of the copy is the same call on the same bytes as in a run with no letter, so it succeeds without that, wherever the copy is put.
 Until a node has started on it and reached the sender, the sender's directory has the same bytes as in a run with no copy, so its dump succeeds too. The receiver's dump is of an earlier moment than its sender's, against the manual's order.
 
-## Dumps of two directories around a move
-
-A group moves from A to B. B is dumped before the move is booked, and A after it has ended. B's dump is the same call on the same bytes as in a run with no move. A's is the same as in a run where B is dumped after it.
-Each must succeed there without the group, so both do here. `wrong/dumps-around-a-whole-move-miss-the-group` shows it. Only a reader of both can tell, and their `positions` tell it.
-
-| Challenge | Why it fails |
-|---|---|
-| Have A refuse, or wait, while it keeps its sealed copy | A's dump may come after any linger |
-| Have B's dump hold moves back | It writes nothing, and cannot know whether A's will follow |
-
 ## A second load of a dump that has no date
 
 A dump without ages has only a root and its keys, so that two of one root are the same bytes. In the first run it is loaded twice. In the second its source is built anew a day later, with the same commits, and that dump is loaded.

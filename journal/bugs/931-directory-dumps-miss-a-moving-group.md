@@ -15,4 +15,4 @@ Found by: the tester of stated limits
 
 **Not chosen.** The source cannot refuse: its records do not say whether a sealed copy was taken, and it keeps that copy for long. To show sealed copies unasked would give old values to programs that do not compare tenures.
 
-**What is left.** Two dumps are of two moments, which is [a limit](../limits.md#dumps-of-two-directories-around-a-move).
+**What is left.** Two dumps are of two moments, which was bug 1131.

@@ -35,6 +35,9 @@ pub(crate) enum Fate {
     Passed(Duration),
 }
 
+/// The version of this key is the last `seq` that dropped a copy which had served.
+pub(crate) const DEPARTED: &str = "pool/departed";
+
 impl<F: Fleet> Pool<F> {
     /// Serves again what `partition` has sealed for a move that was cancelled. It needs no catalogue.
     /// It says whether any seal still waits for its target's word.
@@ -240,7 +243,8 @@ impl<F: Fleet> Pool<F> {
         let others = self.survey(survey.site.partition).await?.parts;
         let first =
             Positions::from_iter(positions.intervals().take(DROP_OPS / copy.shards as usize));
-        let (mut commit, mut carry) = (Commit::new().erase(part, &first), Carry::Nothing);
+        let (mut commit, mut carry) =
+            (Commit::new().erase(part, &first).record(DEPARTED, &()), Carry::Nothing);
         if first == *positions
             && others.iter().all(|other| other.value.copy != *copy || other == part)
         {

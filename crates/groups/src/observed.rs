@@ -1,9 +1,12 @@
 //! Reads groups from a snapshot, as an observer of a pooled directory does.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Answer, DEEDS_SHARD, Error, Group, Item, Read, Result, Scan, Seq};
 
+use crate::keeper::DEPARTED;
 use crate::keys;
 use crate::records::{Part, Pass, Saved, Site, Stage, State, Survey, decode};
 use crate::{Letters, Outbox, Position, Positions, Translator};
@@ -135,6 +138,23 @@ impl Observed {
     /// they have every group only if these cover all.
     pub fn positions(&self) -> Positions {
         self.shown().map(|it| &it.value.positions).collect()
+    }
+
+    /// How long ago, at least, it last ceased to show some groups. A snapshot of their target from before
+    /// then may lack them too. A restored store is of a moment that its reader chose, and gives none.
+    pub fn last_departure(&self) -> Result<Option<Duration>> {
+        if self.awaits_reconcile() {
+            return Ok(None);
+        }
+        let is_hidden = |it: &&Saved<Part>| {
+            !self.shows_sealed && it.tenure().is_some() && !self.survey.serves(&it.value)
+        };
+        let keys = self.survey.parts.iter().filter(is_hidden).map(|it| it.value.key());
+        let found = keys.chain([DEPARTED.into()]).map(|key| self.snapshot.get(DEEDS_SHARD, &key));
+        let last =
+            found.collect::<Result<Vec<_>>>()?.into_iter().flatten().map(|it| it.version).max();
+        let item = |version| Item { key: DEPARTED.into(), value: Bytes::new(), version };
+        last.map(|it| Ok(self.snapshot.ages()?.of_entry(DEEDS_SHARD, &item(it)))).transpose()
     }
 
     /// Whether a move to this store has come so far that its source may have sealed.

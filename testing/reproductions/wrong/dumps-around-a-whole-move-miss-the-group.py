@@ -1,4 +1,4 @@
-"""Shows a limit of journal/limits.md: dumps of two directories are of two moments.
+"""If the dumps of all directories exit 0, they have every group.
 
 The target is dumped before a move, and the source after it. With `control` both have `--sealed`.
 """
@@ -18,6 +18,8 @@ def dump(partition):
     flags = ["--sealed"] * ("control" in sys.argv)
     done = call("dump", "--dir", pool.dirs[partition], "--groups", *flags)
     shown.extend(parse(done.stdout))
+    if partition == 0 and "groups left this directory" in done.stderr:
+        verdict("control" not in sys.argv, "the source's dump is refused")
     return not done.returncode
 
 

@@ -11,7 +11,7 @@ use shardroot_store::observer::{Cursor, Observer, Selection, Snapshot, give_way}
 use shardroot_store::{Bytes, Item, Seq, ShardId};
 
 use super::restore::{InFlightArg, parse_time};
-use crate::args::{BackupKey, Place, Remote, Target};
+use crate::args::{BackupKey, Place, Remote, Span, Target};
 use crate::groups::dump::OBSERVER_LAG;
 use crate::groups::{self, GroupArgs, Sealed};
 use crate::json::{DumpSource, Field, HeadLine, key_mark};
@@ -45,6 +45,10 @@ pub struct Args {
     groups: bool,
     #[command(flatten)]
     sealed: Sealed,
+    /// The dumps of the pool's other directories began within this time. --groups needs it once any
+    /// group has left this directory, and fails if one left within it
+    #[arg(long, value_name = "DURATION", requires = "groups")]
+    within: Option<Span>,
     /// Dump a group even if letters that it has sent may not have arrived. No dump has those
     // It gains no speed. Off, because a copy made from such dumps loses those letters. Turn it on
     // when the cluster goes on and delivers them: journal/kept-letters.md.
@@ -175,6 +179,7 @@ fn print(args: Args, out: Output) -> Result<()> {
                 || observe(&Observer::open(dir)?, &args),
                 all_saved,
                 args.sealed.sealed,
+                args.within.map(|it| it.0).or(args.allow_stale.then_some(Duration::ZERO)),
             )
         }
         Place::Dir(dir) => dump_dir(dir, &args, out),

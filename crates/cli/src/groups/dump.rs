@@ -103,11 +103,13 @@ impl Dump {
         self.print(&head, partition, None, entries)
     }
 
+    /// A dump of all groups belongs with those of other directories that began `within` this time.
     pub fn of_directory(
         &self,
         observe: impl Fn() -> Result<Snapshot>,
         all_saved: impl Fn() -> Result<Snapshot>,
         shows_sealed: bool,
+        within: Option<Duration>,
     ) -> Result<()> {
         let (mut snapshot, began) = (observe()?, Instant::now());
         // A receiver in this very dump must have its letters at this root.
@@ -123,6 +125,17 @@ impl Dump {
         }
         let (head, groups) =
             (snapshot.status().into(), Observed::new(snapshot.clone(), shows_sealed)?);
+        if self.group.is_none()
+            && let Some(age) = groups.last_departure()?
+        {
+            ensure!(
+                within.is_some_and(|it| it <= age),
+                "groups left this directory {} s ago or more, and a dump of their target from before \
+                 then lacks them too. Give --within the time since the first of the pool's dumps \
+                 began, or 0s if this one stands alone. If they left within that, dump all anew",
+                age.as_secs()
+            );
+        }
         if !self.without_letters {
             let (last, began) = (snapshot.head().seq, Instant::now());
             let mut now = Observed::new(snapshot, shows_sealed)?;

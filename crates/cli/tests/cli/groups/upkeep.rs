@@ -156,3 +156,24 @@ fn one_group_is_restored_from_its_clusters_encrypted_backups() {
     pool.call("load --group=a").input(found).run().success();
     assert_eq!((pool.keys("a"), pool.keys("b").len()), (saved, 4));
 }
+
+#[test]
+fn a_directory_that_a_group_has_left_is_dumped_only_with_dumps_from_after_that() {
+    let pool = Pool::start(1);
+    let from = pool.home_of("a");
+    pool.last("cluster auto --balance=off --linger=0s");
+    pool.last("put --group=a k v");
+    pool.last(&format!("cluster move --group=a --to={}", 1 - from));
+    eventually("its old copy goes", || pool.states().is_empty().then_some(()));
+    let dump = |flags: &str| {
+        eventually("the directory is fresh", || {
+            pool.return_root(from);
+            let ran = pool.observe(from, &format!("dump --groups{flags}")).run();
+            Some(ran).filter(|it| !it.stderr.contains("is stale"))
+        })
+    };
+    for flags in ["", " --sealed", " --sealed --within=1h"] {
+        dump(flags).fails_with("groups left this directory");
+    }
+    eventually("time passes", || dump(" --within=1s").status.success().then_some(()));
+}
