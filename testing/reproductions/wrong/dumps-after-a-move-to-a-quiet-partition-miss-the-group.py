@@ -20,7 +20,9 @@ for target in 1, 0, 1, 0:
     pool.move(group, target)
     for name in others if "control" in sys.argv else [others[1 - target]]:
         run("put", *pool.at, "--group", name, "k", "w")
-    dumps = [call("dump", "--dir", pool.dirs[n], "--groups", "--within=0s") for n in (1 - target, target)]
+    dumps = [
+        call("dump", "--dir", pool.dirs[n], "--groups", "--within=0s") for n in (1 - target, target)
+    ]
     shown = [line for it in dumps for line in parse(it.stdout)]
     is_excused = any(it.returncode for it in dumps) or any(it.get("stale") for it in shown)
     missed += not is_excused and not any(it.get("group") == group for it in shown)
