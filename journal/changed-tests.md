@@ -74,4 +74,6 @@ It then read what followed, up to 7dbee698.
 A third reader found `a_stalled_store_pushes_back_and_then_catches_up` as strict: it had hung once, and now waits for its precondition. `stuck/python-finalizer-hangs-the-client` once passed its 15 s on a loaded machine,
 which 96 runs did not repeat, so a true hang is not ruled out. It now bounds each step and prints the stacks. On that reader's advice, it also fails if a finalizer's commit does.
 
-`stress::everything_at_once_keeps_the_promises` once never ended, with its last committer still repeating. Since 1037, such a commit can stay unknown until a later one is saved, so that committer now sends one.
+`stress::everything_at_once_keeps_the_promises` once never ended, with its last committer still repeating. That was bug 1147. For a while that committer sent a later commit, and the test now has its first workload again.
+
+`identities::another_commit_does_not_get_the_answer_of_one_that_saved_nothing` required a bare conflict's repeat to be *unknown* again, which is 1147. It now requires the conflict.

@@ -50,7 +50,7 @@ first, so it serves in the second, until a peer reaches it. This needs a cluster
 ## The repeat of a commit that changed nothing, with no `born`
 
 It may write nothing, so after a crash the node has the same bytes as if it had never come, and its repeat is the same request as a first attempt. `bugs/137` has the challenges.
-So its first answer is *unknown*, which the repeat cannot contradict ([the design](proof-of-no-effect.md)).
+So its first answer is *unknown*, which the repeat cannot contradict ([the design](proof-of-no-effect.md)). The same holds of each later answer until something is written, so a repeat [gets a record](bare-identities.md#ending-the-retries).
 
 ## A perfect clone that backs up first
 

@@ -1,11 +1,15 @@
 # 1125. Another pool calls a saved commit refused (1081 by another way in; minor)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities
 
-**Promise.** clients.md: "any other store answers unknown".
-**Trigger.** A bare identity's commit is saved. Its retry is Unknown, since the pool is down. `error.identity` is looked up in another pool: Refused.
-**Seen.** 3 of 3; `control` holds.
-**Cause.** `router.rs::unsent` hands out `born` 0 and no `home`, and `doubting_other_clusters` runs only with a `home`. This client never reached a node, so it cannot name one; it could doubt a refusal of such an identity.
+**How it showed.** A bare identity's commit was saved. Its retry was *unknown*, since the pool was down. Another pool called that error's identity refused.
 
-Expected to fail: wrong/other-pool-refuses-an-unsent-retry
+**Cause.** The client had reached no node, so the identity had no `home`, and any store's refusal counted.
+
+**Fix.** Its `home` is then its *aim*: the cluster's nonce, or else the addresses that the client was given, and any plain partition. A refusal from elsewhere becomes *unknown*.
+To doubt every refusal of such an identity would have left each commit of an outage unknown for good.
+
+**Test.** `retries::a_retry_that_reached_no_node_is_refused_only_where_it_was_aimed`. `wrong/other-pool-refuses-an-unsent-retry` and its control hold.
+
+**Cost.** A client that reaches the same nodes only under other addresses is told *unknown*, and which addresses to use.

@@ -1,14 +1,14 @@
 # 1126. A timed-out commit that was called a conflict runs after a restart (the rest of 1115)
 
-Status: open
+Status: fixed
 Found by: the fixer of 1115
 
-**How it shows.** A commit under a bare identity times out. The identity in `Unknown` is told of a conflict. After a restart with no record in between, the bare identity is replayed, and saved.
+**How it showed.** A commit under a bare identity timed out. The identity in `Unknown` was told of a conflict. After a restart with no record in between, the bare identity was replayed, and saved.
 
-**Cause.** After a timeout that identity has the attempt's fence as its `born`, since it must still be able to run. The store takes that for proof.
+**Cause.** After a timeout that identity had the attempt's fence as its `born`, since it must still be able to run. The store took that for proof.
 
-**Fix to try.** Carry "first sent with no `born`" beside the fence, as in `home`.
+**Fix.** A client gives a bare identity no `born` but `FINDS_OUT` ([the rule](../bare-identities.md)). The fence goes in `home`, and under that fence the client sends the identity bare.
 
-Known issue: after a timeout, a verdict under the identity in `Unknown` does not stop your first, bare identity from running after a restart. Record that identity in its place.
+**Test.** `retries::a_verdict_after_a_timeout_also_stops_the_bare_identity`. `lose/timed-out-conflict-runs-after-a-restart` and its control hold.
 
-Expected to fail: lose/timed-out-conflict-runs-after-a-restart
+**Cost.** A caller that drops `home` can only find out, so a commit that never arrived is refused.

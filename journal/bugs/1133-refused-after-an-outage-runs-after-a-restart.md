@@ -1,11 +1,14 @@
 # 1133. Refused after an outage runs after a restart
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of record
 
-Promise: a commit that was refused never runs (1115).
-Trigger: in a pool, a bare identity's `add` fails. The caller asks under `Unknown.identity` while the node is down, and again under the new one. After a second restart it replays the bare identity.
-Seen: `Refused` (superseded), and then saved over a later value. After the fix 3 of 3; the control holds, and so does a plain store. Before, the first attempt was a conflict, so the script cannot tell.
-Cause: for a commit that the router never sent, `Prepared::identity` replaces `FINDS_OUT` with `born` 0, which the store takes for proof. router.rs:81 and groups/mod.rs:134 do the same (read, not run).
+**How it showed.** In a pool, a bare identity's `add` failed. The caller asked under `Unknown.identity` while the node was down, and was then told `Refused`. After a second restart the bare identity was saved over a later value.
 
-Expected to fail: lose/refused-after-an-outage-runs-after-a-restart
+**Cause.** Three places replaced `FINDS_OUT` with a `born` of 0, which the store takes for proof.
+
+**Fix.** One function, `finding_out`, makes every such identity, and keeps a bare one bare ([the rule](../bare-identities.md)).
+
+**Test.** `retries::a_retry_that_reached_no_node_is_refused_only_where_it_was_aimed` checks the `born`. The script and its control hold. Script in CI: lose/refused-after-an-outage-runs-after-a-restart
+
+**Cost.** That refusal now needs a record (1147).

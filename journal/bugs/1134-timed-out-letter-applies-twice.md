@@ -1,11 +1,14 @@
 # 1134. Timed out letter applies twice
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of record
 
-Promise: each letter applies once, also across a restore (groups.md, restore.md).
-Trigger: a bare identity's commit is lost on the network. `Unknown.identity` saves it. The sender is restored from before, and the caller replays the bare identity.
-Seen: one commit in the sender, and its letter applied twice. After 3 of 3, before 2 of 2. The control holds.
-Cause: after a timeout the identity has a group's `born`, so `post` gives its letter no stamp, though a bare repeat may follow. It has the root of 1126.
+**How it showed.** A bare identity's commit was lost on the network, and `Unknown.identity` saved it. The sender was restored from before, and the caller replayed the bare identity. Its letter applied twice.
 
-Expected to fail: wrong/timed-out-letter-applies-twice
+**Cause.** That of 1126: the identity had a group's `born`, so `post` gave its letter no stamp, though a bare repeat could follow.
+
+**Fix.** Such a commit runs only bare ([the rule](../bare-identities.md)).
+
+**Test.** The script and its control hold. Script in CI: wrong/timed-out-letter-applies-twice
+
+**Cost.** That of 1126.

@@ -1,11 +1,14 @@
 # 1135. Apply gets no conflict after a restore
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of record
 
-Promise: a failed condition is a conflict. clients.md tells `apply` to take `born` from `locate --group`.
-Trigger: the group was ever restored. A new commit has `id` with a fresh `born`, `if` and `send`.
-Seen: `unknown`, on the repeat too. The message names the conflict. After 2 of 2; before and the control give `conflict`. A regression of 1119, within the cost that its journal states.
-Cause: every failure with letters is unknown unless the identity names `revived`, and `apply` has no way to name it.
+**How it showed.** In a group that had ever been restored, `apply` sent a commit with a fresh `born`, a letter and a condition that failed. It was *unknown*, and so was its repeat.
 
-Expected to fail: promise/apply-gets-no-conflict-after-a-restore
+**Cause.** Since 1119 every failure with letters was *unknown* unless the identity named `revived`, which `apply` cannot.
+
+**Fix.** A restore ends a group's `born`, so under one that still holds no attempt was taken back. 1119 had shown that to be false only because clients gave a current `born` to bare identities, which 1126 has ended.
+
+**Test.** The script and its control hold, and so does 1119's. Script in CI: promise/apply-gets-no-conflict-after-a-restore
+
+**Cost.** None. Once that `born` has ended, the cost of 1052 still applies.

@@ -265,7 +265,7 @@ impl From<Error> for Fault {
 }
 
 impl From<Unsaved> for Fault {
-    fn from(Unsaved { error, identity, stopped_by }: Unsaved) -> Self {
+    fn from(Unsaved { error, identity, stopped_by, .. }: Unsaved) -> Self {
         let is_damage = stopped_by.as_ref().is_some_and(Error::is_damage);
         match (error, identity, stopped_by.map(Self::from)) {
             (CommitError::Unknown(_, why), Some(identity), _) => {

@@ -2,12 +2,38 @@
 //!
 //! *Refused* needs proof, and the lack of a receipt is proof only in a store that would have it. So an
 //! identity that is handed to a caller names its *home*: the partition, store and epoch it was sent to.
+//! If it reached none, it names its *aim* there: whatever its client knew of the cluster.
+//!
+//! Nothing that a client adds may prove more than the identity that it was given, since the caller can
+//! send that again. So one that came with no `born` never gets any but [`Identity::FINDS_OUT`].
 
 use shardroot_types::Origin;
 
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::route::Route;
 use crate::{Bytes, Cause, Client, CommitError, Cursor, Identity, Receipt, Result, Seq};
+
+/// An aim is `to:PARTITION@PLACE,...`. A group's has no partition.
+const AIM: &str = "to:";
+/// In a `home`, it comes before [`Unsaved::bare_under`].
+const BARE_UNDER: char = '~';
+
+/// The same identity, for a look-up that starts no commit.
+pub(crate) fn finding_out(id: Identity) -> Identity {
+    let born = Some(if id.is_bare() { Identity::FINDS_OUT } else { 0 });
+    let home = id.home.as_deref().map(|text| split_bare(text).0.into());
+    Identity { born, home, ..id }
+}
+
+/// The [`Unsaved::bare_under`] that `id` was handed out with.
+pub(crate) fn bare_under(id: &Identity) -> Option<u64> {
+    split_bare(id.home.as_deref()?).1.filter(|_| id.is_bare())
+}
+
+fn split_bare(home: &str) -> (&str, Option<u64>) {
+    let parse = |(place, fence)| Some((place, Some(u64::from_str_radix(fence, 16).ok()?)));
+    home.split_once(BARE_UNDER).and_then(parse).unwrap_or((home, None))
+}
 
 /// As text it is `PARTITION@STORE.EPOCH`, and for an identity that follows its group then `+REVIVED+CLUSTER`.
 #[derive(Clone, Copy)]
@@ -36,6 +62,7 @@ impl Home {
     /// The one that `id` names.
     pub fn named_by(id: Option<&Identity>) -> Result<Option<Self>, CommitError> {
         let Some(text) = id.and_then(|id| id.home.as_deref()) else { return Ok(None) };
+        let text = split_bare(text).0;
         let (place, rest) = text.split_once('+').unwrap_or((text, "0+0"));
         let parsed = place.parse().ok().and_then(|Cursor { seq, origin, .. }| {
             let (revived, cluster) = rest.split_once('+')?;
@@ -59,7 +86,11 @@ impl Home {
 impl Unsaved {
     /// Gives its identity that `home`.
     pub fn at(mut self, home: Option<Home>) -> Self {
-        self.identity.iter_mut().for_each(|id| id.home = home.map(Home::text));
+        let text = |home: Home| match self.bare_under {
+            Some(fence) => format!("{}{BARE_UNDER}{fence:x}", home.text()).into(),
+            None => home.text(),
+        };
+        self.identity.iter_mut().for_each(|id| id.home = home.map(text));
         self
     }
 }
@@ -71,6 +102,46 @@ impl Client {
         let id = Identity::new(name, number);
         let born = Some(self.leader().await?.fence);
         Ok(Identity { born, home: Home::of(self.route()).map(Home::text), ..id })
+    }
+
+    /// Takes `id`'s aim, if it has one. The result doubts a refusal from anywhere else, and gives an aim to
+    /// an identity that would be handed out with no home.
+    pub(crate) fn weigh_aim(
+        &self,
+        id: &mut Identity,
+        is_in_group: bool,
+    ) -> impl FnOnce(Unsaved) -> Unsaved + use<> {
+        let (aim, route) = (id.home.take_if(|it| it.starts_with(AIM)), self.route().clone());
+        move |mut unsaved| {
+            let Some(id) = &mut unsaved.identity else { return unsaved };
+            let partition = if is_in_group { String::new() } else { route.partition.to_string() };
+            let (stem, nonce) = (format!("{AIM}{partition}@"), route.fleet.known.nonce());
+            let Some(aim) = aim else {
+                let places = match nonce {
+                    0 => route.fleet.seeds.join(","),
+                    nonce => format!("{nonce:x}"),
+                };
+                id.home.get_or_insert((stem + &places).into());
+                return unsaved;
+            };
+            let map = route.fleet.known.map();
+            let is_here = |place: &str| {
+                let members = map.partitions.iter().flat_map(|it| &it.members).map(|it| &it.addr);
+                place == format!("{nonce:x}")
+                    || members.chain(&route.fleet.seeds).any(|it| it == place)
+            };
+            if matches!(unsaved.error, CommitError::Refused(..))
+                && !aim.strip_prefix(&stem).is_some_and(|places| places.split(',').any(is_here))
+            {
+                let why = format!(
+                    "this store has no receipt, but may not be the one that the commit was meant for: \
+                     ask the one that its `home` names, {aim}"
+                );
+                unsaved.error = CommitError::Unknown(Cause::Forgotten, why);
+            }
+            id.home = Some(aim);
+            unsaved
+        }
     }
 
     /// Looks for the receipt of a commit whose home was retired. Any other partition may have inherited it.

@@ -89,7 +89,7 @@ impl Log {
 
     /// Whether the last entry is known to hold a commit.
     pub fn ends_in_a_commit(&self) -> bool {
-        self.recent.back().is_some_and(|entry| Batch::decode_head(&entry.data).is_some())
+        self.recent.back().is_some_and(|entry| Batch::has_commits(&entry.data))
     }
 
     /// Whether the entry at `index` must be read from the store.

@@ -49,18 +49,14 @@ pub struct LogEntry {
     pub term: u64,
     /// Replication's own data. The latest note outlives its record, in the manifest.
     pub note: Option<Bytes>,
-    /// The encoded batch; empty if the entry has no commits.
+    /// The encoded batch; empty if the entry has no commits and lists no client.
     pub batch: Bytes,
 }
 
 impl LogEntry {
     pub(crate) fn of(index: u64, term: u64, note: Option<Bytes>, batch: &Batch) -> Self {
-        Self {
-            index,
-            term,
-            note,
-            batch: if batch.summary.commits == 0 { Bytes::new() } else { batch.encode() },
-        }
+        let is_empty = batch.summary.commits == 0 && batch.summary.clients.is_empty();
+        Self { index, term, note, batch: if is_empty { Bytes::new() } else { batch.encode() } }
     }
 
     pub(crate) fn size(&self) -> usize {

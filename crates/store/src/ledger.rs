@@ -316,6 +316,11 @@ impl Ledger {
         has(id) || id.twin().is_some_and(|twin| has(&twin))
     }
 
+    /// Whether `id` has a verdict on a commit with another digest.
+    pub fn has_judged_another(&self, id: &Identity, digest: Digest) -> bool {
+        self.verdicts.get(&(id.client.clone(), id.number)).is_some_and(|it| it.digest != digest)
+    }
+
     /// Remembers how a commit that saved nothing ended.
     pub fn decide(&mut self, id: &Identity, digest: Digest, outcome: &Outcome) {
         let key = (Bytes::copy_from_slice(&id.client), id.number);

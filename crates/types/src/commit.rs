@@ -266,6 +266,11 @@ impl Identity {
         Some(twin)
     }
 
+    /// Whether its commit was first sent with no `born`.
+    pub fn is_bare(&self) -> bool {
+        self.born.is_none_or(|born| born == Self::FINDS_OUT)
+    }
+
     /// Whether its receipt moves with the commit's group.
     pub fn follows_group(&self) -> bool {
         self.born.is_none() || self.is_born_in_group

@@ -26,6 +26,7 @@ use tonic::{Response, Streaming};
 
 pub(crate) use self::caller::{Caller, Departures};
 pub(crate) use self::prepared::Prepared;
+use crate::identity::finding_out;
 use crate::lane::{Lane, SLOWEST_BYTES, TOO_FAST, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
@@ -54,6 +55,8 @@ pub(crate) struct Request {
     is_empty: bool,
     /// The identity is the caller's, so an earlier process may have sent the commit already.
     foreign: bool,
+    /// See [`Unsaved::bare_under`].
+    bare_under: Option<u64>,
     /// Whether it may change nothing, as when a condition fails.
     may_be_void: bool,
     /// Whether a router has chosen its partition.
@@ -73,31 +76,40 @@ pub(crate) struct Unsaved {
     pub error: CommitError,
     /// What to find out under. With none, no attempt can apply anything.
     pub identity: Option<Identity>,
+    /// The one fence under which a commit that was given with no `born` keeps its place, and so may be
+    /// sent with none again. Under any other, `identity` only finds out.
+    pub bare_under: Option<u64>,
     /// What ended its attempts, if no verdict did.
     pub stopped_by: Option<Error>,
 }
 
+impl From<CommitError> for Unsaved {
+    fn from(error: CommitError) -> Self {
+        Self { error, identity: None, bare_under: None, stopped_by: None }
+    }
+}
+
 impl Request {
     fn fail(&mut self, error: CommitError, stopped_by: Option<&Error>) {
-        let identity = self.commit.id.clone().map(Identity::from).map(|id| Identity {
-            settled_below: 0,
-            // It must not run where nothing keeps its place: under a later fence, if it was never
-            // sent, or once a node has answered it and later commits have gone on.
-            born: Some(match (&error, id.born) {
-                (CommitError::Unknown(Cause::Forgotten, _), None) => Identity::FINDS_OUT,
-                (CommitError::Unknown(Cause::Forgotten, _), Some(born))
-                    if born != Identity::FINDS_OUT =>
-                {
-                    0
+        // It must not run where nothing keeps its place: under a later fence, if it was never
+        // sent, or once a node has answered it and later commits have gone on.
+        let fence = self.sent_under.1;
+        let has_place = fence != 0 && !matches!(error, CommitError::Unknown(Cause::Forgotten, _));
+        let mut bare_under = self.bare_under.filter(|_| has_place);
+        let identity = self.commit.id.clone().map(|id| {
+            let id = Identity { settled_below: 0, ..id.into() };
+            match id.born {
+                _ if !has_place => finding_out(id),
+                None => {
+                    bare_under = Some(fence);
+                    finding_out(id)
                 }
-                (_, Some(born @ Identity::FINDS_OUT)) => born,
-                (_, Some(born)) if self.foreign && self.sent_under.1 != 0 => born,
-                _ => self.sent_under.1,
-            }),
-            ..id
+                Some(_) if self.foreign => id,
+                Some(_) => Identity { born: Some(fence), ..id },
+            }
         });
         let done = std::mem::replace(&mut self.done, Box::new(drop));
-        done(Err(Unsaved { error, identity, stopped_by: stopped_by.cloned() }));
+        done(Err(Unsaved { error, identity, bare_under, stopped_by: stopped_by.cloned() }));
     }
 
     /// Leaves what shuts out its earlier attempts. A caller's own number must stay good for its retry.
@@ -136,15 +148,15 @@ impl Lane<Commits> {
         let foreign = commit.commit.id.is_some();
         if !self.has_room() {
             let error = unsaved(foreign, Cause::Overloaded, TOO_FAST.into());
-            return done(Err(Unsaved { error, identity: commit.identity(), stopped_by: None }));
+            return done(Err(Unsaved { identity: commit.identity(), ..error.into() }));
         }
-        let (Prepared { commit, cost, began, is_routed, is_empty, may_be_void }, done) =
-            (commit, Box::new(done));
-        let (is_hollow, sent_under) = (false, (0, 0));
+        let Prepared { commit, cost, began, is_routed, is_empty, may_be_void, bare_under } = commit;
+        let (is_hollow, sent_under, done) = (false, (0, 0), Box::new(done));
         let request = Request {
             commit,
             is_empty,
             foreign,
+            bare_under,
             may_be_void,
             is_routed,
             is_hollow,
@@ -240,7 +252,12 @@ impl Traffic for Commits {
             }
             id.born = Some(if request.is_hollow { !fence } else { fence });
         }
-        batch.commits.push(commit.clone());
+        let mut attempt = commit.clone();
+        // The batch's fence keeps it from running under any other.
+        if let Some(id) = attempt.id.as_mut().filter(|_| request.bare_under == Some(self.under.1)) {
+            (id.born, id.group_born) = (None, None);
+        }
+        batch.commits.push(attempt);
     }
 
     fn settle(

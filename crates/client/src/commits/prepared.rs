@@ -4,6 +4,7 @@ use shardroot_types::{Scope, limits};
 use shardroot_wire::EncodedCommit;
 use tokio::time::Instant;
 
+use crate::identity::{bare_under, finding_out};
 use crate::{Commit, CommitError, Identity, Op, Seq};
 
 /// Roughly what a commit and each of its parts hold besides keys and values.
@@ -18,6 +19,7 @@ pub(crate) struct Prepared {
     pub is_routed: bool,
     pub(super) is_empty: bool,
     pub(super) may_be_void: bool,
+    pub(super) bare_under: Option<u64>,
 }
 
 impl Prepared {
@@ -33,6 +35,7 @@ impl Prepared {
         let may_be_void = !commit.conditions.is_empty()
             || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
         Ok(Self {
+            bare_under: commit.id.as_ref().and_then(bare_under),
             commit: commit.into(),
             cost,
             began: Instant::now(),
@@ -44,7 +47,8 @@ impl Prepared {
 
     /// The same, with its group's `tenure`.
     pub fn under(&self, tenure: Seq) -> Self {
-        Self { commit: self.commit.under(tenure), ..*self }
+        let bare_under = self.bare_under.map(|sum| sum.wrapping_sub(tenure));
+        Self { commit: self.commit.under(tenure), bare_under, ..*self }
     }
 
     /// The same, as a store knows it that has inherited its receipt.
@@ -55,6 +59,6 @@ impl Prepared {
 
     /// The one that its caller gave, for finding out. With no place in the order, it must never run.
     pub fn identity(self) -> Option<Identity> {
-        self.commit.id.map(|id| Identity { born: Some(0), ..id.into() })
+        self.commit.id.map(|id| finding_out(id.into()))
     }
 }

@@ -25,7 +25,7 @@ pub use self::feed::GroupWatch;
 use self::router::Router;
 use crate::client::{contained, scan_in_pages};
 use crate::commits::{Caller, Prepared, Unsaved};
-use crate::identity::Home;
+use crate::identity::{Home, finding_out};
 use crate::lane::TICK;
 use crate::route::{Failure, Node};
 use crate::search::Want;
@@ -125,13 +125,24 @@ impl Client {
         caller: Option<Arc<Caller>>,
         done: impl FnOnce(Result<Receipt, Unsaved>, Option<u32>) + Send + 'static,
     ) {
+        let Some(id) = &mut commit.id else { return self.dispatch(commit, caller, done) };
+        let weigh = self.weigh_aim(id, commit.group.is_some());
+        self.dispatch(commit, caller, |outcome, partition| done(outcome.map_err(weigh), partition));
+    }
+
+    fn dispatch(
+        &self,
+        mut commit: Commit,
+        caller: Option<Arc<Caller>>,
+        done: impl FnOnce(Result<Receipt, Unsaved>, Option<u32>) + Send + 'static,
+    ) {
         if commit.group.is_some() {
             return self.router().commit(commit, caller, Box::new(done));
         }
         let (home, own) = (Home::named_by(commit.id.as_ref()), self.route().partition);
         // It may have been meant for this partition, so it must not run in another.
         if matches!(home, Ok(Some(home)) if home.partition != own) {
-            commit.id.iter_mut().for_each(|id| id.born = Some(0));
+            commit.id = commit.id.map(finding_out);
         }
         match home.and_then(|home| Ok((Prepared::new(commit)?, home))) {
             Ok(sent @ (_, None)) => self.send_home(sent, caller, |_| true, |it| done(it, None)),
@@ -152,7 +163,7 @@ impl Client {
                 let done = move |it: Result<_, _>| done(it.map_err(explain), None);
                 self.partition(partition).send_home(sent, caller, would_know, done)
             }
-            Err(error) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
+            Err(error) => done(Err(error.into()), None),
         }
     }
 

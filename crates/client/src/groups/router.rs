@@ -15,7 +15,7 @@ use super::restraint::{OVER_SHARE, Restraint};
 use super::routes::{Fate, Out, Routes, Ticket, WayId};
 use super::seeker::{self, Knowledge};
 use crate::commits::{Caller, Prepared, Unsaved, is_lane_name};
-use crate::identity::Home;
+use crate::identity::{Home, finding_out};
 use crate::lane::{TOO_FAST, stranded};
 use crate::reads::Query;
 use crate::{
@@ -78,7 +78,7 @@ impl Router {
         let position = match receivers.and_then(|()| self.admit(Right::Write, group)) {
             Ok(position) => position,
             Err(why) => {
-                let id = commit.id.map(|id| Identity { born: Some(0), ..id });
+                let id = commit.id.map(finding_out);
                 return done(Err(unsent(id, Cause::Closed, why)), None);
             }
         };
@@ -93,7 +93,7 @@ impl Router {
             id.revived = home.revived;
         }
         match (home.and_then(|home| Ok((Prepared::new(commit)?, home))), pinned) {
-            (Err(error), _) => done(Err(Unsaved { error, identity: None, stopped_by: None }), None),
+            (Err(error), _) => done(Err(error.into()), None),
             (Ok((commit, home)), None) => {
                 let done = match home {
                     Some(home) => self.doubting_other_clusters(home, done),
@@ -327,7 +327,7 @@ fn unsent(identity: Option<Identity>, cause: Cause, why: Error) -> Unsaved {
         Error::Denied(why) => CommitError::Invalid(why.clone()),
         _ => CommitError::Refused(cause, why.to_string()),
     };
-    Unsaved { error, identity, stopped_by: Some(why) }
+    Unsaved { identity, stopped_by: Some(why), ..error.into() }
 }
 
 /// The lane's own identities stay in their store, so one that a caller is given names its way.
@@ -338,14 +338,9 @@ fn pin(mut unsaved: Unsaved, (partition, tenure): (u32, Seq)) -> Unsaved {
     unsaved
 }
 
-/// A caller's own identity follows its group. If its lane has given it a fence, that becomes a group's `born`.
-fn bind_to_tenure(mut unsaved: Unsaved, tenure: Seq) -> Unsaved {
-    if let Some(id) = unsaved.identity.as_mut().filter(|id| !id.is_born_in_group)
-        && id.born != Some(Identity::FINDS_OUT)
-    {
-        id.born = id.born.map(|fence| fence.wrapping_add(tenure));
-    }
-    unsaved
+/// A caller's own identity follows its group, so its place lasts for one fence and one tenure.
+fn bind_to_tenure(unsaved: Unsaved, tenure: Seq) -> Unsaved {
+    Unsaved { bare_under: unsaved.bare_under.map(|fence| fence.wrapping_add(tenure)), ..unsaved }
 }
 
 fn unpin(id: &mut Identity) -> Option<(u32, Seq)> {

@@ -170,3 +170,50 @@ async fn a_rolled_back_or_replaced_store_is_noticed() {
         assert_eq!(rig.store.head().seq, 0);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_verdict_after_a_timeout_also_stops_the_bare_identity() {
+    let mut rig = Rig::start().await;
+    rig.client().commit(Commit::new().put(0, "n", "no number")).await.unwrap();
+    let failing = Commit::new().add(0, "n", 1).id("api", 1);
+    let sound = Commit::new().add(0, "m", 1).id("other", 1);
+    for (commit, told) in [(sound, Ok(2)), (failing.clone(), Err("conflict"))] {
+        // So that the next close has nothing to write.
+        rig.stop().await;
+        rig.resume().await;
+        let hasty = rig.client_with(impatient());
+        eventually("it has a stream", async || hasty.commit(Commit::new()).await.is_ok()).await;
+        rig.proxy.set(Flow::Frozen);
+        let id = hasty.attempt(commit.clone()).await.1;
+        drop(hasty);
+        rig.proxy.cut();
+        rig.proxy.set(Flow::Open);
+        let (mut outcome, id) = rig.client().attempt(Commit { id, ..commit.clone() }).await;
+        if id.is_some() {
+            outcome = rig.client().commit(Commit { id, ..commit }).await;
+        }
+        assert_eq!(outcome.map(|it| it.seq).map_err(|it| it.kind()), told);
+    }
+    rig.abort();
+    rig.resume().await;
+    rig.client().commit(Commit::new().put(0, "n", "0")).await.unwrap();
+    assert_eq!(rig.client().commit(failing).await.unwrap_err().kind(), "refused");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retry_that_reached_no_node_is_refused_only_where_it_was_aimed() {
+    let (mut rig, other) = (Rig::start().await, Rig::start().await);
+    let mut commit = Commit::new().add(0, "n", 1).id("api", 1);
+    rig.stop().await;
+    for _ in 0..2 {
+        commit.id = rig.client_with(impatient()).attempt(commit.clone()).await.1;
+        assert!(commit.id.as_ref().unwrap().born == Some(shardroot_client::Identity::FINDS_OUT));
+    }
+    rig.resume().await;
+    for _ in 0..2 {
+        let (outcome, id) = other.client().attempt(commit.clone()).await;
+        assert_says(outcome, "meant for");
+        commit.id = id;
+    }
+    assert_eq!(rig.client().commit(commit).await.unwrap_err().kind(), "refused");
+}

@@ -120,6 +120,11 @@ impl Draft {
         self.clients.extend(used);
     }
 
+    /// Ends a draft that has no commits, and gives its listings, if it has any.
+    pub fn take_listings(&mut self) -> Option<Vec<ClientCommits>> {
+        (!self.clients.is_empty()).then(|| std::mem::take(&mut self.clients))
+    }
+
     /// Puts the shard's entries so far into its tree, so that the next commit's reads see them.
     pub fn show(&mut self, pipeline: &Pipeline, shard: ShardId) {
         let entry = |at: u32| &self.entries[at as usize];

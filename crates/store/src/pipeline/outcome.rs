@@ -11,7 +11,7 @@ use crate::ledger::{Ledger, reused};
 use crate::{Cause, CommitError, Head, Outcome, Receipt};
 
 const UNRECORDED: &str = "Its identity has no `born` and no record has its number yet, so a repeat \
-                          may still apply. A commit that is saved under a higher number prevents that";
+                          may still apply. Send it again to have that decided";
 const POSTED: &str = "If its group was restored since an earlier attempt, its letters may have \
                       arrived: read their receivers to find out";
 
@@ -48,10 +48,12 @@ fn recall(ledger: &mut Ledger, reply: &Reply) -> Outcome {
 fn proven(ledger: &Ledger, reply: &Reply, outcome: Outcome) -> Outcome {
     use CommitError::{Invalid, Refused, Unknown};
     let Some(id) = &reply.id else { return outcome };
+    // A restore ends a group's `born`, so under one that still holds no attempt was taken back.
+    let is_born_here = id.born.is_some() && id.born == id.fence;
     let doubt = match &outcome {
         Err(Unknown(..) | Refused(Cause::Moved, _)) => return outcome,
         Err(error @ Invalid(_)) if *error == reused(id) => return outcome,
-        Err(_) if id.may_have_posted => POSTED,
+        Err(_) if id.may_have_posted && !is_born_here => POSTED,
         _ if reply.unborn().is_some_and(|id| !ledger.has_recorded(id)) => UNRECORDED,
         _ => return outcome,
     };

@@ -55,7 +55,7 @@ pub struct Client {
     pub first: u64,
     /// See `first`.
     pub highest: u64,
-    /// Its latest commit.
+    /// Its latest commit. A listing in a batch with no commits counts as part of the next commit.
     pub last_seq: Seq,
     /// The commit that last [handed it over](super::Handover), or 0. No receipt counts as older.
     pub arrived: Seq,
@@ -112,6 +112,11 @@ impl Clients {
         self.get(name).map(|client| client.highest)
     }
 
+    /// The clients that were last listed after commit `seq`.
+    pub fn listed_after(&self, seq: Seq) -> impl Iterator<Item = (&Bytes, &Arc<Client>)> {
+        self.all().filter(move |(_, client)| client.last_seq > seq)
+    }
+
     /// The receipt and digest of the commit that was saved under `id`, if it is remembered.
     pub fn receipt(&self, id: &Identity) -> Option<(Receipt, Digest)> {
         let receipts = &self.get(&id.client)?.receipts;
@@ -134,6 +139,7 @@ impl Clients {
     /// Takes in the identities that one batch saved.
     pub fn apply(&mut self, summary: &Summary, forgotten: &mut Forgotten) {
         self.traces.watch_from(summary.head.seq);
+        let last_seq = summary.head.seq + Seq::from(summary.commits == 0);
         for saved in &summary.clients {
             let highest = saved.highest();
             let first = saved.commits.first().map_or(highest, |commit| commit.number);
@@ -148,7 +154,7 @@ impl Clients {
                 client.transient = false;
                 self.counts = [self.counts[0] + 1, self.counts[1] - 1];
             }
-            (client.highest, client.last_seq) = (highest, summary.head.seq);
+            (client.highest, client.last_seq) = (highest, last_seq);
             for it in &saved.commits {
                 client.receipts.push((it.number, summary.receipt(it), it.digest));
             }

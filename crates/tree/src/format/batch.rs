@@ -183,6 +183,12 @@ impl Batch {
         postcard::from_bytes(split_version(bytes)?.1).ok()
     }
 
+    /// Whether what [`encode`](Self::encode) wrote has any commits.
+    pub fn has_commits(bytes: &[u8]) -> bool {
+        let start = split_version(bytes).and_then(|it| postcard::from_bytes(it.1).ok());
+        start.is_some_and(|(_, commits): (Head, u32)| commits > 0)
+    }
+
     /// Reads what [`encode`](Self::encode) wrote, and checks each entry of it.
     pub fn decode(bytes: &Bytes, shards: u32) -> Option<Batch> {
         let (version, rest) = split_version(bytes)?;

@@ -269,8 +269,13 @@ fn another_commit_that_meets_the_first_in_flight_is_invalid() {
 fn another_commit_does_not_get_the_answer_of_one_that_saved_nothing() {
     for first in [Commit::new().id("client", 1), count_up(1).when(1, "key", Expect::Present)] {
         let rig = rig();
-        let outcome = rig.store().commit(first.clone());
+        let mut outcome = rig.store().commit(first.clone());
         assert_reused(rig.store().commit(count_up(1)));
+        if !first.ops.is_empty() {
+            assert_eq!(outcome.unwrap_err().kind(), "unknown");
+            outcome = rig.store().commit(born(&rig, first.clone()));
+            assert!(matches!(outcome, Err(CommitError::Conflict(_))), "{outcome:?}");
+        }
         assert_eq!(rig.store().commit(first), outcome);
         assert_eq!(count(rig.store()), "none");
     }

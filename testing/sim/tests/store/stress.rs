@@ -112,7 +112,7 @@ impl Scene {
     fn commit(&self, client: u64) {
         let (mut load, mut number) = (self.load(client), 0);
         for _ in 0..12 {
-            let mut enter = |_| {
+            let enter = |_| {
                 number += 1;
                 let commit = load.commit(self.store().head().seq).id(client.to_string(), number);
                 let mut ledger = self.ledger.lock();
@@ -120,7 +120,7 @@ impl Scene {
                 ledger.loosen(ticket);
                 (ticket, commit)
             };
-            let mut waiting: Vec<_> = (0..fastrand::usize(1..12)).map(&mut enter).collect();
+            let mut waiting: Vec<_> = (0..fastrand::usize(1..12)).map(enter).collect();
             while !waiting.is_empty() {
                 let (stream, (sender, answers)) =
                     (self.store().stream(), std::sync::mpsc::channel());
@@ -129,20 +129,13 @@ impl Scene {
                     let (ledger, sender) = (self.ledger.clone(), sender.clone());
                     stream.submit(commit, move |outcome| {
                         let is_decided = !matches!(outcome, Err(CommitError::Unknown(..)));
-                        let lacks_record = matches!(
-                            outcome,
-                            Err(CommitError::Unknown(shardroot_store::Cause::Forgotten, _))
-                        );
                         ledger.lock().answer(ticket, outcome);
-                        sender.send((is_decided.then_some(ticket), lacks_record)).unwrap();
+                        sender.send(is_decided.then_some(ticket)).unwrap();
                     });
                 }
                 drop(sender);
-                let answers = Vec::from_iter(answers);
-                waiting.retain(|(ticket, _)| answers.iter().all(|it| it.0 != Some(*ticket)));
-                // With no `born`, a commit that applied nothing is unknown until a later one is saved.
-                if answers.iter().all(|&(_, lacks_record)| lacks_record) {
-                    waiting.push(enter(0));
+                for ticket in answers.into_iter().flatten() {
+                    waiting.retain(|(other, _)| *other != ticket);
                 }
                 std::thread::sleep(Duration::from_micros(fastrand::u64(..500)));
             }

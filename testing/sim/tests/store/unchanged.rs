@@ -196,6 +196,30 @@ fn a_repeat_does_not_run_after_a_close_that_had_nothing_to_write() {
     assert_superseded(&node, claim);
 }
 
+#[test]
+fn without_born_a_repeat_on_a_quiet_store_is_decided_for_good_at_the_same_root() {
+    for born in [None, Some(Identity::FINDS_OUT)] {
+        let mut node = with_conflict();
+        let (head, mut repeat) = (node.store.head(), claim("bob"));
+        repeat.id.as_mut().unwrap().born = born;
+        assert_eq!(node.store.commit(repeat.clone()).unwrap_err().kind(), "conflict");
+        node.world.run_for(MINUTE);
+        node.process.set_hook(|call| {
+            assert!(!matches!(call.kind, CallKind::Write | CallKind::Sync), "{call}");
+            Fault::None
+        });
+        assert_eq!(node.store.commit(repeat).unwrap_err().kind(), "conflict");
+        node.process.clear_hook();
+        assert_unrecorded(node.store.commit(claim("ann")), "conflict");
+        assert_eq!(node.store.commit(claim("ann")).unwrap_err().kind(), "conflict");
+        crash(&mut node);
+        assert_eq!(node.store.head(), head);
+        node.store.commit(title()).unwrap();
+        assert_superseded(&node, claim("bob"));
+        assert_superseded(&node, claim("ann"));
+    }
+}
+
 /// The store cannot tell this from a first attempt, which is why that was answered *unknown*.
 #[test]
 fn without_born_such_a_repeat_runs_once() {

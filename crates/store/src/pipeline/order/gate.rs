@@ -88,8 +88,17 @@ impl Limits {
 
     /// Charges the draft for more `bytes` of its record, if a delete could have them.
     pub fn take(&mut self, bytes: u64) -> bool {
+        self.take_for(Purpose::Delete, bytes)
+    }
+
+    /// The same for a record with no commits, which must leave the deletes their room.
+    pub fn take_spare(&mut self, bytes: u64) -> bool {
+        self.take_for(Purpose::Put, bytes)
+    }
+
+    fn take_for(&mut self, purpose: Purpose, bytes: u64) -> bool {
         let price = Room { bytes, files: 0 };
-        self.fits(Purpose::Delete, price).then(|| self.spent = self.spent + price).is_some()
+        self.fits(purpose, price).then(|| self.spent = self.spent + price).is_some()
     }
 }
 

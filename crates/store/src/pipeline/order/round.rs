@@ -104,12 +104,28 @@ impl<'a> Round<'a> {
             }
         }
         self.pipeline.warm(errands);
-        if let Some(mut limits) = self.limits.filter(|_| !self.sequencer.draft.is_empty()) {
+        if let Some(mut limits) = self.limits.take().filter(|_| !self.sequencer.draft.is_empty()) {
             let used = self.sequencer.list_used(|bytes| limits.take(bytes));
             self.sequencer.draft.list(used);
             self.sequencer.gate.close(&limits);
+        } else if self.sequencer.used.is_asked() {
+            self.list_asked();
         }
         self.verdicts
+    }
+
+    fn list_asked(&mut self) {
+        let (shared, sequencer) = (&self.pipeline.shared, &mut *self.sequencer);
+        if shared.governor.refuses() {
+            return;
+        }
+        let (durable, peers) = self.disks.clone();
+        let mut limits = sequencer.gate.limits(shared, sequencer.index + 1, durable, peers);
+        let used = sequencer.list_asked(|bytes| limits.take_spare(bytes));
+        if !used.is_empty() {
+            sequencer.draft.list(used);
+            sequencer.gate.close(&limits);
+        }
     }
 
     fn put_back(&self, unjudged: Vec<Pending>, end: End) {
@@ -173,8 +189,11 @@ impl<'a> Round<'a> {
             || id.is_some_and(|id| {
                 pending.reply.finds_out && !self.sequencer.is_open(id, pending.reply.digest)
             });
+        let twin = id.and_then(Identity::twin);
+        let is_repeat = pending.reply.finds_out
+            || twin.iter().chain(id).any(|id| self.sequencer.used.is_owed(&id.client));
         let mut recognize = |id: &Identity| self.recognize(id, pending.reply.digest);
-        let verdict = match id.and_then(|id| recognize(id).or_else(|| recognize(&id.twin()?))) {
+        let verdict = match id.and_then(|id| recognize(id).or_else(|| recognize(twin.as_ref()?))) {
             Some(verdict) => verdict,
             // It uses up no number.
             None if pending.reply.flaw.is_some() => {
@@ -223,6 +242,9 @@ impl<'a> Round<'a> {
                 verdict
             }
         };
+        if is_repeat && matches!(verdict, Verdict::Retry) {
+            self.ask_for_record(&pending.reply);
+        }
         // A client that sends on behind one that reads no key has not foreseen its failure, and the
         // listing of its number may be left out. So it holds back other names as a refusal does.
         let is_unforeseen = verdict.is_rejection() && !pending.reads_keys();
@@ -232,6 +254,15 @@ impl<'a> Round<'a> {
         }
         self.verdicts.push((pending.reply, verdict));
         None
+    }
+
+    /// Has this round save the number of a repeated commit, if it would stay unknown without.
+    fn ask_for_record(&mut self, reply: &Reply) {
+        let Some(id) = reply.unborn() else { return };
+        let ledger = self.pipeline.shared.ledger.lock();
+        if !ledger.has_recorded(id) && !ledger.has_judged_another(id, reply.digest) {
+            id.twin().iter().chain([id]).for_each(|id| self.sequencer.used.ask(&id.client));
+        }
     }
 
     /// Whether clients of `id`'s copy are taken over in a batch that is not saved yet.
@@ -377,7 +408,7 @@ impl<'a> Round<'a> {
         }
         sequencer.rules.check(&encoded).map_err(Stop::Failed)?;
         let limits = self.limits.get_or_insert_with(|| {
-            let (durable, peers) = std::mem::take(&mut self.disks);
+            let (durable, peers) = self.disks.clone();
             sequencer.gate.limits(&pipeline.shared, sequencer.index + 1, durable, peers)
         });
         if request.handover.as_deref().is_some_and(|&(_, bytes)| !limits.take(bytes)) {

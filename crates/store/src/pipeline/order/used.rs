@@ -4,15 +4,18 @@
 //! number is used. A restart before that would let a repeat run, so until then its caller is told
 //! [*unknown*](crate::pipeline::outcome).
 //!
+//! On a quiet store no record may come, so a caller that asks again is given one with no commits.
+//! Backups copy only batches that have commits, so the next of those lists the number too.
+//!
 //! An identity with `born` needs neither, since a restart moves the fence. It is listed only if
 //! its `born` is a group's, which no sender moves to a later fence.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
-use super::{FAILED_KEPT, Sequencer};
-use crate::catalog::Handover;
+use super::{Decided, FAILED_KEPT, Sequencer};
+use crate::catalog::{Clients, Handover};
 use crate::format::Digest;
 use crate::format::batch::ClientCommits;
 use crate::pipeline::Pipeline;
@@ -28,6 +31,8 @@ const LISTING_BYTES: u64 = 16;
 pub(super) struct Used {
     /// With whether the commit had a `since` that proves anything.
     owed: BTreeMap<Bytes, bool>,
+    /// Those of them that have asked again in this round.
+    asked: BTreeSet<Bytes>,
     /// What each unsaved batch lists. It is owed again if the batch is rolled back.
     listed: VecDeque<(u64, Bytes, bool)>,
     /// Each unsaved batch that takes over clients, and their copy. Their numbers are not known yet.
@@ -53,6 +58,15 @@ impl Used {
 
     pub fn is_owed(&self, name: &[u8]) -> bool {
         self.owed.contains_key(name)
+    }
+
+    /// Notes that only a record of `name`'s last number can end its caller's retries.
+    pub fn ask(&mut self, name: &[u8]) {
+        self.asked.extend(self.owed.get_key_value(name).map(|it| it.0.clone()));
+    }
+
+    pub fn is_asked(&self) -> bool {
+        !self.asked.is_empty()
     }
 
     pub fn last_arrival(&self, id: &Identity) -> Option<u64> {
@@ -118,7 +132,8 @@ impl Sequencer {
 
     /// What the next batch should say of those, as far as `pay` finds room for its bytes.
     pub(super) fn list_used(&mut self, mut pay: impl FnMut(u64) -> bool) -> Vec<ClientCommits> {
-        let Self { used: Used { owed, listed, .. }, clients, index, .. } = self;
+        let Self { used: Used { owed, asked, listed, .. }, clients, index, .. } = self;
+        asked.clear();
         let is_paid = |name: &Bytes, _: &mut bool| pay(name.len() as u64 + LISTING_BYTES);
         let list = |(name, transient): (Bytes, bool)| {
             // A client may have used a later number since, which then stands for both.
@@ -128,6 +143,30 @@ impl Sequencer {
             last.saved_by.is_none().then(|| ClientCommits::used(name, last.number, transient))
         };
         owed.extract_if(.., is_paid).filter_map(list).collect()
+    }
+
+    /// The same for a batch with no commits, and only of those that have asked. They stay owed.
+    pub(super) fn list_asked(&mut self, mut pay: impl FnMut(u64) -> bool) -> Vec<ClientCommits> {
+        let Self { used: Used { owed, asked, .. }, clients, index, .. } = self;
+        let list = |name: Bytes| {
+            let last = clients.get_mut(&name).filter(|it| it.saved_by.is_none())?;
+            let transient = *owed.get(&name)?;
+            pay(name.len() as u64 + LISTING_BYTES).then(|| {
+                // Its refusal is about to be final.
+                (last.last_batch, last.open) = (*index + 1, None);
+                ClientCommits::used(name, last.number, transient)
+            })
+        };
+        std::mem::take(asked).into_iter().filter_map(list).collect()
+    }
+
+    /// Owes again what an earlier run or leader has listed after the last commit.
+    pub(super) fn inherit_used(&mut self, saved: &Clients) {
+        for (name, client) in saved.listed_after(self.seq) {
+            let last = Decided { name: name.clone(), number: client.highest, ..Decided::default() };
+            self.clients.insert(name.clone(), last);
+            self.used.owe(name, client.transient);
+        }
     }
 }
 
