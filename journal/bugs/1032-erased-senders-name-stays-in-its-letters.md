@@ -11,9 +11,10 @@ Found by: the tester of the fixes of letters
 
 **Cause.** With `is_erased`, `release_in` spares the letters *from* the group. Their later release writes the name again, and nothing compacts after it.
 
-**Tried.** An erasure now has the sender's shard compacted when its kept letters go (1019). With `long`, the name then leaves logs and tables, but stays in the manifest's pages, which only a purge renews. To renew them in each compaction is untried.
+**Tried.** An erasure now has the sender's shard compacted when its kept letters go (1019). The name then left logs and tables, but stayed in the manifest's pages.
+Each requested compaction now renews those, as only a purge did: `a_compaction_leaves_a_deleted_key_in_no_page_once_history_has_passed`.
 The short wait cannot hold beside 1019: a kept letter has its sender's name, and must stay until its receiver cannot lose it. The manual had said that the name goes, with no word of a purge, and now names one.
 
-**The fix to try.** Outboxes could lie under a hash of their sender, as marks do, with the name in one key that an erasure takes. A letter that is set aside after that could not name its sender. It is not built.
+**The fix to try.** Outboxes could lie under a hash of their sender, as marks do, with the name in one key that an erasure takes. A letter that is set aside after that could not name its sender. It is not built: a pair would have two outboxes beside 0.4.0, with no order between them.
 
 Expected to fail: secure/erased-senders-name-stays-in-its-letters

@@ -58,6 +58,10 @@ impl Store {
         // these guards, so none is held while this waits for a checkpoint.
         let open = || core.enter().ok_or_else(Error::closed);
         open()?.reclaimer.end_segment()?;
+        // Outdated pages have the first and last keys of the tables that have gone.
+        if !before.is_empty() {
+            core.checkpointer.renew_pages();
+        }
         self.checkpoint()?;
         // Only now, since a root may have gone unreturned meanwhile.
         if core.reclaimer.end_own_pin_before(core.published().manifest.generation) {

@@ -15,6 +15,10 @@ const DAY: Duration = Duration::from_secs(86_400);
 fn purge_key(node: &Node, shard: u32) -> Vec<Name> {
     node.store.commit(Commit::new().delete(shard, KEY)).unwrap();
     assert_eq!(node.store.purge(Some(shard)).unwrap().held_by, [""; 0]);
+    files_with_key(node)
+}
+
+fn files_with_key(node: &Node) -> Vec<Name> {
     let disk = node.machine.disk();
     let has_key = |name: &Name| {
         disk.read(name.path()).unwrap().windows(KEY.len()).any(|it| it == KEY.as_bytes())
@@ -81,4 +85,16 @@ fn a_purge_goes_on_though_the_mark_of_the_last_has_a_bad_inode() {
     node.process.set_hook(move |call| if call.name() == bad { Fault::Fail } else { Fault::None });
     node.store.purge(None).unwrap();
     assert_ne!(mark(), bad);
+}
+
+#[test]
+fn a_compaction_leaves_a_deleted_key_in_no_page_once_history_has_passed() {
+    let node = Node::new(roomy_options(4096, 1 << 20));
+    let others = (3..4096).step_by(128).fold(Commit::new(), |all, at| all.put(at, "other", ""));
+    node.store.commit(others.put(3, KEY, "")).unwrap();
+    node.store.compact(None).unwrap();
+    node.store.commit(Commit::new().delete(3, KEY)).unwrap();
+    node.store.compact(Some(3)).unwrap();
+    node.world.run_for(180 * MINUTE);
+    assert_eq!(files_with_key(&node), []);
 }
