@@ -30,6 +30,7 @@ mod recall;
 mod search;
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ring::digest::{SHA256, digest};
@@ -53,6 +54,8 @@ const DELIVERED: u8 = b'p';
 
 /// The first byte of an envelope. Release 0.4.0 refuses it, as it must: it would look for a named mark.
 const FORMAT: u8 = 2;
+/// A stub stays at least this long.
+const STUBS_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Of stored keys and values in a letter. Its text is under five times that, and must fit a value.
 const LETTER_BYTES: usize = limits::VALUE_BYTES / 8;
 
@@ -100,7 +103,6 @@ struct Delivered {
     /// An earlier `last`, so that a busy outbox lets letters go too.
     first: Arrival,
     last: Arrival,
-    has_stubs: bool,
     /// The receiver was erased after it had the letters up to this id, so those must leave the files too.
     erased: Option<Seq>,
     /// The sum of the [`SETBACKS`](recall::SETBACKS) in the sender's store, before the receiver was last asked.
@@ -176,12 +178,8 @@ impl Outbox {
         own_key(copy, &self.to, NAMED_MARK, &self.from, &format!("{revived:x}"))
     }
 
-    fn stubs(&self, copy: Copy) -> Bytes {
-        self.nameless(copy, STUB, &format!("{:032x}-", self.pair()))
-    }
-
     fn stub(&self, copy: Copy, stamp: u128) -> Bytes {
-        [&self.stubs(copy), format!("{stamp:032x}").as_bytes()].concat().into()
+        self.nameless(copy, STUB, &format!("{:032x}-{stamp:032x}", self.pair()))
     }
 
     fn nameless(&self, copy: Copy, kind: u8, rest: &str) -> Bytes {

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use bytes::Bytes;
 use shardroot_types::{
@@ -24,8 +23,6 @@ const UNDELIVERED: &str = "undelivered/";
 const ROUND: (usize, usize) = (64, 256 << 10);
 /// About the most that [`Round::collect`] gives.
 pub const ROUND_BYTES: usize = ROUND.1 + LETTER_BYTES;
-/// A stub stays at least this long.
-const STUBS_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Delivers letters, and remembers where their receivers were.
 pub struct Courier<F> {
@@ -242,27 +239,12 @@ impl<F: Fleet> Round<'_, F> {
                     erased,
                     ..record
                 });
-                if record.has_stubs {
-                    // The next release tries again.
-                    self.drop_old_stubs().await.ok();
-                }
             }
         }
         if let Some((course, id)) = last.or(moved) {
             let last = Arrival { id, seq: self.seen };
-            let stubs = self.outbox.stubs(self.to.1.copy);
-            let has_stubs = after.is_some_and(|it| it.has_stubs)
-                || self.known.keys().any(|key| key.starts_with(&stubs));
             let first = after.map_or(last, |it| it.first);
-            after = Some(Delivered {
-                course,
-                site: self.to.0,
-                first,
-                last,
-                has_stubs,
-                erased,
-                setbacks,
-            });
+            after = Some(Delivered { course, site: self.to.0, first, last, erased, setbacks });
         }
         if after == before && before.is_some() == self.version.is_some() {
             return Ok(());
@@ -276,20 +258,6 @@ impl<F: Fleet> Round<'_, F> {
         };
         let commit = commit.under(seat.deed.clone(), seat.tenure);
         self.courier.pool.commit(site, commit, Carry::Nothing).await.map(drop)
-    }
-
-    async fn drop_old_stubs(&self) -> Result<()> {
-        let ((site, seat), pool) = (&self.to, &self.courier.pool);
-        let old = pool.ages(*site, seat.copy).await?.seq_older_than(STUBS_LAST);
-        if old > 0 {
-            let Scan { shard, start, end, .. } =
-                Scan::prefix(seat.copy.first_shard, self.outbox.stubs(seat.copy));
-            let commit =
-                Commit::new().op(Op::DeleteRange { shard, start, end, before_seq: Some(old) });
-            pool.commit(*site, commit.under(seat.deed.clone(), seat.tenure), Carry::Nothing)
-                .await?;
-        }
-        Ok(())
     }
 }
 

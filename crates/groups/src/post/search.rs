@@ -6,10 +6,13 @@ use bytes::Bytes;
 use shardroot_types::{Commit, DEEDS_SHARD, Expect, Item, Op, Page, Result, Scan, Seq};
 
 use super::recall::SETBACKS;
-use super::{DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, names_in};
+use super::{DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, STUB, STUBS_LAST, names_in};
 use crate::keys::{self, Copy};
 use crate::records::{Saved, Site};
-use crate::{Position, Positions, records};
+use crate::{Ages, Position, Positions, records};
+
+/// How many stubs it reads at a time.
+const PAGE: usize = 1024;
 
 /// The letters that an outbox keeps though they have arrived.
 pub struct Kept {
@@ -81,6 +84,37 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
             commits.push(commit.delete(shard, named).put(shard, mark, records::encode(&last)));
         }
         Ok(commits)
+    }
+
+    /// What deletes the outdated stubs of the next of `positions` that has any, from `start` on.
+    pub fn next_old_stubs(
+        &self,
+        positions: &Positions,
+        ages: &Ages,
+        start: &mut Bytes,
+    ) -> Result<Option<Op>> {
+        let (shard, old) = (self.copy.first_shard, ages.seq_older_than(STUBS_LAST));
+        while old > 0
+            && let Some(key) = self.next_key(STUB..=STUB, positions, start)?
+        {
+            let all = Scan::prefix(shard, key.slice(..keys::group_len(&key) + 2));
+            *start = all.end.clone().expect("the prefix is text");
+            let mut rest = Some(Scan { limit: PAGE, ..all.clone() });
+            while let Some(scan) = rest {
+                let Page { entries, cursor } = (self.scan)(scan.clone())?;
+                if entries.iter().any(|it| it.version <= old) {
+                    let Scan { start, end, .. } = all;
+                    return Ok(Some(Op::DeleteRange {
+                        shard,
+                        start,
+                        end,
+                        before_seq: Some(old + 1),
+                    }));
+                }
+                rest = cursor.map(|it| scan.resume(it));
+            }
+        }
+        Ok(None)
     }
 
     /// The first own key of one of these `kinds`, from `start` on.

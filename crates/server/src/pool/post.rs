@@ -12,9 +12,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shardroot_groups::records::Part;
-use shardroot_groups::{CATALOGUE, Courier, Letters, Outbox, ROUND_BYTES};
-use shardroot_store::{Bytes, Group};
+use shardroot_groups::records::{Part, Saved, Site};
+use shardroot_groups::{CATALOGUE, Courier, Host, Letters, Outbox, ROUND_BYTES};
+use shardroot_store::{Bytes, Commit, Group};
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
 
@@ -39,6 +39,10 @@ const HINTS_EVERY: Duration = Duration::from_secs(60);
 /// A commit whose outcome was unknown may be saved later, and a kept letter may come to be secured.
 /// So every copy is searched this often.
 const SEARCH_EVERY: Duration = Duration::from_secs(300);
+/// How often each copy is searched for outdated stubs, and how often it looks for one that is due.
+const SWEEP_EVERY: [Duration; 2] = [Duration::from_secs(24 * 3600), Duration::from_secs(10)];
+/// The most positions whose stubs one commit deletes.
+const SWEPT: usize = 256;
 
 /// The outboxes that may have new letters.
 #[derive(Default)]
@@ -68,6 +72,7 @@ pub(super) async fn post(service: &Arc<Service>) {
     tokio::join!(
         search(service),
         deliver(service),
+        sweep(service),
         watch_revivals(service, || CATALOGUE),
         watch_revivals(service, || service.standing().partition)
     );
@@ -127,6 +132,47 @@ async fn search_part(service: &Service, part: &Part) -> Result<(), tonic::Status
         if due.backlog.load(Relaxed) > BACKLOG {
             sleep(TICK).await;
         }
+    }
+}
+
+async fn sweep(service: &Arc<Service>) {
+    let mut swept = HashMap::<_, Instant>::new();
+    loop {
+        sleep(SWEEP_EVERY[1]).await;
+        swept.retain(|_, at| at.elapsed() < SWEEP_EVERY[0]);
+        let Some(view) = led(service).await else { continue };
+        for deed in view.survey.deeds() {
+            let key = (deed.value.key(), deed.version);
+            if !swept.contains_key(&key)
+                && sweep_part(service, view.survey.site, deed).await.is_ok()
+            {
+                swept.insert(key, Instant::now());
+            }
+        }
+    }
+}
+
+async fn sweep_part(
+    service: &Arc<Service>,
+    site: Site,
+    deed: &Saved<Part>,
+) -> Result<(), tonic::Status> {
+    let (store, mut start) = (service.for_reads(&<_>::default()).await?, Bytes::new());
+    loop {
+        let (store, part) = (store.clone(), deed.value.clone());
+        let page = blocking(move || {
+            let (letters, ages) =
+                (Letters::new(part.copy, |it| store.scan(it)), Host::ages(&store, part.copy)?);
+            let next = || letters.next_old_stubs(&part.positions, &ages, &mut start).transpose();
+            let ops = std::iter::from_fn(next).take(SWEPT).collect::<Result<Vec<_>, _>>()?;
+            Ok((Commit { ops, ..Commit::new() }, start))
+        });
+        let commit;
+        (commit, start) = page.await?;
+        if commit.ops.is_empty() {
+            return Ok(());
+        }
+        service.commit_under(site, deed, commit).await?;
     }
 }
 

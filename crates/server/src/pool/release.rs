@@ -193,7 +193,7 @@ impl Service {
         Ok(true)
     }
 
-    async fn commit_under(
+    pub(super) async fn commit_under(
         self: &Arc<Self>,
         site: Site,
         deed: &Saved<Part>,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardroot_groups::records::{Site, encode};
 use shardroot_groups::{
-    Courier, Fleet, Letters, Observed, Outbox, Pool, Position, Positions, Seat,
+    Ages, Courier, Fleet, Letters, Observed, Outbox, Pool, Position, Positions, Seat,
 };
 use shardroot_store::observer::Observer;
 use shardroot_store::{Bytes, Commit, Group, Identity, Scan, Seq, Store};
@@ -182,4 +182,27 @@ fn after_a_revival_a_directory_shows_no_letter_as_arrived_until_its_receiver_was
         assert!(has_come());
         storm.partitions[to].back_up();
     }
+}
+
+#[test]
+fn a_stub_goes_after_a_week_though_no_letter_follows() {
+    let mut storm = founded();
+    let [(sender, _, seat), (receiver, _, Seat { copy, .. })] =
+        [b"a", b"b"].map(|it| storm.home_of(it));
+    let send = |number| {
+        let commit =
+            Commit::new().id("c", number).send(Group::new("b"), Commit::new().add(0, "n", 1).ops);
+        Tenant::new("a".into()).send(&sender, &seat, commit).unwrap();
+        storm.run_round();
+        receiver.head().seq
+    };
+    let [old, _] = [1, 2].map(send);
+    let ages = Ages::sample(|age| if age < Duration::from_secs(8 * 24 * 3600) { old } else { 0 });
+    let letters = Letters::new(copy, |it| receiver.scan(it));
+    let next = || letters.next_old_stubs(&Positions::all(), &ages, &mut Bytes::new()).unwrap();
+    let stubs = Scan::prefix(copy.first_shard, copy.own_key(Position::of(b"b"), b"", b"n"));
+    let count = || receiver.scan(stubs.clone()).unwrap().entries.len();
+    assert_eq!(count(), 2);
+    receiver.commit(Commit::new().op(next().unwrap())).unwrap();
+    assert_eq!((count(), next()), (1, None));
 }
