@@ -1,14 +1,14 @@
 # 1169. Node says empty the only copy after an abandoned growth
 
-Status: open
+Status: fixed
 Found by: the tester of the tables and growth
 
-**Promise.** P69, and like bug 917: data goes only if the operator obeys.
+**How it showed.** A lone node was started on a copy from before a growth that had been abandoned. It exited with "empty it, and the other nodes will fill it", and there were no other nodes.
 
-**Trigger.** In a cluster with a catalogue, a lone node's directory is copied, a growth is begun and abandoned, the disk fails, and the node is started on the copy. No caller's commit came after the copy.
+**Cause.** The refusal is right, since the copy may lack commits. Its advice took any growth for a finished one, with living members.
 
-**Seen.** 3 of 3: it exits 78 with "partition 0 has grown since this directory was its only copy, so it must not serve: empty it, and the other nodes will fill it". There are no other nodes. The script does not go on to empty it. Control (no growth), 1 of 1: it serves.
+**Fix.** The node cannot know who else has the data, so it no longer says so. It advises emptying only if another node leads, and otherwise names the recreation from that directory.
 
-**Cause, by reading.** `lone_listing::check` (crates/server/src/cluster/lone_listing.rs) takes any list but `VoterList::alone` for a finished growth, also one whose only voter is this node. `lone::check_map` likewise counts learners.
+**Test.** `lose/node-says-empty-the-only-copy-after-an-abandoned-growth`, which now also follows the advice and reads the key.
 
-Expected to fail: lose/node-says-empty-the-only-copy-after-an-abandoned-growth
+**Cost.** None.

@@ -1,15 +1,14 @@
 # 1171. Manuals kill leaves a lone node that will not upgrade
 
-Status: open
+Status: fixed
 Found by: the tester of upgrades and alerts
 
-**Promise.** P89, P346. Step 4 of operations.md#upgrade: kill the nodes and start them, and "clients retry through a shorter pause than a clean stop's". That step covers lone nodes too.
+**How it showed.** The manual's upgrade killed every node. After 5 to 22% of kills, a busy lone node of 0.2.0 or 0.3.0 was then refused as damaged, and the error advised a restore.
 
-**Trigger.** That step, on a busy lone node of 0.2.0 or 0.3.0. No disk fault: SIGKILL cuts a record's write short.
+**Cause.** Those formats cannot tell a torn record from a garbled one, so the refusal must stay ([919](919-upgrade-drops-a-garbled-last-record.md)). The step was written for three copies.
 
-**Seen.** The new build exits 1: "commits/... is damaged ... torn or garbled ... repair it from a peer or restore a backup". The shipped unit would restart it for ever. Lone stores: 13 of 60 kills (0.2.0), 7 and 13 of 60 (0.3.0, commits of 200 kB), 3 of 60 (commits of 1 kB), and 0 of 120 from 0.4.0. The script fails 3 of 3, at upgrade 2, 5 and 16. The control (SIGTERM) holds for 40.
-The refusal is the recorded cost of 919, and failures.md has it under damaged logs. But the upgrade's own step causes it, neither the steps nor the changelog warn, and the error points to a restore or `salvage` (new epoch, no history), not to the harmless way: start the old release once, and stop it.
+**Fix.** The step stops a lone node in order. The error gives the harmless way out: one start under the old release.
 
-**Cause.** `check_none_begun` (crates/store/src/log/reader.rs), beside a manual that says to kill. A fix could be to stop lone nodes in order, and to give that way out in the error.
+**Test.** `upgrade::a_garbled_last_record_with_no_stamps_is_dropped_only_by_a_salvage` requires that advice. The script `stuck/manuals-kill-leaves-a-lone-node-that-will-not-upgrade` first required that a killed node opens, which would undo 919. It now follows the advice.
 
-Expected to fail: stuck/manuals-kill-leaves-a-lone-node-that-will-not-upgrade
+**Cost.** A lone node's upgrade pauses its clients for a clean stop.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardroot_store::Store;
+use shardroot_store::{Error, Store};
 use shardroot_wire::pb;
 use tonic::service::RoutesBuilder;
 
@@ -30,6 +30,11 @@ pub trait Replica: Send + Sync + 'static {
     /// Whether a forced recovery has left one voter, so that callers' commits wait for a second.
     fn awaits_copy(&self) -> bool {
         false
+    }
+
+    /// The damage to shards that the store had when it was closed, if it is closed now.
+    fn damage_while_closed(&self) -> Vec<Error> {
+        Vec::new()
     }
 
     /// Whether a peer is fetching this node's store.

@@ -1,7 +1,8 @@
 """A waiting node gives the way out (P69), and that does not delete the only copy (as bug 917).
 
 A lone node's directory is copied before a growth, which is given up. Its disk then fails, and the
-operator starts it on that copy. No other node has any data. With `control` it never grew.
+operator starts it on that copy. No other node has any data, and the operator follows its advice.
+With `control` it never grew.
 """
 
 from isolation import isolate
@@ -48,4 +49,13 @@ with (TMP / "log").open("wb") as log:
     child = spawn(*node, "--dir", TMP / "copy", "--listen", pool.addrs[0], stderr=log)
 within(8, lambda: child.poll() is not None)
 said = (TMP / "log").read_text()
-verdict("other nodes will fill it" not in said, f"exit {child.poll()}: {said.splitlines()[-1]}")
+if child.poll() is not None:
+    if "`member` file" not in said or "other nodes will fill it" in said:
+        verdict(False, f"exit {child.poll()}: {said.splitlines()[-1]}")
+    (TMP / "copy/member").unlink()
+    spawn(*node, "--dir", TMP / "copy", "--listen", pool.addrs[0])
+    await_listening(pool.addrs[0])
+    again = "--recreate", 0, "--groups", f"z={pool.addrs[0]}"
+    run("cluster", "add-partition", "--addr", pool.addrs[-1], *again)
+[found] = run("get", *pool.at, "--group", "acme", "k", "--timeout", "60s")
+verdict(found["value"] == "v", f"the copy serves {found['value']}")

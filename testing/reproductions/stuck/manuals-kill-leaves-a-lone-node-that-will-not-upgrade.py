@@ -1,7 +1,8 @@
-"""The manual's upgrade is to kill the nodes and start them, and "clients retry through" (P89, P346).
+"""A lone node that was killed for its upgrade needs no restore and no salvage (P89, P346).
 
 A cluster's busy lone node of 0.3.0 (SHARDROOT_0_3) is killed, and started on this build, up to 40
-times with a new cluster. With `control` it is stopped in order instead.
+times with a new cluster. If it is refused, the error must give harmless steps that work.
+With `control` it is stopped in order instead.
 """
 
 import base64
@@ -33,6 +34,7 @@ def is_healthy():
     return not call("cluster", "status", "--check", "--addr", addr).returncode
 
 
+torn = 0
 for attempt in range(1, 41):
     rig.BIN = old
     node = spawn(*serve)
@@ -51,7 +53,17 @@ for attempt in range(1, 41):
     if not is_healthy():
         said = log.read_text().splitlines()[-1]
         need("torn or garbled" in said, said)
-        verdict(False, f"upgrade {attempt} does not serve (exit {node.poll()}): {said}")
+        if "start that release once" not in said:
+            verdict(False, f"upgrade {attempt} does not serve (exit {node.poll()}): {said}")
+        rig.BIN, torn = old, torn + 1
+        node = spawn(*serve)
+        need(within(30, is_healthy), "the old release does not serve")
+        rig.stop(node)
+        rig.BIN = new
+        node = spawn(*serve)
+        within(30, lambda node=node: serves_or_ends(node))
+        if not is_healthy():
+            verdict(False, f"upgrade {attempt} does not serve after the error's own steps")
     kill(node)
     shutil.rmtree(store)
-verdict(True, "40 upgrades")
+verdict(True, f"40 upgrades, of which {torn} needed the error's steps")

@@ -210,11 +210,12 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         format!("it has no seat, and cannot read the store in its directory: {why}")
     });
     let (open, disk) = (store.clone(), store.as_ref().map(Store::disk_health).unwrap_or_default());
-    let (damage, sync_latency) = blocking(move || {
+    let (mut damage, sync_latency) = blocking(move || {
         let damage = Vec::from_iter(open.iter().flat_map(Store::damage));
         (damage, open.map(|store| store.stats().sync_latency).unwrap_or_default())
     })
     .await;
+    damage.extend(shared.damage_while_closed().into_iter().filter(|_| store.is_none()));
     let head = store.as_ref().map(Store::head).or(found.as_ref().map(|it| it.returned));
     let last_head = status.as_ref().map(|it| it.last_head).or(found.as_ref().map(|it| it.last));
     let unlisted = status

@@ -102,8 +102,10 @@ pub fn check_map(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
 
 pub fn outgrown(seat: &Seat) -> String {
     format!(
-        "partition {} has grown since this directory was its only copy, so it must not serve: \
-         empty it, and the other nodes will fill it",
+        "partition {0} has grown, or begun to, since this directory was its only copy, so it must \
+         not serve. If `cluster status` shows that another node leads, empty it. Otherwise keep it: \
+         start on the newer directory, or remove this one's `member` file and give it to `cluster \
+         add-partition --recreate {0}`",
         seat.partition
     )
 }

@@ -264,6 +264,10 @@ impl Replica for Member {
         self.0.bar_to_commits()
     }
 
+    fn damage_while_closed(&self) -> Vec<Error> {
+        self.0.damage_while_closed()
+    }
+
     fn is_source(&self) -> bool {
         self.0.pins.is_held()
     }
@@ -378,6 +382,11 @@ impl Shared {
                 self.damage.lock().insert(shard, error);
             }
         }
+    }
+
+    fn damage_while_closed(&self) -> Vec<Error> {
+        let is_closed = self.view.borrow().store.is_none();
+        self.damage.lock().values().filter(|_| is_closed).cloned().collect()
     }
 
     /// The error that ends a node which [is left over](Member::is_left_over).

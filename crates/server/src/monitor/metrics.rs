@@ -187,7 +187,14 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
             ("backup_lease", "1 if it makes its partition's backups", flag(holds_lease)),
         ]);
     }
-    if let Some(stats) = service.stats().await {
+    let stats = service.stats().await;
+    let damaged = match &stats {
+        Some(stats) => stats.damage.len(),
+        None => service.replica.damage_while_closed().len(),
+    };
+    let help = "Shards known to be damaged; shared files count as one";
+    gauges.push(("damaged_shards", help, damaged as f64));
+    if let Some(stats) = stats {
         gauges.extend(store_gauges(&stats));
         for (name, help, value) in store_counters(&stats) {
             registry.register(name, help, ConstCounter::new(value));
@@ -226,11 +233,6 @@ fn store_gauges(stats: &pb::Stats) -> Vec<Reading> {
         ("table_bytes", "Bytes in tables", stats.table_bytes),
         ("log_bytes", "Bytes of shard logs not yet in tables", stats.log_bytes),
         ("compaction_debt_bytes", "Bytes that due merges have yet to read", stats.debt_bytes),
-        (
-            "damaged_shards",
-            "Shards known to be damaged; shared files count as one",
-            stats.damage.len() as u64,
-        ),
     ];
     readings.map(|(name, help, value)| (name, help, value as f64)).into()
 }

@@ -223,7 +223,8 @@ impl Reader {
                 let offset = place.offset;
                 return Err(file.name().damaged(format!(
                     "record {index} at byte {offset}, which an earlier release wrote, is torn or \
-                     garbled, and may have been saved; that release would drop it"
+                     garbled, and may have been saved. If that release was only killed, the record is \
+                     torn: start that release once, which drops it, and stop it in order"
                 )));
             }
         }
