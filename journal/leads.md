@@ -115,4 +115,3 @@ With `--accept-partial-commits`, 1061 and 1088 can still happen. The model lacks
 
 **Beside all other stages of CI,** `wrong/retire-says-emptied-before-the-last-take` and `stuck/retry-is-told-moved-by-its-groups-owner` each failed in its setup once.
 The first ran `retire` before either restarted node listened. With their starts a second late it fails in the same words, and it now waits for them. The second met bug 1163, and `promise/restore-makes-a-pooled-partition-plain` 1164.
-The forgeries of `testing/tenants` crash on a record that is too thin.

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import chat
 from record import Tally, digest
-from replay import is_brief, judge
+from replay import judge
 
 # All lies are about this one. It receives letters, and has a feed but no rule of its own.
 GROUP = chat.RECEIVERS[0]
@@ -17,8 +17,18 @@ def caught_by(check):
     return lambda lie: LIES.append((lie, check))
 
 
+class TooThin(Exception):
+    """The history has nothing that a lie could falsify."""
+
+
+def some(items):
+    if not (items := list(items)):
+        raise TooThin
+    return items
+
+
 def middle(items):
-    items = list(items)
+    items = some(items)
     return items[len(items) // 2]
 
 
@@ -37,12 +47,12 @@ def writes_to_group(call):
 
 def counts(history):
     count = {"group": GROUP, "get": {"lane": "", "key": "count"}}
-    return [it for it in history.calls if it.request == count and "version" in it.result]
+    return some(it for it in history.calls if it.request == count and "version" in it.result)
 
 
 def last_dump(history, kind):
     """Gives it out as another kind."""
-    call = [it for it in history.calls if it.request == {"group": GROUP, "dump": "node"}][-1]
+    call = some(it for it in history.calls if it.request == {"group": GROUP, "dump": "node"})[-1]
     call.request["dump"] = kind
     return call
 
@@ -50,7 +60,8 @@ def last_dump(history, kind):
 def fed(history, word, snapshot=False):
     """A feed's lines, and the place of one that has `word`."""
     feeds = (it for it in history.feeds if it.snapshot == snapshot)
-    return [(it.lines, at) for it in feeds for at, line in enumerate(it.lines) if word in line][-1]
+    places = ((it.lines, at) for it in feeds for at, line in enumerate(it.lines) if word in line)
+    return some(places)[-1]
 
 
 @caught_by("Groups: receipts hold")
@@ -122,8 +133,11 @@ def read_of_the_future(history):
 
 @caught_by("Groups: linearizable reads")
 def scan_skips_a_key(history):
-    call = pick(history, lambda it: len(it.result.get("entries", ())) == 30 and not is_brief(it))
-    del call.result["entries"][15]
+    def has_messages(call):
+        return len(call.result.get("entries", ())) > 2 and call.request["scan"]["prefix"] == "m/"
+
+    entries = pick(history, has_messages).result["entries"]
+    entries.remove(middle(entries))
 
 
 @caught_by("Dumps: node")
@@ -158,7 +172,8 @@ def letters_out_of_order(history):
 
 @caught_by("Letters: none from an unsaved commit")
 def letter_of_a_conflict(history):
-    call = pick(history, lambda it: writes_to_group(it) and "id" not in it.request, "conflict")
+    call = pick(history, lambda it: "id" not in it.request, "conflict")
+    call.request["send"] = [{"group": GROUP, "ops": chat.marks(f"{call.tag}>{GROUP}")}]
     history.orders[GROUP].append((2**50, f"{call.tag}>{GROUP}"))
 
 
@@ -193,7 +208,7 @@ def needless_reset(history):
 @caught_by("Retention: never early, by feeds")
 def early_expiry(history):
     lines = history.feeds[1].lines
-    at = next(at for at, line in enumerate(lines) if "before_seq" in line)
+    at = some(at for at, line in enumerate(lines) if "before_seq" in line)[0]
     (line := json.loads(lines[at]))["ops"][0]["before_seq"] = 2**50
     lines[at] = json.dumps(line)
 
@@ -236,7 +251,11 @@ def check_lies(history):
     tally, honest = Tally(), pickle.dumps(narrowed(history))
     tally.check("Forgeries: the honest history passes", not judge(pickle.loads(honest)).violations)
     for lie, check in LIES:
-        lie(forged := pickle.loads(honest))
+        try:
+            lie(forged := pickle.loads(honest))
+        except TooThin:
+            tally.check("Forgeries: each can be told, given enough --seconds", False, lie.__name__)
+            continue
         is_caught = any(name.startswith(check) for name, _ in judge(forged).violations)
         tally.check("Forgeries: each is caught by its own check", is_caught, lie.__name__)
     return tally

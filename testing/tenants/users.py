@@ -210,7 +210,7 @@ class Users:
         self.connect("rust-final")([("", {"group": it, "scan": scan}) for it in chat.GROUPS])
         for it in chat.GROUPS:
             self.history.orders[it] = self.dump(
-                "node", it, self.pool.addr(), *self.pool.tls("read")
+                "node", it, "--ages", self.pool.addr(), *self.pool.tls("read")
             )
         for feed in self.history.feeds:
             if not feed.snapshot:
