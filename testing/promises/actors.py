@@ -185,8 +185,26 @@ def probe(rig: Rig, node: Node) -> None:
                 before, tables = tables, {path.name for path in node.dir.glob("tables/*.table")}
                 rig.tally.checked["Faults: tables written"] += len(tables - before)
                 rig.tally.checked["Faults: tables removed"] += len(before - tables)
+        if turn % 2 == 0 and node.process:
+            resume(rig, *rig.target(), "--timeout", "5s")
         if turn % 8 == 7 and node is rig.nodes[0] and node.process:
             rig.look("served dump", "dump", *rig.target(), "--timeout", "2s")
+
+
+def resume(rig: Rig, *source: object) -> None:
+    """Feeds from a dump's cursor must miss nothing, and stop where they were told to."""
+    if not (dump := rig.look("served dump", "dump", *source, "--cursor")):
+        return
+    start, cursor = dump[0]["seq"], dump[0]["cursor"]
+    saved = max([start, *(it.result.get("seq", 0) for it in rig.record.calls[-500:])])
+    for stop in ["--no-follow"], ["--until", until := (start + saved) // 2]:
+        complaint, output = rig.attempt("watch", *source, "--from", cursor, *stop)
+        commits = [(monotonic(), line) for line in output if "ops" in line]
+        rig.record.feeds.append(Feed(start, commits))
+        if not complaint:
+            last = start + len(commits)
+            is_right = last == until if "--until" in stop else last >= saved
+            rig.tally.check("Feed: stops where it was told to", is_right, stop, start, last, saved)
 
 
 def verify(rig: Rig, node: Node, must: bool = False) -> None:

@@ -22,6 +22,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "promises"))  # For `r
 
 import chat
 import secrecy
+from audits import Audits
 from faults import BAD_DISKS, FULL_DECK, SCRUB_PERIOD, SHORT_DECK, Faults
 from lies import check_lies
 from machines import Pool
@@ -40,12 +41,16 @@ REQUIRED = [
     ),
     *(f"Dumps: {it}" for it in ("node", "fresh", "backup", "backup at", "restored")),
     "Certificates: all else is denied",
+    "Dumps: durable",
+    "Dumps: whole directory",
     "Faults: moves",
     "Feed: a snapshot is at one root",
     "Groups: a retry gets its receipt",
     "Groups: receipts hold, erase",
     "Groups: unknown only by a timeout",
+    "Letters: a dump leaves none behind",
     "Letters: each arrives, in order",
+    "Ranges: a tenure never falls",
     "Retention: never early, by feeds",
 ]
 
@@ -55,12 +60,14 @@ def play(pool, history, args):
     deck = (SHORT_DECK if args.short else FULL_DECK) + BAD_DISKS * 2 * args.bad_disks
     faults = Faults(pool, random.Random(args.seed))
     users.start()
+    (audits := Audits(users)).start()
     old_key = users.threads.submit(lambda: time.sleep(30) or secrecy.change_key(pool))
     faults.play(deck, args.seconds)
     users.stop()
     pool.run("cluster", "auto", "--balance=off")
     time.sleep(20)  # For the last letters, expiries and backups.
     users.finish()
+    audits.check_rest()
     secrecy.check_denials(pool)
     secrecy.check_keys(pool, old_key.result())
     secret.check_backups()

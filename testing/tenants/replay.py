@@ -13,7 +13,7 @@ from record import Call, Json, Tally, digest
 from harness.floor import Floor
 
 # How far behind its request each kind of dump may be, in seconds. Others may be of any age.
-LAG = {"node": 0, "restored": 0, "fresh": 1, "backup at": 1.1}
+LAG = {"node": 0, "restored": 0, "fresh": 1, "whole directory": 1, "backup at": 1.1}
 
 
 @dataclass
