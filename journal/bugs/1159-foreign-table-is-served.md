@@ -1,14 +1,16 @@
 # 1159. Foreign table is served
 
-Status: open
+Status: fixed
 Found by: the tester of the tables and growth
 
-**Promise.** P73, guarantee 10: a changed file gives an error, never a wrong value. It is bug 185, whose fix covered only logs.
+**How it showed.** A table was replaced by another store's, of the same name and layout. `get` gave that store's value, and after a merge `verify` exited with 0. It is bug 185, whose fix covered only logs.
 
-**Trigger.** A table is replaced by another store's of the same name and layout, as with records of one size. That needs a misplaced copy and equal block offsets, so it is rare: with compressible values the two files' names or lengths differed.
+**Cause.** A table's salt was made from its id and shard alone, so every store's table of one name had one salt.
 
-**Seen.** 3 of 3: `get` gave the other store's value. After a merge it is the store's own, and `verify` exits 0. Control, 1 of 1, holds.
+**Fix.** A number that is drawn at each open goes into the salt too. That also tells apart replicas, and copies of one directory. The manifest already holds each salt, so images and backups carry it, and no format changes.
 
-**Cause, by reading.** `Writer::new` (crates/tree/src/table/writer.rs) makes the salt from the table's id and shard alone, so every store's table of one name has one salt. The manifest already holds each salt, so it could be random, or mixed with the store's salt, with no change of format.
+**Test.** `nor_is_another_stores_table` in `crates/store/tests/foreign_files.rs`, and `wrong/foreign-table-is-served`.
 
-Expected to fail: wrong/foreign-table-is-served
+**Cost.** Two copies no longer write a table with the same bytes by chance, which a fetch or a backup could have skipped.
+
+**What is left.** Two tables that earlier releases wrote still pass for each other in a read, until `compact` has rewritten either. The scrub and `verify` know them by their hashes.

@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     /// Each has every ordered commit, saved or not. Reads stop at `visible`.
     pub trees: Box<[OnceLock<Box<Tree>>]>,
     pub next_table: AtomicU64,
+    /// Drawn at each open, since copies of a directory give the same ids to different tables.
+    pub table_seed: u64,
     /// The last saved root.
     pub visible: AtomicCell<Head>,
     /// They reach at least that far, as the catalog's may not.

@@ -209,6 +209,7 @@ impl Maintenance {
         };
         let pacer = self.shared.pacer(backlog);
         let output = Output {
+            seed: self.shared.table_seed,
             pause: &|bytes| pacer.step(bytes),
             wrote: &wrote,
             next_id: &|| self.shared.new_table_id(),

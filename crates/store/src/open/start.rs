@@ -72,6 +72,7 @@ impl Opening {
             space,
             sync_width: descriptors.syncs,
             forest: Forest::new(files.clone(), options.memory),
+            table_seed: random,
             trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
             next_table: AtomicU64::new(next_table),
             lines: ledger.catalog.overview.lines.clone().into(),

@@ -80,17 +80,17 @@ struct Output<'a> {
 }
 
 impl<'a> Writer<'a> {
-    /// Table `id` of `shard`, with data blocks of about `block_bytes`.
+    /// Table `id` of `shard`, with data blocks of about `block_bytes`. Its salt comes from `seed`.
     pub fn new(
         files: &'a Files,
-        shard: ShardId,
-        id: u64,
+        (shard, id): (ShardId, u64),
+        seed: u64,
         block_bytes: usize,
         backdrop: &'a Backdrop,
         is_above_older: IsAboveOlder<'a>,
         sieve: Option<SieveBuilder<'a>>,
     ) -> Self {
-        let salt = key_hash([id, shard.into()].map(u64::to_le_bytes).as_flattened()) as u32;
+        let salt = key_hash([id, shard.into(), seed].map(u64::to_le_bytes).as_flattened()) as u32;
         let meta = TableMeta {
             id,
             size: 0,

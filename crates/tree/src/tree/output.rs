@@ -17,6 +17,8 @@ const STRETCH: u64 = 32 << 10;
 pub struct Output<'a> {
     /// Gives the id of each new table.
     pub next_id: &'a dyn Fn() -> u64,
+    /// No other writer has it, so that no other store's table of the same name passes a checksum.
+    pub seed: u64,
     /// The size at which a table ends.
     pub table_bytes: u64,
     /// The size at which a data block ends.
@@ -77,8 +79,8 @@ impl Output<'_> {
         let sieve = (*span == Span::ALL && forest.is_being_read()).then(|| sieves.builder());
         let mut writer = Writer::new(
             forest.files(),
-            shard,
-            id,
+            (shard, id),
+            self.seed,
             self.block_bytes,
             input.backdrop,
             input.is_above_older,

@@ -160,6 +160,7 @@ impl Rig {
 
     fn with_output<T>(&self, work: impl FnOnce(&Output<'_>) -> T) -> T {
         work(&Output {
+            seed: 0,
             next_id: &|| self.ids.replace(self.ids.get() + 1),
             table_bytes: self.table_bytes,
             block_bytes: self.block_bytes,
