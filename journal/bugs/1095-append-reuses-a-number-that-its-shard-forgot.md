@@ -1,24 +1,16 @@
-# 1095. `append` uses a number again that its shard has forgotten (the rest of 927)
+# 1095. In a pool, `append` uses a count again that its shard has forgotten
 
-Status: open
+Status: fixed
 Found by: the fixer of 927, by reasoning
 
-**Promise.** P24: a key that `append` made names one message.
+**How it showed.** A prefix lost its imported and appended keys, and 200 other prefixes of the shard had imports. Its appends went back to the `seq`, and used a deleted key's number again.
 
-**Trigger.** A key whose number is above the store's `seq` is deleted, and then one of these:
+**Cause.** A shard remembers the highest numbers of only 128 prefixes.
 
-1. Its prefix has lost all such keys, and 128 other prefixes of the shard have had some since.
-2. The number is 10^12 or more, and its group moves.
-3. Release 0.4.0 had flushed it, and nothing was put under its prefix between the upgrade and the delete.
+**Fix.** In a pool, a commit that appends takes a `seq` above every count that its shard has forgotten. So the append still gets its commit's `seq`, as letters need. That holds for counts below 10^9: a lost leap must stay far below that of a revival.
 
-**Seen.** The first by the script, and the second with `moved`, once each. The control holds. The third is by reading.
+**Test.** `copying::nor_a_count_that_its_shard_has_forgotten`, and `wrong/append-reuses-a-number-that-its-shard-forgot`.
 
-**Cause.** A shard remembers deleted numbers in a bounded list in memory, by hashes that have the copy's number in them.
+**Cost.** After a large import a pool's `seq`s leap, as they do after a move. One more number in a shard's list of tables.
 
-| Weighed, and not built | Why |
-|---|---|
-| Let the floor hold for every prefix | Ordinary appends would no longer get their `seq`, which letters need |
-| Carry a floor with a move, or make one from old tables | One tenant's random numbers would carry off the times of all others in its range, at each move |
-| A hidden key for each such prefix, under its hash | It has no bound in memory, and moves with its group, so it is the fix to try. But scans, dumps, feeds and a plain store's range deletes must all pass over it |
-
-Expected to fail: wrong/append-reuses-a-number-that-its-shard-forgot
+**What is left** is bug 1168: plain stores, larger numbers, and keys that 0.4.0 flushed.

@@ -42,7 +42,7 @@ pub(super) struct Encoded {
     pub has_loads: bool,
     /// The highest number that any key of its puts ends in, or 0.
     pub highest_number: Seq,
-    /// The highest version that it puts a key at, or 0. Its `seq` must be above this.
+    /// The highest version that it puts a key at, or count that it must pass. Its `seq` must be above this.
     pub highest_version: Seq,
     pub ahead: Ahead,
 }
@@ -83,7 +83,8 @@ impl Encoded {
     pub fn blank(&self) -> Self {
         let mut bytes = Vec::with_capacity(self.bytes.capacity());
         bytes.extend_from_slice(self.op_order());
-        Self { bytes, entries_at: self.entries_at, ..Self::default() }
+        let Self { entries_at, highest_version, .. } = *self;
+        Self { bytes, entries_at, highest_version, ..Self::default() }
     }
 
     /// Adds an entry of `source`, all of whose logged operations this one is to have.

@@ -47,6 +47,14 @@ impl Tree {
         })
     }
 
+    /// The highest count below 10^9 whose prefix it has forgotten, or 0. It reads no table.
+    pub fn forgotten_count(&self, forest: &Forest, reach: Reach) -> Result<Lookup<Seq>> {
+        self.read(forest, Seq::MAX, reach, |view| {
+            let logged = view.memtable.read().log.numbers().forgotten();
+            Ok(logged.max(view.tables.numbers.forgotten()))
+        })
+    }
+
     /// A `seq` above which no append can repeat a count that a key has had here.
     pub fn highest_count(&self, forest: &Forest) -> Result<Seq> {
         let (view, _turn) = self.passing_view(forest)?;

@@ -4,7 +4,8 @@
 //! as hashes, since an erased key must leave no name behind.
 //!
 //! It is bounded. A prefix that is crowded out leaves its number in a *floor*, which holds for every
-//! prefix that is still known to be ahead. Appends under all others keep their commit's `seq`.
+//! prefix that is still known to be ahead. Appends under all others keep their commit's `seq`,
+//! which a pool first takes past the small counts that were crowded out.
 
 use std::sync::Arc;
 
@@ -21,6 +22,10 @@ const MOST: usize = 128;
 /// so that they do not carry the counts off.
 const COUNTS: Number = 1_000_000_000_000;
 
+/// A `seq` may leap past a count below this. It is far less than the leap of a revival, which must
+/// pass every `seq` that was lost, and less than any time in seconds.
+const SMALL_COUNTS: Number = 1_000_000_000;
+
 /// Most shards have none, and pay nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Numbers(Option<Arc<Contents>>);
@@ -30,6 +35,8 @@ struct Contents {
     /// By prefix, the last to have had a put at the end.
     highest: Vec<(u64, Number)>,
     floors: [Number; 2],
+    /// The highest of the [`SMALL_COUNTS`] that was crowded out.
+    forgotten: Seq,
 }
 
 fn kind(number: Number) -> usize {
@@ -48,6 +55,7 @@ impl Numbers {
         if let Some(later) = &later.0 {
             let own = self.change();
             own.floors = [0, 1].map(|kind| own.floors[kind].max(later.floors[kind]));
+            own.forgotten = own.forgotten.max(later.forgotten);
             later.highest.iter().for_each(|&(hash, number)| own.raise(hash, number));
         }
     }
@@ -71,6 +79,10 @@ impl Numbers {
     /// The most that a prefix may have reached, if it is known to have reached `number`.
     pub(super) fn bound(&self, number: Number) -> Number {
         self.0.as_ref().map_or(number, |all| number.max(all.floors[kind(number)]))
+    }
+
+    pub(super) fn forgotten(&self) -> Seq {
+        self.0.as_ref().map_or(0, |all| all.forgotten)
     }
 
     pub(super) fn reach(&self, seq: Seq) -> bool {
@@ -106,6 +118,9 @@ impl Contents {
             number = number.max(self.highest.remove(at).1);
         } else if self.highest.len() >= MOST {
             let (_, old) = self.highest.remove(0);
+            if old < SMALL_COUNTS {
+                self.forgotten = self.forgotten.max(old as Seq);
+            }
             // One prefix must not use up the numbers of the others.
             if old < LAST_NUMBER / 2 {
                 self.floors[kind(old)] = old.max(self.floors[kind(old)]);

@@ -91,6 +91,24 @@ fn an_append_uses_no_deleted_number_after_a_move() {
 }
 
 #[test]
+fn nor_a_count_that_its_shard_has_forgotten() {
+    let pool = Pool::start(1);
+    for (count, is_flushed) in [(5000, false), (9000, true)] {
+        let put = |at| json!({"op": "put", "key": format!("{at}/{count:020}"), "value": ""});
+        pool.apply(&[json!({"group": "a", "ops": Vec::from_iter((0..200).map(put))})]);
+        pool.last(&format!("delete --group=a 0/{count:020}"));
+        if is_flushed {
+            pool.last("compact --group=a");
+        }
+        let append = json!({"group": "a", "ops": [{"op": "append", "prefix": "0/", "value": ""}]});
+        for receipt in pool.apply(&vec![append; 3]) {
+            let seq = receipt["seq"].as_u64().unwrap();
+            assert!(seq > count && receipt["appended"][0] == format!("0/{seq:020}"), "{receipt}");
+        }
+    }
+}
+
+#[test]
 fn an_observer_does_not_show_the_root_of_a_letter_s_delivery() {
     let pool = Pool::start(1);
     let send = json!([{"group": "b", "ops": [{"op": "put", "key": "k", "value": "v"}]}]);

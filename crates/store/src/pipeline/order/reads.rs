@@ -66,6 +66,16 @@ impl Earlier for CommitReads<'_> {
         }
         Ok(None)
     }
+
+    fn count_to_pass(&mut self, shard: ShardId) -> Result<Seq, Stop> {
+        let shared = self.trees.shared;
+        // A plain store's `seq`s have no gaps.
+        if self.sequencer.level[shard as usize] || !shared.info.is_pooled() {
+            return Ok(0);
+        }
+        self.sequencer.show(self.pipeline, shard);
+        self.trees.found(shared.tree(shard).forgotten_count(&shared.forest, self.trees.reach))
+    }
 }
 
 impl<'a> TreeReader<'a> {
