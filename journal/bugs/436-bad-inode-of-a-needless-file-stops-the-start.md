@@ -1,6 +1,6 @@
 # 436. A bad inode on a file that holds no saved data keeps a lone node from starting
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the store's fixes
 Last fix tried by: the tester of the store's fixes, who ran it
 
@@ -24,6 +24,8 @@ A writer that finds a bad inode on `watermark` uses `second-watermark` from then
 This was also run on ext4, with the inode's mode cleared. A torn or refused commit's log stays where it is, until an open can remove it. Commits to its shard are refused if they need its name, until another has taken that `seq`.
 The tests are `a_store_opens_though_its_watermark_has_a_bad_inode` and `a_store_opens_though_the_log_of_a_torn_commit_has_a_bad_inode`.
 
-Known issue: a bad inode on `lock` keeps a node closed. One on a log that a torn commit had started refuses that shard's commits, until another shard takes one. Check the file system.
+**The lock.** A writer that finds a bad inode on `lock` makes `second-lock`, and every writer takes that from then on. One that has just locked the first looks for the second again, so an error that passes admits no two writers.
+Earlier releases do not know it, and are kept out by the watermark and the new format. `a_store_opens_though_its_lock_has_a_bad_inode` was the expected failure, and `the_second_lock_keeps_writers_out_though_the_first_works_again` is new.
+On ext4 with the inode's mode cleared, the store opened, ran under load and refused a second writer.
 
-Expected to fail: testing/sim/tests/store/unreadable.rs::a_store_opens_though_its_lock_has_a_bad_inode
+**What is left.** The refusal for a torn commit's log, above. It names the file, and other shards go on.

@@ -27,6 +27,8 @@ pub enum Dir {
 pub enum Name {
     /// Locked by the one writer. Only the owner can open it, so no reader can hold the lock.
     Lock,
+    /// Takes its place for good, once a writer has found it with a bad inode.
+    SecondLock,
     /// Empty. The writer's locks on it tell observers what was returned.
     Watermark,
     /// Takes its place for good, once a writer has found it with a bad inode.
@@ -134,6 +136,7 @@ impl Name {
     pub fn dir(self) -> Dir {
         match self {
             Name::Lock
+            | Name::SecondLock
             | Name::Watermark
             | Name::SecondWatermark
             | Name::Reserve
@@ -191,6 +194,7 @@ impl Name {
     fn file_name(self) -> String {
         match self {
             Name::Lock => "lock".into(),
+            Name::SecondLock => "second-lock".into(),
             Name::Watermark => "watermark".into(),
             Name::SecondWatermark => "second-watermark".into(),
             Name::Reserve => "reserve".into(),
@@ -225,6 +229,7 @@ impl Name {
         let name = match text.split_once('.') {
             None => [
                 Name::Lock,
+                Name::SecondLock,
                 Name::Watermark,
                 Name::SecondWatermark,
                 Name::Reserve,

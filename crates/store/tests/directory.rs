@@ -10,7 +10,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardroot_store::disk::OsDisk;
+use shardroot_store::disk::{Files, OsDisk};
 use shardroot_store::env::Env;
 use shardroot_store::observer::Observer;
 use shardroot_store::{Commit, CommitError, Error, Options, Outcome, Store};
@@ -310,6 +310,35 @@ fn removing_the_lock_admits_no_second_writer() {
     let head = store.head();
     drop(store);
     assert_eq!(Store::open(&dir, options()).unwrap().head(), head);
+}
+
+#[test]
+fn the_second_lock_keeps_writers_out_though_the_first_works_again() {
+    for disk in DISKS {
+        let (_home, dir, store) = open();
+        drop(store);
+        fs::write(dir.join("second-lock"), "").unwrap();
+        let lock = || Files::new(Arc::new(OsDisk::new(&dir)), 1).lock_writer();
+        let held = lock().unwrap();
+        fs::remove_file(dir.join("lock")).unwrap();
+        assert!(matches!(lock(), Err(Error::Locked(_))));
+        drop(held);
+        let store = open_at(&dir, disk);
+        put(&store, 0).unwrap();
+        fs::remove_file(dir.join("second-lock")).unwrap();
+        assert_stopped(&store, "second lock removed");
+    }
+}
+
+#[test]
+fn an_open_waits_for_a_lock_that_outlives_its_writer() {
+    let (_home, dir, store) = open();
+    drop(store);
+    let inherited = Files::new(Arc::new(OsDisk::new(&dir)), 1).lock_writer().unwrap();
+    let opening = std::thread::spawn(move || Store::open(&dir, options()).map(drop));
+    std::thread::sleep(Duration::from_millis(100));
+    drop(inherited);
+    opening.join().unwrap().unwrap();
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl Entry {
     /// The others may stay shared. A manifest must, since readers' pins are locks on its inode.
     fn may_be_written(&self) -> bool {
         self.generation().is_none()
-            && !matches!(self.name, None | Some(Name::Table { .. } | Name::Lock))
+            && !matches!(self.name, None | Some(Name::Table { .. } | Name::Lock | Name::SecondLock))
     }
 }
 
@@ -90,8 +90,8 @@ fn stamp_of(top: BorrowedFd<'_>, file: &Metadata) -> io::Result<u32> {
 }
 
 /// Gives up a `lock` that another directory has too, unless a writer holds it.
-pub(super) fn drop_shared_lock(top: BorrowedFd<'_>) -> io::Result<()> {
-    let path = Name::Lock.path();
+pub(super) fn drop_shared_lock(top: BorrowedFd<'_>, lock: Name) -> io::Result<()> {
+    let path = lock.path();
     if is_shared(top, &path) {
         let lock = openat(top, &path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
         let is_free = fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive).is_ok();

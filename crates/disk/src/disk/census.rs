@@ -40,7 +40,7 @@ fn time(stamp: StatxTimestamp) -> Time {
 
 fn identity(top: BorrowedFd<'_>, path: &Path) -> Result<Identity, Errno> {
     // `cp` overwrites files in place. No store writes to its lock, so that gives a copy away.
-    let is_lock = path == Name::Lock.path();
+    let is_lock = path == Name::Lock.path() || path == Name::SecondLock.path();
     let wanted = if is_lock { StatxFlags::MTIME } else { StatxFlags::BTIME };
     let found = statx(top, path, AtFlags::empty(), StatxFlags::INO | wanted)?;
     Ok((found.stx_ino, time(if is_lock { found.stx_mtime } else { found.stx_btime })))

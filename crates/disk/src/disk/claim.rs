@@ -21,6 +21,7 @@ pub(super) struct Claim {
     dir: OwnedFd,
     /// Open so that no other file can get its inode's number.
     _lock: OwnedFd,
+    pub lock_name: Name,
     lock_inode: (u64, u64),
     lock_path: PathBuf,
     pub file_system: FileSystem,
@@ -30,12 +31,12 @@ pub(super) struct Claim {
 
 impl Claim {
     /// Takes the directory that is now at `path`. A refusal leaves it as it was.
-    pub fn take(path: &Path) -> io::Result<Self> {
+    pub fn take(path: &Path, lock_name: Name) -> io::Result<Self> {
         let flags = OFlags::RDONLY | OFlags::CLOEXEC;
         let dir = open(path, flags | OFlags::DIRECTORY, Mode::empty())?;
         let file_system = FileSystem::of(dir.as_fd())?;
         file_system.check_is_local()?;
-        check_owner(dir.as_fd())?;
+        check_owner(dir.as_fd(), lock_name)?;
         let doubt = power_loss::vet(path)?.map(Arc::new);
         let device = fstat(&dir)?.st_dev;
         for folder in Dir::ALL.map(|folder| path.join(folder.path())) {
@@ -43,11 +44,12 @@ impl Claim {
                 power_loss::check_outlives_power_loss(&folder)?;
             }
         }
-        drop_shared_lock(dir.as_fd())?;
-        let lock = openat(&dir, Name::Lock.path(), flags | OFlags::CREATE, Mode::from(0o600))?;
-        let lock_path = std::path::absolute(path.join(Name::Lock.path()))?;
+        drop_shared_lock(dir.as_fd(), lock_name)?;
+        let lock = openat(&dir, lock_name.path(), flags | OFlags::CREATE, Mode::from(0o600))?;
+        let lock_path = std::path::absolute(path.join(lock_name.path()))?;
         Ok(Self {
             dir,
+            lock_name,
             lock_inode: inode(&fstat(&lock)?),
             _lock: lock,
             lock_path,
@@ -93,8 +95,8 @@ fn inode(stat: &Stat) -> (u64, u64) {
 
 /// Keeps root out of another user's store, where it would leave files that the owner cannot write.
 /// The lock's mode keeps everyone else out. A directory with no store yet speaks for itself.
-fn check_owner(dir: BorrowedFd<'_>) -> io::Result<()> {
-    let owner = match statat(dir, Name::Lock.path(), AtFlags::empty()) {
+fn check_owner(dir: BorrowedFd<'_>, lock_name: Name) -> io::Result<()> {
+    let owner = match statat(dir, lock_name.path(), AtFlags::empty()) {
         Err(Errno::NOENT) => fstat(dir)?.st_uid,
         lock => lock?.st_uid,
     };

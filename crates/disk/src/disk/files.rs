@@ -146,16 +146,38 @@ impl Files {
     /// Makes this process the directory's one writer, until the handle is dropped.
     pub fn lock_writer(&self) -> Result<Handle> {
         self.claim()?;
-        let lock = self.open(Name::Lock, Mode::CreatePrivate)?;
+        let name = || self.disk.lock_name().map_err(|error| Name::Lock.failed(error));
+        let lock = self.open(name()?, Mode::CreatePrivate)?;
         // A writer whose `lock` was removed still holds the watermark, as no reader can.
         let is_ours = lock.try_lock(Lock::Exclusive, 0..1)? && watermark::read(self)?.is_none();
-        if !is_ours {
+        // Another may just have found that file's inode bad.
+        if !is_ours || name()? != lock.name {
             return Err(Error::Locked(self.disk.location().into()));
         }
         lock.change(|| self.disk.outwait_helpers())?;
         self.writes.during(|| self.disk.adopt()).map_err(dir_error(Dir::Top))?;
         self.forget_all();
         self.choose_watermark().map(|()| lock)
+    }
+
+    /// The same, but it [waits](Disk::lock_patience) for a holder that gives no sign of life.
+    #[expect(clippy::disallowed_methods, reason = "only a real disk has any patience")]
+    pub fn await_writer_lock(&self) -> Result<Handle> {
+        const PAUSE: Duration = Duration::from_millis(10);
+        let pulse = || watermark::read(self).ok().flatten().and_then(|mark| mark.as_of);
+        let (mut left, mut first) = (self.disk.lock_patience(), None);
+        loop {
+            let locked = self.lock_writer();
+            if left < PAUSE || !matches!(locked, Err(Error::Locked(_))) {
+                return locked;
+            }
+            let now = pulse();
+            if now > *first.get_or_insert(now) {
+                return locked;
+            }
+            std::thread::sleep(PAUSE);
+            left -= PAUSE;
+        }
     }
 
     /// Watches the directory for as long as the writer's `lock` is held. See [`Disk::watch`].

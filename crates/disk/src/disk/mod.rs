@@ -133,6 +133,11 @@ pub trait Disk: Send + Sync {
     fn copier(&self) -> Option<Arc<Copier>> {
         None
     }
+    /// How long the locks of a killed writer may last. A child that it was starting, as it does its
+    /// [`Copier`], has them until that calls `exec`.
+    fn lock_patience(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Returns once no [`Copier`] of an earlier writer can write to the claimed directory.
     fn outwait_helpers(&self) -> io::Result<()> {
         Ok(())

@@ -154,7 +154,11 @@ impl Disk for OsDisk {
             && Name::parse(Dir::Top, path.to_str().unwrap_or_default()).is_some_and(|name| {
                 matches!(
                     name,
-                    Name::Lock | Name::Watermark | Name::SecondWatermark | Name::Draft(_)
+                    Name::Lock
+                        | Name::SecondLock
+                        | Name::Watermark
+                        | Name::SecondWatermark
+                        | Name::Draft(_)
                 )
             });
         let open = || self.open_untouched(path, flags, permissions);
@@ -339,7 +343,7 @@ impl Disk for OsDisk {
         if let Some(claim) = self.claim.get() {
             return claim.check();
         }
-        let claim = Arc::new(Claim::take(&self.dir)?);
+        let claim = Arc::new(Claim::take(&self.dir, <dyn Disk>::lock_name(self)?)?);
         self.claim.get_or_init(|| claim);
         Ok(())
     }
@@ -353,6 +357,10 @@ impl Disk for OsDisk {
 
     fn copier(&self) -> Option<Arc<Copier>> {
         Copier::new(self.claim.get()?.clone(), self.current_watch()?.disturbance.clone())
+    }
+
+    fn lock_patience(&self) -> Duration {
+        Duration::from_secs(3)
     }
 
     fn outwait_helpers(&self) -> io::Result<()> {

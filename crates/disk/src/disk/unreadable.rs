@@ -36,8 +36,19 @@ impl dyn Disk + '_ {
         let can_be_spared = name.shard().is_some()
             || name.dir() == Dir::Manifests
             || matches!(name, Name::Reserve | Name::Ballast | Name::Runs)
-            || matches!(name, Name::Watermark | Name::Segment { .. });
+            || matches!(name, Name::Lock | Name::Watermark | Name::Segment { .. });
         insist(call, || can_be_spared && works())
+    }
+
+    /// The file that the writer locks. One with a bad inode can be neither opened nor replaced.
+    pub(super) fn lock_name(&self) -> io::Result<Name> {
+        let size = |name: Name| self.inode_checked(name, || self.size(&name.path()));
+        match size(Name::SecondLock) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            found => return found.map(|_| Name::SecondLock),
+        }
+        let is_bad = size(Name::Lock).is_err_and(|it| it.kind() == io::ErrorKind::InvalidData);
+        Ok(if is_bad { Name::SecondLock } else { Name::Lock })
     }
 
     /// Whether `error` is that of a file system which has shut down.

@@ -81,7 +81,7 @@ enum Means {
 
 struct Queue {
     inotify: OwnedFd,
-    lock: i32,
+    lock: (i32, Name),
     dirs: Vec<(i32, Dir)>,
     /// The newest that the store has opened. A write through a hard link shows only on the file itself.
     segments: Mutex<BTreeMap<Name, i32>>,
@@ -113,8 +113,11 @@ impl OsWatch {
             }
         }
         let dirs = || subdirs.iter().map(|(dir, _)| *dir).chain([Dir::Top]);
-        let queue =
-            if shuns_inotify { Err(Errno::MFILE.into()) } else { Queue::open(location, dirs()) };
+        let queue = if shuns_inotify {
+            Err(Errno::MFILE.into())
+        } else {
+            Queue::open(location, claim.lock_name, dirs())
+        };
         let means = match queue {
             Ok(queue) => Means::Queue(queue),
             Err(why) => {
@@ -224,7 +227,7 @@ impl OsWatch {
 
     fn note_lost(&self, path: &Path, is_removed: bool) {
         let what = format!("{} was removed, moved or replaced while in use", path.display());
-        if path == Name::Lock.path() && is_removed {
+        if path == self.claim.lock_name.path() && is_removed {
             self.disturbance.note_lost_lock(what);
         } else {
             self.disturbance.note(what);
@@ -299,11 +302,11 @@ impl Watch for OsWatch {
 }
 
 impl Queue {
-    fn open(location: &Path, dirs: impl Iterator<Item = Dir>) -> io::Result<Self> {
+    fn open(location: &Path, lock: Name, dirs: impl Iterator<Item = Dir>) -> io::Result<Self> {
         let inotify = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
         let watch = |path: &Path, what| inotify::add_watch(&inotify, location.join(path), what);
         // `cp` overwrites files in place. No store writes to its lock, so that gives a copy away.
-        let lock = watch(&Name::Lock.path(), WatchFlags::MODIFY)?;
+        let lock = (watch(&lock.path(), WatchFlags::MODIFY)?, lock);
         let changes = WatchFlags::DELETE | WatchFlags::MOVE;
         let wanted = |dir| if dir == Dir::Commits { changes | WRITES } else { changes };
         let dirs = dirs.map(|dir| Ok((watch(dir.path(), wanted(dir))?, dir)));
@@ -336,7 +339,7 @@ impl Queue {
     fn path_of(&self, watched: i32, entry: Option<&CStr>) -> Option<PathBuf> {
         let Some(&(_, dir)) = self.dirs.iter().find(|(number, _)| *number == watched) else {
             let segment = self.segments.lock().iter().find(|it| *it.1 == watched).map(|it| *it.0);
-            return segment.or((watched == self.lock).then_some(Name::Lock)).map(Name::path);
+            return segment.or((watched == self.lock.0).then_some(self.lock.1)).map(Name::path);
         };
         let Some(entry) = entry else { return Some(dir.path().into()) };
         let entry = entry.to_str().ok()?;

@@ -110,7 +110,7 @@ fn lock(env: &Env, files: &Arc<Files>, options: &Options, replicated: bool) -> R
         create::new_info(env, options)?;
         files.create_dir(Dir::Top)?;
     }
-    let mut lock = files.lock_writer()?;
+    let mut lock = files.await_writer_lock()?;
     image::finish_install(files)?;
     image::check_not_dismantled(files)?;
     if is_missing()? {

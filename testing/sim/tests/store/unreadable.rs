@@ -401,10 +401,10 @@ fn a_store_opens_though_the_log_of_a_torn_commit_has_a_bad_inode() {
 }
 
 #[test]
-#[should_panic(expected = "the store does not open")]
 fn a_store_opens_though_its_lock_has_a_bad_inode() {
     let mut node = Node::new(roomy_options(1, 0));
     crash_with_a_bad_inode(&mut node, Name::Lock, roomy_options(1, 0));
+    node.store.commit(put_in([0])).unwrap();
 }
 
 #[test]

@@ -245,7 +245,11 @@ pub(super) fn outwait_helpers(dir: BorrowedFd<'_>) -> io::Result<()> {
 }
 
 fn open_lock(dir: BorrowedFd<'_>, access: OFlags) -> Result<OwnedFd, Errno> {
-    retry_on_intr(|| openat(dir, c"lock", access | OFlags::CLOEXEC, Mode::empty()))
+    let open = |name| retry_on_intr(|| openat(dir, name, access | OFlags::CLOEXEC, Mode::empty()));
+    match open(c"second-lock") {
+        Err(Errno::NOENT) => open(c"lock"),
+        second => second,
+    }
 }
 
 /// Waits for the helpers' byte of `file`.
