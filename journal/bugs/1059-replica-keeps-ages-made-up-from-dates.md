@@ -12,5 +12,5 @@ Bug 45 blamed a replay under 0.2.0, but that release adopted nothing.
 
 **Test.** `no_age_that_a_release_made_up_from_dates_is_kept`, and `lose/replica-keeps-ages-made-up-from-dates` on the three releases.
 
-**Cost.** After an upgrade straight from 0.2.0 or 0.3.0, a rule deletes none of the older keys until its age has passed once. A store that never ran 0.1.0 keeps its ages if 0.4.0 opens it first.
-Ages that 0.4.0 has already taken over [cannot be told from true ones](../limits.md#ages-that-040-took-over).
+**Cost.** After an upgrade straight from 0.2.0 or 0.3.0, a rule deletes none of the older keys until its age has passed once.
+Ages that 0.4.0 had already taken over are bug 1156.

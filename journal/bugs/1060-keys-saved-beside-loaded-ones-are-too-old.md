@@ -12,4 +12,4 @@ Found by: a reading of the stated limits. It is what bug 15 left
 **Test.** `upgrade::a_lone_store_goes_on_with_its_data_receipts_ages_history_and_backups` no longer excuses those keys.
 
 **Cost.** Other keys that 0.2.0 or 0.3.0 loaded in those commits count their age from the load, and so expire late.
-Ages that 0.4.0 has already taken over [cannot be told from true ones](../limits.md#ages-that-040-took-over).
+Ages that 0.4.0 had already taken over are bug 1156.

@@ -195,6 +195,7 @@ impl Image {
         let (shard_pages, pages) = pages.split_at_checked(catalog.shards.len())?;
         let (client_pages, trace_pages) = pages.split_at_checked(catalog.clients.pages().len())?;
         catalog.shards = decode_pages(version, shard_pages)?;
+        catalog.drop_doubtful_loads(version);
         catalog.clients = Clients::from_pages(decode_pages(version, client_pages)?);
         catalog.clients.traces.pages = decode_pages(version, trace_pages)?;
         let sound = catalog.written().all(|(shard, state)| {

@@ -102,6 +102,15 @@ impl Ages {
         true
     }
 
+    /// Makes the commits up to `seq` no older than the next, or new if there is none.
+    pub(crate) fn forget_through(&mut self, seq: Seq) {
+        let old = std::mem::take(&mut self.points);
+        old.all().iter().filter(|it| it.1 > seq).for_each(|it| self.points.push(it.0, it.1));
+        if self.points.last().1 < old.last().1 {
+            self.points.push(self.stopwatch.micros(), old.last().1);
+        }
+    }
+
     /// Says that these are another machine's, so that the pause since their last reading does not count.
     pub fn detach(&mut self) {
         self.stopwatch = self.stopwatch.detached();

@@ -44,6 +44,11 @@ impl Lines {
         }
     }
 
+    /// The last `seq` that a release before 0.4.0 may have made. It has no limit until a line begins.
+    pub fn last_unlined(&self) -> Seq {
+        self.origin.map_or(Seq::MAX, |origin| origin.seq)
+    }
+
     /// The line of commit `seq`, which the store has reached. It is 0 if there was none, or it is
     /// forgotten.
     pub fn of(&self, seq: Seq) -> u64 {

@@ -195,6 +195,7 @@ impl Manifest {
         base.into_iter().for_each(|(_, base)| catalog.clients.quarters = base.clients.quarters);
         catalog.clients.traces.pages =
             read_pages(files, self.page_version, &self.trace_pages, base.map(Self::traces))?;
+        catalog.drop_doubtful_loads(self.page_version);
         Ok(catalog)
     }
 

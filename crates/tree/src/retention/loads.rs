@@ -98,6 +98,17 @@ impl Loads {
         }
     }
 
+    /// This, where the loads up to `seq` count only for the ranges that they were first or last to name.
+    pub(crate) fn with_only_ends_through(&self, seq: Seq) -> Self {
+        let mut kept = Self { ages: self.ages.clone(), ranges: BTreeMap::new() };
+        for (range, named) in &self.ranges {
+            let stays = |load: &Seq| *load > seq || [named.from, named.through].contains(load);
+            let loads = self.commits(named, 0).map(|(load, _)| load).filter(stays);
+            loads.for_each(|load| kept.name(range.clone(), load));
+        }
+        kept
+    }
+
     /// A little more than it takes in a manifest.
     pub fn bytes(&self) -> usize {
         let size = |((_, [first, last]), named): (&Range, &Named)| {

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::{Forgotten, Position};
 use crate::catalog::{self, Points};
 use crate::format::{self, manifest};
-use crate::legacy::{Absent, Upgrade, Versioned, v1};
+use crate::legacy::{Absent, Upgrade, Versioned, take, v1};
 use crate::{Info, Root, Seq, ShardId};
 
 /// A manifest.
@@ -31,6 +31,10 @@ type Cohort = (Position, BTreeMap<(ShardId, Seq), u64>);
 impl Versioned for manifest::Manifest {
     type V1 = v1::Manifest;
     type V2 = Manifest;
+
+    fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, |it: Self| Self { overview: it.overview.without_doubtful_ages(), ..it })
+    }
 }
 
 impl Upgrade<manifest::Manifest> for Manifest {
@@ -109,6 +113,10 @@ pub struct Overview {
 impl Versioned for catalog::Overview {
     type V1 = v1::Overview;
     type V2 = Overview;
+
+    fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, Self::without_doubtful_ages)
+    }
 }
 
 impl Upgrade<catalog::Overview> for Overview {
