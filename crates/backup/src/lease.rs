@@ -120,6 +120,17 @@ impl Covered {
         Ok(!noted.is_some_and(|it| it.copy == line::copy_of(snapshot) && it.purge != purge))
     }
 
+    /// Notes that the directory of `snapshot` has gone back to before it made that backup. While that
+    /// is the newest, only history can show that the store goes on from it.
+    pub fn note_forgotten(&self, place: &Place, snapshot: &Snapshot) -> Result<()> {
+        let newest = newest_readable(place, &Numbers::list(place)?)?;
+        let Some(last) = newest.filter(|it| (it.info, it.head) == (self.info, self.head)) else {
+            return Ok(());
+        };
+        let (note, from) = line::parting(&last, snapshot);
+        place.put(&note, from)
+    }
+
     /// Notes in `place` that the root of `record` was still the store's at `current_at`, and had that `age`.
     pub(crate) fn note(
         place: &Place,

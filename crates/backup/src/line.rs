@@ -318,7 +318,7 @@ fn note_parting(place: &Place, last: &Record, snapshot: &Snapshot) {
 }
 
 /// The name and the bytes of the note that `snapshot` does not go on from `last`.
-fn parting(last: &Record, snapshot: &Snapshot) -> (String, Bytes) {
+pub fn parting(last: &Record, snapshot: &Snapshot) -> (String, Bytes) {
     let name = format!("{}/parted-{:016x}", lease::DIR, copy_of(snapshot));
     (name, seal(&(last.info, last.head)).into())
 }

@@ -8,12 +8,13 @@
 //! once, and its old nodes take it back only if that recovery is abandoned. A node with no peers shares
 //! it with no one: another holder may be its clone, which only a backup of its own can show.
 //!
-//! All that is remembered is in the place, but for the fact that it exists: see [`opening`].
+//! All that is remembered is in the place, but for what [`opening`] and [`told`] keep.
 
 mod audit;
 mod opening;
 mod round;
 mod saved;
+mod told;
 
 use std::cmp::Ordering;
 use std::num::NonZeroU64;
@@ -37,6 +38,7 @@ use crate::service::Service;
 use audit::Audit;
 use round::{Claim, Done, Plan, Round};
 use saved::{Pinned, Saved};
+use told::Told;
 
 /// Looks at the place in one period.
 const BEATS: u32 = 5;
@@ -336,7 +338,8 @@ impl Schedule {
                  stop this one. If it is the one to keep, run `backup` with --take-over once"
             )));
         }
-        let covered = self.news.or(lease.and_then(|lease| lease.covered));
+        let leased = lease.and_then(|lease| lease.covered);
+        let covered = self.news.or(leased);
         // A lone node may be on an old disk, where the `seq`s of an earlier lease name other commits.
         let newest = if self.has_peers() { covered } else { self.news.or(self.state.newest) };
         self.state.newest = newest.filter(|_| covered.is_some() && self.fork.is_none());
@@ -356,6 +359,13 @@ impl Schedule {
         if !(was_mine || is_free) || self.stands_back(&place, covered, &snapshot)? {
             return Ok(());
         }
+        let told = Told::read(&self.settings.to, standing.partition, &snapshot);
+        // A replica that goes back catches up from its peers.
+        if let Some(lost) = leased.filter(|&it| was_mine && !self.has_peers() && told.is_before(it))
+        {
+            lost.note_forgotten(&place, &snapshot)?;
+        }
+        told.set(covered);
         let map = map.encode_to_vec();
         let renewed = Lease { holder, covered, map }.succeed(&place, number);
         // The place may be too full even for that.

@@ -9,10 +9,15 @@ use std::path::PathBuf;
 use shardroot_backup::{Error, Place, Result, is_url};
 use shardroot_store::disk::{Disk, Mode};
 
+/// The name of that file.
+pub(super) fn mark(all: &str, partition: u32) -> PathBuf {
+    let name = blake3::hash(format!("{all}/{partition}").as_bytes()).to_hex();
+    format!("place-{}", &name[..16]).into()
+}
+
 /// The place of `partition` under `all`, for the node whose directory is `own`.
 pub(super) fn open(all: &str, partition: u32, own: &dyn Disk) -> Result<Place> {
-    let name = blake3::hash(format!("{all}/{partition}").as_bytes()).to_hex();
-    let mark = PathBuf::from(format!("place-{}", &name[..16]));
+    let mark = mark(all, partition);
     let was_seen = match own.size(&mark) {
         Ok(_) => true,
         Err(error) if error.kind() == ErrorKind::NotFound => false,

@@ -21,7 +21,7 @@ mod catalogue;
 mod claims;
 mod control;
 mod driver;
-mod files;
+pub(crate) mod files;
 mod founding;
 mod gossip;
 mod life;

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
+use shardroot_backup::{Lease, Place, Target};
 use shardroot_wire::pb::DescribeRequest;
 use tempfile::TempDir;
 
@@ -261,6 +262,36 @@ fn one_that_lacks_a_commit_of_an_emptied_survivor_forks_the_place() {
         let listed = shardroot(["backup", "list", "--from"]).args([place.join("fork-1")]).run();
         listed.lines().into_iter().find(|it| it["root"] == root)
     });
+    let restore = shardroot(["restore", "--from"]).args([&place]);
+    restore.dir(rig.path("look")).run().fails_with("have parted");
+}
+
+/// No test can put a process back. So only the schedule's notes go back, and the store keeps its line.
+#[test]
+fn a_node_that_has_forgotten_its_last_backup_and_its_history_forks_the_place() {
+    let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &["--shards", "8"]));
+    schedule(&mut rig, all.path());
+    let place = all.path().join("partition-0");
+    let back_up = |rig: &mut Rig, value| {
+        rig.start_alone(0);
+        let seq = put_and_back_up(rig, 0, 0, value, all.path())["seq"].as_u64();
+        let place = Place::open(place.to_str().unwrap()).unwrap();
+        let info = Target::default().find(&place).unwrap().unwrap().info;
+        eventually("the lease tells of it", || {
+            Lease::read(&place).ok()?.1?.covered.filter(|it| it.seq(info) == seq)
+        });
+        rig.take(0).stop(Signal::TERM);
+    };
+    back_up(&mut rig, "shared");
+    let files = rig.path(0).read_dir().unwrap().map(Result::unwrap);
+    let notes = files.filter(|it| it.file_name().to_string_lossy().starts_with("place-"));
+    let notes = Vec::from_iter(notes.map(|it| (it.path(), fs::read(it.path()).unwrap())));
+    back_up(&mut rig, "lost");
+    notes.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    shardroot(["put", "--shard", "1", "k", "later"]).dir(rig.path(0)).run().success();
+    shardroot(["compact", "--purge"]).dir(rig.path(0)).run().success();
+    start_watched(&mut rig, 0, Rig::start_alone);
+    fails(&rig, 0);
     let restore = shardroot(["restore", "--from"]).args([&place]);
     restore.dir(rig.path("look")).run().fails_with("have parted");
 }
