@@ -71,4 +71,5 @@ pub use moment::{InFlight, Moment};
 pub use place::{Place, is_url};
 pub use prune::{Keep, Pruned, prune};
 pub use restore::{Found, Restored, Target, restore};
+pub use site::CHOSEN;
 pub use work::Work;

@@ -105,7 +105,7 @@ pub fn restore(place: &Place, target: Target, dir: &Path, work: &Work) -> Result
     };
     let info = match is_built {
         true => route.clear_up(dir)?,
-        false => route.build(place, &stock, dir, work)?,
+        false => route.build(place, &stock, (dir, target.seq.is_some()), work)?,
     };
     Ok(Restored {
         head: route.head,
@@ -118,7 +118,13 @@ pub fn restore(place: &Place, target: Target, dir: &Path, work: &Work) -> Result
 
 impl Route {
     /// Builds the store in `dir`, and gives its identity.
-    fn build(&self, place: &Place, stock: &Stock, dir: &Path, work: &Work) -> Result<Info> {
+    fn build(
+        &self,
+        place: &Place,
+        stock: &Stock,
+        (dir, is_chosen): (&Path, bool),
+        work: &Work,
+    ) -> Result<Info> {
         let &Self { head, ref covering, ref base, ref history } = self;
         let contents = match base {
             Some(base) => stock.meets(&base.needs).and_then(|()| base.contents(place, stock))?,
@@ -146,7 +152,7 @@ impl Route {
             let detail = format!("it leads to root {} and not to {}", found.root, head.root);
             return Err(Error::damaged(record::name(covering.number), detail));
         }
-        site.finish(covering.label())?;
+        site.finish(covering.label(), is_chosen)?;
         Ok(info)
     }
 

@@ -13,6 +13,9 @@ use shardroot_store::image::WORKSHOP;
 
 use crate::{Error, Result};
 
+/// An empty file in a store that was restored to a time or a `seq`, and not to a backup as a whole.
+pub const CHOSEN: &str = "chosen";
+
 /// A directory that is empty but for an unfinished restore. It is locked against writers.
 pub struct Site {
     dir: PathBuf,
@@ -81,12 +84,17 @@ impl Site {
     }
 
     /// Makes the closed store that was built the directory's own.
-    pub fn finish(self, label: Option<Label>) -> Result<()> {
+    pub fn finish(self, label: Option<Label>, is_chosen: bool) -> Result<()> {
+        if is_chosen {
+            let mark = self.workshop.join(CHOSEN);
+            fs::File::create(&mark).map_err(failed(&mark))?;
+        }
+        let optional = [Name::Reserve.path(), Name::Label.path(), CHOSEN.into()];
         label.iter().try_for_each(|label| label.write(&Files::new(self.env().disk, 1)))?;
         for part in parts().chain([Dir::Manifests.path().into()]) {
             let from = self.workshop.join(&part);
             // A nearly full disk has no reserve, and a store of no cluster has no label.
-            if ![Name::Reserve, Name::Label].map(Name::path).contains(&part) || from.exists() {
+            if !optional.contains(&part) || from.exists() {
                 fs::rename(&from, self.dir.join(part)).map_err(failed(&from))?;
             }
             self.files.sync_dir(Dir::Top)?;
@@ -104,7 +112,9 @@ impl Site {
 /// What is moved up before the manifests.
 fn parts() -> impl Iterator<Item = PathBuf> {
     let dirs = [Dir::Commits, Dir::Logs, Dir::Tables].map(|dir| dir.path().into());
-    dirs.into_iter().chain([Name::Reserve, Name::Label, Name::Watermark].map(Name::path))
+    dirs.into_iter()
+        .chain([Name::Reserve, Name::Label, Name::Watermark].map(Name::path))
+        .chain([CHOSEN.into()])
 }
 
 fn remove(path: &Path) -> Result<()> {

@@ -209,6 +209,7 @@ impl Restore<'_> {
             // A partition that has been created is an earlier drill's, which was finished.
             if self.takes_earlier_roots()
                 && !is_seated(group)
+                && !group.iter().flat_map(|node| node.seed).any(|seed| seed.chosen)
                 && let Some(head) = group.iter().find_map(|node| node.head.as_ref())
                 && let Some(newest) = found.filter(|found| found.head.seq > head.seq)
                 && let Some(earlier) = self.archive.covering(number, head)?
@@ -430,7 +431,7 @@ fn is_store_of(store: Option<StoreId>, found: &Found) -> bool {
 fn other_data(addr: &str, number: u32) -> String {
     format!(
         "nothing was changed, since {addr} holds other data than partition {number} is to have. \
-         If an earlier run has restored it, that has ended: see `cluster status`. Otherwise use a \
-         node with an empty directory"
+         If an earlier run has restored it, that had another --at, or has ended: see `cluster \
+         status`. Otherwise use a node with an empty directory"
     )
 }

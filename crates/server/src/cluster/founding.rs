@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use shardroot_backup::is_origin;
+use shardroot_backup::{CHOSEN, is_origin};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label, Name};
@@ -46,6 +46,12 @@ pub(super) fn find(env: &Env) -> Result<Option<Found>> {
         seq: durable.head().seq,
         cluster: label.map(|label| label.cluster),
         copied_open: was_open && label.map(is_own).transpose()? == Some(false),
+        chosen: env
+            .disk
+            .size(Path::new(CHOSEN))
+            .err()
+            .is_none_or(|it| it.kind() != io::ErrorKind::NotFound),
+        generation: label.map(|label| label.generation),
     };
     let returned = Observer::open_in(env.clone(), Default::default())?.poll()?.head;
     Ok(Some(Found { seed, last: durable.head(), returned }))

@@ -56,7 +56,7 @@ pub(super) async fn ask(
 fn will_do(held: &RestoreRequest, request: &RestoreRequest) -> bool {
     let is_same = (held.backup, &held.head) == (request.backup, &request.head);
     (&held.from, held.partition) == (&request.from, request.partition)
-        && (is_same || (request.or_earlier && held.backup < request.backup))
+        && (is_same || (request.or_earlier && held.or_earlier && held.backup < request.backup))
 }
 
 fn start(shared: Arc<Shared>, request: RestoreRequest) -> watch::Receiver<Progress> {
@@ -84,8 +84,9 @@ fn restore(shared: &Shared, request: &RestoreRequest, work: &Work) -> Result<(),
     if shared.seat.initialized() || shared.view.borrow().store.is_some() {
         return Err(Error::Invalid("it is not blank: start it on an empty directory".into()));
     }
-    let RestoreRequest { from, partition, backup, head, .. } = request;
-    let target = Target { backup: Some(*backup), seq: head.as_ref().map(|head| head.seq) };
+    let RestoreRequest { from, partition, backup, head, or_earlier, .. } = request;
+    let seq = head.as_ref().map(|head| head.seq).filter(|_| !or_earlier);
+    let target = Target { backup: Some(*backup), seq };
     let elsewhere = || {
         Error::Invalid(format!(
             "it does not see the same backups at {from} as the command does: check its mounts, \

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use super::{covers, put_and_back_up, restore, scheduled, two_backed_up};
 use crate::fleet::rig::Rig;
-use crate::support::{Call, Signal, eventually, shardroot};
+use crate::support::{Call, Ran, Signal, eventually, shardroot};
 
 fn plan(all: &Path) -> Call {
     shardroot(["cluster", "restore", "--dry-run", "--from"]).args([all])
@@ -90,12 +90,12 @@ fn an_old_node_at_the_newest_backup_s_root_does_not_pass_for_a_restored_one() {
     restore(&rig, 1, 3, all.path()).run().fails_with("still run");
 }
 
-#[test]
-fn a_drill_that_is_run_again_keeps_the_root_that_it_had_restored() {
+/// Gives `check` a drill and its command. One node was restored with `flags`, before a later backup.
+fn resume_a_drill(flags: &[&str], check: impl Fn(&Rig, &dyn Fn() -> Ran)) {
     let (all, original) = two_backed_up();
     let drill = Rig::blank(0, &[]);
     let by_hand = shardroot(["restore", "--from"]).args([all.path().join("partition-0")]);
-    by_hand.dir(drill.path(0)).run().success();
+    by_hand.args(flags).dir(drill.path(0)).run().success();
     put_and_back_up(&original, 0, 0, "later", all.path());
     let serve = |it| drill.serve(it).dir(drill.path(it)).args(["--cluster", "drill"]).spawn();
     let _nodes = [0, 1].map(serve);
@@ -103,10 +103,22 @@ fn a_drill_that_is_run_again_keeps_the_root_that_it_had_restored() {
     let file = drill.path("topology.toml");
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("'test'", "'drill'")).unwrap();
     let restore = || shardroot(["cluster", "restore", "--from"]).args([all.path(), &file]).run();
-    assert_eq!(restore().success().lines()[0]["seq"], 1);
-    assert_eq!([drill.get(0, 0), drill.get(0, 1)], ["zero", "one"]);
-    // Once it has ended, the next drill is another.
-    restore().fails_with("holds other data");
+    check(&drill, &restore);
+}
+
+#[test]
+fn a_drill_for_the_newest_backups_keeps_no_root_that_was_chosen() {
+    resume_a_drill(&["--seq=1"], |_, restore| drop(restore().fails_with("another --at")));
+}
+
+#[test]
+fn a_drill_that_is_run_again_keeps_the_root_that_it_had_restored() {
+    resume_a_drill(&[], |drill, restore| {
+        assert_eq!(restore().success().lines()[0]["seq"], 1);
+        assert_eq!([drill.get(0, 0), drill.get(0, 1)], ["zero", "one"]);
+        // Once it has ended, the next drill is another.
+        restore().fails_with("holds other data");
+    });
 }
 
 #[test]
