@@ -1,7 +1,7 @@
 //! Checks that new nodes may take the place of a lost partition.
 
 use anyhow::{Result, bail, ensure};
-use shardroot_wire::pb::{Description, Placement};
+use shardroot_wire::pb::{Description, Placement, Seed};
 
 use super::fleet::{self, ASKING, Fleet, Report};
 use super::seeding::{self, Overrides};
@@ -60,6 +60,17 @@ pub async fn check(
         format!(
             "{closed}. It may have more of partition {number} than these nodes: wait until it has \
              opened its store"
+        )
+    }));
+    let is_outdated = |seed: Seed| {
+        seed.partition == Some(number) && seed.generation.is_some_and(|it| it < lost.generation)
+    };
+    let outdated = new.iter().filter(|it| lost.version > 0 && it.seed.is_some_and(is_outdated));
+    losses.extend(outdated.map(|node| {
+        format!(
+            "the store of {} is from before partition {number} was last recreated or restored, so \
+             it may have commits that were undone, and lacks all since: restore a later backup",
+            node.addr
         )
     }));
     let copies = new.iter().filter(|node| node.seed.is_some_and(|seed| seed.copied_open));

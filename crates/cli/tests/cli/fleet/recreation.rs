@@ -362,3 +362,14 @@ fn a_store_with_no_label_seeds_a_lost_partition_only_on_the_operators_word() {
     recreate(&rig, &[2]).run().fails_with("no label");
     recreate(&rig, &[2]).args(["--renumber"]).run().success();
 }
+
+#[test]
+fn a_store_from_before_the_last_recreation_is_a_loss() {
+    let mut rig = two_of(4);
+    [2, 3].into_iter().for_each(|machine| seed(&rig, machine, &rig.path(1)));
+    rig.destroy(1);
+    recreate(&rig, &[2]).run().success();
+    rig.destroy(2);
+    recreate(&rig, &[3]).run().fails_with("was last recreated or restored");
+    recreate(&rig, &[3]).args(["--accept-data-loss"]).run().success();
+}
