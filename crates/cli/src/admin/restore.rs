@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, Description, Intent, RestoreRequest, Role, StoreId};
+use shardroot_wire::pb::{
+    ClusterMap, Description, Intent, Placement, RestoreRequest, Role, Seat, StoreId,
+};
 
 use super::archive::Archive;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
@@ -90,10 +92,11 @@ impl Restore<'_> {
              the topology and the nodes another cluster name",
             topology.cluster
         );
-        block_on(catalogue::check(self.fleet, topology, self.patience))?;
+        let witnesses = block_on(catalogue::check(self.fleet, topology, self.patience))?;
         let mut nodes = block_on(self.meet())?;
         let mut roots = self.plan_roots(&nodes)?;
         block_on(self.check_old_nodes_are_gone(&nodes, &roots))?;
+        self.check_catalogue(&witnesses, &nodes)?;
         let (pooled, mut checked) = (self.empty_and_pooled(&roots)?, Vec::new());
         // A restore may take hours, and a node that has finished may lose its disk meanwhile.
         for round in 0.. {
@@ -316,13 +319,46 @@ impl Restore<'_> {
         }
     }
 
+    /// A run makes the catalogue last. One that is there before the partitions must be the same cluster's,
+    /// and serve on just the nodes that the topology gives it.
+    fn check_catalogue(&self, witnesses: &[Description], nodes: &[Description]) -> Result<()> {
+        let mut groups = (0..self.topology.partitions.len() as u32).map(|it| self.group(nodes, it));
+        let leads_it = |node: &Description| {
+            let is_own = |it: &Seat| {
+                it.partition == map::CATALOGUE && it.cluster == self.archive.map.cluster
+            };
+            let hosts = node.members.iter().flat_map(|it| it.host.clone()).collect();
+            node.role() == Role::Leader
+                && node.seat.as_ref().is_some_and(is_own)
+                && create::is_on(
+                    &Placement { hosts, ..Placement::default() },
+                    &self.topology.catalogue,
+                )
+        };
+        let seated = witnesses.iter().filter(|it| it.seat.is_some());
+        let seated = Vec::from_iter(seated.map(|it| it.addr.clone()));
+        ensure!(
+            seated.is_empty()
+                || witnesses.iter().any(leads_it)
+                || groups.all(|it| it.is_empty() || is_seated(it)),
+            "nothing was changed, since the catalogue needs blank nodes, unless they are the old \
+             catalogue and that has a leader. Start these on empty directories:{}",
+            fleet::list(&seated)
+        );
+        Ok(())
+    }
+
     /// The saved map may name nodes that an earlier run has restored, which are among `nodes`.
     async fn check_old_nodes_are_gone(&self, nodes: &[Description], roots: &Roots) -> Result<()> {
-        let old = self.archive.map.placements.iter().filter(|_| self.is_same_cluster());
+        let old = self.archive.map.placements.iter().chain(&self.archive.catalogue);
+        let old = old.filter(|_| self.is_same_cluster());
         let reports = join_all(old.map(|it| self.fleet.survey(it, ASKING))).await;
         let answers = reports.iter().flatten().filter_map(|report| report.answer.as_ref().ok());
         let is_old = |node: &&Description| {
             let Some(seat) = &node.seat else { return false };
+            if seat.partition == map::CATALOGUE {
+                return self.topology.catalogue.iter().all(|it| it.addr != node.addr);
+            }
             let is_restored = match roots.get(&seat.partition) {
                 None => true,
                 Some(found) => {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use super::{covers, put_and_back_up, restore, scheduled, two_backed_up};
-use crate::fleet::rig::Rig;
+use crate::fleet::rig::{CATALOGUE, Rig};
 use crate::support::{Call, Ran, Signal, eventually, shardroot};
 
 fn plan(all: &Path) -> Call {
@@ -203,4 +203,22 @@ fn the_refusal_names_every_loss_that_the_override_would_accept() {
     refused.fails_with("partition 0").fails_with("partition 1");
     let roots = plan(all.path()).args(["--accept-data-loss"]).run().success().lines();
     assert!(roots.len() == 2 && roots.iter().all(|it| it["seq"] == 1), "{roots:?}");
+}
+
+#[test]
+fn a_restore_beside_the_old_catalogue_changes_nothing() {
+    let (all, mut old) = two_backed_up();
+    old.add_catalogue();
+    eventually("the saved map has the catalogue", || {
+        (plan(all.path()).run().lines().len() == 3).then_some(())
+    });
+    (0..2).for_each(|machine| old.destroy(machine));
+    CATALOGUE[1..].iter().for_each(|&machine| old.destroy(machine));
+    old.kill(CATALOGUE[0]);
+    old.start_all((0..2).chain(CATALOGUE));
+    let in_place = shardroot(["cluster", "restore", "--take-over", "--from"]).args([all.path()]);
+    in_place.run().fails_with("the catalogue needs blank nodes");
+    let new = Rig::blank(2, &[]);
+    restore(&new, 2, 1, all.path()).run().fails_with("still run");
+    assert!(!old.path(0).exists() && !new.path(0).exists());
 }
