@@ -14,5 +14,4 @@ founder passed as the same directory in any epoch.
 **Test.** `a_partition_that_is_recreated_from_its_place_s_owner_goes_on_in_that_place`. Without the fix no backup comes. The
 tester's script exits 0.
 
-**Cost.** A creation that fails after it has drawn the new epoch still needs `--take-over`. A recreated lone node that crashes,
-and whose own directory then seeds again, is taken for a copy until it has been stopped cleanly.
+**What was left.** A creation that failed after it had drawn the new epoch: see [1162](1162-recreation-forgets-its-seeds-epoch.md).

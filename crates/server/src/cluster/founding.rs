@@ -15,6 +15,8 @@ use super::{files, seat};
 
 /// The root at which a partition's only node last stopped in order, though its store could not note that.
 const STOPPED: &str = "stopped";
+/// The store as it was before a recreation drew its epoch. Its origin names the epoch that it came in.
+const SEEDED: &str = "seeded";
 
 /// A store in a blank node's directory, such as a restored backup.
 pub(super) struct Found {
@@ -37,8 +39,11 @@ pub(super) fn find(env: &Env) -> Result<Option<Found>> {
     };
     let (info, label) = (durable.info(), Label::read(&Files::new(env.disk.clone(), 0))?);
     let was_open = is_unclosed(env, &durable) && !durable.catalog().overview.replicated;
-    let is_own = |label: Label| {
-        label.origin.map_or(Ok(false), |it| is_origin(it, env.disk.location(), info.epoch))
+    let is_own = |label: Label| -> Result<bool> {
+        let came_in =
+            |epoch| label.origin.map_or(Ok(false), |it| is_origin(it, env.disk.location(), epoch));
+        let seeded = seeded(env).and_then(|it| it.store);
+        Ok(came_in(info.epoch)? || seeded.map_or(Ok(false), |it| came_in(it.epoch))?)
     };
     let seed = Seed {
         store: Some(seat::store_id(info)),
@@ -131,12 +136,37 @@ pub(super) fn first_store(
     };
     let left = if recreated { leave_partition(env)? } else { None };
     let came = open_and_close()?;
-    match expected.and_then(|it| it.lost_epoch) {
-        Some(lost) => image::start_epoch_after(env, lost)?,
-        None if recreated => image::start_epoch(env)?,
-        None => return Ok((came, came.epoch)),
+    let lost = expected.and_then(|it| it.lost_epoch);
+    if lost.is_none() && !recreated {
+        return Ok((came, came.epoch));
     }
-    Ok((open_and_close()?, left.unwrap_or(came.epoch)))
+    let came_in = note_seed(env, Info { epoch: left.unwrap_or(came.epoch), ..came })?;
+    match lost {
+        Some(lost) => image::start_epoch_after(env, lost)?,
+        None => image::start_epoch(env)?,
+    }
+    Ok((open_and_close()?, came_in))
+}
+
+fn seeded(env: &Env) -> Option<Seed> {
+    files::read(&*env.disk, Path::new(SEEDED)).ok().flatten()
+}
+
+/// Gives the epoch that the store came in. That is not the one of `came` if an earlier try has failed.
+fn note_seed(env: &Env, came: Info) -> Result<u64> {
+    let Seed { seq, generation, .. } = find(env)?.map(|found| found.seed).unwrap_or_default();
+    let seed_in = |epoch| {
+        let store = Some(seat::store_id(Info { epoch, ..came }));
+        Seed { store, seq, generation, ..Seed::default() }
+    };
+    if let Some(earlier @ Seed { store: Some(store), .. }) = seeded(env)
+        && earlier == seed_in(store.epoch)
+    {
+        return Ok(store.epoch);
+    }
+    let failed = |error: io::Error| Error::Io { file: SEEDED.into(), source: error.into() };
+    files::write(&*env.disk, Path::new(SEEDED), &seed_in(came.epoch)).map_err(failed)?;
+    Ok(came.epoch)
 }
 
 /// That of a new store for groups. A store that is there must hold groups already.

@@ -373,3 +373,18 @@ fn a_store_from_before_the_last_recreation_is_a_loss() {
     recreate(&rig, &[3]).run().fails_with("was last recreated or restored");
     recreate(&rig, &[3]).args(["--accept-data-loss"]).run().success();
 }
+
+#[test]
+fn the_own_directory_of_a_recreated_node_that_crashed_is_no_copy() {
+    let mut rig = two_of(3);
+    seed(&rig, 2, &rig.path(1));
+    rig.destroy(1);
+    recreate(&rig, &[2]).run().success();
+    rig.put(0, 1, "later").run().success();
+    rig.kill(2);
+    fs::remove_file(rig.path(2).join("member")).unwrap();
+    fs::rename(rig.path(2), rig.path(3)).unwrap();
+    rig.start(3);
+    recreate(&rig, &[3]).run().success();
+    assert_eq!(rig.get(0, 1), "later");
+}

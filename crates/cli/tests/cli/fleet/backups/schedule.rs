@@ -194,12 +194,22 @@ fn a_prune_that_fails_is_counted() {
 
 #[test]
 fn a_partition_that_is_recreated_from_its_place_s_owner_goes_on_in_that_place() {
+    recreate_from_the_owner(|_| ());
+}
+
+#[test]
+fn a_recreation_that_fails_once_still_inherits_its_seed_s_place() {
+    recreate_from_the_owner(|rig| rig.fail_to_found(2, recreate(rig, &[2]), 1));
+}
+
+fn recreate_from_the_owner(first: impl Fn(&Rig)) {
     let (all, mut rig) = two_backed_up();
     let place = all.path().join("partition-1");
     rig.destroy(1);
     shardroot(["restore", "--from"]).args([&place]).dir(rig.path(2)).run().success();
     shardroot(["backup", "--take-over", "--to"]).args([&place]).dir(rig.path(2)).run().success();
     rig.start(2);
+    first(&rig);
     recreate(&rig, &[2]).run().success();
     put_and_back_up(&rig, 0, 1, "later", all.path());
 }
