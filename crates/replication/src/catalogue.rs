@@ -70,6 +70,11 @@ impl VoterList {
         self.removed.contains(&id)
     }
 
+    /// Whether any voter of `other` has.
+    pub fn has_removed_any(&self, other: &Self) -> bool {
+        other.voters.iter().any(|voter| self.has_removed(voter.id))
+    }
+
     /// Its bytes, on the network and in the catalogue's store.
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("a list always serializes").into()

@@ -99,6 +99,7 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
 
     let latest = later(partition, &held, &offer)?;
     if *latest != held && !latest.list.is_empty() {
+        check_not_abandoned(&shared.map.load(), partition, &held, &offer)?;
         // With no list to outrank it, a deposed leader's would pass for the latest.
         if held.list.is_empty() {
             check_not_over(&shared.map.load(), partition, &offer)?;
@@ -119,6 +120,26 @@ fn check_not_over(map: &ClusterMap, partition: u32, offer: &pb::Voters) -> Resul
     let own = (offer.generation, list_in(offer)?.map_or(0, |list| era(list.term())));
     if map::is_over(map, partition, own) {
         let why = format!("partition {partition} has gone on without this node");
+        return Err(Status::failed_precondition(why));
+    }
+    Ok(())
+}
+
+/// A node that has been removed may have had a recovery that nobody went on from. Only the map can tell.
+fn check_not_abandoned(
+    map: &ClusterMap,
+    partition: u32,
+    held: &pb::Voters,
+    offer: &pb::Voters,
+) -> Result<(), Status> {
+    if let Some((old, new)) = list_in(held)?.zip(list_in(offer)?)
+        && held.generation == offer.generation
+        && old.has_removed_any(&new)
+        && map::placement(map, partition).is_some_and(|it| it.era < era(new.term()))
+    {
+        let why = format!(
+            "this node has been replaced, and partition {partition} may have gone on without its recovery"
+        );
         return Err(Status::failed_precondition(why));
     }
     Ok(())

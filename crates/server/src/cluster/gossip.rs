@@ -524,6 +524,13 @@ mod tests {
     }
 
     #[test]
+    fn the_era_of_an_abandoned_recovery_is_over() {
+        let map = ClusterMap { cluster: None, placements: vec![merged(rivals([1, 2, 3], 1))] };
+        let callers = [(0, 7), (0, 0), (0, 8), (1, 7)];
+        assert_eq!(callers.map(|it| map::is_over(&map, 0, it)), [true, false, false, false]);
+    }
+
+    #[test]
     fn a_recovery_stands_if_it_came_after_the_removal_or_has_gained_a_node() {
         for both in [rivals([1, 2, 3], -1), rivals([1, 2, 5], 1)] {
             assert_eq!(merged(both.clone()), both[0]);

@@ -100,9 +100,11 @@ pub(crate) fn has_abandoned(map: &ClusterMap, other: &ClusterMap, partition: u32
     })
 }
 
-/// Whether a recreation or a recovery of `partition` has gone on without the nodes of a generation and era.
+/// Whether `partition` has gone on without the nodes of a generation and era.
 pub(crate) fn is_over(map: &ClusterMap, partition: u32, own: (u64, u64)) -> bool {
-    placement(map, partition).is_some_and(|it| (it.generation, it.era) > own)
+    placement(map, partition).is_some_and(|it| {
+        (it.generation, it.era) > own || (it.generation == own.0 && it.abandoned.contains(&own.1))
+    })
 }
 
 /// Finds a partition's placement.
