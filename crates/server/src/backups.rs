@@ -341,7 +341,7 @@ impl Schedule {
         let leased = lease.and_then(|lease| lease.covered);
         let covered = self.news.or(leased);
         // A lone node may be on an old disk, where the `seq`s of an earlier lease name other commits.
-        let newest = if self.has_peers() { covered } else { self.news.or(self.state.newest) };
+        let newest = if standing.is_lone() { self.news.or(self.state.newest) } else { covered };
         self.state.newest = newest.filter(|_| covered.is_some() && self.fork.is_none());
         let since = covered.and_then(|covered| covered.until(snapshot.info()));
         // A time that is yet to come is from a clock that was ahead, and would hold the age at 0.
@@ -361,7 +361,8 @@ impl Schedule {
         }
         let told = Told::read(&self.settings.to, standing.partition, &snapshot);
         // A replica that goes back catches up from its peers.
-        if let Some(lost) = leased.filter(|&it| was_mine && !self.has_peers() && told.is_before(it))
+        if let Some(lost) =
+            leased.filter(|&it| was_mine && standing.is_lone() && told.is_before(it))
         {
             lost.note_forgotten(&place, &snapshot)?;
         }
