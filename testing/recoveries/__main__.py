@@ -133,6 +133,8 @@ def insist(*command, nodes=(), done_if="\0"):
         if done.returncode == 0 or done_if in done.stdout + done.stderr:
             return
         say("  refused", *command[:2], done.stderr[-500:] or done.stdout[-500:])
+        if "was last recreated or restored" in done.stderr:  # It was lost before its first backup.
+            command = (*command, "--accept-data-loss")
         time.sleep(3)
     fail(f"{command[:2]} does not end")
 

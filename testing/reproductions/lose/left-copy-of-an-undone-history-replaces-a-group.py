@@ -18,7 +18,14 @@ def recreate() -> None:
     shutil.rmtree(pool.dirs[1])
     run("restore", "--from", backups / "partition-1", "--dir", pool.dirs[1])
     pool.start(1)
-    command = ("cluster", "add-partition", "--recreate", 1, f"z={pool.addrs[1]}")
+    command = (
+        "cluster",
+        "add-partition",
+        "--accept-data-loss",
+        "--recreate",
+        1,
+        f"z={pool.addrs[1]}",
+    )
     if call(*command, "--addr", pool.addrs[0]).returncode:
         verdict(not pool.flags, "the recreation was refused")
     time.sleep(4)

@@ -38,7 +38,7 @@ pool.kill(1)
 shutil.rmtree(pool.dirs[1])
 run("restore", "--from", backups / "partition-1", "--dir", pool.dirs[1])
 pool.start(1)
-recreate = ("cluster", "add-partition", "--recreate", 1, f"z={pool.addrs[1]}")
+recreate = ("cluster", "add-partition", "--accept-data-loss", "--recreate", 1, f"z={pool.addrs[1]}")
 if call(*recreate, "--addr", pool.addrs[0]).returncode:
     verdict(True, "the recreation was refused")
 time.sleep(5)

@@ -43,7 +43,8 @@ if "control" not in sys.argv:
 run("restore", "--from", backups / "partition-1", "--dir", pool.dirs[3])
 pool.start(*pool.nodes(1))
 crew = [f"z{n % 3}={pool.addrs[n]}" for n in pool.nodes(1)]
-run("cluster", "add-partition", "--recreate", 1, *crew, "--addr", pool.addrs[0])
+recreate = ("cluster", "add-partition", "--accept-data-loss", "--recreate", 1)
+run(*recreate, *crew, "--addr", pool.addrs[0])
 is_gone = within(20, lambda: value() is None, 0.5)
 rules = [it["keys"] for it in run("retention", "list", "--addr", pool.addrs[0], "--groups")]
 verdict(not is_gone, f"m/1 is {value()!r}, and partition 0's rules are {rules}")
