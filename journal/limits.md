@@ -163,3 +163,21 @@ no reader may get the value (bug 472). A dump or backup of R has it. So R is ref
 
 The store does not ask whether the deleted key was in R, so any later delete counts. R also goes with history if its shards have since been rewritten much smaller, since that space is promised back. Writing its manifest again with the new files would keep both, and was not built.
 And it goes when the disk or `--pin-cap` needs its room, since no reader may stall the node.
+
+## A machine that goes back with its memory
+
+A backup by hand copies the root of commit S, and writes nothing to the store. The store commits on, and is purged. In the first run that is all. In the second the machine went back to just before S, with its memory and clock, and saved another S.
+Later commits overwrite S in both. To tell the runs apart, the store must have kept something of S that can be checked against that backup. It does not know which commit was backed up, so it must keep that of every one, and would grow with each for ever.
+The first run is an ordinary purge, after which backups must go on and be pruned, or the purged values stay in them. So they go on in the second too (`bugs/1113`). The backup still exits with 1, and names the gap.
+
+| Challenge | Why it fails |
+|---|---|
+| Refuse, or fork, whenever history has a gap | Every purge would need `--take-over`. Its script would give that, in the second run too |
+| Wait | The lost course never speaks again, and the signs only fade |
+| Chain each root into the next | Checking the chain needs each link since S, which the purge removed |
+| Have the backup leave a note on the machine | It may run as a reader, or on another machine. A missing note is then as likely in the first run |
+
+## A store that has forgotten the line of its last backup
+
+History is gone, and the last backup's commit is of a release that wrote no lines, or of a line that has been forgotten. A sound store and one that was rolled back then have nothing of that commit, as above.
+The second must not join the place in silence, so the first cannot either (`bugs/582`). Both fork, which loses nothing. To remember every line would only move the limit to the size of a manifest, and cannot give an old release's commits one.

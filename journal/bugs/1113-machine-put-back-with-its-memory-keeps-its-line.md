@@ -1,11 +1,16 @@
 # 1113. A machine that is put back with its memory passes for its own later state
 
-Status: open
+Status: partly fixed
 Found by: the review of stated limits, as the rest of 22 and 405
 
 - **Trigger:** a running machine goes back to before its last backup, with its memory. It passes that backup's `seq`, and writes each shard that the lost commits wrote. Its history ends before a backup is tried. Its clock went back too, or its dates have been thinned.
 - **Seen:** in a simulation, the backup is made with a gap, and no fork is reported. A fixed random source stands for the memory. With a new line, the same backup is refused. It was not run on a real virtual machine.
 - **Cause:** a [line](../lines.md) is drawn at an open or an election, and such a machine has neither.
+
+**Fixed for a schedule.** A node notes each backup in its directory before its lease tells of it. A lone node whose own lease is ahead of that note has been put back. Its next backup then forks the place, unless history proves its descent.
+That costs one small synced write for each backup. `a_node_that_has_forgotten_its_last_backup_and_its_history_forks_the_place` puts only the note back, since no test can put a process back.
+
+**What is left.** A backup by hand, which [no store can remember](../limits.md#a-machine-that-goes-back-with-its-memory). And a schedule's, if the machine goes back to before its first lease, or in the moment between a backup and its lease, or its disk was too full for the note.
 
 **Weighed, and not built.**
 
