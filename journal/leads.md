@@ -110,7 +110,7 @@ On `59f9f8f8`, on tmpfs. `testing/recoveries` checked 260 rounds, with 81 restor
 
 **Seen once, and not traced:** a new node was down after kills during its `replace`. `a_handover_refuses_nothing_when_every_disk_is_slow` and one test of `storms` each failed in an unfinished build.
 
-**Left:** one tenant's client names can shut its neighbours out of new names (201). `is_over` ignores an abandoned recovery (1078). A clone whose disk has the same serial number could be told by its network address.
+**Left:** `is_over` ignores an abandoned recovery (1078). A clone whose disk has the same serial number could be told by its network address.
 With `--accept-partial-commits`, 1061 and 1088 can still happen. The model lacks the rules of 1064 and 1070. A second `load` could ask whether to renew (454).
 
 **Beside all other stages of CI,** `wrong/retire-says-emptied-before-the-last-take` and `stuck/retry-is-told-moved-by-its-groups-owner` each failed in its setup once.

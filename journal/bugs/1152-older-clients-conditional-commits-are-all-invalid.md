@@ -1,16 +1,16 @@
 # 1152. Older clients conditional commits are all invalid
 
-Status: open
+Status: fixed
 Found by: the tester of upgrades and alerts
 
-**Promise.** P346, and step 5 of operations.md: "Upgrade clients last, unless the changelog says otherwise". The changelog only says that a commit *with your own identity* needs `born`.
+**How it showed.** After a node's upgrade, each commit with a condition or `skip_unchanged` from a client of 0.1.0 to 0.3.0 was invalid. A failed `add` was *unknown*.
 
-**Trigger.** Plain use, no fault. Upgrade a node. A client of 0.1.0, 0.2.0 or 0.3.0 then sends any commit with a condition or `skip_unchanged`, and no identity of the caller's.
+**Cause.** Those clients give each commit an identity with no `born`, which 901 had made invalid. 1033 exempted only groups' commits, by a `user-agent` that not every earlier client sends.
 
-**Seen.** Each is `invalid`: "an identity needs `born` ...". So every compare-and-set of an application stops at the nodes' upgrade, until its client is replaced. 3 of 3 runs with 0.3.0's `apply`, and once each with those of 0.1.0 and 0.2.0. The control (0.4.0's client) holds.
-Also seen with those three: an `add` that meets no number is `unknown`, and no longer a conflict. Their Python clients were not run.
-The other order works: this build's `apply` gave the right answers against nodes of all four releases.
+**Fix.** A node asks `born` only of a client that says it can give one. For any other, a commit with none that applies nothing gets [its record](../bare-identities.md#ending-the-retries) at the first attempt, and so its verdict.
+To lift the requirement alone would have made each conflict *unknown*.
 
-**Cause.** Those clients make an identity for each commit, with no `born`. `mark_identity` (crates/server/src/service/commits.rs) exempts only `Agent::EarlierOwn` *in a group*. It is the rest of 1033, brought in by the fix of 901.
+**Test.** `retries::a_client_that_knows_no_born_gets_verdicts_that_last`. `stuck/older-clients-conditional-commits-are-all-invalid` and its control hold.
+By hand, `apply` of each of the three releases got a conflict for a failed condition and a failed `add`. Their Python clients were not run.
 
-Expected to fail: stuck/older-clients-conditional-commits-are-all-invalid
+**Cost.** Such a commit writes one record if its batch has no other commit. A client that sends `born` pays nothing.

@@ -42,6 +42,11 @@ impl Scope {
         scoped.map_or((None, name), |(copy, client)| (Some(u32::from_be_bytes(*copy)), client))
     }
 
+    /// The [`group`](Self::group) that a name within a copy is confined to, if any.
+    pub fn group_of(name: &[u8]) -> Option<[u8; 8]> {
+        name.strip_prefix(SCOPED)?.first_chunk().copied()
+    }
+
     /// The name as its sender gave it.
     pub fn given_name(name: &[u8]) -> &[u8] {
         let name = Self::split(name).1;

@@ -276,9 +276,10 @@ fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
 
 /// Adds what the store must know of an identity that came over the network.
 fn mark_identity(commit: &mut Commit, who: &Who, agent: Agent) {
-    let is_needed = commit.needs_born() && !(agent == Agent::EarlierOwn && commit.group.is_some());
+    let is_needed = commit.needs_born() && agent == Agent::Own;
     if let Some(id) = &mut commit.id {
         (id.lacks_born, id.is_confined) = (is_needed && id.born.is_none(), who.is_confined());
+        id.asks_once = agent != Agent::Own;
     }
 }
 

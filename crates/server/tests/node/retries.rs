@@ -217,3 +217,22 @@ async fn a_retry_that_reached_no_node_is_refused_only_where_it_was_aimed() {
     }
     assert_eq!(rig.client().commit(commit).await.unwrap_err().kind(), "refused");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_knows_no_born_gets_verdicts_that_last() {
+    let mut rig = Rig::start().await;
+    let claim = |number| {
+        let claim = Commit::new().when(0, "k", shardroot_client::Expect::Present);
+        claim.put(0, "k", "claimed").id("old", number)
+    };
+    let send =
+        async |rig: &Rig, number| format!("{:?}", rig.rpc().commit(request(claim(number))).await);
+    let told = send(&rig, 1).await;
+    assert!(told.contains("wants it present") && !told.contains("born"), "{told}");
+    rig.abort();
+    rig.resume().await;
+    rig.client().commit(Commit::new().put(0, "k", "new")).await.unwrap();
+    assert_says(send(&rig, 1).await, "has moved past");
+    send(&rig, 2).await;
+    assert_eq!(rig.store.head().seq, 2);
+}

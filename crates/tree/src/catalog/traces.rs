@@ -6,6 +6,7 @@
 //! trace, which can make a new commit *unknown* but never runs an old one again.
 //!
 //! No trace can be dropped, so a store whose traces have used their share of memory takes no new name.
+//! A *tenant*, whose names are confined to one group, must leave as much room as it has taken.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -25,6 +26,9 @@ const ADDITIONS_KEPT: usize = 1 << 17;
 
 /// Traces may take one such part of the memory budget, and always one page.
 const PARTS_OF_BUDGET: u64 = 4;
+
+/// In a tenant's trace, these bits of the hash are its group's. So its traces lie side by side.
+const TENANT_BITS: u64 = 0xffff << 48;
 
 /// The traces of all dropped names. No name is in two pages.
 #[derive(Clone, Default)]
@@ -56,23 +60,40 @@ pub struct Trace {
 
 impl Trace {
     pub(super) fn new(name: &[u8], highest: u64) -> Self {
-        Self { hash: xxh3_64(name), highest }
+        let hash = xxh3_64(name);
+        Self { hash: tenant_of(name).map_or(hash, |it| it | (hash & !TENANT_BITS)), highest }
     }
+}
+
+fn tenant_of(name: &[u8]) -> Option<u64> {
+    Scope::group_of(name).map(|group| u64::from_le_bytes(group) & TENANT_BITS)
 }
 
 impl Traces {
     /// Whether a dropped client may have saved `number` under `name`.
     pub(super) fn covers(&self, name: &[u8], number: u64) -> bool {
         let (copy, name) = Scope::split(name);
-        let hash = xxh3_64(name);
-        self.of(copy).any(|page| find(page, hash).is_some_and(|at| number <= page[at].highest))
+        let has = |hash| {
+            self.of(copy).any(|page| find(page, hash).is_some_and(|at| number <= page[at].highest))
+        };
+        // A follower of 0.4.0 hashes a tenant's name like any other.
+        has(Trace::new(name, 0).hash) || (tenant_of(name).is_some() && has(xxh3_64(name)))
     }
 
     /// Whether `name` has a trace already, or a memory `budget` has room for more.
     pub fn have_room_for(&self, name: &[u8], budget: u64) -> bool {
         let most = (budget / PARTS_OF_BUDGET) as usize / size_of::<Trace>();
         let count: usize = self.pages.iter().flatten().map(|page| page.traces.len()).sum();
-        count < most.max(PAGE_TRACES) || self.covers(name, 0)
+        let own = tenant_of(Scope::split(name).1).map_or(0, |tenant| self.count_of(tenant));
+        count + own < most.max(PAGE_TRACES) || self.covers(name, 0)
+    }
+
+    fn count_of(&self, tenant: u64) -> usize {
+        let in_page = |page: &Arc<TracePage>| {
+            page.traces.partition_point(|it| it.hash & TENANT_BITS <= tenant)
+                - page.traces.partition_point(|it| it.hash < tenant)
+        };
+        self.pages.iter().flatten().map(in_page).sum()
     }
 
     pub(super) fn of(&self, copy: Option<u32>) -> impl Iterator<Item = &[Trace]> {
@@ -147,6 +168,25 @@ mod tests {
 
     fn names(range: std::ops::Range<usize>, highest: u64) -> Vec<Trace> {
         range.map(|name| Trace::new(&name.to_le_bytes(), highest)).collect()
+    }
+
+    #[test]
+    fn a_tenant_leaves_as_much_room_for_names_as_it_takes() {
+        let name = |group: u8, number: usize| {
+            let scope = Some(Scope { copy: 1, digest: [0; 8], group: [group; 8] });
+            let given = crate::Identity::new(number.to_string(), 1);
+            let mut id = crate::Identity { scope, is_confined: true, ..given };
+            id.enter_scope();
+            id.client
+        };
+        let (mut traces, mut taken) = (Traces::default(), 0);
+        while traces.have_room_for(&name(1, taken), 0) {
+            let trace = |number| Trace::new(Scope::split(&name(1, number)).1, 1);
+            traces.add(Some(1), (taken..taken + PAGE_TRACES / 8).map(trace).collect());
+            taken += PAGE_TRACES / 8;
+        }
+        assert!(traces.have_room_for(&name(2, 0), 0) && traces.have_room_for(&name(1, 0), 0));
+        assert_eq!(taken, PAGE_TRACES / 2);
     }
 
     #[test]

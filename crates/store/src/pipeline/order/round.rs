@@ -242,7 +242,8 @@ impl<'a> Round<'a> {
                 verdict
             }
         };
-        if is_repeat && matches!(verdict, Verdict::Retry) {
+        let asks_once = id.is_some_and(|id| id.asks_once);
+        if (is_repeat && matches!(verdict, Verdict::Retry)) || (asks_once && verdict.is_void()) {
             self.ask_for_record(&pending.reply);
         }
         // A client that sends on behind one that reads no key has not foreseen its failure, and the
@@ -256,7 +257,7 @@ impl<'a> Round<'a> {
         None
     }
 
-    /// Has this round save the number of a repeated commit, if it would stay unknown without.
+    /// Has this round save the number of `reply`'s commit, if it would stay unknown without.
     fn ask_for_record(&mut self, reply: &Reply) {
         let Some(id) = reply.unborn() else { return };
         let ledger = self.pipeline.shared.ledger.lock();
@@ -332,10 +333,8 @@ impl<'a> Round<'a> {
             client.slot = Some((*round, draft.identify(id, reply.digest, &client.name, slot)));
             (client.saved_by, client.last_batch) = (Some(*index + 1), *index + 1);
         }
-        let is_void =
-            matches!(verdict, Verdict::Unchanged | Verdict::Retry) || verdict.is_rejection();
         let open = Open { seq: *seq, digest: reply.digest, transient };
-        client.open = (id.born.is_none() && !is_void).then_some(open);
+        client.open = (id.born.is_none() && !verdict.is_void()).then_some(open);
         if id.follows_group() && client.saved_by.is_none() {
             self.sequencer.note_used(id);
         }
@@ -450,6 +449,11 @@ impl<'a> Round<'a> {
 }
 
 impl Verdict {
+    /// Whether the commit applies nothing, though the store had room for it.
+    fn is_void(&self) -> bool {
+        matches!(self, Self::Unchanged | Self::Retry) || self.is_rejection()
+    }
+
     /// Whether the commit failed by what it asks, which a change of the store may make possible.
     fn is_rejection(&self) -> bool {
         matches!(self, Self::Failed(CommitError::Conflict(_) | CommitError::Invalid(_)))
