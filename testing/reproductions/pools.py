@@ -59,6 +59,13 @@ class Pool:
     def move(self, group: str, to: int) -> None:
         run("cluster", "move", *self.at, "--group", group, "--to", to)
 
+    def grow(self, partition: int) -> None:
+        """Gives a lone node two more."""
+        new = dict(zip("xy", free_addrs(2), strict=True))
+        for zone, addr in new.items():
+            spawn("serve", "--cluster", self.name, "--dir", TMP / zone, "--listen", addr)
+        run("cluster", "add-replicas", "--addr", self.addrs[partition], *map("=".join, new.items()))
+
     def retire(self, partition: int) -> None:
         """Returns once its nodes have stopped, which needs a short `--history`."""
         run("cluster", "retire", *self.at, "--partition", partition)

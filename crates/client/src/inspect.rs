@@ -45,6 +45,8 @@ pub struct Leader {
     pub shards: u32,
     /// For [`Identity::born`](crate::Identity::born).
     pub fence: u64,
+    /// No other node votes.
+    pub(crate) lone: bool,
 }
 
 /// How a node is doing.
@@ -140,8 +142,8 @@ impl Client {
             let cursor = self.cursor(head.seq).ok_or(Malformed("a store needs an id"))?;
             // Callers take its origin for other `seq`s.
             let cursor = Cursor { line: 0, ..cursor };
-            let pb::NodeInfo { shards, fence, .. } = node.info;
-            Ok(Leader { addr: node.addr, head, cursor, shards, fence })
+            let pb::NodeInfo { shards, fence, lone, .. } = node.info;
+            Ok(Leader { addr: node.addr, head, cursor, shards, fence, lone })
         };
         self.retry(Want::LEADER, call).await
     }

@@ -2,12 +2,18 @@
 
 use bytes::Bytes;
 
-use crate::{Commit, Info, Op, Seq, ShardId, limits};
+use crate::{Commit, Identity, Info, Op, Seq, ShardId, limits};
 
 /// What the id of a pooled store begins with. So every replica, backup and observer knows its kind
 /// without a read, and no commit can change it.
 const POOLED: u128 = 0x6772_6f75_7073;
 const POOLED_SHIFT: u32 = 80;
+
+impl Identity {
+    /// The [`revived`](Self::revived) of one that a lone node may have run. No range has it, since that
+    /// node can go back with no revival.
+    pub const OF_LONE_NODE: Seq = Seq::MAX;
+}
 
 /// A tenant, and the lanes of it that one request uses. Where such a request would name a shard, it
 /// has the number that [`lane`](Self::lane) gave, or 0 for the lane with no name.

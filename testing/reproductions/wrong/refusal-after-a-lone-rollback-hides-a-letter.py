@@ -2,6 +2,7 @@
 
 A commit under `identity()` is unknown, and its letter arrives. Its lone node then starts from an
 earlier snapshot. The retry must not be refused. With `control` the node keeps its own disk.
+With `grown` it has three copies by the time of the retry.
 """
 
 from isolation import isolate
@@ -55,6 +56,8 @@ if "control" not in sys.argv:
     shutil.rmtree(pool.dirs[1])
     (TMP / "snapshot").rename(pool.dirs[1])
 pool.start(1)
+if "grown" in sys.argv:
+    pool.grow(1)
 second = Client(pool.at[1]).group(sender)
 heard = attempt(second, identity)
 if isinstance(heard, Refused):

@@ -45,6 +45,8 @@ pub(crate) struct Commits {
     traceless: Option<(u64, Bytes)>,
     /// The term and the fence of the current stream.
     under: (u64, u64),
+    /// Its node votes alone.
+    is_lone: bool,
     /// The first so many callers who left have no attempt on its way.
     settled_departures: u64,
 }
@@ -65,6 +67,8 @@ pub(crate) struct Request {
     is_hollow: bool,
     /// The term and the fence of its last attempt, unless an earlier one went to a later leader.
     sent_under: (u64, u64),
+    /// The fence of its first attempt at a lone node, if a router has sent it to one.
+    lone_fence: Option<u64>,
     /// Only an independent commit has one.
     caller: Option<Arc<Caller>>,
     done: Box<dyn FnOnce(Result<Receipt, Unsaved>) + Send>,
@@ -129,7 +133,13 @@ impl Request {
 
 impl Commits {
     pub fn new() -> Self {
-        Self { name: random_name(), traceless: None, under: (0, 0), settled_departures: 0 }
+        Self {
+            name: random_name(),
+            traceless: None,
+            under: (0, 0),
+            is_lone: false,
+            settled_departures: 0,
+        }
     }
 
     fn client<'a>(&'a self, request: &'a Request) -> &'a Bytes {
@@ -161,6 +171,7 @@ impl Lane<Commits> {
             is_routed,
             is_hollow,
             sent_under,
+            lone_fence: None,
             caller,
             done,
         };
@@ -213,6 +224,7 @@ impl Traffic for Commits {
 
     fn restart(&mut self, node: &Node, window: &mut Window<Request>) {
         (self.traceless, self.under) = (None, (node.info.term, node.info.fence));
+        self.is_lone = node.info.lone;
         // Nobody wants a new attempt.
         window.drop_overdue(|request| request.is_fenced_off(self.under));
     }
@@ -249,6 +261,11 @@ impl Traffic for Commits {
             // An earlier name keeps its receipts, for those who find out under it.
             if id.client == self.name {
                 id.settled_below = settled_below;
+            }
+            if request.lone_fence.is_some_and(|it| it != fence) {
+                id.revived = Identity::OF_LONE_NODE;
+            } else if self.is_lone && request.is_routed {
+                request.lone_fence = Some(fence);
             }
             id.born = Some(if request.is_hollow { !fence } else { fence });
         }

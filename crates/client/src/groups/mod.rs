@@ -236,8 +236,12 @@ impl GroupReader {
         let steps = async {
             let Location { position, partition, tenure } = self.locate().await?;
             let client = self.router.client.partition(partition);
-            let born = client.leader().await?.fence.wrapping_add(tenure);
-            let revived = client.route().fleet.known.revived(position);
+            let leader = client.leader().await?;
+            let born = leader.fence.wrapping_add(tenure);
+            let revived = match leader.lone {
+                true => Identity::OF_LONE_NODE,
+                false => client.route().fleet.known.revived(position),
+            };
             Ok((born, Home::in_pool(client.route(), revived)))
         };
         self.in_time(steps).await

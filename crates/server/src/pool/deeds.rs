@@ -11,7 +11,8 @@ use rangemap::RangeMap;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Author, Position, Seat, Translator, keys};
 use shardroot_store::{
-    Answer, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
+    Answer, Cause, Commit, CommitError, Deed, Error, Group, Identity, Page, Read, Reads, Result,
+    Store,
 };
 use shardroot_wire::status_of;
 use tonic::Status;
@@ -149,15 +150,32 @@ impl Placer {
                     return Err(CommitError::Refused(Cause::Moved, not_here(&group)));
                 }
                 seat.inspect(|_| view.meter.count(position));
-                TRANSLATOR.with_borrow_mut(|it| {
+                let is_in_doubt = seat.is_some_and(|it| self.may_lack_attempt(store, it, commit));
+                let placed = TRANSLATOR.with_borrow_mut(|it| {
                     if !commit.letters.is_empty() {
                         it.author = Author::of(store, self.is_lone, commit.id.as_ref());
                     }
                     it.commit((&group, position), seat, commit)
-                })
+                });
+                commit.id.iter_mut().for_each(|id| id.may_have_posted |= is_in_doubt);
+                placed
             }
         };
         placed.map_err(CommitError::Invalid)
+    }
+
+    /// Whether an earlier run of a lone node may have posted the letters of `commit`, on a disk that is gone.
+    fn may_lack_attempt(&self, store: &Store, seat: &Seat, commit: &Commit) -> bool {
+        let Some(id) = commit.id.as_ref().filter(|_| !commit.letters.is_empty()) else {
+            return false;
+        };
+        let may_be_earlier = || match id.is_bare() {
+            // Clients of 0.4.0 can give no `born`, and would never hear of a conflict.
+            true => !commit.needs_born() && store.line_of(seat.tenure) != store.own_line(),
+            // The store knows a group's `born` that still holds.
+            false => id.is_born_in_group || id.born != id.fence,
+        };
+        id.revived == Identity::OF_LONE_NODE || (self.is_lone && may_be_earlier())
     }
 }
 

@@ -12,8 +12,8 @@ use crate::{Cause, CommitError, Head, Outcome, Receipt};
 
 const UNRECORDED: &str = "Its identity has no `born` and no record has its number yet, so a repeat \
                           may still apply. Send it again to have that decided";
-const POSTED: &str = "If its group was restored since an earlier attempt, its letters may have \
-                      arrived: read their receivers to find out";
+const POSTED: &str = "If its group was restored since an earlier attempt, or its lone node started on an \
+                      older disk, its letters may have arrived: read their receivers to find out";
 
 /// All that was ordered before the commit is saved, and ends at `head`.
 pub(super) fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: Verdict) -> Outcome {
@@ -49,7 +49,7 @@ fn proven(ledger: &Ledger, reply: &Reply, outcome: Outcome) -> Outcome {
     use CommitError::{Invalid, Refused, Unknown};
     let Some(id) = &reply.id else { return outcome };
     // A restore ends a group's `born`, so under one that still holds no attempt was taken back.
-    let is_born_here = id.born.is_some() && id.born == id.fence;
+    let is_born_here = id.is_born_in_group && id.born.is_some() && id.born == id.fence;
     let doubt = match &outcome {
         Err(Unknown(..) | Refused(Cause::Moved, _)) => return outcome,
         Err(error @ Invalid(_)) if *error == reused(id) => return outcome,

@@ -51,16 +51,16 @@ impl Pool {
         }
     }
 
-    /// Restarts a lone node, and gives what starts it on a copy of its directory from in between.
+    /// Copies a lone node's directory as it runs, and gives what starts it on that copy.
     fn disk_copy(&self, at: usize) -> impl FnOnce() -> Running {
         let (dir, copy) =
             (self.cluster.nodes[at]["dir"].as_str().unwrap(), self.dir.path().join("copy"));
-        self.kill(at);
+        self.cluster.signal(at, Signal::STOP);
         program("cp").args(["-a", dir]).args([&copy]).run().success();
-        let running = self.cluster.restart(at);
+        self.cluster.signal(at, Signal::CONT);
         move || {
-            drop(running);
-            std::fs::remove_dir_all(dir).unwrap();
+            self.kill(at);
+            eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
             std::fs::rename(copy, dir).unwrap();
             self.cluster.restart(at)
         }
@@ -242,4 +242,26 @@ fn a_lone_receiver_on_an_old_disk_is_dumped_only_once_its_letters_have_come_agai
     pool.cluster.signal(0, Signal::CONT);
     refused.fails_with("--without-letters");
     assert_eq!(pool.last(&format!("dump --group={to}"))["key"], "n");
+}
+
+#[test]
+fn a_lone_sender_on_an_old_disk_refuses_no_commit_whose_letter_may_have_come() {
+    let (pool, from, to) = two_groups();
+    let with_id = |n: u64| {
+        let (mut letter, found) =
+            (Pool::letter(&from, &to, "n"), pool.last(&format!("locate --group={from}")));
+        letter["id"] = json!({"client": "api", "n": n, "born": found["born"]});
+        letter
+    };
+    let (first, go_back) = (with_id(1), pool.disk_copy(0));
+    pool.send(&first);
+    pool.counts(&to, "n", "1");
+    let _node = go_back();
+    pool.last(&format!("put --group={from} text x"));
+    let mut later = with_id(2);
+    later["ops"] = json!([{"op": "add", "key": "text", "by": 1}]);
+    assert_eq!(
+        [first, later].map(|it| pool.apply(&[it])[0]["error"].clone()),
+        ["unknown", "conflict"]
+    );
 }

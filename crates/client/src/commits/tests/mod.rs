@@ -9,6 +9,7 @@ use crate::fleet::Fleet;
 
 fn slot(commit: Commit) -> Slot<Request> {
     let request = Request {
+        lone_fence: None,
         bare_under: None,
         foreign: commit.id.is_some(),
         commit: commit.into(),
