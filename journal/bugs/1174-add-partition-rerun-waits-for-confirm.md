@@ -1,14 +1,14 @@
-# 1174. Add partition rerun waits for confirm
+# 1174. A rerun of `add-partition` waits for `cluster confirm`
 
-Status: open
+Status: fixed
 Found by: the tester of the tables and growth
 
-**Promise.** P157 (with a catalogue "no election has to wait for `cluster confirm`"), and that a rerun finishes an interrupted creation (P141, P144). Nothing is lost, and the message names the way out.
+**How it showed.** The one node of a new partition was killed after it had its seat, and before the catalogue had its list. Reruns exited with 1 beside a healthy catalogue.
 
-**Trigger.** The one node of a new partition is killed after it has its seat and before the catalogue has its list.
+**Cause.** The node made its partition known before it was listed. Only a command's `Create` lets it list itself, and a rerun sends none to a partition that exists.
 
-**Seen.** Twice in random storms, with kills alone. The script: 3 of 3, two reruns exit 1 beside a healthy catalogue, with "the catalogue has no list of its partition". Control (no kill), 1 of 1, holds.
+**Fix.** It is listed first. Until then the map has only the plan, so a rerun sends `Create` again. It still serves only after both.
 
-**Cause, by reading.** `gossip::make_known` raises the placement's version before `lone_listing::await_leave` lists the node (crates/server/src/cluster/lone.rs). `is_new` is only in memory, and a rerun that sees a version above 0 sends no `Create`.
+**Test.** `a_rerun_finishes_a_lone_partition_whose_node_was_killed_before_it_was_listed`. Script: stuck/add-partition-rerun-waits-for-confirm
 
-Expected to fail: stuck/add-partition-rerun-waits-for-confirm
+**Cost.** None.

@@ -29,8 +29,10 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         Some(store) => store,
         None => {
             let cleared = async {
+                // A rerun of its command gives a new node leave only while the map has just the plan.
+                lone_listing::await_leave(shared, seat).await?;
                 gossip::make_known(shared, seat, host_of(seat)).await;
-                lone_listing::await_leave(shared, seat).await
+                check_map(seat, map::placement(&shared.map.load(), seat.partition))
             };
             let Some(cleared) = shared.until_stopped(cleared).await else { return Ok(None) };
             cleared.map_err(|why| shared.give_up(why))?;

@@ -288,3 +288,25 @@ fn the_catalogue_takes_a_first_list_only_from_one_that_has_led_since_it_asked() 
     assert_eq!(exchange(unlisted, &none, 0), none);
     assert_eq!(exchange(unlisted, &old, challenge), old);
 }
+
+#[test]
+fn a_rerun_finishes_a_lone_partition_whose_node_was_killed_before_it_was_listed() {
+    let mut rig = Rig::blank(2, &["--shards=8"]);
+    rig.init(1, 1).run().success();
+    rig.add_catalogue();
+    CATALOGUE.into_iter().for_each(|machine| rig.kill(machine));
+    let add =
+        |rig: &Rig| rig.call_at(0, &["cluster", "add-partition", &format!("z={}", rig.addr(1))]);
+    let first = add(&rig).spawn();
+    eventually("the new node waits for the catalogue", || {
+        let node = super::slips::ask(&rig, 1, async |mut it| {
+            it.describe(pb::DescribeRequest::default()).await
+        });
+        node.ok()?.into_inner().detail.contains("the catalogue does not answer").then_some(())
+    });
+    drop(first);
+    rig.kill(1);
+    rig.start_all([1].into_iter().chain(CATALOGUE));
+    add(&rig).run().success();
+    rig.put(0, 1, "v").run().success();
+}
