@@ -29,6 +29,8 @@ use crate::record::{self, Record, Start};
 use crate::{Error, Place, Result, history, lease, mounts};
 
 const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
+const UNKNOWN_FOUNDER: &str = "holds the backups of another copy of this store, which may be the one \
+     that this partition was founded on under release 0.3.0 or earlier";
 /// The epoch of a store that was never restored or recovered.
 const FIRST_EPOCH: u64 = 1;
 
@@ -212,6 +214,7 @@ impl Owner {
             (Some(ours), None) if earlier.is_origin(ours.origin, last.info.epoch) => None,
             // A replica is never written but by its partition.
             _ if self.replicated && earlier.replicated && same_epoch => None,
+            (Some(Label { origin: None, .. }), None) if same_epoch => Some(UNKNOWN_FOUNDER),
             _ => Some(ANOTHER_COPY),
         }
     }
