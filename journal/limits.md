@@ -181,3 +181,13 @@ The first run is an ordinary purge, after which backups must go on and be pruned
 
 History is gone, and the last backup's commit is of a release that wrote no lines, or of a line that has been forgotten. A sound store and one that was rolled back then have nothing of that commit, as above.
 The second must not join the place in silence, so the first cannot either (`bugs/582`). Both fork, which loses nothing. To remember every line would only move the limit to the size of a manifest, and cannot give an old release's commits one.
+
+## Two recoveries that never met
+
+There is no catalogue. B is forced on, replaces A, and grows to three. A is forced on while none of those runs. In the first run that comes last, and every clock is right. In the second it comes first, and B's side has slow clocks, which are then set.
+Every disk and message is the same in both. In the first, B's side is old, and must stop when it hears of A. So it stops in the second too (`bugs/1132`). It keeps its commits, and waits for an operator.
+
+## The catalogue's own doubtful election
+
+The catalogue's nodes all restart, and one is empty. The election that follows is doubtful for the same reason as any partition's: a blank vote may come from a machine that was replaced and emptied.
+A partition settles that with the catalogue's list, and the catalogue has none to ask. Another witness would have the same doubt about itself. So it waits for `cluster confirm`, and so does any partition that needs it (`bugs/1176`).

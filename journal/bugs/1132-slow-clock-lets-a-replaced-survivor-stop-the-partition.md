@@ -7,4 +7,15 @@ Found by: the second reader of the changed tests
 
 **Cause.** With no catalogue, the fixes of 1020 and 1056 order recoveries and departures by wall clocks.
 
+**Weighed, and not built.** [Clocks are all that order the two](../limits.md#two-recoveries-that-never-met).
+
+| Option | Why not |
+|---|---|
+| A replaced survivor that has gained no node always gives way | A later recovery on a replaced node looks the same, and may have saved commits, with `--one-copy` or with nodes that were refilled at their addresses |
+| The side with a live quorum wins | Old nodes that boot would then end that later recovery, against P71 |
+| Compare clocks when the sides meet | The slow node may not be the one that is met, and may have been set since |
+| Take both times from the operator's command | It often runs on the slow machine |
+
+**The way out,** seen once. Turn the old survivor off, and force a recovery: the saved key was there. With it still running, the command chose its log, and the key was absent.
+
 Expected to fail: stuck/slow-clock-lets-a-replaced-survivor-stop-the-partition

@@ -11,4 +11,12 @@ Found by: the tester of the tables and growth
 
 **Cause, a guess from the manual and `life.rs`.** A node that fetches has closed its store and answers no heartbeat, so it renews no lease. The refill of an emptied disk, or a `replace`, should stop three copies likewise.
 
+**Weighed, and not built.** By reading, `Leader::renew_lease` does need an echo from every member, learners too.
+
+| Option | Why not |
+|---|---|
+| A sole voter needs no lease, or learners need not echo | A learner that is cut off can be forced on, and its wait relies on the lease |
+| A fetch request counts as an echo | It may have been delayed for any time, and its node forced on since |
+| Each fetch request returns a reading of the source's clock | The fix to try. It changes the fetch protocol, must pass through a follower that is the source, and needs the lease's simulations |
+
 Expected to fail: stuck/catalogues-outage-stops-a-growing-node

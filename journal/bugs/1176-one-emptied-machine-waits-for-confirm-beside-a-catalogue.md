@@ -11,4 +11,7 @@ Found by: the tester of the tables and growth
 
 **Cause, by reading.** The catalogue's own election is doubtful, and it has no catalogue to ask (`catalogue::find`, crates/server/src/cluster/catalogue.rs).
 
+**Not changed.** [The wait is needed](../limits.md#the-catalogues-own-doubtful-election) as long as the catalogue's nodes are all that it asks.
+The data nodes' maps could witness its members, but nothing makes a change of those wait until a map has it. That would be a second catalogue, and was not built.
+
 Expected to fail: stuck/one-emptied-machine-waits-for-confirm-beside-a-catalogue
