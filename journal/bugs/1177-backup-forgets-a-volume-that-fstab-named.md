@@ -1,11 +1,14 @@
 # 1177. Backup forgets a volume that fstab named
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promise.** P230: a volume that "was used before". It is 1136 by fstab.
-**Trigger.** The volume is unmounted, and its line in /etc/fstab is commented out.
-**Seen.** The backup exits 0 on the disk beneath: 2 of 2. The control refuses.
-**Cause.** `mounts::remember` skips a volume that fstab lists. The fix of 1136 excepted only units.
+**How it showed.** A volume was unmounted, and its line in `/etc/fstab` was commented out. A backup then went to the disk beneath.
 
-Expected to fail: lose/backup-forgets-a-volume-that-fstab-named
+**Cause.** A volume that `/etc/fstab` named was not noted. The fix of 1136 had ended that exception only for units.
+
+**Fix.** The exception is gone. Every volume that a backup uses is noted.
+
+**Test.** `lose/backup-forgets-a-volume-that-fstab-named`.
+
+**Cost.** None.

@@ -1,11 +1,18 @@
 # 1178. Backup goes beneath a unit that its package enabled
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promise.** P230, and backup.md ("or a mount unit"). It is 1137 by another way.
-**Trigger.** The unit is enabled by a link in /usr/lib/systemd/system/local-fs.target.wants, and is not mounted.
-**Seen.** A first backup exits 0 beneath it: 2 of 2. The control refuses. No systemd ran.
-**Cause.** `points_of_units` reads only /etc/systemd/system. By reading, it also misses a packaged unit that only `RequiresMountsFor=` pulls in.
+**How it showed.** As 1137, with a unit that its package had enabled under `/usr/lib`.
 
-Expected to fail: lose/backup-goes-beneath-a-unit-that-its-package-enabled
+**Cause.** Only the links under `/etc` were read.
+
+**Fix.** So are those under `/usr/lib`, where systemd runs, unless the operator has masked or replaced the unit.
+
+**Test.** `lose/backup-goes-beneath-a-unit-that-its-package-enabled`. It now also makes the folder that shows that systemd runs.
+
+**Cost.** None.
+
+**Wrong guesses.** To count such links always would refuse `/tmp` in a container whose image enables `tmp.mount`.
+
+**What is left.** A first backup cannot know of a packaged unit that is not enabled, and that only another unit pulls in.

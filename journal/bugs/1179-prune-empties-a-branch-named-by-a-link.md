@@ -1,11 +1,16 @@
 # 1179. Prune empties a branch named by a link
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promise.** P239. It is 1139 by another way, and as unusual.
-**Trigger.** The forked copy backs up to its branch through a symbolic link. The outer place is pruned.
-**Seen.** No backup of that store is left: 2 of 2. The control holds.
-**Cause.** `backup_latest` claims a branch only if the path, as spelled, has "fork-".
+**How it showed.** The copy that had forked backed up to its branch through a symbolic link. A prune of the outer place then removed all its backups.
 
-Expected to fail: lose/prune-empties-a-branch-named-by-a-link
+**Cause.** Three fixes (1089, 1104 and 1139) went by how the destination was spelled. 1104's entry admitted this case.
+
+**Fix.** Every backup to a folder claims it. A bucket's name cannot hide a branch.
+
+**Test.** `lose/prune-empties-a-branch-named-by-a-link`.
+
+**Cost.** One listing in each backup to a folder, and one empty file there.
+
+**Wrong guesses.** To claim every bucket too broke three tests that count requests.

@@ -1,11 +1,14 @@
 # 1184. Durable backup lacks commits if its node ends
 
-Status: open
+Status: fixed
 Found by: the tester of the record
 
-**Promise.** backup.md: `--durable` copies all that the node has saved, and also reads a crashed node.
-**Trigger.** A lone node crashes within the second that the fix of 1144 waits.
-**Seen.** Exit 0 at seq 200, though seq 300 was returned before the backup began: 2 of 2. It says stale `no_node`, just as the control does, which has all 300. 0.4.0 exits 1.
-**Cause.** `all_saved` (crates/cli/src/commands/backup.rs) sleeps after `Locked`, and never tries `Snapshot::durable` again. With no stamp, `Observer::pin` takes 0 for what is saved.
+**How it showed.** A lone node crashed just after `backup --durable` began. The backup exited 0 at seq 200, though 300 had been returned.
 
-Expected to fail: promise/durable-backup-lacks-commits-if-its-node-ends
+**Cause.** The fix of 1144 waits a second for the node's word, and took no word for nothing saved.
+
+**Fix.** With no word and no fresh root it starts again, and so reads the crashed node's log. After ten tries it refuses.
+
+**Test.** `promise/durable-backup-lacks-commits-if-its-node-ends`.
+
+**Cost.** It fails beside a node that takes over ten seconds to open its store.

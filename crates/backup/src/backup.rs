@@ -125,8 +125,7 @@ pub fn backup_latest(
     work: &Work,
 ) -> Result<Made> {
     place.prepare_key()?;
-    // Another store must take a branch over, by whatever path it comes. The copy that forked need not.
-    if scope.take_over || place.to_string().contains("fork-") {
+    if scope.take_over || place.may_be_a_branch() {
         fork::claim(place)?;
     }
     backup_or_fork(latest, look, place, damaged, scope, work)

@@ -15,6 +15,9 @@ use crate::{Error, Result};
 
 const EXPECTED: &str = "/etc/fstab";
 const UNITS: &str = "/etc/systemd/system";
+const PACKAGED_UNITS: &str = "/usr/lib/systemd/system";
+/// It exists only where systemd runs.
+const SYSTEMD: &str = "/run/systemd/system";
 const MOUNTED: &str = "/proc/self/mountinfo";
 /// How those two spell a path's blanks.
 const ESCAPES: [(&str, &str); 4] =
@@ -97,11 +100,8 @@ pub fn remember(folder: &Path) -> io::Result<()> {
     let (real, mounted) = (folder.canonicalize()?, volumes()?);
     let point = below_root(&real).find(|point| lists(&mounted, point));
     let Some((point, list)) = point.zip(list_of_seen()) else { return Ok(()) };
-    // A unit may be deleted along with its mount.
-    let has_unit = points_of_units().any(|it| it == point);
-    if (!has_unit && lists(&expected(&mounted, folder).0, point))
-        || table(&list).is_ok_and(|seen| lists(&seen, point))
-    {
+    // Also if a unit or `/etc/fstab` names it, since that may be deleted along with its mount.
+    if table(&list).is_ok_and(|seen| lists(&seen, point)) {
         return Ok(());
     }
     fs::create_dir_all(list.parent().expect("it is in a folder"))?;
@@ -162,10 +162,16 @@ fn expected(mounted: &[PathBuf], folder: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) 
     (near, far)
 }
 
-/// A unit that lies elsewhere is enabled by a link in one of the folders here.
+/// A packaged unit counts only if a link in a folder of units enables it. A package's own link means
+/// nothing in a container that runs no systemd, or if the operator has masked or replaced the unit.
 fn points_of_units() -> impl Iterator<Item = PathBuf> {
     let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
     let files = list(UNITS.into()).flat_map(move |it| list(it.clone()).chain([it]));
+    let is_in_force = |link: &PathBuf| {
+        let is_replaced = link.file_name().is_some_and(|it| Path::new(UNITS).join(it).exists());
+        Path::new(SYSTEMD).exists() && !is_replaced
+    };
+    let files = files.chain(list(PACKAGED_UNITS.into()).flat_map(list).filter(is_in_force));
     files.filter(|it| it.extension().is_some_and(|kind| kind == "mount")).filter_map(|unit| {
         let text = text_of(unit).ok()?;
         let mut settings = text.lines().filter_map(|line| line.split_once('='));

@@ -84,9 +84,14 @@ impl Place {
     }
 
     /// Notes among this user's files which volume the place is on, so that [`create`](Self::create)
-    /// can tell when that is not mounted. A volume in `/etc/fstab` needs no note.
+    /// can tell when that is not mounted.
     pub fn remember_volume(&self) -> io::Result<()> {
         self.folder.iter().try_for_each(|_| mounts::remember(Path::new(&self.name)))
+    }
+
+    /// A bucket's name shows that. A folder's may lead through a link or a bind mount.
+    pub(crate) fn may_be_a_branch(&self) -> bool {
+        self.folder.is_some() || self.name.contains("fork-")
     }
 
     /// Opens a partition's place under `all`, which is its cluster's. `None` if it has no folder.

@@ -405,10 +405,12 @@ fn check_restore_stands(map: &pb::ClusterMap, partition: u32) -> Result<()> {
     let is_awaited =
         |it: &pb::Placement| it.version == 0 && it.intent.is_some_and(|it| it.restores);
     // Once an operator has recreated a partition, no rerun takes the restore up again.
-    let can_resume = map::partitions(map).iter().all(|it| it.generation <= own.generation);
+    if map::partitions(map).iter().any(|it| it.generation > own.generation) {
+        return Ok(());
+    }
     let lacking = if map.placements.iter().any(is_awaited) {
         "some partitions"
-    } else if intent.adds_catalogue && can_resume && map::placement(map, map::CATALOGUE).is_none() {
+    } else if intent.adds_catalogue && map::placement(map, map::CATALOGUE).is_none() {
         "its catalogue, which `cluster add-catalogue` can also make"
     } else {
         return Ok(());

@@ -18,6 +18,8 @@ run("put", "--dir", store, "--create", "--shards", 8, "--shard", 1, "k", "v")
 point.mkdir()
 system("mount", "-t", "tmpfs", "none", local := Path("/etc/systemd/system"))
 system("mount", "-t", "tmpfs", "none", packaged := Path("/usr/lib/systemd/system"))
+system("mount", "-t", "tmpfs", "none", "/run")
+Path("/run/systemd/system").mkdir(parents=True)  # As systemd does when it starts.
 name = str(point)[1:].replace("-", r"\x2d").replace("/", "-") + ".mount"
 unit = packaged / name
 unit.write_text(f"[Mount]\nWhat=LABEL=absent\nWhere={point}\n")

@@ -213,20 +213,39 @@ fn make(args: &Args, out: Output) -> Result<()> {
     Ok(result.map(drop)?)
 }
 
+/// How often to ask a node that is starting or ending what it has saved.
+const TRIES: u32 = 10;
+
+/// `None` if the node has ended meanwhile, or says nothing yet.
+fn by_its_nodes_word(dir: &Path) -> Result<Option<Snapshot>> {
+    // A node says what it has saved only at its next tick.
+    std::thread::sleep(crate::groups::dump::OBSERVER_LAG);
+    let observer = Observer::open(dir)?;
+    let (said, snapshot) = (observer.saved_seq()?, observer.all_saved()?);
+    let is_whole = match said {
+        Some(seq) => snapshot.head().seq >= seq,
+        None => snapshot.status().stale.is_none(),
+    };
+    Ok(is_whole.then_some(snapshot))
+}
+
 /// A lone store goes on from all that its log has. A replica's may end with commits that no other got.
 fn all_saved(dir: &Path, in_flight: Option<InFlight>) -> Result<Snapshot> {
-    let logged = match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {
-        Err(Error::Locked(_)) => {
-            ensure!(
-                in_flight.is_none(),
-                "a node has {} open: leave out --in-flight",
-                dir.display()
-            );
-            // A node says what it has saved only at its next tick.
-            std::thread::sleep(crate::groups::dump::OBSERVER_LAG);
-            return Ok(Observer::open(dir)?.all_saved()?);
+    let mut tries = 0..TRIES;
+    let logged = loop {
+        match Snapshot::durable(Env::os(dir), ObserverOptions::default()) {
+            Err(Error::Locked(_)) => {}
+            snapshot => break snapshot?,
         }
-        snapshot => snapshot?,
+        let dir_is_open = format!("a node has {} open", dir.display());
+        ensure!(in_flight.is_none(), "{dir_is_open}: leave out --in-flight");
+        ensure!(
+            tries.next().is_some(),
+            "{dir_is_open}, and does not say what it has saved: try again once it serves"
+        );
+        if let Some(snapshot) = by_its_nodes_word(dir)? {
+            return Ok(snapshot);
+        }
     };
     if !logged.catalog().overview.replicated || in_flight == Some(InFlight::Keep) {
         return Ok(logged);

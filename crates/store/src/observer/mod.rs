@@ -191,6 +191,11 @@ impl Observer {
         self.pin_beyond(Reach::Saved)
     }
 
+    /// The last commit that a live node says it has saved. `None` if no node says.
+    pub fn saved_seq(&self) -> Result<Option<Seq>> {
+        Ok(watermark::stamp(self.files())?.map(|(seq, _)| seq))
+    }
+
     fn pin_beyond(&self, reach: Reach) -> Result<Snapshot> {
         let pinned = self.fresh_if_possible(|| self.look_again(|| self.pin(reach)))?;
         let Observed { value: mut snapshot, status } = pinned;
@@ -292,8 +297,7 @@ impl Observer {
         let mut pin = Pin::newest(self.files())?;
         let sight = self.sight()?;
         let ((source, _), status) = (sight.source()?, self.judge(&sight));
-        let stamp = if reach == Reach::Saved { watermark::stamp(self.files())? } else { None };
-        let saved = stamp.map_or(0, |(seq, _)| seq);
+        let saved = if reach == Reach::Saved { self.saved_seq()?.unwrap_or(0) } else { 0 };
         let old =
             kept.take().filter(|view| Arc::ptr_eq(&view.source, source) && saved <= sight.head.seq);
         // Whether a retry has returned a root after the one that is kept. Only history leads there.
