@@ -202,6 +202,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [kept-letters](kept-letters.md) | A sender keeps a letter until its receiver cannot lose it |
 | [copied-stores](copied-stores.md) | What an open does about a store that was copied or linked |
 | [proof-of-no-effect](proof-of-no-effect.md) | When a commit that applied nothing may be called refused |
+| [bare-identities](bare-identities.md) | What an answer may say of an identity that was first sent with no `born` |
 | [swaps](swaps.md) | How a replacement takes its vote in one step |
 | [peers-version-4](peers-version-4.md) | Why a partition does not mix 0.4.0 with its successor |
 | [leads](leads.md) | What testers tried without a find, and what they left |
