@@ -115,3 +115,30 @@ With `--accept-partial-commits`, 1061 and 1088 can still happen. The model lacks
 
 **Beside all other stages of CI,** `wrong/retire-says-emptied-before-the-last-take` and `stuck/retry-is-told-moved-by-its-groups-owner` each failed in its setup once.
 The first ran `retire` before either restarted node listened. With their starts a second late it fails in the same words, and it now waits for them. The second met bug 1163, and `promise/restore-makes-a-pooled-partition-plain` 1164.
+
+## The tables, reads and growth
+
+On `cec19030`. **Held:** 81 runs of `testing/protocol/tables.py`, with 11 million reads beside commits in flight, through kills, pauses, emptied disks and damaged tables. It is not known whether they reached windows and sieves.
+51 runs of `testing/recoveries/growth.py`, with 528 interrupted growths. Two more met bug 1174.
+
+**Seen, and not filed:** after `--abandon`, `salvage` says that peers will repair the store. A new node with the wrong `--shards` shows only as blank.
+
+**Left:** `Judges::of_numbers` with a map from before partition 0 grew; cuts, power loss and TLS in a growth; `dump | load --group` from a plain store.
+
+## Upgrades and alerts
+
+On `cec19030`. **Held:** 40 upgrades of three nodes under load, ten from each release. 26 clusters that an old release had recovered, replaced or restored. Six pools, four of them in mid-move with letters and encrypted backups.
+Eight of nine runs of `testing/recoveries/upgrade.py`: the ninth killed a leader while another node still caught up. Fifteen alerts fired rightly under a real Prometheus.
+
+**Seen once:** a storm with clients of 0.4.0 flagged 9,587 commits after a fixed wait. That seed held once the checker waited for letters, but the first run was not examined.
+`erase` was silent for 25 s while a pooled partition ran 0.4.0.
+
+**Left:** S3; power cuts in an upgrade; old Python and TypeScript packages; spares of the other release; the alerts for certificates, overload, compaction, pins and filling disks.
+
+## A third record
+
+On `cec19030`. **Held:** three decks of `testing/tenants` with 113,000 receipts, ten scenarios of `testing/promises`, and 150 moves under failing syncs.
+
+**Newly judged under faults:** P107, P108, P203 and P207, and in part P105, P116 and P259. Those checks have no forgeries of their own.
+
+**Left:** a lone node's plain restart cancels a move with the words "after a recovery". The Rust client may call a denial `invalid` or `refused`.
