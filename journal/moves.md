@@ -119,7 +119,6 @@ goes through `Fleet`, and so runs in the storms as it is.
 | Piece | What it needs | Files |
 |---|---|---|
 | Backdates in a group | Own keys, as its [rules](group-retention.md) are. Then `load --group` can keep ages | `groups/{request,expiry}.rs`, `cli/src/groups/load.rs` |
-| Damage | A group's read is not passed to another copy | `server/src/service/{reads,relay}.rs` |
 | Recovery's rest | Forced recoveries of a pool on real processes. A drop should go by the backup's `seq`, not by its time | `cli/src/admin/health.rs`, `server/src/monitor`, `pool/calls.rs`, `deploy` |
 | Scale | A census asks one partition at a time. A client with no hint asks all, and then polls each one's members | `groups/catalogue.rs`, `client/seeker.rs` |
 

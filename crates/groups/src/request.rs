@@ -158,6 +158,29 @@ impl Translator {
         })
     }
 
+    /// Undoes [`reads`](Self::reads), and gives a group whose lanes they then name.
+    pub fn unplace(reads: &mut [Read]) -> Option<Group> {
+        let mut group = None;
+        for read in reads {
+            let (shard, key, end) = match read {
+                Read::Get { shard, key } => (shard, key, &mut None),
+                Read::Scan(Scan { shard, start, end, .. }) => (shard, start, end),
+            };
+            let (_, name) = keys::group_in(&key.slice_ref(key.split(|it| *it == b'/').nth(1)?))?;
+            let (lanes, lane) =
+                (&mut group.get_or_insert(Group::new(name)).lanes, keys::lane_of(key)?);
+            if !lane.is_empty() && !lanes.iter().any(|it| *it == lane) {
+                lanes.push(lane.clone().into());
+            }
+            *shard = lanes.iter().position(|it| *it == lane).map_or(0, |at| at as ShardId + 1);
+            let prefix = key.split_to(keys::prefix_len(key));
+            // The bound above a whole lane lies outside it.
+            *end =
+                end.take().filter(|it| it.starts_with(&prefix)).map(|it| it.slice(prefix.len()..));
+        }
+        group
+    }
+
     fn begin(&mut self, group: &Group, position: Position, copy: Copy) -> Result<(), String> {
         group.check()?;
         let Self { prefixes, lanes, spent, .. } = self;

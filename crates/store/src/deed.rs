@@ -11,7 +11,7 @@ use crate::{Answer, Bytes, DEEDS_SHARD, Error, Page, Reads, Result, Seq};
 /// A deed, and the tenure that some reads require of it.
 pub struct Deed {
     key: Bytes,
-    tenure: Seq,
+    pub(crate) tenure: Seq,
     /// A saved root at which it had that tenure, or 0.
     held_at: AtomicU64,
     prefix_len: Option<fn(&[u8]) -> usize>,

@@ -335,9 +335,9 @@ impl Store {
         Store { deed: Some(deed), ..self }
     }
 
-    /// Whether its reads require a deed.
-    pub fn has_deed(&self) -> bool {
-        self.deed.is_some()
+    /// That of the deed which its reads require, if any.
+    pub fn tenure(&self) -> Option<Seq> {
+        self.deed.as_ref().map(|deed| deed.tenure)
     }
 
     /// No commit after this `seq` that a read can see has changed the deeds' shard.

@@ -5,7 +5,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shardroot_store::{Error, Read, Reads, Store, limits};
+use shardroot_groups::Translator;
+use shardroot_store::{Error, Group, Read, Reads, Store, limits};
 use shardroot_wire::{pb, repeated, status_of};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
@@ -115,13 +116,14 @@ impl Service {
         header: &pb::Header,
     ) -> Result<Reads, Status> {
         match self.read_disk(store.clone(), reads.clone()).await {
-            // Another copy takes no stored keys, so the caller must go there itself.
-            Err(damage) if is_damage(&damage) && self.may_relay(header) && store.has_deed() => {
-                Err(Status::unavailable(damage.message()))
-            }
             Err(damage) if is_damage(&damage) && self.may_relay(header) => {
-                let ask = |mut copy: Copy, header| {
-                    let request = pb::ReadRequest { header, reads: repeated(reads.to_vec()) };
+                // Another copy takes no stored keys.
+                let mut reads = reads.to_vec();
+                let in_group = |tenure| Some(Group { tenure, ..Translator::unplace(&mut reads)? });
+                let group = store.tenure().and_then(in_group).map(pb::Group::from);
+                let ask = |mut copy: Copy, header: Option<pb::Header>| {
+                    let header = header.map(|it| pb::Header { group: group.clone(), ..it });
+                    let request = pb::ReadRequest { header, reads: repeated(reads.clone()) };
                     async move { copy.read(request).await }
                 };
                 Ok(self.relay(&store, damage, ask).await?.try_into()?)

@@ -24,15 +24,20 @@ impl Pool {
         group
     }
 
+    /// Garbles `len` bytes at the start of a node's table. That of `rank` 0 is the largest.
+    fn garble_table(&self, index: usize, rank: usize, len: usize) {
+        let tables = Path::new(self.cluster.nodes[index]["dir"].as_str().unwrap()).join("tables");
+        let mut tables = Vec::from_iter(tables.read_dir().unwrap().map(|it| it.unwrap().path()));
+        tables.sort_by_cached_key(|it| std::cmp::Reverse(it.metadata().map_or(0, |it| it.len())));
+        let table = fs::File::options().write(true).open(&tables[rank]).unwrap();
+        table.write_all_at(&vec![0xa5; len], 100).unwrap();
+    }
+
     /// Garbles `len` bytes at the start of the largest table of partition 1, and has a new run of its node find that.
     fn garble(&self, len: usize, stop: impl FnOnce()) -> Running {
         self.last("compact --partition=1");
         stop();
-        let tables = Path::new(self.cluster.nodes[1]["dir"].as_str().unwrap()).join("tables");
-        let tables = tables.read_dir().unwrap().map(|it| it.unwrap().path());
-        let (_, table) = tables.map(|it| (it.metadata().unwrap().len(), it)).max().unwrap();
-        let table = fs::File::options().write(true).open(table).unwrap();
-        table.write_all_at(&vec![0xa5; len], 100).unwrap();
+        self.garble_table(1, 0, len);
         let argv = self.cluster.nodes[1]["argv"].as_array().unwrap()[1..].iter();
         let node =
             shardroot(argv.map(|it| it.as_str().unwrap())).args(["--scrub-period=1s"]).spawn();
@@ -79,4 +84,32 @@ fn a_retiring_partition_keeps_only_its_damaged_range() {
         let ranges = pool.call("ranges --partition=1").run().lines();
         (ranges.iter().filter(|it| it["state"] == "owned").count() == 1).then_some(())
     });
+}
+
+#[test]
+fn another_copy_answers_a_groups_read_that_meets_damage() {
+    let pool = Pool::start(3);
+    pool.last("cluster auto --balance=off");
+    let groups = [(); 2].map(|()| pool.move_a_group());
+    let reads = groups.map(|group| {
+        pool.last(&format!("put --group={group} --lane=a/Z k v"));
+        let reads = json!([{"get": {"lane": "a/Z", "key": "k"}}, {"scan": {"limit": 2}},
+                           {"scan": {"lane": "a/Z", "prefix": "k"}}]);
+        json!({"group": group, "reads": reads})
+    });
+    pool.last("compact --partition=1");
+    // So neither of the others is spared for a repair. Whichever leads, it has lost one group's table.
+    let away = pool.kill_a_follower(1);
+    for (rank, index) in (3..6).filter(|it| *it != away).enumerate() {
+        pool.garble_table(index, rank, 16);
+    }
+    // A leader that meets damage first hands over to a copy that seems sound.
+    for read in reads.chunks(1).cycle().take(6) {
+        let answer = pool.apply(read).remove(0);
+        let [get, scan, other] = [0, 1, 2].map(|at| &answer["results"][at]);
+        let found = [&get["value"], &scan["entries"][1]["key"], &other["entries"][0]["key"]];
+        assert_eq!(found, ["v", "k1", "k"], "{answer}");
+    }
+    let status = || pool.call("cluster status").run().stdout;
+    eventually("the reads met it", || status().contains("is damaged").then_some(()));
 }
