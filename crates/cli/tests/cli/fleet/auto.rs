@@ -39,13 +39,8 @@ fn a_spare_of_its_zone_replaces_a_dead_node_under_traffic() {
     rig.check(traffic);
 }
 
-#[test]
-fn a_new_partition_fills_and_a_retired_one_leaves_the_cluster_and_its_restores() {
-    let mut rig = Rig::blank(0, &[]);
-    let backups = rig.path("backups");
-    std::fs::create_dir(&backups).unwrap();
-    let place = backups.to_str().unwrap();
-    rig.flags = ["--history=2s", "--backup-every=1s", "--backup-to", place].map(Into::into).into();
+/// Of one partition, on the first of three machines.
+fn form_a_pool(rig: &mut Rig) {
     rig.start_all([0, 1, 2, 13, 14, 15]);
     let topology = format!(
         "cluster = 'test'\nreplicas = 1\nshards = 16\ncatalogue = {:?}\n[zones]\nz0 = [{:?}]\n",
@@ -55,6 +50,25 @@ fn a_new_partition_fills_and_a_retired_one_leaves_the_cluster_and_its_restores()
     std::fs::write(rig.path("topology.toml"), topology).unwrap();
     let init = crate::support::shardroot(["cluster", "init", "--groups"]);
     init.args([rig.path("topology.toml")]).run().success();
+}
+
+#[test]
+fn ranges_are_listed_after_a_partition_could_not_be_created() {
+    let mut rig = Rig::blank(0, &[]);
+    form_a_pool(&mut rig);
+    let add = rig.call(&["cluster", "add-partition", "--groups", &format!("z1={}", rig.addr(1))]);
+    rig.fail_to_found(1, add, 1);
+    assert_eq!(lines(&rig, "ranges"), lines(&rig, "ranges --partition=0"));
+}
+
+#[test]
+fn a_new_partition_fills_and_a_retired_one_leaves_the_cluster_and_its_restores() {
+    let mut rig = Rig::blank(0, &[]);
+    let backups = rig.path("backups");
+    std::fs::create_dir(&backups).unwrap();
+    let place = backups.to_str().unwrap();
+    rig.flags = ["--history=2s", "--backup-every=1s", "--backup-to", place].map(Into::into).into();
+    form_a_pool(&mut rig);
     let each = |request: Value| -> String {
         let named = |it| format!("{{\"group\":\"g{it}\",{}\n", &request.to_string()[1..]);
         (0..40).map(named).collect()
