@@ -65,7 +65,10 @@ impl Look<'_> {
             let is_unasked =
                 answer.is_some() && new.is_none() && crew.is_some_and(|it| it.leader.is_some());
             let is_stuck = *stalled >= patience && !is_unasked;
-            if is_stuck || seat.is_some_and(|it| it.1 != *id) || new.is_some_and(|it| it.votes) {
+            // A sole voter may promote nobody until two are ready, and the other may need a spare too.
+            let voters = crew.iter().flat_map(|it| &it.members).filter(|it| it.votes).count();
+            let is_done = new.is_some_and(|it| it.votes || (it.is_healthy && voters == 1));
+            if is_stuck || is_done || seat.is_some_and(|it| it.1 != *id) {
                 return false;
             }
             let is_wanted = |crew: &Crew| {
@@ -117,5 +120,41 @@ impl Look<'_> {
             self.spares[addr].answer.is_some().then_some((leader, old, new))
         };
         roster.spares.iter().filter_map(request).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Member;
+    use super::*;
+
+    #[test]
+    fn a_growth_that_lost_both_new_nodes_gets_a_second_spare_once_the_first_has_caught_up() {
+        let node = |id: u64| Node { id, addr: id.to_string(), zone: "z".into() };
+        let second_is_used = |has_caught_up| {
+            let member = |(id, is_healthy)| Member {
+                node: node(id),
+                votes: id == 1,
+                is_leaving: false,
+                is_healthy,
+            };
+            let crew = Crew {
+                leader: Some((node(1).addr, 0)),
+                members: [(1, true), (4, has_caught_up), (3, false)].map(member).into(),
+                missing: vec![(node(3), Duration::MAX)],
+            };
+            let (mut roster, mut spares) = (Roster::default(), BTreeMap::new());
+            for (id, duty) in [(4, Some(Duty { partition: 0, old: node(2), id: 4 })), (5, None)] {
+                let (Node { addr, zone, .. }, seat) = (node(id), duty.as_ref().map(|_| (0, id)));
+                let answer = Some(Probed { seat, disk_bytes: 0, progress: [0; 2], leads: None });
+                spares.insert(addr.clone(), Found { answer, ..Found::default() });
+                roster.spares.insert(addr, Spare { zone, duty });
+            }
+            let look = Look { crews: &[(0, crew)].into(), spares: &spares };
+            look.review(&mut roster);
+            look.assign(&mut roster, || 5);
+            roster.spares["5"].duty.is_some()
+        };
+        assert_eq!([false, true].map(second_is_used), [false, true]);
     }
 }
