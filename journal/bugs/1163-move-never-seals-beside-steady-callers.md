@@ -14,6 +14,9 @@ The starved target fell behind: its rounds took 4, 8 and 28 s, and its profile w
 
 **Test.** `interrupted::a_move_ends_though_its_target_never_gains_on_the_callers` and `a_long_pause_is_made_for_an_operator_but_not_for_balance`.
 
+**The script was wrong too.** It used a new name for each commit, on nodes of 32 MiB. With the fix one run reached 90,360 names, and its first receipts were rightly forgotten. Past about 550,000 such a node takes no new name,
+which probably was its one "the group is not served". A caller now keeps its name until it times out. With bug 1048 put back, it failed 8 runs of 8. Callers that only rested between names caught that in 4 of 8.
+
 **Cost.** Such a move's pause is one more round. It was 1 to 2 s with syncs of 100 ms, and 8 s with a starved target, and nothing bounds it. `--cancel` ends it.
 
 **Not built.** A brake on the callers at the source would shorten that pause. It would also hasten the copy of a large range whose callers outrun its target, which still slows with every page.

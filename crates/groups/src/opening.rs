@@ -104,8 +104,11 @@ impl<F: Fleet> Pool<F> {
             return Err(Fault::Changed("its range has changed".into()));
         }
         for partition in catalogue.members(&deed.value.positions) {
-            let rival =
-                self.survey(partition).await.ok().and_then(|it| Some(it.incoming()?.1.clone()));
+            let rival = match self.survey(partition).await {
+                // It may be the target of an operator's move.
+                Err(silence @ Fault::Unavailable(_)) if order.is_some() => return Err(silence),
+                survey => survey.ok().and_then(|it| Some(it.incoming()?.1.clone())),
+            };
             rivals.extend(rival.filter(|it| it.positions.overlaps(&deed.value.positions)));
         }
         if order.is_some() && !rivals.is_empty() {

@@ -22,17 +22,20 @@ hasty = Client(pool.at[1], timeout=0.05).group(name)
 
 
 def talk(mover) -> None:
+    """A name lasts until it times out, since these small nodes remember only 32,768."""
+    caller, number = f"api-{next(numbers)}", 1
     while mover.poll() is None:
-        caller = f"api-{next(numbers)}"
         try:
-            hasty.commit(Commit().put("", "k", "v"), Identity(caller, 1))
+            hasty.commit(Commit().put("", "k", "v"), Identity(caller, number))
+            number += 1
         except Unknown:
-            unknown.append(caller)
+            unknown.append((caller, number))
+            caller, number = f"api-{next(numbers)}", 1
 
 
-def send(number: int) -> list[dict]:
+def send(ahead: int) -> list[dict]:
     commit = {"group": name, "ops": [{"op": "put", "lane": "", "key": "k", "value": "v"}]}
-    text = lines(commit | {"id": {"client": it, "n": number}} for it in unknown)
+    text = lines(commit | {"id": {"client": it, "n": n + ahead}} for it, n in unknown)
     return parse(call("apply", *pool.at, "--timeout", "5s", stdin=text).stdout)
 
 
@@ -49,7 +52,7 @@ for target in 1, 0, 1, 0:
     need(mover.returncode == 0, "a move failed")
 need(unknown, "no commit ended as unknown")
 if "control" not in sys.argv:
-    unsaved = [it for it in send(2) if "root" not in it]
+    unsaved = [it for it in send(1) if "root" not in it]
     need(not unsaved, f"the group is not served: {unsaved[:1]}")
-left = [it["message"] for it in send(1) if it.get("error") == "unknown"]
+left = [it["message"] for it in send(0) if it.get("error") == "unknown"]
 verdict(not left, f"{len(left)} of {len(unknown)} repeats stay unknown {left[:1]}")

@@ -352,3 +352,15 @@ fn the_controller_s_move_gives_way_though_it_opened_after_the_operator_looked() 
     storm.pass(Duration::from_secs(10));
     assert_eq!(storm.surveys()[1].incoming().unwrap().1.positions, wanted);
 }
+
+#[test]
+fn the_controller_leaves_a_range_alone_that_a_silent_partition_may_be_taking() {
+    let mut storm = founded();
+    let deed = storm.surveys()[0].parts[0].clone();
+    let order = Order { positions: deed.value.positions, from: 0, tenure: deed.version, to: 1 };
+    let positions = order.positions.clone();
+    storm.finish(async move |pool| drop(pool.start(&positions, 2, Pace::default()).await.unwrap()));
+    storm.partitions[2].fault = Some(Fault::Unavailable("it is down".into()));
+    storm.finish(async move |pool| drop(pool.obey(&order, Pace::default()).await.unwrap_err()));
+    assert!(storm.surveys()[1].incoming().is_none());
+}
