@@ -11,7 +11,7 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-The catalogue lists each partition's voters, so that no election has to wait for `cluster confirm`.
+The catalogue lists each partition's voters, so that none of them has to wait for `cluster confirm`.
 Its nodes are small, and may share machines with others.")]
 pub struct Args {
     /// Three blank nodes in three zones
