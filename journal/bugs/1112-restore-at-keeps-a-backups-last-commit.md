@@ -12,3 +12,4 @@ Found by: the fixer of 1111
 **Test.** `moments::nor_is_one_that_is_the_last_of_its_backup`, and `a_time_within_a_short_wait_that_no_record_has_stamped_is_refused`.
 
 **Cost.** Until a later commit is backed up, a time between the last commit and that copy's stamp needs `--in-flight`.
+From an idle follower's backup, 12 of 12 times just after the receipt were refused, 6 of 12 after 50 ms, and none after 250 ms. From the other copy's, none was.
