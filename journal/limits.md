@@ -191,3 +191,10 @@ Every disk and message is the same in both. In the first, B's side is old, and m
 
 The catalogue's nodes all restart, and one is empty. The election that follows is doubtful for the same reason as any partition's: a blank vote may come from a machine that was replaced and emptied.
 A partition settles that with the catalogue's list, and the catalogue has none to ask. Another witness would have the same doubt about itself. So it waits for `cluster confirm`, and so does any partition that needs it (`bugs/1176`).
+
+## A revival that every store has lost
+
+Each revival's `seq` is saved in the catalogue and in every partition first. If all of them are then restored from earlier backups, their bytes are those of a run with no such revival, so the next cannot be made to pass it.
+It still leaps by over 2^36 from the backups, by a drawn amount, and old clients are refused. A clock does not help, since each leap would take a day of microseconds.
+
+The storms required even that one to pass, and 3 seeds of 321 reached the case. They now excuse it only if every store has been restored since and none has the record, and require that no `seq` is used twice.

@@ -1,6 +1,6 @@
 //! What must hold after every step.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use shardroot_groups::records::{self, Site, Stage, State, Survey};
@@ -23,6 +23,8 @@ pub struct Seen {
     states: HashMap<(u32, Bytes), State>,
     /// By tenant.
     revived: HashMap<usize, Seq>,
+    /// By the `seq` of each revival, all stores as they were when it began.
+    leaps: BTreeMap<Seq, Vec<Site>>,
 }
 
 impl Storm {
@@ -64,6 +66,7 @@ impl Storm {
         self.check_outcomes();
         self.check_steering(&surveys);
         self.note_changes(&surveys);
+        self.note_leaps();
         for tenant in 0..self.tenants.len() {
             let position = self.tenants[tenant].position;
             let deeds = surveys.iter().flat_map(|it| it.deeds().map(|deed| (it.site, deed)));
@@ -79,6 +82,23 @@ impl Storm {
                 self.check_new_owner(tenant, (site, deed.seat()), deed.value.revived);
             }
         }
+    }
+
+    /// No later revival can pass one that every store has lost to a restore. See `journal/limits.md`.
+    fn note_leaps(&mut self) {
+        let stores = || self.partitions.iter().chain([&self.catalogue]);
+        let records = stores().filter_map(|it| it.store.get(DEEDS_SHARD, "pool/revived").unwrap());
+        let known = records.map(|it| records::decode(&it.value).unwrap()).max().unwrap_or(0);
+        let sites = Vec::from_iter(stores().map(Partition::site));
+        for tenant in &mut self.tenants {
+            if let Some((&leap, then)) = self.seen.leaps.range(..tenant.last_seq).next_back()
+                && leap > known
+                && then.iter().all(|it| !sites.contains(it))
+            {
+                tenant.last_seq = known;
+            }
+        }
+        self.seen.leaps.entry(known).or_insert(sites);
     }
 
     /// At the end, every group is served with all its keys, and no store has any other.

@@ -159,7 +159,7 @@ impl Tenant {
         apply(&mut all, commit.ops.clone(), seq);
         self.commits.insert(seq, (std::mem::replace(&mut self.last_commit, seq), all.clone()));
         self.history.push(all);
-        self.written.insert(seq, now);
+        assert!(self.written.insert(seq, now).is_none(), "seq {seq} was used twice");
         self.last_seq = seq;
     }
 
