@@ -53,7 +53,7 @@ pub use keeper::Patience;
 pub use observed::{Entry, Observed};
 pub use opening::Order;
 pub use positions::{Position, Positions};
-pub use post::{Author, Courier, Kept, Letters, Outbox, ROUND_BYTES, Round};
+pub use post::{Author, Courier, Gone, Kept, Letters, Outbox, ROUND_BYTES, Round, letters_gone};
 pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};
 pub use spread::Spread;

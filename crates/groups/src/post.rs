@@ -26,6 +26,7 @@
 
 mod book;
 mod courier;
+mod gone;
 mod recall;
 mod search;
 
@@ -40,6 +41,7 @@ use shardroot_types::{Commit, Identity, Letter, Op, Scan, Seq, limits};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::courier::{Courier, ROUND_BYTES, Round};
+pub use self::gone::{Gone, letters_gone};
 pub use self::search::{Kept, Letters};
 use crate::keys::{self, Copy};
 use crate::records::{self, Site};

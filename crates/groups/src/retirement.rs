@@ -62,6 +62,7 @@ impl<F: Fleet> Pool<F> {
         let begun = survey.retirement.as_ref().filter(|it| it.value == Retirement::Begun);
         if begun.is_some() && holds.is_empty() && booked.is_empty() {
             self.bequeath(survey.site).await?;
+            self.bequeath_gone(survey.site).await?;
             let commit = Commit::new().unchanged(RETIREMENT, begun);
             self.step(survey, commit.record(RETIREMENT, &Retirement::Ended), Carry::Nothing)
                 .await?;

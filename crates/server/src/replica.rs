@@ -57,6 +57,9 @@ pub trait Replica: Send + Sync + 'static {
         pb::ClusterMap::default()
     }
 
+    /// Takes in that it has a schedule of backups.
+    fn note_schedule(&self) {}
+
     /// Takes what is now wrong with its scheduled backups, if anything, to tell operators.
     fn note_backup_fault(&self, _fault: Option<String>) {}
 

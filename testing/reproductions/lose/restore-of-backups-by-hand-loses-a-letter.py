@@ -1,4 +1,4 @@
-"""Shows a limit of journal/limits.md: a node cannot keep letters for a backup that it never hears of.
+"""A recreation loses no letter without `--accept-data-loss`.
 
 The receiver's partition is backed up by hand. A letter arrives, its sender lets go of it, and the
 receiver is recreated from that backup. `compact --group` stands in for a wait of 15 minutes.
@@ -11,7 +11,7 @@ import time
 
 from pools import Pool
 
-from rig import TMP, lines, need, run, verdict, within
+from rig import TMP, call, lines, need, run, verdict, within
 
 pool = Pool().form()
 sender, receiver = pool.group_in(0, "s"), pool.group_in(1, "r")
@@ -37,5 +37,9 @@ pool.kill(1)
 shutil.rmtree(pool.dirs[1])
 run("restore", "--from", TMP / "backups", "--dir", pool.dirs[1])
 pool.start(1)
-run("cluster", "add-partition", "--recreate", 1, f"z={pool.addrs[1]}", "--addr", pool.addrs[0])
+where = f"z={pool.addrs[1]}", "--addr", pool.addrs[0]
+done = call("cluster", "add-partition", "--recreate", 1, *where)
+if done.returncode and "no longer keeps the letters" in done.stderr:
+    verdict("control" not in sys.argv, f"it is refused: {done.stderr}")
+need(not done.returncode, done.stderr)
 verdict(within(15, has_come, 0.5), f"the receiver has the letter: {has_come()}")

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rayon::prelude::*;
 use shardroot_backup::{Error, Found, Lease, Moment, Place, Target, Work, extract};
-use shardroot_groups::Positions;
 use shardroot_groups::records::{Site, State, Survey};
+use shardroot_groups::{Positions, letters_gone};
 use shardroot_server::cluster::map;
 use shardroot_store::format::Label;
 use shardroot_store::observer::Snapshot;
@@ -125,9 +125,7 @@ impl Archive {
         // A copy that was sealed for a partition which is left out may be long out of date.
         let is_left_behind = |state: &State| matches!(state, State::Sealed(to) if roots.iter().all(|it| it.0 != to.target.partition));
         let complete = |&(partition, found): &(u32, Found)| {
-            let place = Place::of_partition(&self.from, partition)?;
-            let place = place.with_context(|| format!("{} has changed meanwhile", self.from))?;
-            let (deeds, _dir) = read_shards(&place, &found, DEEDS_SHARD..DEEDS_SHARD + 1)?;
+            let (deeds, _dir) = self.deeds(partition, &found)?;
             let entries = deeds.items(Survey::scan()).collect::<Result<Vec<_>, _>>()?;
             let site = Site { partition, origin: found.info.into() };
             let parts = Survey::new(site, found.head.seq, &entries)?.parts;
@@ -145,6 +143,22 @@ impl Archive {
         let may_be_founded =
             !held.is_empty() || (is_pool && roots.len() < self.map.placements.len());
         Ok(may_be_founded && !held.covers(&Positions::all()))
+    }
+
+    /// The losses of letters between these `roots`.
+    pub fn lost_letters(&self, roots: &[(u32, Found)]) -> Result<Vec<String>> {
+        let start = |&(partition, found): &(u32, Found)| {
+            let (deeds, _dir) = self.deeds(partition, &found)?;
+            Ok((partition, (found.head.seq, letters_gone(|scan| deeds.items(scan).collect())?)))
+        };
+        let pooled = roots.par_iter().filter(|(_, found)| found.info.is_pooled());
+        Ok(super::letters::lost_among(&pooled.map(start).collect::<Result<_>>()?))
+    }
+
+    fn deeds(&self, partition: u32, found: &Found) -> Result<(Snapshot, Scratch)> {
+        let place = Place::of_partition(&self.from, partition)?;
+        let place = place.with_context(|| format!("{} has changed meanwhile", self.from))?;
+        read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1)
     }
 
     /// The root `head` of partition `number`, if its backups still cover that.

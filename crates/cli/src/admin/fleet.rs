@@ -156,13 +156,13 @@ impl Fleet {
     }
 
     pub async fn describe(&self, addr: &str, within: Duration) -> Result<Description, Status> {
-        let request = DescribeRequest { with_map: false };
+        let request = DescribeRequest::default();
         self.call(addr, within, |mut node| async move { node.describe(request).await }).await
     }
 
     /// One node's copy of the map.
     pub async fn map_of(&self, addr: &str) -> Result<ClusterMap, String> {
-        let request = DescribeRequest { with_map: true };
+        let request = DescribeRequest { with_map: true, ..<_>::default() };
         let answer =
             self.call(addr, ASKING, |mut node| async move { node.describe(request).await });
         let description = answer.await.map_err(|status| status.message().to_owned())?;

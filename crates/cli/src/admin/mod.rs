@@ -9,6 +9,7 @@ pub mod fleet;
 pub mod health;
 pub mod init;
 pub mod judges;
+pub mod letters;
 pub mod number;
 pub mod off;
 pub mod pool;

@@ -235,13 +235,14 @@ impl Restore<'_> {
         Ok(restores)
     }
 
-    /// Refuses roots between which a range has moved, so that none has it. If some partitions serve
-    /// already, the run that created them has checked.
+    /// Refuses roots between which a range has moved, so that none has it, or that lose letters. If some
+    /// partitions serve already, the run that created them has checked.
     fn check_positions(&self, roots: &Roots) -> Result<()> {
         let live = self.topology.partitions.iter().filter(|it| !it.is_empty()).count();
         let found = Vec::from_iter(roots.iter().filter_map(|(&number, it)| Some((number, (*it)?))));
+        let mut losses = self.archive.lost_letters(&found)?;
         if roots.len() < live || !self.archive.lacks_positions(&found)? {
-            return Ok(());
+            return seeding::accept(&losses, self.accept_data_loss);
         }
         let all = 0..self.topology.partitions.len() as u32;
         let rootless = all.filter(|number| found.iter().all(|it| it.0 != *number));
@@ -251,7 +252,8 @@ impl Restore<'_> {
              partitions' roots{others}: run this on empty directories, with --at a time that the \
              backups of all cover"
         );
-        seeding::accept(&[loss], self.accept_data_loss)
+        losses.push(loss);
+        seeding::accept(&losses, self.accept_data_loss)
     }
 
     /// The shard count of each partition that starts empty, and is of the pool. One with no backup at

@@ -135,10 +135,14 @@ pub fn check_cluster(
     let cluster_of = |(_, node): &(u32, &Description)| node.seed?.cluster;
     let first = founders.iter().find_map(cluster_of);
     let strangers = founders.iter().filter(|it| cluster_of(it).or(first) != first);
-    let merged = Vec::from_iter(strangers.filter_map(|(_, node)| foreign_groups(node)));
+    let mut losses = Vec::from_iter(strangers.filter_map(|(_, node)| foreign_groups(node)));
+    let start = |(number, node): &(u32, &Description)| {
+        Some((*number, (node.seed?.seq, node.letters_gone.clone())))
+    };
+    losses.extend(super::letters::lost_among(&founders.iter().filter_map(start).collect()));
     let is_restored = |node: &Description| node.seed.is_some_and(|seed| seed.partition.is_some());
     let restored = founders.iter().find(|(_, node)| is_restored(node));
-    let Some((restored, _)) = restored else { return Ok(merged) };
+    let Some((restored, _)) = restored else { return Ok(losses) };
     let blank = founders.iter().filter(|(_, node)| {
         node.seat.is_none() && node.seed.is_none_or(|it| it.seq == 0 && it.partition.is_none())
     });
@@ -148,5 +152,5 @@ pub fn check_cluster(
              its backup on one of its nodes"
         )
     };
-    Ok(blank.map(loss).chain(merged).collect())
+    Ok(blank.map(loss).chain(losses).collect())
 }

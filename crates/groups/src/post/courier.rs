@@ -228,6 +228,7 @@ impl<F: Fleet> Round<'_, F> {
         if let Some(record) = after {
             let secured = self.courier.secured(self.to.0).await;
             if let Some(safe) = [record.last, record.first].iter().find(|it| it.seq <= secured) {
+                self.courier.pool.let_go(site, self.partition(), safe.seq, secured).await?;
                 commit.ops.push(self.outbox.release(seat.copy, safe.id));
                 if erased.is_some() {
                     let key = format!("{}{:x}/letters", records::DROPPED, seat.copy.number);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardroot_groups::letters_gone;
 use shardroot_replication::{self as replication, MemberStatus, Refusal};
 use shardroot_store::{DiskHealth, Options, Store};
 use shardroot_wire::pb::cluster_server::Cluster;
@@ -70,6 +71,11 @@ impl Cluster for Service {
         let mut description = describe(&self.0).await;
         if request.get_ref().with_map && description.seat.is_some() {
             description.map = Some(self.0.load_map().await);
+        }
+        let store = self.0.view.borrow().store.clone().filter(|it| it.info().is_pooled());
+        if let Some(store) = store.filter(|_| request.get_ref().with_letters) {
+            let read = move || letters_gone(|scan| Ok(store.scan(scan)?.entries));
+            description.letters_gone = blocking(read).await.map_err(status_of)?;
         }
         Ok(Response::new(description))
     }
@@ -246,6 +252,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         map: None,
         changing,
         unlisted,
+        letters_gone: found.as_ref().map(|it| it.letters_gone.clone()).unwrap_or_default(),
+        is_backed_up: shared.is_backed_up.initialized(),
         seed: found.map(|it| it.seed),
         sync_latency_micros: sync_latency.as_micros() as u64,
         unreadable: unreadable.unwrap_or_default(),

@@ -237,7 +237,6 @@ impl Driver {
         self.shared.view.send_replace(View {
             leads: (standing.role == pb::Role::Leader).then_some(hosts),
             standing,
-            is_sole_voter,
             awaits_copy,
             store: (!self.replica.is_stand_in()).then(|| self.replica.store().clone()),
             inbox: Some(self.inbox.clone()),

@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 
 use shardroot_backup::{CHOSEN, is_origin};
+use shardroot_groups::{Gone, letters_gone};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::format::{Dir, Label, Name};
@@ -25,6 +26,7 @@ pub(super) struct Found {
     pub last: Head,
     /// The last that is known to have been returned.
     pub returned: Head,
+    pub letters_gone: Gone,
 }
 
 /// A store that is locked or damaged is an error, since it may be the only copy of its data.
@@ -59,7 +61,11 @@ pub(super) fn find(env: &Env) -> Result<Option<Found>> {
         generation: label.map(|label| label.generation),
     };
     let returned = Observer::open_in(env.clone(), Default::default())?.poll()?.head;
-    Ok(Some(Found { seed, last: durable.head(), returned }))
+    let letters_gone = match info.is_pooled() {
+        true => letters_gone(|scan| durable.items(scan).collect())?,
+        false => Gone::new(),
+    };
+    Ok(Some(Found { seed, last: durable.head(), returned, letters_gone }))
 }
 
 /// Whether nothing shows that a node stopped in order at the root of `durable`.

@@ -112,6 +112,7 @@ struct Shared {
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
     damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
+    is_backed_up: SetOnce<()>,
     /// See [`Replica::note_backup_fault`].
     backup_fault: parking_lot::Mutex<Option<String>>,
     /// See [`Metered`].
@@ -136,8 +137,6 @@ struct View {
     inbox: Option<Inbox>,
     /// The partition's nodes, while this one leads them.
     leads: Option<Vec<pb::Host>>,
-    /// Its replica knows of only one voter.
-    is_sole_voter: bool,
     /// See [`shardroot_replication::Status::awaits_copy`].
     awaits_copy: bool,
 }
@@ -148,6 +147,7 @@ impl Member {
         let shared = Shared {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
+            is_backed_up: SetOnce::new(),
             backup_fault: Default::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
@@ -193,7 +193,7 @@ impl Member {
     /// Whether it saves commits with no peer's help, and so has no peer to leave its callers to.
     pub fn commits_alone(&self) -> bool {
         let view = self.0.view.borrow();
-        view.is_alone() || (view.is_sole_voter && view.leads.is_some())
+        view.is_alone() || (view.standing.is_sole_voter && view.leads.is_some())
     }
 
     /// Runs the node until `stop` ends, then hands over its leadership and closes its store. It
@@ -280,6 +280,10 @@ impl Replica for Member {
 
     fn map(&self) -> pb::PartitionMap {
         map::for_clients(self.cluster_map())
+    }
+
+    fn note_schedule(&self) {
+        self.0.is_backed_up.set(()).ok();
     }
 
     fn note_backup_fault(&self, fault: Option<String>) {

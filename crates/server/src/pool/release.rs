@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::records::{Part, Saved, Site};
-use shardroot_groups::{Host, Kept, Letters, Outbox, Position, Positions};
+use shardroot_groups::{Gone, Host, Kept, Letters, Outbox, Position, Positions};
 use shardroot_store::{Bytes, Commit, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep};
@@ -136,10 +136,13 @@ impl Service {
         let (mut secured, mut held_by) = (Vec::new(), None);
         for (deed, kept) in deeds.iter().zip(all) {
             for batch in kept.chunks(BATCH) {
-                let mut commit = Commit::new();
+                let (mut commit, mut gone) = (Commit::new(), Gone::new());
                 for (outbox, kept) in batch {
                     let at = (store, deed, outbox);
-                    if self.await_secured(at, kept, &mut secured, deadline).await? {
+                    if let Some((to, seq)) =
+                        self.await_secured(at, kept, &mut secured, deadline).await?
+                    {
+                        gone.entry(to).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
                         commit.ops.extend(kept.release.clone());
                     } else {
                         held_by = Some(format!(
@@ -149,6 +152,9 @@ impl Service {
                         ));
                     }
                 }
+                for (to, seq) in gone {
+                    self.pool().let_go(site, to, seq, seq).await.map_err(super::rpc::status)?;
+                }
                 if !commit.ops.is_empty() {
                     self.commit_under(site, deed, commit).await?;
                 }
@@ -157,18 +163,19 @@ impl Service {
         Ok(held_by)
     }
 
-    /// Whether the receiver of `kept` secures those by the `deadline`. `secured` has each one's last word.
+    /// The partition and the `seq` that have `kept`, if those are secured by the `deadline`. `secured` has
+    /// each receiver's last word.
     async fn await_secured(
         self: &Arc<Self>,
         (store, deed, outbox): (&Store, &Saved<Part>, &Outbox),
         kept: &Kept,
         secured: &mut Vec<(Site, u64)>,
         deadline: Instant,
-    ) -> Result<bool, Status> {
+    ) -> Result<Option<(u32, u64)>, Status> {
         let (mut site, mut seq) = (kept.site, kept.seq);
         while !secured.iter().any(|it| it.0 == site && it.1 >= seq) {
             if Instant::now() >= deadline {
-                return Ok(false);
+                return Ok(None);
             }
             if let Ok(safe) = self.pool().secured(site, SKEW).await {
                 secured.retain(|it| it.0 != site);
@@ -190,7 +197,7 @@ impl Service {
             }
             sleep(POLL).await;
         }
-        Ok(true)
+        Ok(Some((site.partition, seq)))
     }
 
     pub(super) async fn commit_under(

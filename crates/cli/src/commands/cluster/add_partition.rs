@@ -11,7 +11,7 @@ use crate::admin::judges::Judges;
 use crate::admin::off::Off;
 use crate::admin::seeding::{self, Overrides};
 use crate::admin::topology::{Machine, check_partition, parse_machine};
-use crate::admin::{census, pool, succession};
+use crate::admin::{census, letters, pool, succession};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -112,7 +112,10 @@ async fn add_before(
         succession::check_not_empty(map::placement(&map, number), &nodes)?;
     }
     let merged = seeding::foreign_groups(founder).filter(|_| !recreated || args.overrides.renumber);
-    let losses = Vec::from_iter(seeding::keep_to(&mut plan, founder).into_iter().chain(merged));
+    let mut losses = Vec::from_iter(seeding::keep_to(&mut plan, founder).into_iter().chain(merged));
+    if recreated && !args.overrides.accept_data_loss {
+        losses.extend(letters::lost_in_recreation(&fleet, &map, number, founder).await);
+    }
     seeding::accept(&losses, args.overrides.accept_data_loss)?;
     let reports = census::take(&fleet, map::partitions(&map)).await?;
     let answers = || reports.iter().flatten().flat_map(|report| &report.answer);

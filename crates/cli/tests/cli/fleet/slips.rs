@@ -14,7 +14,7 @@ pub fn ask<T>(rig: &Rig, machine: usize, call: impl AsyncFnOnce(ClusterClient<Ch
 }
 
 pub fn map_of(rig: &Rig, machine: usize) -> ClusterMap {
-    let request = DescribeRequest { with_map: true };
+    let request = DescribeRequest { with_map: true, ..<_>::default() };
     ask(rig, machine, async |mut it| it.describe(request).await).unwrap().into_inner().map.unwrap()
 }
 

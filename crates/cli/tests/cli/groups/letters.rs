@@ -5,7 +5,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use super::Pool;
-use crate::support::{Running, Signal, eventually, program, shardroot};
+use crate::support::{Call, Running, Signal, eventually, program, shardroot};
 
 impl Pool {
     /// A commit of `from` that adds 1 to the `key` of `to`.
@@ -30,6 +30,21 @@ impl Pool {
 
     /// Backs a partition up, and gives what returns it to that backup.
     fn save_point(&self, at: usize) -> impl FnOnce() -> Running {
+        let restore = self.blank_backup(at);
+        move || {
+            let running = restore();
+            self.recreate(at).args(["--accept-data-loss"]).run().success();
+            running
+        }
+    }
+
+    fn recreate(&self, at: usize) -> Call {
+        let addr = self.cluster.nodes[at]["addr"].as_str().unwrap();
+        self.call(&format!("cluster add-partition --recreate={at} z={addr}"))
+    }
+
+    /// Gives what starts its node, blank, on that backup.
+    fn blank_backup(&self, at: usize) -> impl FnOnce() -> Running {
         let (node, place) =
             (&self.cluster.nodes[at], self.dir.path().join(format!("b/partition-{at}")));
         let dir = Path::new(node["dir"].as_str().unwrap());
@@ -43,11 +58,7 @@ impl Pool {
             self.kill(at);
             eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
             shardroot(["restore", "--from"]).args([&place]).dir(dir).run().success();
-            let (running, addr) = (self.cluster.restart(at), node["addr"].as_str().unwrap());
-            self.last(&format!(
-                "cluster add-partition --recreate={at} --accept-data-loss z={addr}"
-            ));
-            running
+            self.cluster.restart(at)
         }
     }
 
@@ -264,4 +275,18 @@ fn a_lone_sender_on_an_old_disk_refuses_no_commit_whose_letter_may_have_come() {
         [first, later].map(|it| pool.apply(&[it])[0]["error"].clone()),
         ["unknown", "conflict"]
     );
+}
+
+#[test]
+fn a_recreation_is_refused_only_behind_letters_that_their_sender_has_let_go_of() {
+    let (pool, from, to) = two_groups();
+    let too_early = pool.blank_backup(1);
+    pool.deliver(&from, &to);
+    pool.deliver(&to, &from);
+    pool.last(&format!("compact --group={from}"));
+    let _sender = pool.blank_backup(0)();
+    pool.recreate(0).run().success();
+    let _receiver = too_early();
+    pool.recreate(1).run().fails_with("partition 0 no longer keeps the letters");
+    pool.recreate(1).args(["--accept-data-loss"]).run().success();
 }
