@@ -162,7 +162,8 @@ fn check_is_needed(files: &Arc<Files>, manifest: &Manifest, unreadable: Unreadab
     let dir = files.disk().location().display();
     if manifest.overview.replicated {
         return Err(Error::Invalid(format!(
-            "{dir} is one copy of a partition: start its node, which repairs it from its peers"
+            "{dir} is one copy of a partition: start its node, which repairs it from its peers. \
+             If no other node has the data, restore a backup"
         )));
     }
     let read = Layout::open(files).and_then(|mut layout| layout.read_to_end());

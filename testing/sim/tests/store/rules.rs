@@ -242,8 +242,22 @@ fn under_load_only_shards_with_a_due_key_are_written_however_many_keys_come_befo
 }
 
 #[test]
+fn a_small_budget_refuses_loads_before_their_list_outgrows_it() {
+    let node = Node::new(roomy_options(2, 1 << 20));
+    let load = |tenant: u32| {
+        let add = |all: Commit, at| {
+            let (first, last) = (format!("{tenant}/{at}").into(), format!("{tenant}/{at}").into());
+            all.op(Op::Backdate { of_shard: 1, first, last, age: DAY })
+        };
+        node.store.commit((0..4000).fold(Commit::new(), add)).err().map(|error| (tenant, error))
+    };
+    let (taken, error) = (0..20).find_map(load).expect("80,000 ranges take about 100 MiB");
+    assert!(taken > 10 && error.to_string().contains("--memory"), "{taken}: {error}");
+}
+
+#[test]
 fn no_load_is_forgotten_and_one_that_the_list_has_no_room_for_is_invalid() {
-    let mut node = Node::new(roomy_options(2, 1 << 20));
+    let mut node = Node::new(Options { memory: 1 << 30, ..roomy_options(2, 1 << 20) });
     let key = |tenant: u32, at: u32| format!("{tenant}/{at:0200}");
     let load = |node: &Node, tenant| {
         let add = |all: Commit, at| {

@@ -10,6 +10,15 @@ use crate::shared::Shared;
 use crate::tree::Reach;
 use crate::{CommitError, Seq};
 
+/// The list may take half of the budget, and this much of what a process may have beyond that.
+const MEMORY_ON_TOP: usize = 40 << 20;
+
+/// What a list of this size takes at its peak. The tables, the last checkpoint, a flush and
+/// retention may each hold a copy. See journal/bugs/1187-loaded-ages-pass-the-memory-bound.md.
+fn memory_of(bytes: usize, ranges: usize) -> usize {
+    6 * bytes + 1024 * ranges
+}
+
 /// How much more loads may add before the list is measured again.
 #[derive(Default)]
 pub(super) struct LoadRoom(usize);
@@ -25,16 +34,24 @@ impl LoadRoom {
             return Err(Stop::Cold);
         }
         let expiry = shared.tree(RULES_SHARD).expiry(&shared.forest, Seq::MAX);
-        if expiry.inspect_err(|error| shared.report(error))?.loads().bytes() >= MOST_BYTES {
+        let loads = expiry.inspect_err(|error| shared.report(error))?.loads();
+        let bytes = loads.bytes();
+        let spare = (shared.options.memory as usize / 2 + MEMORY_ON_TOP)
+            .saturating_sub(memory_of(bytes, loads.ranges.len()));
+        if bytes >= MOST_BYTES || spare == 0 {
+            let room = match bytes >= MOST_BYTES {
+                true => format!("{} MiB", MOST_BYTES >> 20),
+                false => "share of --memory".into(),
+            };
             return Err(Stop::Failed(CommitError::Invalid(format!(
-                "the ages of loaded keys take all of their {} MiB: `compact --purge` frees those of \
+                "the ages of loaded keys take all of their {room}: `compact --purge` frees those of \
                  keys that have gone or were written again. Or load a dump without --ages, whose \
-                 keys count as new and so expire late",
-                MOST_BYTES >> 20
+                 keys count as new and so expire late"
             ))));
         }
         // Most ranges are named many times, and so add far less than they count for here.
-        self.0 = MOST_BYTES / 16;
+        let smallest = range_bytes([&[]; 2]);
+        self.0 = (spare / memory_of(smallest, 1) * smallest).clamp(64 << 10, MOST_BYTES / 16);
         Ok(())
     }
 
