@@ -118,11 +118,6 @@ The key must not go in the second, so it stays in the first too, and is late (bu
 | Believe a clock that a time service has set | The service can be wrong, and no clock may hasten a deletion |
 | Ask a peer | A replica does take the ages of peers that stayed up. A lone node has none, and three may go down together |
 
-## Ages that 0.4.0 took over
-
-Release 0.4.0 kept the doubtful ages of bugs 1059 and 1060, and wrote them in its own format. Such a store has the same bytes as one whose keys really are that old, and those must go on time.
-To start every store's ages again would spare the first. But it would keep every user's due keys for one more whole period, on disks that are sized for one. That is a choice, and no proof.
-
 ## A letter after a backup by hand
 
 A letter arrives. In the first run its receiver is never backed up. In the second its directory was backed up just before, by a reader that writes nothing there. Every node has the same bytes and messages in both.
@@ -149,6 +144,8 @@ The second load has the same input and destination in both. In the second run it
 | Renew only under a retention rule | A rule that is set later covers the keys too (`bugs/325`) |
 | Refuse equal keys | The rerun of a load that was cut short has them too |
 | Date every dump | `--ages` does. Lines that a program has written, and dumps that exist, still have no date |
+
+A dated dump's seals are receipts, so they too are [bounded](#retries-older-than-the-table-of-receipts). A store that has forgotten one has the same keys as a store that was loaded from an earlier dump, and must renew them.
 
 ## The last returned root, after a delete
 
