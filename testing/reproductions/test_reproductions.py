@@ -77,7 +77,7 @@ def test_script(script, args):
     last = "".join(done.stdout.splitlines()[-1:])
     if done.returncode == 1 and last.startswith("fault: "):
         raise Fault(f"{last}\n{done.stderr[-2000:]}")
-    if done.returncode == 2 and script in BUGS["races"] + BUGS["unsteady_setups"]:
+    if done.returncode == 2 and script in BUGS["races"]:
         pytest.skip(last)
     assert done.returncode == 0, f"{last}\n{done.stderr[-2000:]}"
 
