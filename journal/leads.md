@@ -142,3 +142,22 @@ On `cec19030`. **Held:** three decks of `testing/tenants` with 113,000 receipts,
 **Newly judged under faults:** P107, P108, P203 and P207, and in part P105, P116 and P259. Those checks have no forgeries of their own.
 
 **Left:** a lone node's plain restart cancels a move with the words "after a recovery". The Rust client may call a denial `invalid` or `refused`.
+
+## The planted bugs
+
+On `c97990cf`, 133 of 138 were caught. The other five were also run on 0.4.0, where each is caught. In none is the product wrong or the line redundant, and all are caught again.
+
+| Planted bug | Why its test missed it | What catches it |
+|---|---|---|
+| `lost-commits-overwritten` | Since b3b6bb1e a second condition guards a forced recovery, which is the test's case | A story in which commits are lost to old disks. The old test catches `ended-era-overwritten`, which removes both conditions |
+| `rename-not-synced` | Luck: few random power losses undo the renames and keep a later removal. With 30 at each call, in place of 3, the sweep still sees it | A test that forces that loss |
+| `sync-taken-at-its-word` | The mark (909) is written after the record's sync, and fails if the file system has | A test that lies in each of a commit's syncs, and looks at the answer |
+| `waiting-log-not-named` | The first mark syncs the logs' directory, so the test's power loss took no file | The same test, which makes its mark first, and asserts that a log was lost |
+| `thaw-without-cancel` | The fix of 1070 gave a target that still copies its own arm, and the bug stayed in the other | It is planted in the new arm. A new story catches it in the old one, as `thaw-for-a-forgotten-move` |
+
+Nine more were planted in the fixes of 909, 918, 1028, 1037, 1039, 1054, 1064 (two) and 1093. The fixes' own tests caught eight.
+`loser-keeps-its-tenure` got past 1064's, since the other half of that fix hides it once a reconcile ends. That test now also compares the tenures, and catches it.
+
+So there are 149. Each was seen caught, though only the 16 above were run after these changes.
+
+**Left:** no bug is planted in `may_be_lost` alone, which matters once a leader has forgotten an entry's term. 1064's test does not stop its reconcile between the two verdicts.

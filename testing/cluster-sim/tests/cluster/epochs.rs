@@ -133,6 +133,37 @@ fn lost_commits_are_not_overwritten_once_history_has_passed_them() {
     assert_eq!(store(&cluster, follower).head().seq, 10);
 }
 
+/// Every machine goes back to a snapshot, and later one has its own disk again. No era tells the two
+/// histories apart, so only the terms of entries that the leader has dropped can.
+#[test]
+fn nor_are_those_that_were_lost_with_no_recovery() {
+    let (mut cluster, nodes) = quiet(4, Some(0));
+    let disk = |it: &Cluster, node: usize| it.nodes[node].machine.disk().copy();
+    let snapshots = [0, 1, 2].map(|node| disk(&cluster, node));
+    put(&mut cluster, nodes[0], 5, "lost");
+    nodes.into_iter().for_each(|node| cluster.kill(node));
+    let own = [0, 1, 2].map(|node| disk(&cluster, node));
+    for node in nodes {
+        cluster.swap_disk(node, snapshots[node].copy());
+    }
+    cluster.history = Default::default();
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    let leader = cluster.await_health();
+    put(&mut cluster, leader, 200, "new");
+    // None keeps old entries in memory.
+    nodes.into_iter().for_each(|node| cluster.stop(node));
+    nodes.into_iter().for_each(|node| cluster.start(node));
+    let follower = (cluster.await_health() + 1) % 3;
+
+    cluster.swap_disk(follower, own[follower].copy());
+    cluster.history = Default::default();
+    cluster.start(follower);
+    cluster.run_for(ms(3000));
+    let last = cluster.nodes[follower].status().unwrap().last_head;
+    assert_eq!(last.seq, 10, "its commits were overwritten");
+    assert!(cluster.nodes[follower].waiting().contains("holds saved commits"));
+}
+
 #[test]
 fn nodes_that_were_running_after_all_yield_and_never_lead_again() {
     for seed in 0..10 {

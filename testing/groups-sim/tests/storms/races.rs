@@ -285,6 +285,7 @@ fn a_reconcile_keeps_a_range_that_was_sealed_and_never_taken() {
 fn a_copy_from_an_undone_history_never_outranks_the_one_that_was_kept() {
     let mut storm = founded();
     let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    let old_tenure = storm.surveys()[0].parts[0].tenure().unwrap();
     let before = [0, 1].map(|it| storm.partitions[it].saved().0);
     carry(&mut storm, &positions, 1);
     // As a revival there would.
@@ -301,10 +302,25 @@ fn a_copy_from_an_undone_history_never_outranks_the_one_that_was_kept() {
         pool.reconcile_all(false).await.unwrap();
         pool.vouch(0).await.unwrap();
     });
+    // Had the reconcile stopped before the winner's verdict, that would still have its old tenure.
+    let loser = storm.surveys()[1].parts.iter().find(|it| it.value.positions == positions).cloned();
+    assert!(loser.unwrap().tenure().unwrap() < old_tenure, "the loser passes for the later copy");
     storm.partitions[0].back_up();
     storm.partitions[..2].iter_mut().for_each(|it| it.restore());
     storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
     assert!(storm.surveys()[0].deeds().any(|it| it.value.positions == positions));
+}
+
+#[test]
+fn a_source_does_not_serve_again_because_its_target_has_forgotten_the_move() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    let before = storm.partitions[1].saved().0;
+    [1, 2].into_iter().for_each(|to| carry(&mut storm, &positions, to));
+    storm.partitions[1].go_back_to(before);
+    storm.tenants.clear();
+    storm.finish(async |pool| assert!(pool.thaw(0).await.unwrap(), "the seal does not wait"));
+    assert!(storm.surveys()[0].deeds().all(|it| !it.value.positions.overlaps(&positions)));
 }
 
 #[test]

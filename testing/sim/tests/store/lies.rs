@@ -36,6 +36,27 @@ fn nothing_rests_on_a_sync_during_which_the_file_system_failed() {
     }
 }
 
+/// A later write fails too, and so hides a lie in any sync but the last. For a replica that writes
+/// no mark, the last is its record's.
+#[test]
+fn a_commit_is_not_called_saved_if_its_file_system_failed_during_any_of_its_syncs() {
+    let fresh = || {
+        let rig = Rig::opened(1, roomy_options(6, 0));
+        assert!(matches!(rig.commit(put_in([1, 2])), Some(Ok(_))));
+        rig
+    };
+    let rig = fresh();
+    let (_, mut syncs) = rig.process.trace(|| rig.commit(put_in([1, 2])));
+    syncs.retain(|call| call.kind == CallKind::Sync);
+    assert!(!syncs.is_empty());
+    for sync in syncs {
+        let (rig, number) = (fresh(), sync.number);
+        let has_struck = strike_once(&rig.process, Fault::Lie, move |it| it.number == number);
+        assert!(!matches!(rig.commit(put_in([1, 2])), Some(Ok(_))), "{sync} was believed");
+        assert!(has_struck());
+    }
+}
+
 #[test]
 fn a_directory_is_not_synced_if_its_file_system_failed_meanwhile() {
     let mut rig = Rig::opened(1, roomy_options(6, 0));

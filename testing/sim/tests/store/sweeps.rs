@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use shardroot_sim::{CARRY_LIMITS, Call, CallKind, Fault, Rig, Scene, Survival, tiny_options};
-use shardroot_store::format::Dir;
+use shardroot_store::format::{Dir, Name};
 use shardroot_store::{Commit, Error, Options, Result};
 
 use crate::{Context, roomy_options};
@@ -104,6 +104,22 @@ fn crash_at_every_call() {
             }
         });
     }
+}
+
+/// A random power loss seldom keeps the removal of both twins and undoes both renames before it.
+#[test]
+fn a_power_loss_may_keep_only_the_removal_of_a_manifest() {
+    let mut removals = 0;
+    for scene in scenes_of_a_life(0).iter().filter(|it| it.before.kind == CallKind::Remove) {
+        let Some(old @ Name::Manifest(_)) = scene.before.name() else { continue };
+        let (mut rig, _context) = crashed(scene, 0, Some(Survival::Nothing));
+        for twin in rig.disk().names().into_iter().filter(|it| old.twins().contains(it)) {
+            rig.disk().remove(twin.path());
+        }
+        must_recover(&mut rig);
+        removals += 1;
+    }
+    assert!(removals >= 3, "only {removals} manifests were removed");
 }
 
 #[test]

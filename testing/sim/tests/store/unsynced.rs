@@ -154,8 +154,11 @@ fn power_losses_in_a_row_lose_nothing_for_a_node_or_a_reader() {
 #[test]
 fn a_log_that_is_made_again_after_a_manifest_named_it_keeps_its_name() {
     let mut rig = Rig::opened(1, options());
+    // The first commit makes a mark, and syncs the logs' directory for it.
+    rig.commit(put_in([0])).unwrap().unwrap();
     rig.commit(put_in(0..SHARDS)).unwrap().unwrap();
     rig.power_loss(Survival::Nothing);
+    assert!(rig.disk().names().iter().all(|name| name.shard() != Some(1)), "no log was lost");
     rig.open().unwrap();
     cover_the_rest(&rig);
     rig.store().checkpoint().unwrap();
