@@ -82,13 +82,14 @@ impl Translator {
             };
             commit.ops = copy.all_shards().map(erase).collect();
         } else {
-            let mut mark = None;
+            let mut rules = Vec::new();
             for op in &mut commit.ops {
                 let Op::SetRetention { pattern, after } = op else {
                     self.op(op, &mut digest)?;
                     continue;
                 };
-                let [rule, marks] = rules::change(copy, (&group.name, position), pattern, *after)?;
+                let [count, rule, marks] =
+                    rules::change(copy, (&group.name, position), pattern, *after)?;
                 digest.add(
                     13,
                     self.lane(0)?,
@@ -96,9 +97,11 @@ impl Translator {
                     pattern,
                     &[],
                 );
-                (*op, mark) = (rule, Some(marks));
+                // The caller's other operations keep their places.
+                *op = marks;
+                rules.extend([count, rule]);
             }
-            commit.ops.extend(mark);
+            commit.ops.extend(rules);
         }
         let mut receivers = BTreeSet::new();
         for letter in std::mem::take(&mut commit.letters) {

@@ -76,22 +76,24 @@ fn own(pattern: &[u8]) -> String {
     format!("{OWN}{:032x}", xxh3_128(pattern))
 }
 
-/// What makes, replaces or removes a rule of the group `name`.
+/// What has the store count a rule of the group `name`, what makes, replaces or removes it, and its mark.
 pub(crate) fn change(
     copy: Copy,
     (name, position): (&[u8], Position),
     pattern: &Bytes,
     after: Option<Duration>,
-) -> Result<[Op; 2], String> {
+) -> Result<[Op; 3], String> {
     check(pattern).and(after.map_or(Ok(()), check_age))?;
     let key = copy.own_key(position, name, own(pattern).as_bytes());
     let shard = copy.first_shard;
+    let length = pattern.len() as i64;
+    let count = Op::Add { shard, key: key.clone(), by: after.map_or(-length, |_| length) };
     let op = match after {
         Some(after) => Op::Put { shard, key, value: records::encode(&(pattern, after)) },
         None => Op::Delete { shard, key },
     };
     // `skip_unchanged` would leave out a put of the same value.
-    Ok([op, Op::Add { shard: DEEDS_SHARD, key: mark(copy), by: 1 }])
+    Ok([count, op, Op::Add { shard: DEEDS_SHARD, key: mark(copy), by: 1 }])
 }
 
 impl<F: Fleet> Pool<F> {

@@ -41,6 +41,7 @@ mod seal;
 mod show;
 mod state;
 mod syncs;
+mod tally;
 mod write;
 
 use std::sync::Arc;

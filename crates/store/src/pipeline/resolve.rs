@@ -5,6 +5,7 @@ use std::io::Write;
 
 use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
+use super::tally::Tally;
 use crate::catalog::Handover;
 use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
 use crate::deed::check_tenure;
@@ -115,7 +116,12 @@ impl Request {
 
     /// Checks the other conditions, and gives the entries to log if the commit becomes `seq`.
     /// That uses the request up. After a stop it is as it was, but may ask for a later `seq`.
-    pub fn resolve(&mut self, seq: Seq, earlier: &mut impl Earlier) -> Result<Encoded, Stop> {
+    pub fn resolve(
+        &mut self,
+        seq: Seq,
+        is_pooled: bool,
+        earlier: &mut impl Earlier,
+    ) -> Result<Encoded, Stop> {
         for (at, condition) in self.conditions.iter().enumerate() {
             check(
                 at,
@@ -143,7 +149,14 @@ impl Request {
             let shard = asked.shard;
             let mut entry = Resolving::begin(&mut out, shard, seq, self.skip_unchanged);
             for (nth, op) in asked.ops().enumerate() {
-                let is_kept = entry.take(nth, op, earlier)?;
+                let is_kept = match op {
+                    Asked::Add { key, by }
+                        if is_pooled && let Some(tally) = Tally::key_for(key) =>
+                    {
+                        entry.count_rule(&tally, key, by, earlier)?
+                    }
+                    op => entry.take(nth, op, earlier)?,
+                };
                 if self.skip_unchanged {
                     stays.entry(shard).or_default().push_back(is_kept);
                 }
@@ -248,6 +261,26 @@ impl<'a> Resolving<'a> {
             self.out.push(Asked::Logged(op));
         }
         Ok(is_kept)
+    }
+
+    /// The same for an `add` to a group's `rule`, whose [`Tally`] is at `key`.
+    fn count_rule(
+        &mut self,
+        key: &[u8],
+        rule: &[u8],
+        by: i64,
+        earlier: &mut impl Earlier,
+    ) -> Result<bool, Stop> {
+        let exists = self.current(rule, earlier)?.is_some();
+        if self.skip_unchanged && exists == (by > 0) {
+            return Ok(false);
+        }
+        let before = self.current(key, earlier)?.and_then(Tally::parse).unwrap_or_default();
+        let value = before.after(by, exists).map_err(Stop::Failed)?.value();
+        let op =
+            value.as_ref().map_or(LoggedOp::Delete { key }, |it| LoggedOp::put(key, it.as_bytes()));
+        self.out.push(Asked::Logged(op));
+        Ok(true)
     }
 
     /// The value of `key` after the operations so far.

@@ -105,7 +105,13 @@ fn the_pools_rules_hold_beside_a_part_that_may_thaw_and_spare_that() {
 fn rules_and_records_are_read_whole_beyond_32_mebibytes() {
     let mut range = Range::new();
     let group = range.groups(1).remove(0);
+    let tally = range.seat.copy.own_key(group.position, &group.group.name, b"t");
     for first in (0..12_000).step_by(100) {
+        // Release 0.4.0 kept none, and so took any number.
+        range
+            .store
+            .commit(Commit::new().delete(range.seat.copy.first_shard, tally.clone()))
+            .unwrap();
         let rule = |n| Op::SetRetention { pattern: format!("{n:03000}").into(), after: AGE };
         range.save(
             &group,

@@ -101,3 +101,21 @@ fn a_group_at_every_limit_moves_is_copied_and_erased_and_lets_its_partition_reti
     let purge = || pool.call(&format!("compact --purge --group={group}")).run().status.success();
     eventually("the moves' history has gone", || purge().then_some(()));
 }
+
+#[test]
+fn a_groups_rules_stay_within_their_limit_through_a_move() {
+    let pool = Pool::start(1);
+    let change = |numbers: std::ops::Range<u32>, after: Option<&str>| {
+        let rule = |n| json!({"op": "set_retention", "keys": format!("k{n}/"), "after": after});
+        let commit = json!({"group": "a", "ops": Vec::from_iter(numbers.map(rule))});
+        pool.apply(&[commit])[0]["error"].as_str().unwrap_or("saved").to_owned()
+    };
+    let day = Some("1d");
+    assert_eq!(
+        [change(0..4096, day), change(0..2, Some("2d")), change(9000..9001, None)],
+        ["saved"; 3]
+    );
+    pool.last(&format!("cluster move --group=a --to={}", 1 - pool.home_of("a")));
+    assert_eq!(change(4096..4097, day), "invalid");
+    assert_eq!([change(0..1, None), change(4096..4097, day)], ["saved"; 2]);
+}

@@ -363,7 +363,11 @@ impl<'a> Round<'a> {
             sequencer.show(pipeline, RULES_SHARD);
             sequencer.load_room.renew(&pipeline.shared, reach)?;
         }
-        let encoded = request.resolve(seq, &mut CommitReads::new(pipeline, sequencer, reach))?;
+        let encoded = request.resolve(
+            seq,
+            pipeline.shared.info.is_pooled(),
+            &mut CommitReads::new(pipeline, sequencer, reach),
+        )?;
         if let Some((piece, _)) = request.handover.as_deref()
             && (encoded.is_empty() || piece.last_seq() >= seq)
         {

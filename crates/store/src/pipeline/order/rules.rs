@@ -9,6 +9,7 @@ use crate::format::entry::LoggedOp;
 use crate::pipeline::Basis;
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::resolve::Stop;
+use crate::pipeline::tally::too_many;
 use crate::shared::Shared;
 use crate::tree::Reach;
 use crate::{CommitError, Seq, limits};
@@ -65,12 +66,7 @@ impl Rules {
             }
         }
         if count > limits::RULES.max(patterns.len()) || bytes > limits::RULE_BYTES.max(*held) {
-            return Err(CommitError::Invalid(format!(
-                "too many retention rules: {count} with {bytes} bytes of patterns, and the limits \
-                 are {} and {}; cover many conversations with one pattern, as in c/*/m/",
-                limits::RULES,
-                limits::RULE_BYTES
-            )));
+            return Err(too_many(count, bytes));
         }
         Ok(())
     }
