@@ -1,11 +1,14 @@
-# 1189. NEW with 1122's fix: a plain restart of a lone node stops `dump --dir` of other partitions for five minutes
+# 1189. A restart of a lone node stops `dump --dir` of other partitions for five minutes (new with 1122)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities
 
-**Promise.** cli.md: a dump fails while letters "may not have arrived".
-**Trigger.** Partition 0 keeps arrived letters to a group of partition 1, and to any other group. Lone partition 1 is stopped and started on its own disk.
-**Seen.** `dump --dir P0 --groups` fails, naming the letter to the *other* group, which arrived long ago in P0 itself. 3 of 3. With `long` it ended after 297 s. The control holds, and so does cec19030.
-**Cause.** `pool/recalled` puts every outbox of the store in doubt, but `deliver_again` makes due only those to the restarted node. The rest wait for the 300 s search.
+**How it showed.** After a lone receiver's plain restart, the dump of its sender's directory failed, naming a letter to another group that had long arrived.
 
-Expected to fail: stuck/lone-restart-stops-dumps-of-a-senders-directory
+**Cause.** The sender doubted every outbox, but asked again only for those to the restarted node.
+
+**Fix.** It searches all its outboxes again, as after a revival.
+
+**Test.** `a_lone_receivers_restart_leaves_no_other_letter_of_its_sender_in_doubt`.
+
+**Cost.** That dump also waits for the sender's other recent receivers to answer.

@@ -179,8 +179,8 @@ pub enum Reply {
     Weigh(Box<Weights>),
     HighestCount(Seq),
     Damaged(Vec<ShardId>),
-    /// The senders that have done so.
-    Recall(Positions),
+    /// Some of the senders, each with the receivers that they have yet to do it for.
+    Recall(Vec<[Positions; 2]>),
 }
 
 /// See [`Ask::Digest`].

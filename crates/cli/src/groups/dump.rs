@@ -80,7 +80,8 @@ impl Dump {
             ensure!(
                 began.elapsed() < remote.timeout.map_or(Config::default().timeout, |it| it.0),
                 "the lone node of this group has started, and may lack letters until every pooled \
-                 partition has answered it: bring those back, or add --without-letters"
+                 partition has delivered them again: bring those back and make room, or add \
+                 --without-letters"
             );
             std::thread::sleep(PATIENCE[1]);
             dump = runtime::block_on(reader.dump())?;

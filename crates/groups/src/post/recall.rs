@@ -21,17 +21,17 @@ impl<F: Fleet> Pool<F> {
         partition: u32,
         run: u64,
         [senders, receivers]: [Positions; 2],
-    ) -> Result<Positions> {
-        let ask = Ask::Recall { run, senders: senders.clone(), receivers };
-        let done = match self.0.call(partition, Call { origin: None, ask }).await {
-            Err(Fault::Plain(_)) => Positions::default(),
+    ) -> Result<Vec<[Positions; 2]>> {
+        let ask = Ask::Recall { run, senders, receivers };
+        match self.0.call(partition, Call { origin: None, ask }).await {
             // Release 0.4.0 keeps no letter that has arrived.
             Err(Fault::Refused(_)) => {
-                self.survey(partition).await?.deeds().map(|it| &it.value.positions).collect()
+                let served =
+                    self.survey(partition).await?.deeds().map(|it| &it.value.positions).collect();
+                Ok(vec![[served, Positions::default()]])
             }
-            answer => reply!(answer?.1, Reply::Recall(done) => done),
-        };
-        Ok(done.common(&senders))
+            answer => Ok(reply!(answer?.1, Reply::Recall(left) => left)),
+        }
     }
 
     /// What has a store count no kept letter as arrived, until its receiver has been asked again.

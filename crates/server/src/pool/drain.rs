@@ -41,7 +41,7 @@ impl Service {
             // Letters that came with a move are older than its deed.
             let waiting =
                 self.await_letters(&own, copy, found, up_to.max(deed.version), deadline).await?;
-            if self.awaits_letters() && positions.contains(Position::of(&group)) {
+            if self.awaits_letters(&group) && positions.contains(Position::of(&group)) {
                 reply.waiting.push("that its lone node may have lost before it started".into());
             } else if waiting.is_empty() {
                 cleared.add(&positions);

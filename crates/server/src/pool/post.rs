@@ -58,6 +58,10 @@ pub(super) struct Due {
 }
 
 impl Due {
+    pub fn search_again(&self) {
+        self.is_incomplete.store(true, Relaxed);
+    }
+
     pub fn add(&self, outboxes: Vec<Outbox>) {
         if !outboxes.is_empty() {
             self.outboxes.lock().extend(outboxes);
@@ -87,7 +91,7 @@ async fn watch_revivals(service: &Arc<Service>, partition: impl Fn() -> u32) {
             && let Ok(revival) = service.pool().last_revival(partition()).await
             && last.replace(revival.clone()) != Some(revival)
         {
-            due.is_incomplete.store(true, Relaxed);
+            due.search_again();
         }
     }
 }
@@ -197,7 +201,7 @@ async fn deliver(service: &Arc<Service>) {
                 None if failed.len() < MOST_FAILED => failed.push(outbox),
                 None => {
                     known.remove(&outbox);
-                    due.is_incomplete.store(true, Relaxed);
+                    due.search_again();
                 }
                 Some(false) if !known[&outbox] => drop(known.remove(&outbox)),
                 Some(_) => queued.push(outbox),

@@ -100,7 +100,7 @@ impl Service {
         let (header, group) = (header.unwrap_or_default(), Group::from(group.unwrap_or_default()));
         let store = self.for_reads(&header).await?;
         let (copy, store) = self.copy_of(store, &group)?;
-        let awaits_letters = self.awaits_letters();
+        let awaits_letters = self.awaits_letters(&group.name);
         let snapshot = self.snapshot(&header).await?;
         let live = store.clone();
         // This checks the tenure again. It held before the snapshot too, and so at its root.

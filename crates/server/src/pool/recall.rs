@@ -4,7 +4,6 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -25,8 +24,8 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(3
 
 #[derive(Default)]
 pub(super) struct Recalls {
-    /// Every sender has answered this node's.
-    has_ended: AtomicBool,
+    /// The receivers for which this node's has not ended, once it has begun.
+    left: Mutex<Option<Positions>>,
     /// For the run of each other's, the `seq` at which this store doubted its arrivals.
     heard: Mutex<HashMap<u64, (Site, Seq)>>,
 }
@@ -46,32 +45,46 @@ pub(super) async fn recall(service: &Arc<Service>) {
     // Its own senders are of the same moment as their receivers.
     let mut rest =
         Positions::all().without(&survey.deeds().map(|it| &it.value.positions).collect());
+    let mut left = vec![[rest.clone(), receivers.clone()]];
     let (run, began) = (pool.0.random(), Instant::now());
     let (mut asked, mut calls) = (HashSet::new(), FuturesUnordered::new());
-    while !rest.is_empty() && !receivers.is_empty() {
+    let mut pauses = HashMap::new();
+    loop {
+        *service.pooling.recalls.left.lock() = Some(left.iter().map(|it| &it[1]).collect());
+        if rest.is_empty() || receivers.is_empty() {
+            break;
+        }
         // Each is asked apart from the others, so that a silent one holds up none.
         for partition in pool.0.partitions().into_iter().filter(|it| asked.insert(*it)) {
-            let between = [rest.clone(), receivers.clone()];
+            let (between, pause) = ([rest.clone(), receivers.clone()], pauses.remove(&partition));
             calls.push(async move {
-                let done = pool.recall(partition, run, between).await.unwrap_or_default();
-                if done.is_empty() {
-                    sleep((began.elapsed() / 8).clamp(PAUSES[0], PAUSES[1])).await;
-                }
-                (partition, done)
+                sleep(pause.unwrap_or_default()).await;
+                (partition, pool.recall(partition, run, between).await.unwrap_or_default())
             });
         }
-        match calls.next().await {
-            Some((partition, done)) => (_, rest) = (asked.remove(&partition), rest.without(&done)),
-            None => sleep(PAUSES[0]).await,
+        let Some((partition, news)) = calls.next().await else {
+            sleep(PAUSES[0]).await;
+            continue;
+        };
+        for [senders, waiting] in news {
+            left.iter_mut().for_each(|it| it[0] = it[0].without(&senders));
+            left.push([senders.common(&rest), waiting]);
+        }
+        left.retain(|it| !it.iter().any(Positions::is_empty));
+        asked.remove(&partition);
+        if std::mem::replace(&mut rest, left.iter().map(|it| &it[0]).collect()) == rest {
+            pauses.insert(partition, (began.elapsed() / 8).clamp(PAUSES[0], PAUSES[1]));
         }
     }
-    service.pooling.recalls.has_ended.store(true, SeqCst);
+    *service.pooling.recalls.left.lock() = Some(Positions::default());
 }
 
 impl Service {
-    /// Whether it may lack letters that their senders count as arrived.
-    pub(super) fn awaits_letters(&self) -> bool {
-        self.has_led_alone() && !self.pooling.recalls.has_ended.load(SeqCst)
+    /// Whether the group `name` may lack letters that their senders count as arrived.
+    pub(super) fn awaits_letters(&self, name: &[u8]) -> bool {
+        let left = &self.pooling.recalls.left;
+        self.has_led_alone()
+            && left.lock().as_ref().is_none_or(|it| it.contains(Position::of(name)))
     }
 
     /// Answers `Ask::Recall`. It writes only if it has letters for those `receivers`.
@@ -80,12 +93,12 @@ impl Service {
         store: &Store,
         run: u64,
         [senders, receivers]: [Positions; 2],
-    ) -> Result<Positions, Status> {
+    ) -> Result<Vec<[Positions; 2]>, Status> {
         self.await_vouching().await?;
         let view = self.deeds.refresh(store, self.standing().partition).await?;
-        let (deadline, mut done) = (deadline(), Positions::default());
+        let (deadline, mut left) = (deadline(), Vec::<[Positions; 2]>::new());
         for deed in view.survey.deeds().filter(|it| it.value.positions.overlaps(&senders)) {
-            if !done.is_empty() && Instant::now() >= deadline {
+            if left.iter().any(|it| it[1].is_empty()) && Instant::now() >= deadline {
                 break;
             }
             let own = under(store, deed);
@@ -96,13 +109,12 @@ impl Service {
                 // Letters that came with a move are older than its deed.
                 let last = self.doubt_once(store, view.survey.site, run).await?.max(deed.version);
                 let waiting = self.await_letters(&own, deed.value.copy, found, last, deadline);
-                if !waiting.await?.is_empty() {
-                    continue;
-                }
+                found = waiting.await?.into_iter().map(|it| it.0).collect();
             }
-            done.add(&deed.value.positions);
+            let waiting = found.iter().map(|it| Position::of(&it.to).0).map(|it| it..it + 1);
+            left.push([deed.value.positions.clone(), waiting.collect()]);
         }
-        Ok(done)
+        Ok(left)
     }
 
     async fn doubt_once(
@@ -117,6 +129,8 @@ impl Service {
         }
         let saved = store.commit_own(self.pool().doubt_arrivals()).await;
         let seq = saved.map_err(|error| Status::unavailable(error.to_string()))?.seq;
+        // That doubts its letters to all other receivers too.
+        self.pooling.due.search_again();
         heard.lock().insert(run, (site, seq));
         Ok(seq)
     }

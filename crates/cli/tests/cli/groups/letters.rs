@@ -290,3 +290,23 @@ fn a_recreation_is_refused_only_behind_letters_that_their_sender_has_let_go_of()
     pool.recreate(1).run().fails_with("partition 0 no longer keeps the letters");
     pool.recreate(1).args(["--accept-data-loss"]).run().success();
 }
+
+#[test]
+fn a_lone_receivers_restart_leaves_no_other_letter_of_its_sender_in_doubt() {
+    let (pool, from, to) = two_groups();
+    [&from, &to].iter().for_each(|it| pool.deliver(&from, it));
+    // By then the searches that follow its first letters are over.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    pool.kill(1);
+    let _node = pool.cluster.restart(1);
+    pool.last(&format!("dump --group={to}"));
+    let dir = pool.cluster.nodes[0]["dir"].as_str().unwrap();
+    eventually("the sender's directory is dumped", || {
+        pool.return_root(0);
+        shardroot(["dump", "--groups", "--within=0s", "--dir", dir])
+            .run()
+            .status
+            .success()
+            .then_some(())
+    });
+}
