@@ -20,6 +20,9 @@ earlier process may have sent it.
 
 **Cost.** None measured.
 
+**Weighed again, on paper.** `identity()` could add `since`, or a current `born` could count as proof that 0.1.0 never saw the commit. But a program that lost its record makes the same identity anew,
+and its forgotten commit would then apply twice. Neither was built.
+
 Known issue: a store in which 0.1.0 had seen more than 131,072 client names answers *unknown* to every new name that sends no `since`. Send `since`, as both clients do for the identities that they make.
 
 Expected to fail: crates/store/src/catalog/clients.rs::a_new_name_is_known_to_be_new_after_format_1_has_dropped_one

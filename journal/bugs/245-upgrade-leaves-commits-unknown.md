@@ -23,6 +23,8 @@ A comparison with history could confirm commits of plain puts for an hour after 
 Every such retry is now *unknown*, which is never wrong. It concerns only commits in flight while a node of 0.1.0 stops.
 `under_load_such_a_retry_is_unknown_and_never_runs` requires that. So does `promise/upgrade-leaves-commits-unknown`, on real nodes of 0.1.0: 100,000 adds applied once each, and 3,405 were *unknown* with their `seq`.
 
+**Weighed again, on paper.** A node could now know a client of 0.1.0 by the `born` that it lacks. That says who sends, and not whether the identity is the client's or its caller's, so it is the same guess. Nothing was built.
+
 Known issue: the retry of a commit that 0.1.0 saved is answered *unknown*, with a message that names its `seq`. Pause writers while a partition upgrades from 0.1.0.
 
 Expected to fail: crates/backup/tests/format/main.rs::the_retry_of_a_commit_that_format_1_saved_gets_its_receipt

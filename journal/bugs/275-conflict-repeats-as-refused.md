@@ -14,6 +14,15 @@ could carry the answer itself. That needs a new format, in which a record lists 
 have to keep them. Releases before it could not follow such a leader. A caller must handle a refusal in any case, and does the same for both: it reads, and
 sends a new commit.
 
+**Weighed again, on paper.** Two ways need no new format, and neither was built.
+
+| Way | Trouble |
+|---|---|
+| Check the retry's conditions again, and call it a conflict if they fail | It would mend the script, and no case in which the key has changed. It would also call commits conflicts that were never judged |
+| List each client's last conflict under a reserved second name | It covers one conflict of each client, with no digest and no text. It takes twice the room in the table of clients, and so pushes out receipts |
+
+No way helps if the restart comes before any record. The disk is then that of a run in which the commit never came, where only *refused* is true.
+
 Known issue: if a restart or an election comes before the answer to a commit that changed nothing, and a later commit was saved, it can end as refused (`superseded`) in place of its conflict or its empty receipt. Nothing was applied, so send it as a new commit.
 
 Expected to fail: promise/conflict-repeats-as-refused

@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use hyper::HeaderMap;
 use hyper::header::USER_AGENT;
-use hyper::server::conn::http2;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use shardroot_wire::{
     CONNECTION_WINDOW, FRAME_BYTES, Grants, PEER_FRAME_BYTES, STREAM_WINDOW, trailers,
 };
@@ -35,7 +33,7 @@ const FEWEST_CALLS: usize = 16;
 const SHARED_WINDOW: RangeInclusive<usize> = 4 << 20..=128 << 20;
 /// HTTP/2 allows no smaller window for a connection.
 const SMALLEST_WINDOW: usize = 64 << 10;
-const PING_AFTER: Duration = Duration::from_secs(30);
+const HEADER_BYTES: u32 = 16 << 10;
 /// How long a connection beyond the limit has to show that it is a peer's.
 const GRACE: Duration = Duration::from_millis(250);
 
@@ -136,22 +134,20 @@ impl Caller {
 
     /// What a caller may send ahead is memory that the node holds while it pushes back, so the
     /// windows, and the calls, shrink as connections multiply. A peer's do not.
-    pub fn settings(&self, greeting: &Greeting, memory: u64) -> http2::Builder<TokioExecutor> {
+    pub fn settings(&self, greeting: &Greeting, memory: u64) -> h2::server::Builder {
         let is_peer = self.access.map_or(greeting.is_a_peers(), |role| role == Access::Peer);
         let among = if is_peer { 1 } else { self.open + 1 };
         let shared = (memory as usize / 16).clamp(*SHARED_WINDOW.start(), *SHARED_WINDOW.end());
         let window = (shared / among).clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;
-        let mut settings = http2::Builder::new(TokioExecutor::new());
+        let mut settings = h2::server::Builder::new();
         settings
-            .timer(TokioTimer::new())
-            .keep_alive_interval(PING_AFTER)
             .max_concurrent_streams((SHARED_CALLS / among).clamp(FEWEST_CALLS, MAX_CALLS) as u32)
             // A caller may cancel all of its calls at once.
             .max_pending_accept_reset_streams(MAX_CALLS)
             .initial_connection_window_size(window)
-            .initial_stream_window_size(STREAM_WINDOW.min(window / 2))
+            .initial_window_size(STREAM_WINDOW.min(window / 2))
             .max_frame_size(if is_peer { PEER_FRAME_BYTES } else { FRAME_BYTES.min(window / 4) })
-            .auto_date_header(false);
+            .max_header_list_size(HEADER_BYTES);
         settings
     }
 }

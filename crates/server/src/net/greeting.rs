@@ -3,13 +3,15 @@
 //! HTTP/2 would wait for these for ever, since its pings start only after them. And a connection's
 //! windows are fixed before its first call, so only the greeting can say that it is a peer's.
 
-use std::io::{self, Cursor, ErrorKind};
+use std::io::{self, ErrorKind};
 
 use shardroot_wire::PEER_STREAM_WINDOW;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
-const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-const FRAME_HEADER: usize = 9;
+use super::paced::{Heard, Paced};
+
+pub(super) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+pub(super) const FRAME_HEADER: usize = 9;
 /// The largest frame that a caller may send before it has our settings.
 const LARGEST_FRAME: usize = 16 << 10;
 /// A setting is a two-byte identifier and a four-byte value.
@@ -41,13 +43,14 @@ impl Greeting {
             .any(|it| it[..2] == INITIAL_WINDOW_SIZE && it[2..] == PEER_STREAM_WINDOW.to_be_bytes())
     }
 
-    /// `stream` as it was before the greeting was read from it.
+    /// `stream` as it was before the greeting was read from it, and [`Paced`].
     pub fn put_back<S: AsyncRead + AsyncWrite>(
         self,
         stream: S,
+        heard: &Heard,
     ) -> impl AsyncRead + AsyncWrite + Unpin {
         let (reader, writer) = tokio::io::split(stream);
-        tokio::io::join(Cursor::new(self.0).chain(reader), writer)
+        tokio::io::join(Paced::new(self.0.into(), reader, heard), writer)
     }
 
     async fn extend(

@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use futures_util::stream;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::{Bytes, Frame, Incoming};
+use hyper::body::{Bytes, Frame};
 use shardroot_store::limits;
 use shardroot_wire::{MAX_MESSAGE_BYTES, Malformed};
 use tonic::{Status, body::Body};
 
+use super::inflow::Inflow;
 use super::room::{Held, Holders, Rooms};
 
 /// A message up to this size needs no room, so it never waits behind a large one.
@@ -23,7 +24,7 @@ pub(super) const PREFIX: usize = 5;
 
 /// One call's request body.
 pub(super) struct Meter {
-    body: Incoming,
+    body: Inflow,
     rooms: Arc<Rooms>,
     holders: Holders,
     /// Received, and not yet passed on.
@@ -36,7 +37,7 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    pub fn new(body: Incoming, rooms: &Arc<Rooms>, holders: &Holders) -> Self {
+    pub fn new(body: Inflow, rooms: &Arc<Rooms>, holders: &Holders) -> Self {
         let (rooms, holders) = (rooms.clone(), holders.clone());
         let (unread, prefix, remaining, held) = Default::default();
         Self { body, rooms, holders, unread, prefix, remaining, held }

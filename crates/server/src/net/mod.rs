@@ -4,9 +4,12 @@ mod access;
 mod caller;
 mod gate;
 mod greeting;
+mod http2;
+mod inflow;
 mod intake;
 pub(crate) mod outflow;
 mod outgoing;
+mod paced;
 mod room;
 mod streams;
 mod who;
@@ -14,15 +17,13 @@ mod who;
 use std::convert::Infallible;
 use std::error::Error;
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
-use hyper::body::{Bytes, Incoming};
-use hyper::{Request, service::service_fn};
-use hyper_util::rt::TokioIo;
+use hyper::Request;
+use hyper::body::Bytes;
 use shardroot_wire::Grants;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -45,8 +46,10 @@ pub(crate) use caller::Agent;
 use caller::Caller;
 use gate::Gate;
 use greeting::Greeting;
+use inflow::Inflow;
 use intake::Meter;
 use outgoing::Outgoing;
+use paced::Heard;
 use room::Rooms;
 
 /// Connections beyond the limit, which only peers may keep.
@@ -150,20 +153,18 @@ impl Front {
             return Ok(());
         };
         let greeting = greeting??;
-        let (front, settings) = (self.clone(), caller.settings(&greeting, self.service.memory));
-        let mut stream = greeting.put_back(stream);
+        let (settings, heard) = (caller.settings(&greeting, self.service.memory), Heard::default());
         let outgoing = Outgoing::default();
-        let tracked = TokioIo::new(outgoing.track(&mut stream));
-        let dispatch = service_fn(move |request| {
+        let tracked = outgoing.track(greeting.put_back(&mut stream, &heard));
+        let dispatch = |request| {
             let outgoing = outgoing.clone();
-            front.dispatch(request, &caller).map_ok(|response| outgoing.follow(response))
-        });
-        let mut connection = settings.serve_connection(tracked, dispatch);
-        if let Some(end) = self.service.stopping.run_until_cancelled(&mut connection).await {
-            return Ok(end?);
+            self.dispatch(request, &caller).map_ok(|response| outgoing.follow(response))
+        };
+        let connection = settings.handshake(tracked).await?;
+        http2::serve(connection, &heard, self.service.stopping.cancelled(), dispatch).await?;
+        if !self.service.stopping.is_cancelled() {
+            return Ok(());
         }
-        Pin::new(&mut connection).graceful_shutdown();
-        connection.await?;
         // Closing with bytes unread would reset the connection, and a caller that is still sending
         // would lose its last answers. So read on until it closes, or the node cuts it.
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.ok();
@@ -172,7 +173,7 @@ impl Front {
 
     fn dispatch(
         &self,
-        request: Request<Incoming>,
+        request: Request<Inflow>,
         caller: &Caller,
     ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
         let path = request.uri().path();
@@ -223,7 +224,7 @@ impl Front {
     /// A call's messages, up to the first that `gate` denies.
     fn messages(
         &self,
-        request: Request<Incoming>,
+        request: Request<Inflow>,
         caller: &Caller,
         gate: Option<Gate>,
     ) -> Requests<Bytes> {
@@ -245,7 +246,7 @@ impl Front {
     /// Hands a call to the generated services.
     fn route(
         &self,
-        request: Request<Incoming>,
+        request: Request<Inflow>,
         caller: &Caller,
         gate: Option<Gate>,
     ) -> Result<impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<>, Status>

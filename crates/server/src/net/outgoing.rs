@@ -7,8 +7,8 @@
 //! slice of its next write, and empty at a flush. So a reply is written once that slice has been
 //! written and flushed. The large frame that may follow it can take seconds, and must not count.
 //!
-//! No library documents those facts, so `Cargo.toml` pins both that they depend on. In a new release,
-//! check h2's `codec/framed_write.rs`, and that hyper's `SendBuf` hands it a body's bytes uncopied.
+//! No library documents those facts, so `Cargo.toml` pins h2. In a new release, check its
+//! `codec/framed_write.rs`.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -47,6 +47,7 @@ struct Unwritten {
 }
 
 /// A piece of a response's body.
+#[derive(Default)]
 pub(super) struct Chunk {
     bytes: Bytes,
     reply: Option<(Carried, Outgoing)>,

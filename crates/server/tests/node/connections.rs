@@ -65,3 +65,28 @@ async fn a_peer_that_connects_beside_a_crowd_gets_a_full_window_without_tls() {
     assert!(window(&addr, shardroot_wire::dial).await < 64 << 10);
     assert_eq!(window(&addr, shardroot_wire::dial_peer).await, STREAM_WINDOW);
 }
+
+#[tokio::test]
+async fn a_burst_of_the_smallest_messages_keeps_its_connection() {
+    let rig = Rig::start().await;
+    let mut others = Vec::new();
+    for _ in 0..100 {
+        others.push(TcpStream::connect(rig.node().addr()).await.unwrap());
+    }
+    let socket = TcpStream::connect(rig.node().addr()).await.unwrap();
+    let (mut calls, connection) = h2::client::handshake(socket).await.unwrap();
+    let head = hyper::Request::post("http://node/shardroot.v1.Store/CommitStream");
+    let (response, mut stream) = calls.send_request(head.body(()).unwrap(), false).unwrap();
+    let commits = vec![shardroot_client::Commit::new().add(0, "n", 1).into()];
+    let batch = prost::Message::encode_to_vec(&pb::CommitBatch { commits, ..<_>::default() });
+    for byte in crate::support::framed(&batch).repeat(2000) {
+        stream.send_data(vec![byte].into(), false).unwrap();
+    }
+    stream.send_data(<_>::default(), true).unwrap();
+    tokio::spawn(connection);
+    let mut answers = response.await.unwrap().into_body();
+    while let Some(data) = answers.data().await {
+        answers.flow_control().release_capacity(data.unwrap().len()).unwrap();
+    }
+    assert_eq!(rig.store.head().seq, 2000);
+}
