@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, join, join3};
 use shardroot_types::{
-    Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Read, Scan, Seq, ShardId,
+    Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
 };
 
 use crate::edits::Edits;
@@ -24,6 +24,9 @@ use crate::{Ages, Fault, Fleet, Pool, Result};
 /// wait behind it.
 const PAGE_BYTES: [u64; 2] = [4 << 10, 256 << 10];
 const PAGES_A_SECOND: u64 = 64;
+/// A pass reads further by what callers have written since its last page, up to this. Otherwise keys that
+/// are added ahead of it could keep it from ever ending.
+const MOST_GROWTH: usize = 4 << 20;
 /// A page has no more keys than if each took this much.
 const KEY_BYTES: usize = 128;
 /// The source is sealed once a round of following it takes no longer.
@@ -40,7 +43,7 @@ const CREDIT: Duration = Duration::from_millis(100);
 /// How often it asks whether either end is strained. While one is, it takes only a page in that time,
 /// and so keeps up with the feed.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// The second pass saves its place this often, so that an operator sees it get on.
+/// A pass with nothing to write saves its place this often, so that an operator sees it get on.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 /// About what an operation and a commit add to the log, beyond keys and values.
 const FRAMING: [usize; 2] = [32, 4096];
@@ -57,6 +60,8 @@ struct Mover<'a, F> {
     /// Changes that were fetched, and have yet to be applied. There are no others up to `fetched`.
     backlog: VecDeque<Change>,
     fetched: Seq,
+    /// The bytes of those fetched since the last page was asked for.
+    growth: usize,
     commits: u64,
     saved_at: Duration,
 }
@@ -75,13 +80,21 @@ struct Sheet {
 
 enum Found {
     Entries(Vec<Item>),
-    /// The sum of a span of so many bytes.
+    /// The sum of a span, and its bytes that count toward the rate.
     Sum(Scan, u128, usize),
 }
 
 impl<F: Fleet> Pool<F> {
     /// Reads what `pass` needs next. Keys are copied shard by shard, and compared across all shards.
-    async fn sheet(&self, booked: &Move, pass: Pass, after: Seq) -> Result<Option<Sheet>> {
+    /// The feed has brought, or will bring, every version after `followed`.
+    async fn sheet(
+        &self,
+        booked: &Move,
+        pass: Pass,
+        followed: Seq,
+        after: Seq,
+        growth: usize,
+    ) -> Result<Option<Sheet>> {
         let (Move { source, from, positions, pace, .. }, is_copying) =
             (booked, matches!(pass, Pass::Copy(_)));
         let (Pass::Copy(Place { shard, key }) | Pass::Check(Place { shard, key })) = pass else {
@@ -92,17 +105,22 @@ impl<F: Fleet> Pool<F> {
         let span = spans.next().expect("a cursor lies before the end of its span");
         let span = Scan { start: span.start.clone().max(key), ..span };
         let (found, root, cursor) = if is_copying {
-            let reads = vec![Read::Scan(paged(span, *pace))];
+            let reads = vec![Read::Scan(sized(span, page_bytes(*pace) + growth))];
             let (_, mut reads) = self.read(source.partition, Some(source.origin), reads).await?;
             let page = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
+            let page = unfollowed(page, followed, page_bytes(*pace));
             (Found::Entries(page.entries), reads.head.seq, page.cursor)
         } else {
-            let budget = Some(page_bytes(*pace) * CHECK_SPEED / 2);
+            let budget = Some(page_bytes(*pace) * CHECK_SPEED / 2 + growth);
             let ask = Ask::Digest { copy: *from, span: span.clone(), budget };
             let Digest { root, sum, bytes, cursor } =
                 reply!(self.ask(*source, ask).await?, Reply::Digest(it) => it);
             (
-                Found::Sum(Scan { end: cursor.clone().or(span.end), ..span }, sum, bytes),
+                Found::Sum(
+                    Scan { end: cursor.clone().or(span.end), ..span },
+                    sum,
+                    bytes.saturating_sub(growth),
+                ),
                 root,
                 cursor,
             )
@@ -156,6 +174,7 @@ impl<F: Fleet> Pool<F> {
             draft_bytes,
             backlog,
             fetched,
+            growth: 0,
             commits,
             saved_at: self.0.now(),
         };
@@ -247,11 +266,13 @@ impl<F: Fleet> Mover<'_, F> {
     async fn pages(&mut self) -> Result<()> {
         let (pool, booked) = (self.pool, self.booked);
         let (mut due, mut next_look) = (pool.0.now(), pool.0.now() + LOOK_EVERY);
-        let mut ahead = pool.sheet(booked, self.progress.value.pass.clone(), self.fetched).await?;
+        let (pass, followed) = (self.progress.value.pass.clone(), self.fetched);
+        let mut ahead = pool.sheet(booked, pass, followed, self.fetched, 0).await?;
         while let Some(Sheet { found, root, changes, next }) = ahead {
             self.queue(changes);
             self.follow_to(root).await?;
-            let reading = pool.sheet(booked, next.clone(), self.fetched);
+            let growth = std::mem::take(&mut self.growth).min(MOST_GROWTH);
+            let reading = pool.sheet(booked, next.clone(), followed, self.fetched, growth);
             let looking =
                 OptionFuture::from((pool.0.now() >= next_look).then(|| pool.is_strained(booked)));
             let (done, read, is_strained) = join3(self.page(found, next), reading, looking).await;
@@ -274,11 +295,7 @@ impl<F: Fleet> Mover<'_, F> {
             Found::Sum(span, sum, bytes) => {
                 self.flush().await?;
                 self.compare(span, sum).await?;
-                self.progress.value.pass = next;
-                if self.pool.0.now() >= self.saved_at + SAVE_EVERY {
-                    self.save(Carry::Nothing).await?;
-                }
-                return Ok(bytes / CHECK_SPEED);
+                return self.turn_to(next).await.map(|()| bytes / CHECK_SPEED);
             }
         };
         let bytes: usize = entries.iter().map(|it| it.key.len() + it.value.len()).sum();
@@ -288,8 +305,15 @@ impl<F: Fleet> Mover<'_, F> {
             }
         }
         self.progress.value.bytes += bytes as u64;
+        self.turn_to(next).await.map(|()| bytes)
+    }
+
+    async fn turn_to(&mut self, next: Pass) -> Result<()> {
         self.progress.value.pass = next;
-        self.flush().await.map(|()| bytes)
+        if self.pool.0.now() >= self.saved_at + SAVE_EVERY {
+            return self.save(Carry::Nothing).await;
+        }
+        self.flush().await
     }
 
     /// Fails unless the target has just what the source had in `span`, which came to `sum`.
@@ -431,6 +455,8 @@ impl<F: Fleet> Mover<'_, F> {
     }
 
     fn queue(&mut self, (changes, reached): Changes) {
+        let ops = changes.iter().flat_map(|it| &it.ops);
+        self.growth += ops.map(|op| op.bytes().max(KEY_BYTES)).sum::<usize>();
         self.backlog.extend(changes);
         self.fetched = reached;
     }
@@ -511,5 +537,23 @@ fn page_bytes(pace: Pace) -> usize {
 }
 
 pub(crate) fn paged(scan: Scan, pace: Pace) -> Scan {
-    Scan { limit: page_bytes(pace) / KEY_BYTES, max_bytes: page_bytes(pace), ..scan }
+    sized(scan, page_bytes(pace))
+}
+
+fn sized(scan: Scan, bytes: usize) -> Scan {
+    Scan { limit: bytes / KEY_BYTES, max_bytes: bytes, ..scan }
+}
+
+/// The versions up to `followed` in `page`, as far as a scan of that `size` would have them.
+fn unfollowed(mut page: Page, followed: Seq, size: usize) -> Page {
+    page.entries.retain(|it| it.version <= followed);
+    let mut bytes = 0;
+    let is_beyond = |(at, it): (usize, &Item)| {
+        bytes += it.key.len() + it.value.len();
+        at > 0 && bytes.max((at + 1) * KEY_BYTES) > size
+    };
+    if let Some(at) = page.entries.iter().enumerate().position(is_beyond) {
+        page.cursor = page.entries.drain(at..).next().map(|it| it.key);
+    }
+    page
 }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::records::Pace;
 use shardroot_groups::{Fault, Fleet, Order, Pool, Position, Result};
 use shardroot_store::Commit;
 use shardroot_store::observer::Origin;
@@ -92,4 +93,21 @@ fn of_the_last_two_partitions_only_one_is_retired() {
     });
     let leave = Vec::from_iter(storm.surveys().iter().map(|it| it.retirement.is_some()));
     assert_eq!(leave, [false, true, true]);
+}
+
+#[test]
+fn a_move_overtakes_appends_that_come_faster_than_its_rate() {
+    let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+    let (store, site, seat) = storm.home_of(b"a");
+    let (to, calls) = (u32::from(site.partition == 0), Cell::new(0));
+    storm.finish(async move |pool| {
+        let pace = Pace { rate: 100_000.try_into().unwrap(), ..Pace::default() };
+        pool.start(&Position::of(b"a").into(), to, pace).await.unwrap();
+        let append = async |_, _: &Ask| {
+            assert!(calls.replace(calls.get() + 1) < 2000, "the move never ends");
+            tenant.send(&store, &seat, Commit::new().append(0, "m/", vec![1; 2000])).ok();
+        };
+        Pool(Interrupted(pool.0.clone(), append)).carry_on(to).await.unwrap();
+    });
+    assert_eq!(storm.home_of(b"a").1.partition, to);
 }
