@@ -48,12 +48,10 @@ fn recall(ledger: &mut Ledger, reply: &Reply) -> Outcome {
 fn proven(ledger: &Ledger, reply: &Reply, outcome: Outcome) -> Outcome {
     use CommitError::{Invalid, Refused, Unknown};
     let Some(id) = &reply.id else { return outcome };
-    // A restore ends a group's `born`, so under one that still holds no attempt was taken back.
-    let is_born_here = id.is_born_in_group && id.born.is_some() && id.born == id.fence;
     let doubt = match &outcome {
         Err(Unknown(..) | Refused(Cause::Moved, _)) => return outcome,
         Err(error @ Invalid(_)) if *error == reused(id) => return outcome,
-        Err(_) if id.may_have_posted && !is_born_here => POSTED,
+        Err(_) if id.may_have_posted => POSTED,
         _ if reply.unborn().is_some_and(|id| !ledger.has_recorded(id)) => UNRECORDED,
         _ => return outcome,
     };

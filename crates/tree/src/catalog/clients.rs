@@ -167,7 +167,8 @@ impl Clients {
         let [named, receipts] =
             [CLIENTS[0], ALL_RECEIPTS].map(|all| all / QUARTERS * self.quarters);
         for (kind, most) in [named, CLIENTS[1]].into_iter().enumerate() {
-            if self.counts[kind] > most {
+            // Until the next commit, no `since` could reach the `last_seq` of a client dropped here.
+            if self.counts[kind] > most && summary.commits > 0 {
                 self.shed_clients(kind, most, summary.head.seq, forgotten);
             }
         }
@@ -339,6 +340,17 @@ mod tests {
         save(&mut clients, &mut forgotten, 1, &id);
         Arc::make_mut(clients.page_mut(b"last").get_mut(&id.client).unwrap()).drop_receipts(1);
         assert!(clients.receipt(&id).is_none() && !clients.would_remember(&id, &forgotten));
+    }
+
+    #[test]
+    fn listings_with_no_commit_leave_the_head_good_as_a_since() {
+        use crate::format::batch::ClientCommits;
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let used = |name: usize| ClientCommits::used(name.to_string().into(), 1, true);
+        let summary = Summary { clients: (0..=CLIENTS[1]).map(used).collect(), ..<_>::default() };
+        clients.apply(&summary, &mut forgotten);
+        let new = Identity { since: Some(summary.head.seq), ..Identity::new("new", 1) };
+        assert!(clients.would_remember(&new, &forgotten));
     }
 
     #[test]

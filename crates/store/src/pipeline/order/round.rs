@@ -171,6 +171,10 @@ impl<'a> Round<'a> {
 
     /// Decides a commit, or gives it back if it must wait for room, or for a read beyond `reach`.
     fn judge(&mut self, mut pending: Pending, reach: Reach) -> Option<Pending> {
+        if let Some(id) = &mut pending.reply.id {
+            // A restore ends a group's `born`, so under one that still holds no attempt was taken back.
+            id.may_have_posted &= !(id.is_born_in_group && id.born == Some(self.fence));
+        }
         let id = pending.reply.id.as_ref();
         if let Some(sent) = id.and_then(|id| id.fence).filter(|&sent| sent != self.fence) {
             let message = format!(
