@@ -19,4 +19,4 @@ which probably was its one "the group is not served". A caller now keeps its nam
 
 **Cost.** Such a move's pause is one more round. It was 1 to 2 s with syncs of 100 ms, and 8 s with a starved target, and nothing bounds it. `--cancel` ends it.
 
-**Not built.** A brake on the callers at the source would shorten that pause. It would also hasten the copy of a large range whose callers outrun its target, which still slows with every page.
+**Not built.** A brake on the callers at the source would shorten that pause. It would also hasten the copy of a large range whose callers outrun its target, which still slows with every page (1200).
