@@ -77,3 +77,40 @@ which 96 runs did not repeat, so a true hang is not ruled out. It now bounds eac
 `stress::everything_at_once_keeps_the_promises` once never ended, with its last committer still repeating. That was bug 1147. For a while that committer sent a later commit, and the test now has its first workload again.
 
 `identities::another_commit_does_not_get_the_answer_of_one_that_saved_nothing` required a bare conflict's repeat to be *unknown* again, which is 1147. It now requires the conflict.
+
+## From 9b215531 to 573d479a
+
+A model that wrote none of these changes read them, and the changes to the guarantees and limits. It ran the storms of groups, and the scripts of 1149, 1158 and 1171. No test inside a source file changed. Added tests are not listed.
+
+| Test or promise | Change | Verdict |
+|---|---|---|
+| `storms/checks.rs` | Excuses a revival that every store has lost | **Weaker, and rightly:** it required what [no store can know](limits.md#a-revival-that-every-store-has-lost), and the manual does not promise. See below |
+| The guarantees | A commit with no `born` that changes nothing may write a record (1147, 1152) | **Narrower than the brief,** which promises zero bytes. For clients up to 0.3.0 it covers every conflict on a quiet store. [A refusal would avoid that](limits.md#the-repeat-of-a-commit-that-changed-nothing-with-no-born) |
+| The limits | Fewer loaded ages below 1 GiB, half of the names for a tenant, and 4,096 rules for each group | **Narrower** in the first two, by refusals that keep other promises. A pooled partition's rules have no bound in total. Stricter with no inotify |
+| `stuck/manuals-kill-leaves-a-lone-node-that-will-not-upgrade` (1171) | Follows the error's advice, where its finder required that the node opens | **Weaker.** A killed lone node is still refused, as 919 needs, so only the advice and the manual changed. It also passed with no torn record, and now requires one |
+| `wrong/append-reuses-a-number-that-its-shard-forgot` (1095) | Unchanged, but its bug was split | **Slightly weaker.** Its `moved` case belongs to 1168, whose expected failure has only a plain store |
+| `wrong/dumps-around-a-whole-move-miss-the-group` (1131) | Accepts a named refusal | Rightly replaced. Alone it would pass a `--within` that excuses everything, but `groups/upkeep.rs` would not |
+| `lose/restore-of-backups-by-hand-loses-a-letter` (1130) | The same, but not in its control | Rightly replaced. Nothing tests that refusal in `cluster restore` or `cluster init`, or after a retirement |
+| `wrong/directory-dumps-miss-a-moving-group`, `wrong/dumps-after-a-move-to-a-quiet-partition-miss-the-group` | `--within=0s` | As strict. Without it the new refusal would excuse their rounds |
+| `lose/left-copy-of-an-undone-history-replaces-a-group`, `lose/recreation-spreads-an-undone-rule`, `lose/two-recoveries-spread-an-undone-rule`, `lose/recreations-in-turn-keep-the-older-copy` | `--accept-data-loss` | As strict. Without it the first two would pass on the refusal. The last shows a cost of 1130: the flag is needed though no letter was ever sent |
+| `recoveries/__main__.py` | Adds that flag on one named refusal | As strict on losses. It does not check that the refusal was due |
+| `wrong/restore-to-a-time-gives-the-rejected-copy` | Confirms the disk that it rolled back | As strict: only its setup changed |
+| `wrong/retire-says-emptied-before-the-last-take` | Waits until its restarted nodes listen | As strict. The wait comes before the command, and the kill still follows the seal |
+| `stuck/retry-is-told-moved-by-its-groups-owner` | A caller keeps its name until it times out | Rightly replaced. Its 90,360 names passed the stated 32,768, beyond which *unknown* is allowed. It is still unpaced. Its author saw it catch a planted 1048 in 8 runs of 8 |
+| `backup/moments.rs` | With no later record, a time within a short wait is refused (1112) | Rightly replaced: nothing then says when the commit was saved. Stricter otherwise, since `keep`, `drop` and neither must each give an exact answer |
+| `lose/backup-goes-beneath-a-unit-that-its-package-enabled` (1178) | Makes the folder that shows that systemd runs | Rightly replaced, since a unit mounts nothing without it. A backup that sees the host's units and not its `/run` is not covered |
+| `lose/growing-nodes-old-disk-takes-a-moved-group-back`, `lose/growing-nodes-old-disk-outbids-a-groups-owner` | Lacked their finder's waits, for history to expire and the old disk to listen | **Weaker,** since they could miss their trigger. They have those waits now, and hold |
+| `planted/bugs.toml`, `planted/groups.toml`, `planted/replication.toml` | Four planted bugs name a new test | As strict: each is still planted. But the general tests that once caught them no longer do |
+| `reproductions/bugs.toml` | The scripts of 1092, 1095, 1102, 1122, 1124 to 1126, 1130 and 1131 left CI when they were closed | **Slightly weaker,** by the usual rule. Only scripts cover the client's half of 1124, so two cases came back |
+| `.ci/run` | Adds the tenants' checker. Fault tests share the machine with other stages | Stricter in what it runs, and each failure still fails it. Tests that wait by the clock may fail more often |
+| `tenants/lies.py`, `tenants/users.py` | Two forgeries take any fitting call, and the last dump has `--ages` | As strict. Each must still be caught by its own check, and a history with nothing to falsify fails |
+| `store/identities.rs`, `store/rules.rs` | A repeat gets the conflict that a `born` was given, and a whole list of ages needs 1 GiB | Rightly replaced, with their fixes. `unchanged.rs` has the repeat with no `born` |
+| `directory.rs` | A commit precedes the read of a linked copy, and the test of 1127 has no idle checkpoint | Rightly replaced: an observer may lag, and a hole behind a checkpoint loses nothing. Stricter in its cases |
+| `fleet/auto.rs`, `backups/restoring.rs`, `fleet/slips.rs`, `groups/letters.rs`, `groups/refusals.rs`, `safety/damage.rs`, `storms/rounds.rs`, `store/sweeps.rs` | A shared setup, an import or a new field | As strict |
+| `lose/node-says-empty-the-only-copy-after-an-abandoned-growth` (1169), `lose/replica-keeps-ages-made-up-from-dates`, `wrong/retry-after-a-lone-rollback-doubles-a-letter`, `test_reproductions.py`, `storms/tenant.rs`, `store/stress.rs`, `store/unreadable.rs`, `tenants/replay.py` | An excuse is gone, or more is required | Stricter |
+
+**Seed 20 is no regression.** At 9b215531 the same storm fails in the same way with seeds 123, 158 and 191, but CI runs only 0 to 23. A bisection shows that seed 20 first fails at bb6645b6.
+That commit only has a compaction write more pages, and storms compact, so the seed presumably takes another course from there. Seed 158 has meanwhile stopped failing.
+
+The excuse could lower a group's floor to 0, so a new tenure must now also pass every key that it keeps. Seeds 0 to 320 hold with that.
+A revival that only the catalogue records is still caught with the excuse, by seed 2, and is now a planted bug.

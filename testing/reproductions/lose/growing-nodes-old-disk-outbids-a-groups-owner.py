@@ -36,6 +36,7 @@ away, third = (home + 1) % 3, (home + 2) % 3
 bulk, first = pool.group_in(home, "bulk"), ("--addr", pool.addrs[home])
 ballast = (put(f"k{n}", os.urandom(50_000).hex()) | {"group": bulk} for n in range(300))
 run("apply", *pool.at, stdin=lines([*ballast, put("k", "old")]))
+time.sleep(5)  # History expires, so the new nodes must fetch files.
 if "control" not in sys.argv:
     new = dict(zip("xy", free_addrs(2), strict=True))
     for zone, addr in new.items():

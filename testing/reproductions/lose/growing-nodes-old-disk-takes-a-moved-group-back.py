@@ -35,6 +35,7 @@ pool = Pool("--history", "1s").form()
 group, bulk, first = pool.group_in(0), pool.group_in(0, "bulk"), ("--addr", pool.addrs[0])
 ballast = (put(f"k{n}", os.urandom(50_000).hex()) | {"group": bulk} for n in range(300))
 run("apply", *pool.at, stdin=lines([*ballast, put("k", "old")]))
+time.sleep(5)  # History expires, so the new nodes must fetch files.
 if "control" not in sys.argv:
     new = dict(zip("xy", free_addrs(2), strict=True))
     for zone, addr in new.items():
@@ -56,6 +57,7 @@ shutil.rmtree(pool.dirs[0])
 pool.start(0)
 # The group's own partition is slow for a moment, so the outcome rests on no race.
 pool.children[1].send_signal(signal.SIGSTOP)
+await_listening(first[1])
 early = Caller(*first, "--timeout", "3s")
 read = early.ask({"group": group, "get": {"key": "k"}}).get("value")
 saved = 0

@@ -66,4 +66,5 @@ for attempt in range(1, 41):
             verdict(False, f"upgrade {attempt} does not serve after the error's own steps")
     kill(node)
     shutil.rmtree(store)
+need(torn or "control" in sys.argv, "no kill tore a record")
 verdict(True, f"40 upgrades, of which {torn} needed the error's steps")

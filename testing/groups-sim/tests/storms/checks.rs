@@ -152,6 +152,7 @@ impl Storm {
         let (ages, now, mut has_aged) =
             (Host::ages(store, seat.copy).unwrap(), self.world.now(), false);
         for (_, version) in found.values() {
+            assert!(seat.tenure > *version, "a seq went back below a key that was kept");
             let (counted, real) = (ages.of(*version), now - tenant.written[version]);
             assert!(
                 counted <= real + Duration::from_secs(1),
