@@ -1,12 +1,16 @@
-# 1194. 1122 by another way: a group that moves off a rolled-back node escapes the recall
+# 1194. A group that moves off a rolled-back node escapes the recall (1122 by another way)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities
 
-**Promise.** groups.md: a dump of a sender fails while letters may not have arrived. "Dump senders before their receivers".
-**Trigger.** A lone receiver starts on a snapshot from before a letter, while the sender's partition is paused. The group is moved off it (`--linger 0s`), and the node is restarted. The sender goes on.
-**Seen.** 5 s later, with all nodes up, dumps of the sender and then of the receiver exit 0, with the debit and no credit. 2 of 2. The control (no move) has the letter.
-**Cause.** Moves do not wait for the recall, and the target knows nothing of it. The next run's recall names only the copies that the node still has. The sender sees that the old site still stands, and counts the letter as arrived.
-**Way out.** Seal nothing while `awaits_letters`.
+**How it showed.** A lone receiver started on a snapshot while its sender was paused. The group was moved off it, and the node restarted. Dumps of both then exited 0, with the debit and no credit.
 
-Expected to fail: wrong/dumps-drop-a-letter-after-a-rollback-and-a-move
+**Cause.** The second run's recall named only the copies that the node still had. The sender counted the letter as arrived, since that store still stood.
+
+**Fix.** A recall also covers every letter that is recorded as having reached that partition. And a dump or an erasure counts a letter as arrived only while that store still serves its receiver.
+
+**Not chosen.** Sealing nothing until the recall ends: no group could then leave a full node, or while any partition is down.
+
+**Test.** Script in CI: wrong/dumps-drop-a-letter-after-a-rollback-and-a-move
+
+**What is left** is bug 1204.

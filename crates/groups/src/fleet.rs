@@ -115,7 +115,8 @@ pub enum Ask {
     /// The shards with damage that no peer can repair.
     Damaged,
     /// Has `senders` deliver again what `receivers` lack, since their lone node has begun this `run`.
-    Recall { run: u64, senders: Positions, receivers: Positions },
+    /// That goes too for receivers that have left its partition, `of`, since they had their letters.
+    Recall { of: u32, run: u64, senders: Positions, receivers: Positions },
 }
 
 impl Ask {

@@ -57,6 +57,9 @@ pub trait Replica: Send + Sync + 'static {
         pb::ClusterMap::default()
     }
 
+    /// Takes in that its disk has brought back no group that had moved away.
+    fn note_vouched(&self) {}
+
     /// Takes in that it has a schedule of backups.
     fn note_schedule(&self) {}
 

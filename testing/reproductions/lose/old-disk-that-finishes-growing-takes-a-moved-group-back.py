@@ -77,7 +77,10 @@ pool.start(0)
 if "growing" not in sys.argv:
     start_new()
     await_listening(pool.addrs[0])
-    run(*grow)
+    command = spawn(*grow)
+# The growth may wait for the owner, but must end once that answers.
+if not within(40, has_grown, 0.5):
+    pool.children[1].send_signal(signal.SIGCONT)
 need(within(150, has_grown, 0.5), f"it does not grow: {call('status', *first).stdout[-250:]}")
 time.sleep(3)
 pool.children[1].send_signal(signal.SIGSTOP)

@@ -19,10 +19,10 @@ impl<F: Fleet> Pool<F> {
     pub async fn recall(
         &self,
         partition: u32,
-        run: u64,
+        (of, run): (u32, u64),
         [senders, receivers]: [Positions; 2],
     ) -> Result<Vec<[Positions; 2]>> {
-        let ask = Ask::Recall { run, senders, receivers };
+        let ask = Ask::Recall { of, run, senders, receivers };
         match self.0.call(partition, Call { origin: None, ask }).await {
             // Release 0.4.0 keeps no letter that has arrived.
             Err(Fault::Refused(_)) => {

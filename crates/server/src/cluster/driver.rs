@@ -57,6 +57,7 @@ pub struct Driver {
     events: mpsc::UnboundedReceiver<Event>,
     /// How the node stands before the replica has said anything.
     standing_by: Standing,
+    leads_alone: bool,
 }
 
 impl Inbox {
@@ -124,7 +125,15 @@ impl Driver {
         // It is open again with no repair if a fetch failed, or the disk did.
         shared.damage.lock().values().for_each(|error| replica.store().report_damage(error));
         let (links, standing_by) = (Links::new(shared.clone(), seat.clone()), shared.standing_by());
-        Ok(Self { shared: shared.clone(), replica, links, inbox, events, standing_by })
+        Ok(Self {
+            shared: shared.clone(),
+            replica,
+            links,
+            inbox,
+            events,
+            standing_by,
+            leads_alone: false,
+        })
     }
 
     /// Drives the replica until it must be closed, and closes it.
@@ -190,6 +199,7 @@ impl Driver {
 
     fn perform(&mut self, output: Output) -> Option<Exit> {
         match output {
+            Output::Send { .. } if self.may_have_old_deeds() => {}
             Output::Send { to, address, message } => {
                 self.links.send(to, address, message, || self.replica.vouches_for_members())
             }
@@ -199,6 +209,13 @@ impl Driver {
             output => return Exit::of(output),
         }
         None
+    }
+
+    /// Learners must then neither serve reads nor come to vote, since a partition of three checks nothing.
+    fn may_have_old_deeds(&self) -> bool {
+        self.leads_alone
+            && !self.shared.vouched.initialized()
+            && self.replica.store().info().is_pooled()
     }
 
     fn ask_catalogue(&self, question: Question) {
@@ -215,6 +232,7 @@ impl Driver {
         let leader = leader.map(|leader| leader.address);
         tracing::info!(%role, term, leader, members = members.len(), waiting, stall);
         let is_sole_voter = members.iter().filter(|member| member.voter).count() == 1;
+        self.leads_alone = is_sole_voter && role == Role::Leader;
         let hosts: Vec<_> = members.into_iter().map(|it| host(it.member)).collect();
         let mut standing = Standing {
             role: match role {

@@ -113,6 +113,8 @@ struct Shared {
     /// The damaged shards of the store that was last open, until an image repairs them.
     damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
     is_backed_up: SetOnce<()>,
+    /// See [`Replica::note_vouched`].
+    vouched: SetOnce<()>,
     /// See [`Replica::note_backup_fault`].
     backup_fault: parking_lot::Mutex<Option<String>>,
     /// See [`Metered`].
@@ -148,6 +150,7 @@ impl Member {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
             is_backed_up: SetOnce::new(),
+            vouched: SetOnce::new(),
             backup_fault: Default::default(),
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
@@ -280,6 +283,10 @@ impl Replica for Member {
 
     fn map(&self) -> pb::PartitionMap {
         map::for_clients(self.cluster_map())
+    }
+
+    fn note_vouched(&self) {
+        self.0.vouched.set(()).ok();
     }
 
     fn note_schedule(&self) {

@@ -62,9 +62,9 @@ impl Service {
                 self.pooling.news.send_if_modified(|()| is_news);
                 reply
             }
-            Ask::Recall { run, senders, receivers } => {
-                Ok(Reply::Recall(self.deliver_again(&store, run, [senders, receivers]).await?))
-            }
+            Ask::Recall { of, run, senders, receivers } => Ok(Reply::Recall(
+                self.deliver_again(&store, (of, run), [senders, receivers]).await?,
+            )),
             Ask::Strained => {
                 Ok(Reply::Strained(self.queue_ratio() > 0.5 || self.replica.has_laggard().await))
             }

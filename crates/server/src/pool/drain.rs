@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_groups::keys::Copy;
-use shardroot_groups::records::{Part, Saved, Site};
+use shardroot_groups::records::{Part, Saved, Survey};
 use shardroot_groups::{Host, Letters, Outbox, Position, Positions};
 use shardroot_store::{Deed, Seq, Store};
 use shardroot_wire::pb;
@@ -55,7 +55,8 @@ impl Service {
     }
 
     /// Gives the letters of `outboxes` up to the id `last` time to arrive. It returns those that still
-    /// have any, each with its first. One counts as arrived only while the store that took it stands.
+    /// have any, each with its first. One counts as arrived only while the store that took it serves
+    /// its receiver.
     pub(super) async fn await_letters(
         self: &Arc<Self>,
         store: &Store,
@@ -82,8 +83,13 @@ impl Service {
                 Ok((waiting, arrived))
             });
             let (mut waiting, mut arrived) = look.await?;
-            let sites = self.sites(arrived.iter().map(|it| it.0.partition).collect()).await;
-            arrived.retain(|it| !sites.contains(&it.0));
+            let partitions = BTreeSet::from_iter(arrived.iter().map(|it| it.0.partition));
+            let surveys = self.surveys(partitions.into_iter().collect(), SILENCE).await;
+            arrived.retain(|(site, (outbox, _))| {
+                let mut deeds =
+                    surveys.iter().filter(|it| it.site == *site).flat_map(Survey::deeds);
+                !deeds.any(|it| it.value.positions.contains(Position::of(&outbox.to)))
+            });
             waiting.extend(arrived.into_iter().map(|it| it.1));
             if waiting.is_empty() || Instant::now() >= deadline {
                 return Ok(waiting);
@@ -92,15 +98,6 @@ impl Service {
             self.pooling.due.add(outboxes.clone());
             sleep(PATIENCE[1]).await;
         }
-    }
-
-    /// The stores and epochs of those `partitions` that answer.
-    async fn sites(self: &Arc<Self>, partitions: BTreeSet<u32>) -> Vec<Site> {
-        self.surveys(partitions.into_iter().collect(), SILENCE)
-            .await
-            .iter()
-            .map(|it| it.site)
-            .collect()
     }
 }
 

@@ -87,6 +87,7 @@ async fn vouch(service: &Arc<Service>) {
         if standing.role == pb::Role::Leader && service.has_led_alone() {
             let asked = service.pool().vouch(standing.partition).await;
             if note("this lone node cannot serve its groups yet", asked).is_some() {
+                service.replica.note_vouched();
                 return service.pooling.vouched.set(()).unwrap_or(());
             }
         }

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::records::Site;
-use shardroot_groups::{Fleet, Host, Position, Positions};
+use shardroot_groups::{Fleet, Host, Letters, Position, Positions};
 use shardroot_store::{Seq, Store};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -59,7 +59,12 @@ pub(super) async fn recall(service: &Arc<Service>) {
             let (between, pause) = ([rest.clone(), receivers.clone()], pauses.remove(&partition));
             calls.push(async move {
                 sleep(pause.unwrap_or_default()).await;
-                (partition, pool.recall(partition, run, between).await.unwrap_or_default())
+                (
+                    partition,
+                    pool.recall(partition, (survey.site.partition, run), between)
+                        .await
+                        .unwrap_or_default(),
+                )
             });
         }
         let Some((partition, news)) = calls.next().await else {
@@ -91,7 +96,7 @@ impl Service {
     pub(super) async fn deliver_again(
         self: &Arc<Self>,
         store: &Store,
-        run: u64,
+        (of, run): (u32, u64),
         [senders, receivers]: [Positions; 2],
     ) -> Result<Vec<[Positions; 2]>, Status> {
         self.await_vouching().await?;
@@ -103,8 +108,20 @@ impl Service {
             }
             let own = under(store, deed);
             let (reader, part) = (own.clone(), deed.value.clone());
-            let mut found = blocking(move || Host::outboxes(&reader, &part, None)).await?;
-            found.retain(|it| receivers.contains(Position::of(&it.to)));
+            let receivers = receivers.clone();
+            let find = blocking(move || {
+                let (letters, mut found) =
+                    (Letters::new(part.copy, |it| reader.scan(it)), Vec::new());
+                for outbox in Host::outboxes(&reader, &part, None)? {
+                    if receivers.contains(Position::of(&outbox.to))
+                        || letters.kept(&outbox)?.is_some_and(|it| it.site.partition == of)
+                    {
+                        found.push(outbox);
+                    }
+                }
+                Ok(found)
+            });
+            let mut found = find.await?;
             if !found.is_empty() {
                 // Letters that came with a move are older than its deed.
                 let last = self.doubt_once(store, view.survey.site, run).await?.max(deed.version);
