@@ -1,8 +1,8 @@
 # 1197. Operators move seals before a bursts backlog
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of moves
 
-See balancing-move-seals-before-a-bursts-backlog.md. It is the same bug.
+It is bug 1196.
 
-Expected to fail: stuck/operators-move-seals-before-a-bursts-backlog
+**Test.** `stuck/operators-move-seals-before-a-bursts-backlog`.

@@ -18,7 +18,7 @@ use crate::keys::{self, Copy};
 use crate::records::{
     Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
-use crate::{Ages, Fault, Fleet, Pool, Result};
+use crate::{Ages, Fault, Fleet, Pool, Positions, Result};
 
 /// A page, and so a commit, has what the rate allows in 1/64 s, within these. Other groups' commits
 /// wait behind it.
@@ -34,8 +34,10 @@ const CLOSE: Duration = Duration::from_millis(20);
 /// Or once so many rounds in a row had little to apply, since the way there is then just slow.
 const LIGHT_ROUNDS: u32 = 10;
 /// Or once a round with much to apply has gained nothing on the last, since only the seal can then stop
-/// the callers. They wait for one more round. If the last took over this, mere balance is not worth that.
+/// the callers. They wait for the changes that are left, so those must take no longer than this.
 const BEARABLE: Duration = Duration::from_secs(5);
+/// Nor may they fill more commits than this, since they are fetched to be measured.
+const MOST_LEFT: f64 = 64.0;
 /// The second pass only reads, so it may go this much faster.
 const CHECK_SPEED: usize = 8;
 /// A mover that has been held up makes up for this much at most.
@@ -244,7 +246,15 @@ impl<F: Fleet> Mover<'_, F> {
             return Err(Fault::Refused("its source was recovered meanwhile".into()));
         }
         if self.deed_in(&source).or(self.seal_in(&source)).is_none() {
-            return Err(Fault::Refused(Stage::OUTDATED.into()));
+            // A new move must not undo an operator's later one.
+            let free = source.parts.iter().map(|it| &it.value).filter(|it| match &it.state {
+                State::Sealed(by) => by.is_automatic && it.copy == self.booked.from,
+                _ => source.serves(it),
+            });
+            let is_free =
+                Positions::from_iter(free.map(|it| &it.positions)).covers(&self.booked.positions);
+            let why = if is_free { Stage::OUTDATED } else { "another move has taken its range" };
+            return Err(Fault::Refused(why.into()));
         }
         Ok(source)
     }
@@ -352,17 +362,10 @@ impl<F: Fleet> Mover<'_, F> {
             light_rounds = if saved <= 2 { light_rounds + 1 } else { 0 };
             let is_futile = light_rounds == 0 && saved >= last.0 && took >= last.1;
             last = (saved, took);
-            if is_futile
-                && took > BEARABLE
-                && self.booked.is_automatic
-                && source.retirement.is_none()
-            {
-                return Err(Fault::Refused(format!(
-                    "{} takes commits faster than partition {} can copy them",
-                    self.booked.positions, self.target.site.partition
-                )));
-            }
-            if took > CLOSE && light_rounds < LIGHT_ROUNDS && !is_futile {
+            let is_due = took <= CLOSE
+                || light_rounds >= LIGHT_ROUNDS
+                || (is_futile && self.is_rest_bearable(took / saved as u32).await?);
+            if !is_due {
                 continue;
             }
             let deed = self.deed_in(&source).expect("it has the deed or the seal");
@@ -375,6 +378,20 @@ impl<F: Fleet> Mover<'_, F> {
             let version = self.pool.step(&source, commit, Carry::Nothing).await?;
             return Ok((Saved { value, version }, Some(now)));
         }
+    }
+
+    /// Fetches the source's changes up to now, unless they would take too long at that time for `each` commit.
+    async fn is_rest_bearable(&mut self, each: Duration) -> Result<bool> {
+        let most = BEARABLE.div_duration_f64(each).min(MOST_LEFT) * PAGE_BYTES[1] as f64;
+        let last = self.source().await?.seq;
+        self.growth = 0;
+        while self.fetched < last {
+            self.queue(self.pool.changes(self.booked, self.fetched).await?);
+            if self.growth as f64 > most {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Applies the rest of the feed, and saves the deed and the outcome with it.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call, Reply};
-use shardroot_groups::records::Pace;
+use shardroot_groups::records::{Pace, Stage};
 use shardroot_groups::{Fault, Fleet, Order, Pool, Position, Result};
 use shardroot_store::Commit;
 use shardroot_store::observer::Origin;
@@ -66,15 +66,55 @@ fn move_a_busy_group(longer: Duration, is_automatic: bool) -> bool {
 
 #[test]
 fn a_move_ends_though_its_target_never_gains_on_the_callers() {
-    assert!(move_a_busy_group(Duration::from_millis(100), true));
+    assert_eq!(
+        [false, true].map(|it| move_a_busy_group(Duration::from_millis(100), it)),
+        [true; 2]
+    );
 }
 
 #[test]
-fn a_long_pause_is_made_for_an_operator_but_not_for_balance() {
-    assert_eq!(
-        [false, true].map(|it| move_a_busy_group(Duration::from_secs(4), it)),
-        [true, false]
-    );
+fn nothing_is_sealed_before_a_burst_has_been_copied() {
+    let (mut storm, tenant) = (founded(), Tenant::new("b".into()));
+    let (store, site, seat) = storm.home_of(b"b");
+    let (to, rounds) = (u32::from(site.partition == 0), Cell::new(0));
+    storm.finish(async move |pool| {
+        let booked = pool.start(&Position::of(b"b").into(), to, Pace::default()).await.unwrap();
+        let burst = async |_, ask: &Ask| match ask {
+            Ask::Commit { .. } => pool.0.sleep(Duration::from_secs(1)).await,
+            Ask::Clients { .. } => {
+                for _ in 0..*[8, 40].get(rounds.replace(rounds.get() + 1)).unwrap_or(&0) {
+                    tenant
+                        .send(&store, &seat, Commit::new().put(0, "k", vec![1; 200_000]))
+                        .unwrap();
+                }
+            }
+            _ => {}
+        };
+        Pool(Interrupted(pool.0.clone(), burst)).carry_on(to).await.unwrap();
+        let stage = pool.stage(to, booked.unwrap().id).await.unwrap().unwrap().value;
+        let Stage::Taken(taken) = stage else { panic!("{stage:?}") };
+        assert!(taken.report.unwrap().1.unwrap() < Duration::from_secs(8), "{taken:?}");
+    });
+}
+
+#[test]
+fn a_move_that_an_operator_has_overridden_is_not_to_be_booked_anew() {
+    let mut storm = founded();
+    let positions = storm.surveys()[0].parts[0].value.positions.clone();
+    let first = positions.clone();
+    storm.finish(async move |pool| drop(pool.start(&first, 2, Pace::default()).await.unwrap()));
+    let id = storm.surveys()[2].incoming().unwrap().1.id;
+    storm.partitions[2].fault = Some(Fault::Unavailable("it is paused".into()));
+    storm.finish(async move |pool| {
+        pool.start(&positions, 1, Pace::default()).await.unwrap();
+        pool.carry_on(1).await.unwrap();
+    });
+    storm.partitions[2].fault = None;
+    storm.finish(async move |pool| {
+        pool.carry_on(2).await.unwrap();
+        let stage = pool.stage(2, id).await.unwrap().unwrap().value;
+        assert!(matches!(stage, Stage::Cancelled(why) if why != Stage::OUTDATED));
+    });
 }
 
 #[test]
