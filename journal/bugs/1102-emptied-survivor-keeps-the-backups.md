@@ -9,12 +9,11 @@ Found by: the tester of the fixes of recoveries
 
 **Tried and taken back.** A node that served in an earlier era than a recovery that it had led took the place over. But old snapshots of a finished recovery's machines look the same, and they took the backups in silence.
 
-**Fix.** Such a node no longer decides which it is. Once the recovery's lease has stood still for two periods, it takes the place only if its store passed through the newest backup's root, so that no restore can lose a commit by that.
-Otherwise it backs up to `fork-N`, and restores refuse until the operator chooses.
+**Fix.** Such a node no longer decides which it is. Once the recovery's lease has stood still for two periods, it backs up to `fork-N`, and restores refuse until the operator chooses. At first it took the place if it had all of the newest backup, which caused 1202.
 
 **Wrong guess.** That a fix must prove that the recovery never had a second voter. With `--one-copy` it saves commits without one, and its backup may be their only copy.
 
-**Test.** `a_partition_that_has_all_the_commits_of_an_emptied_survivor_takes_its_backups_back` and `one_that_lacks_a_commit_of_an_emptied_survivor_forks_the_place`.
+**Test.** `a_partition_that_has_all_the_commits_of_an_emptied_survivor_forks_the_place` and `one_that_lacks_a_commit_of_an_emptied_survivor_forks_the_place`.
 Scripts: lose/emptied-survivor-keeps-the-backups, lose/old-disks-take-the-backups-from-a-finished-recovery.
 
-**Cost.** Two more periods with no backup. Old disks that run with a quorum for that long, while the recovered partition is down, fork its place. So does a survivor whose only commits were expiries.
+**Cost.** Two more periods with no backup. Old disks that run with a quorum for that long, while the recovered partition is down, fork its place.

@@ -1,17 +1,14 @@
 # 1202. Old disks take a finished recovery's backups in silence (a regression of 1102, 2e4d8288)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of backups
 
-**Promise.** P229: a recovered partition's "old nodes never take the job back". backup.md excepts only a recovery that was abandoned, and this one was finished.
+**How it showed.** A forced recovery was finished and backed up. Its machines then booted from older snapshots, took the backups over in silence, and a restore gave their stray commit.
 
-**Trigger.** A forced recovery is finished and backed up, and no later commit is in a backup. Its three machines then boot from snapshots from before the recovery. There is no catalogue.
+**Cause.** The fix of 1102 let a rival take the place if it had passed through the newest backup's root. So have old disks.
 
-**Seen.** The old disks take the place over. `cluster status` has no problem, there is no fork, and `restore` gives their stray commit.
-Once the right disks are back, they regain the place, also in silence. `restore --at` that stretch still exits 0 with the stray commit, which the real partition never had.
-3 of 3, and the control held. On cec19030 (2 of 2) no restore gave it, and status said "has a backup from after this partition was recovered", which was its only sign of the wrong disks. No backed-up commit is lost.
+**Fix.** That case is gone. A rival always forks the place.
 
-**Cause.** `backup_rival` takes over if the store passed through the newest backup's root. A recovery's first backup has the root that the survivor had before it, so its old disk passes.
-`claim_against` does not ask whether the recovery ever had a second voter. A lease whose holder or map shows one could only be forked, or refused.
+**Test.** `a_partition_that_has_all_the_commits_of_an_emptied_survivor_forks_the_place`, which replaces the test that required the take-over. The script is `promise/old-disks-take-an-idle-recoverys-backups-in-silence`.
 
-Expected to fail: promise/old-disks-take-an-idle-recoverys-backups-in-silence
+**Cost.** After an emptied survivor rejoins, restores need `fork-1` until one `backup --take-over`. The script of 1102 now accepts that.

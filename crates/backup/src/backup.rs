@@ -1,6 +1,5 @@
 //! Makes a backup, over as many pins as that takes.
 
-use shardroot_store::catalog::Lineage;
 use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{self as store, Head};
 
@@ -10,7 +9,7 @@ use crate::fork::{self, Dispute, Forks};
 use crate::latest::{Latest, Look};
 use crate::pack::{PackId, Stock};
 use crate::record::{Numbers, Record};
-use crate::{Covered, Damage, Error, Lease, Place, Result, Work, history, lease};
+use crate::{Damage, Error, Lease, Place, Result, Work};
 
 /// A backup gives up after this many pins in a row that left it no nearer its end.
 const PATIENCE: u32 = 3;
@@ -132,25 +131,9 @@ pub fn backup_latest(
 }
 
 /// As [`backup_latest`], for a partition that may have gone on without the forced recovery that has
-/// its place, or may only be its old disks. If it has every commit of the newest backup, no restore
-/// loses by its taking the place over. Otherwise the place forks.
+/// its place, or may only be its old disks. Only an operator knows which, so the place forks.
 pub fn backup_rival(latest: Latest, look: Look, place: &Place, work: &Work) -> Result<Made> {
     place.prepare_key()?;
-    let (snapshot, notes) = (&latest.snapshot, place.list(lease::DIR)?);
-    let has_all = match Numbers::list(place)?.kept.last() {
-        None => true,
-        Some(&newest) => match unless_damaged(Record::read(place, newest))? {
-            Some(last) if last.head.seq <= snapshot.head().seq => {
-                history::lineage_of_record(snapshot, &last)? == Lineage::Follows
-                    && lease::if_whole(Covered::expect_none_after(place, &notes, &last))?.is_some()
-            }
-            _ => false,
-        },
-    };
-    if has_all && Forks::of(&notes).open().is_none() {
-        let scope = Scope { take_over: true, ..Scope::default() };
-        return backup_latest(latest, look, place, &[], scope, work);
-    }
     let why = "has the backups of a forced recovery that this node's partition lacks".into();
     branch_off(latest, look, place, Dispute { why, is_proven: true }, Scope::default(), work)
 }

@@ -32,6 +32,9 @@ shutil.rmtree(cluster.dirs[0])
 cluster.start(0)
 time.sleep(20)
 print(cluster.problems(), [it["role"] for it in run("status", *at)[0]["nodes"]])
-run("restore", "--from", backups / "partition-0", "--dir", TMP / "look")
+restore = call("restore", "--from", backups / "partition-0", "--dir", TMP / "look")
+if restore.returncode:
+    need("fork-1" in restore.stderr, restore.stderr)
+    run("restore", "--from", backups / "partition-0/fork-1", "--dir", TMP / "look")
 value = run("get", "--dir", TMP / "look", "--shard", 0, "k")[0]["value"]
 verdict(value == "third", f"20 periods after it has rejoined, a restore gives {value!r}")

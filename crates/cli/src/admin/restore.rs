@@ -92,7 +92,8 @@ impl Restore<'_> {
              the topology and the nodes another cluster name",
             topology.cluster
         );
-        let witnesses = block_on(catalogue::check(self.fleet, topology, self.patience))?;
+        block_on(catalogue::check(self.fleet, topology, self.patience))?;
+        let witnesses = block_on(self.meet_catalogue())?;
         let mut nodes = block_on(self.meet())?;
         let mut roots = self.plan_roots(&nodes)?;
         block_on(self.check_old_nodes_are_gone(&nodes, &roots))?;
@@ -319,6 +320,16 @@ impl Restore<'_> {
             restores: true,
             adds_catalogue: !self.topology.catalogue.is_empty(),
         }
+    }
+
+    /// Waits for any election among the catalogue's nodes.
+    async fn meet_catalogue(&self) -> Result<Vec<Description>> {
+        let Topology { cluster, catalogue, .. } = self.topology;
+        let ready = |nodes: &[Description]| {
+            let seated = nodes.iter().filter(|it| it.seat.is_some()).count();
+            2 * seated <= nodes.len() || nodes.iter().any(|it| it.role() == Role::Leader)
+        };
+        create::meet_until(self.fleet, cluster, catalogue, self.patience.timeout.0, ready).await
     }
 
     /// A run makes the catalogue last. One that is there before the partitions must be the same cluster's,

@@ -257,16 +257,16 @@ fn refill_a_survivor(its_own: Option<&str>) -> (TempDir, Rig, Value) {
 }
 
 #[test]
-fn a_partition_that_has_all_the_commits_of_an_emptied_survivor_takes_its_backups_back() {
-    let (all, rig, root) = refill_a_survivor(None);
-    eventually("it backs up", || backups(all.path(), 0).into_iter().find(|it| it["root"] == root));
-    let restore = shardroot(["restore", "--from"]).args([all.path().join("partition-0")]);
-    assert_eq!(restore.dir(rig.path("look")).run().success().last()["root"], root);
+fn a_partition_that_has_all_the_commits_of_an_emptied_survivor_forks_the_place() {
+    expect_a_fork(refill_a_survivor(None));
 }
 
 #[test]
 fn one_that_lacks_a_commit_of_an_emptied_survivor_forks_the_place() {
-    let (all, rig, root) = refill_a_survivor(Some("only in its backup"));
+    expect_a_fork(refill_a_survivor(Some("only in its backup")));
+}
+
+fn expect_a_fork((all, rig, root): (TempDir, Rig, Value)) {
     let place = all.path().join("partition-0");
     eventually("it backs up to a branch", || {
         let listed = shardroot(["backup", "list", "--from"]).args([place.join("fork-1")]).run();

@@ -58,7 +58,7 @@ fn a_moved_copy_stays_while_the_new_one_is_known_to_be_damaged() {
         held.stop(Signal::KILL);
     });
     let _source = pool.cluster.restart(0);
-    pool.last("status --partition=0");
+    eventually("the source is open", || pool.call("status --partition=0").run().lines().pop());
     std::thread::sleep(Duration::from_secs(6));
     assert_eq!(pool.states().len(), 1);
 }
