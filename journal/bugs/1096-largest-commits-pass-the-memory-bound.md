@@ -5,9 +5,30 @@ Found by: the fixer of bug 832
 
 **How it shows.** Three copies take commits of 32 MB, one at a time, beside two feeds. One node peaked at 255 MiB on `--memory 16MiB`, and at 325 on `--memory 128MiB`.
 
-**Cause,** by reading. The request, the batch, the shards' logs and the feeds each hold such a commit whole, and four copies are all of the 128 MiB that come on top of the budget.
+**Cause.** A trace of allocations over 3 MiB showed these at the peaks, beside 16 to 40 MiB of smaller ones. One copy of the commit is 30 MiB.
+
+| Holder | MiB |
+|---|---|
+| The request, which its identity's name kept until the answer | 30 |
+| The leader's draft, until the trees have been shown it | 30 |
+| The replicated entry, or a follower's receiving buffer | 30 to 34 |
+| The shards' logs | 30 |
+| The record that the feeds decoded last | 30 |
+| Two decodings for feeds at once, each with a batch and its changes | 114 |
+| Surveys for garbage, several at once | 45 |
+| A merge and a flush | 15 to 23 each |
+
+**Fixed so far.** A large commit's name is copied, and its request is freed before it is queued. Reviews of shards with large values take turns, as merges do.
+The nodes went from 241, 156 and 151 MiB to 214, 138 and 139, both under the trace, and to 203, 130 and 130 without it. So the leader still passes 144.
+
+**Test.** `a_commit_lets_go_of_its_values_before_it_is_queued` in `crates/store/tests/held_memory.rs`, and `reviews_of_large_values_take_turns` in `maintenance/planner.rs`. Both fail without those changes.
+
+**Cost.** On a budget of up to 384 MiB, shards with values of 8 MiB are surveyed one at a time, also on a low disk. That was not timed.
 
 **What failed.** A feed's changes shared large values with their batch. The peak was still 241 and 228 MiB, and the other two nodes had about 150, so that was undone.
-Left to try: let the shards' logs and the feeds' messages share the batch too, and free a request's buffer once it is encoded.
+Dropping the commit without copying its name freed nothing.
+
+**Left to try.** Decode one large record at a time, and let the feeds' messages share it. Show the trees the entry, so that the draft can go.
+A condition's key is still a slice of its request. Even so, a commit, a feed and a merge together would be near the bound, so they may need common turns.
 
 Expected to fail: promise/largest-commits-pass-the-memory-bound

@@ -159,7 +159,10 @@ impl Store {
         call: impl FnOnce(Outcome) -> bool + Send + 'static,
     ) {
         let pipeline = &self.core.pipeline;
-        pipeline.admit(pipeline.prepare(&mut commit, lane, Callback::Call(Box::new(call))));
+        let prepared = pipeline.prepare(&mut commit, lane, Callback::Call(Box::new(call)));
+        // Its values go before the pipeline makes further copies of them.
+        drop(commit);
+        pipeline.admit(prepared);
     }
 
     pub(crate) fn send(

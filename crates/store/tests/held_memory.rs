@@ -1,8 +1,12 @@
 //! What reads and refusals leave in memory.
 
+use std::sync::{Arc, mpsc};
+
 use shardroot_store::env::Env;
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
-use shardroot_store::{Bytes, Commit, Expect, Op, Options, Read, Scan, Store};
+use shardroot_store::{
+    Bytes, Commit, Expect, Identity, Op, Options, Outcome, Read, Recipient, Scan, Store,
+};
 use tempfile::TempDir;
 
 fn open() -> (TempDir, Store) {
@@ -53,4 +57,37 @@ fn idle_feeds_keep_no_batch() {
     value_of(&mut feeds[0]);
     let value = first.into_iter().next().unwrap();
     assert!(value.is_unique(), "a feed still has the first batch");
+}
+
+#[test]
+fn a_commit_lets_go_of_its_values_before_it_is_queued() {
+    /// Tells whether anything else has the value when its commit is answered.
+    struct Witness(Bytes, mpsc::Sender<bool>);
+
+    impl Recipient for Witness {
+        fn take(&self, _: u64, _: Outcome) {
+            self.1.send(self.0.is_unique()).unwrap();
+        }
+
+        fn flush(&self) {}
+    }
+
+    // A closed store answers at the door of its queue.
+    let (_dir, store) = open();
+    store.close().unwrap();
+    let (tell, told) = mpsc::channel();
+    let witnessed = || {
+        let value = Bytes::from(vec![7; 1 << 20]);
+        // Off the network, the name and the values are slices of one message.
+        let id = Some(Identity::new(value.slice(..8), 1));
+        (Commit { id, ..Commit::new() }.put(0, "k", value.clone()), Witness(value, tell.clone()))
+    };
+    let (commit, witness) = witnessed();
+    store.forward(commit, move |outcome| witness.take(0, outcome));
+    let (commit, witness) = witnessed();
+    store.stream().forward([0], Arc::new(witness), move |_, place| {
+        *place = commit.clone();
+        true
+    });
+    assert_eq!(Vec::from_iter(told.try_iter()), [true, true]);
 }

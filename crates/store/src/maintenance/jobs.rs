@@ -23,7 +23,7 @@ impl Maintenance {
         let mut planner = match &mut job {
             Job::Flush(shard, seq, booking, _) => self.flush(*shard, *seq, booking),
             Job::Merge(shard, merge, _) => self.merge(*shard, merge.clone()),
-            Job::Review(shard, flushed) => self.review(*shard, *flushed),
+            Job::Review(shard, flushed, _) => self.review(*shard, *flushed),
         };
         planner.job_ended(job);
         self.plan(planner);

@@ -300,6 +300,11 @@ impl Merges {
         self.shards.get(&shard).map_or(0, |state| state.tables.bytes())
     }
 
+    pub fn largest_entry(&self, shard: ShardId) -> u64 {
+        let tables = self.shards.get(&shard).into_iter().flat_map(|state| state.tables.tables());
+        tables.map(|table| table.largest.into()).max().unwrap_or(0)
+    }
+
     /// The `seq` up to which a shard's tables hold everything.
     pub fn flushed(&self, shard: ShardId) -> Seq {
         self.shards.get(&shard).map_or(0, |state| state.flushed)

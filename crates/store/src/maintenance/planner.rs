@@ -64,9 +64,10 @@ pub(super) struct Planner {
     next_review: Duration,
     next_retry_for_room: Duration,
     running: Workers,
-    /// What the running merge steps hold for their largest entries, and the flushes for theirs.
+    /// What the running merge steps hold for their largest entries, and the other jobs for theirs.
     entry_memory: u64,
     flush_memory: u64,
+    review_memory: u64,
     most: Workers,
 }
 
@@ -84,11 +85,11 @@ pub(super) struct Closing {
     since: Duration,
 }
 
-/// A flush or a merge comes with the memory that its largest entries take.
+/// Each comes with the memory that its largest entries take.
 pub(super) enum Job {
     Flush(ShardId, Seq, Booking, u64),
     Merge(ShardId, Merge, u64),
-    Review(ShardId, Unreviewed),
+    Review(ShardId, Unreviewed, u64),
 }
 
 /// The room for up to `bytes` of keys, in tables of `table_bytes`. Their indexes and filters may
@@ -125,6 +126,7 @@ impl Planner {
             running: Workers::default(),
             entry_memory: 0,
             flush_memory: 0,
+            review_memory: 0,
             most,
         }
     }
@@ -348,7 +350,8 @@ impl Planner {
     fn next_review(&mut self, is_urgent: bool, now: Duration) -> Option<Job> {
         let reviewers =
             if is_urgent { self.most.reviews } else { usize::from(now >= self.next_review) };
-        if self.running.reviews >= reviewers {
+        if self.running.reviews >= reviewers || self.review_memory >= self.budget.largest_entries()
+        {
             return None;
         }
         let (shard, flushed) = loop {
@@ -362,7 +365,10 @@ impl Planner {
             self.reviews.changed(shard, now);
         };
         self.running.reviews += 1;
-        Some(Job::Review(shard, flushed))
+        // A survey holds its last sample's block while it reads and decompresses another.
+        let memory = 3 * self.merges.largest_entry(shard);
+        self.review_memory += memory;
+        Some(Job::Review(shard, flushed, memory))
     }
 
     /// It takes the job, so that a flush's booking ends here.
@@ -376,7 +382,10 @@ impl Planner {
                 self.running.merges -= 1;
                 self.entry_memory -= memory;
             }
-            Job::Review(..) => self.running.reviews -= 1,
+            Job::Review(.., memory) => {
+                self.running.reviews -= 1;
+                self.review_memory -= memory;
+            }
         }
     }
 
@@ -418,6 +427,32 @@ impl Planner {
             // That merge may have begun before the deletes, but starting over could go on for ever.
             Verdict::Merge if self.merges.is_merging_whole(shard) => self.reviews.suspect(shard),
             Verdict::Merge => self.merges.request(shard, 0, now),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::maintenance::windows::tests::table;
+    use crate::tree::{Run, TableMeta};
+
+    #[test]
+    fn reviews_of_large_values_take_turns() {
+        for (largest, at_once) in [(1 << 10, 4), (8 << 20, 1)] {
+            let now = Duration::ZERO;
+            let mut planner = Planner::new(16 << 20, 4, 4, now);
+            for shard in 0..4 {
+                let run = Run::new(1, [TableMeta { largest, ..table(1, 9 << 20) }].into());
+                let tables = TableSet { runs: [run].into(), ..TableSet::default() };
+                planner.merges.set_tables(shard, tables, 1, now);
+                planner.reviews.changed(shard, now);
+            }
+            for _ in 0..4 / at_once {
+                let jobs = Vec::from_iter(std::iter::from_fn(|| planner.next_review(true, now)));
+                assert_eq!(jobs.len(), at_once);
+                jobs.into_iter().for_each(|job| planner.job_ended(job));
+            }
         }
     }
 }

@@ -80,7 +80,7 @@ impl Budget {
     }
 
     /// No further merge step starts while the running ones hold this much for their largest entries.
-    /// The same goes for flushes.
+    /// The same goes for flushes, and for reviews.
     pub fn largest_entries(self) -> u64 {
         (self.0 / 16).max(16 << 20)
     }

@@ -84,7 +84,7 @@ impl Windows {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::time::Duration;
 
     use shardroot_tree::table::{Span, TableMeta};
@@ -111,8 +111,8 @@ mod tests {
         (merged as f64 / (200 * kept) as f64, deepest)
     }
 
-    fn run(seq: u64, size: u64, is_legacy: bool) -> Run {
-        let table = TableMeta {
+    pub fn table(seq: u64, size: u64) -> TableMeta {
+        TableMeta {
             id: seq,
             size,
             hash: Default::default(),
@@ -124,14 +124,18 @@ mod tests {
             tombstones: 0,
             strays: 0,
             bands: Default::default(),
-            outline: (!is_legacy).then(Default::default),
+            outline: Some(Default::default()),
             has_ranges: false,
             largest: 0,
             salt: 0,
             top: Default::default(),
             pins: Default::default(),
-        };
-        Run::new(seq, [table].into())
+        }
+    }
+
+    fn run(seq: u64, size: u64, is_legacy: bool) -> Run {
+        let outline = (!is_legacy).then(Default::default);
+        Run::new(seq, [TableMeta { outline, ..table(seq, size) }].into())
     }
 
     #[test]

@@ -46,6 +46,7 @@ impl Stream {
                 prepared.extend(pipeline.prepare(&mut commit, Some(self.lane.clone()), callback));
             }
         }
+        drop((commit, write));
         pipeline.admit(prepared);
     }
 
