@@ -90,7 +90,8 @@ impl<'a> Round<'a> {
                 self.prefetch(&queued.as_slice()[..queued.len().min(PREFETCHED)]);
             }
             let Some(pending) = queued.next() else { break };
-            let waiting = match self.sequencer.parked.blocks(&pending) {
+            let is_blocked = self.sequencer.parked.blocks(&pending);
+            let waiting = match is_blocked {
                 true => Some(pending),
                 false => self.judge(pending, Reach::Cache),
             };
@@ -99,6 +100,10 @@ impl<'a> Round<'a> {
             } else if let Some(pending) = waiting {
                 let request = pending.request.as_ref();
                 let errand = request.and_then(|it| self.sequencer.errand_for(self.pipeline, it));
+                if errand.is_none() && !is_blocked {
+                    // Nothing else would bring the round that judges it again.
+                    self.pipeline.state.lock().warmed = true;
+                }
                 self.sequencer.parked.park(pending, errand.as_ref().map(|it| it.is_done.clone()));
                 errands.extend(errand);
             }
