@@ -113,6 +113,14 @@ impl pb::Host {
     }
 }
 
+impl pb::PartitionMap {
+    /// The numbers of its partitions, but for one that is only planned and has never held anything.
+    pub fn created(&self) -> Vec<u32> {
+        let created = self.partitions.iter().filter(|it| it.version > 0 || it.generation > 0);
+        created.map(|it| it.id).collect()
+    }
+}
+
 impl pb::Role {
     /// `leader`, `follower`, `recovering` or `down`.
     pub fn name(self) -> &'static str {

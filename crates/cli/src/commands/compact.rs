@@ -81,7 +81,7 @@ pub async fn group(
     out: Output,
 ) -> Result<()> {
     let (position, mut visits) = (Position::of(&group.name), BTreeSet::new());
-    for partition in client.map().await?.partitions.iter().map(|it| it.id) {
+    for partition in client.map().await?.created() {
         let list = client.partition(partition).ranges(false).await?;
         if purges {
             visits.extend((!list.plain).then_some((partition, None)));

@@ -75,11 +75,7 @@ pub fn ranges(args: RangesArgs, out: Output) -> Result<()> {
     runtime::block_on(async {
         let partitions = match args.target.remote.partition {
             Some(only) => vec![only],
-            None => {
-                // One that is only planned has no range, unless it is being recreated.
-                let all = client.map().await?.partitions.into_iter();
-                all.filter(|it| it.version > 0 || it.generation > 0).map(|it| it.id).collect()
-            }
+            None => client.map().await?.created(),
         };
         let ask = async |partition| (partition, client.partition(partition).ranges(true).await);
         let (mut lists, mut failure, mut has_pool) =
