@@ -205,6 +205,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [bare-identities](bare-identities.md) | What an answer may say of an identity that was first sent with no `born` |
 | [swaps](swaps.md) | How a replacement takes its vote in one step |
 | [peers-version-4](peers-version-4.md) | Why a partition does not mix 0.4.0 with its successor |
+| [admitted-faults](admitted-faults.md) | Which of the stalls and shortfalls that 0.4.0 admitted break a promise |
 | [leads](leads.md) | What testers tried without a find, and what they left |
 | [changed-tests](changed-tests.md) | The tests that the fixes after 0.4.0 changed, by a reader who wrote none |
 | [cost-after-0.4.0](cost-after-0.4.0.md) | What those fixes cost in speed, taken together |

@@ -161,3 +161,13 @@ Nine more were planted in the fixes of 909, 918, 1028, 1037, 1039, 1054, 1064 (t
 So there are 149. Each was seen caught, though only the 16 above were run after these changes.
 
 **Left:** no bug is planted in `may_be_lost` alone, which matters once a leader has forgotten an entry's term. 1064's test does not stop its reconcile between the two verdicts.
+
+## The fixes from 1147 on
+
+**Held:** 4,380 commits with no `born` under faults. 1,031 pairs of directory dumps during 46 moves. Three runs of `testing/recoveries`, with 158,000 commits.
+
+**Seen once:** one such pair was empty, just after `init`. `backup --durable` beside a node that was paused just after a commit lacked it, and said that it was stale.
+`alerts.py` wants `NodeNotReady` of a frozen lone node, which pages but stays ready. `steps.py` could not tell twice, since it writes after a refused `init`.
+
+**Left:** `--within` is compared with an age that is taken up to 3 s later. Three places in the server still count learners as peers. `note_forgotten` does nothing after a later backup by hand.
+Mount units under `/run` and `/usr/local` are not read. The flag that 1160 asks for waives a recreation's other checks too.
