@@ -1,6 +1,6 @@
-# 1207. NEW with 1182's fix: `retire` fails beside a third partition that is down, and names other causes (minor)
+# 1207. `retire` fails beside a third partition that is down, and names other causes
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of moves
 
 **Promise.** P137. The wait is an admitted cost (pool.md), so the find is only the message.
@@ -8,4 +8,8 @@ Found by: the tester of the fixes of moves
 **Seen.** All other ranges leave. `retire` exits 1: it "needs another with all its nodes, room and a free shard, and a damaged range cannot leave". None of that applies. 3 of 3. The control holds, and before the fix (cec19030) it ended in 3 s.
 **Cause.** `Pool::begin` gives up on any silent member, and `retire` does not know that reason.
 
-Expected to fail: stuck/retirement-waits-for-a-third-partition
+**Fix.** The message gives that reason too, and names the partitions that lack nodes.
+
+**Cost.** None. The wait stays.
+
+Script in CI: stuck/retirement-waits-for-a-third-partition

@@ -1,11 +1,12 @@
 //! `shardroot cluster retire`
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use shardroot_server::cluster::map;
-use shardroot_wire::pb::RetireRequest;
+use shardroot_wire::pb::{Overview, RetireRequest};
 
 use crate::admin::controller::Controller;
 use crate::admin::fleet::{Patience, Seeds};
@@ -70,10 +71,23 @@ async fn retire(&Args { partition, cancel, patience, ref seeds }: &Args) -> Resu
         ensure!(
             progressed.elapsed() < patience.timeout.0,
             "no range is leaving partition {partition}, and that goes on when it can. It needs another \
-             with all its nodes, room and a free shard, and a damaged range cannot leave: \
-             see `cluster status`, or add --cancel"
+             with all its nodes, room and a free shard, and a damaged range cannot leave{}: \
+             see `cluster status`, or add --cancel",
+            silent_copies(&view)
         );
         tokio::time::sleep(POLL).await;
         view = controller.overview(false).await?;
     }
+}
+
+fn silent_copies(view: &Overview) -> String {
+    let lacking = view.missing.iter().map(|it| it.partition).filter(|it| *it != map::CATALOGUE);
+    let names = BTreeSet::from_iter(lacking).into_iter().map(|it| format!("partition {it}"));
+    let names = Vec::from_iter(names).join(", ");
+    if names.is_empty() {
+        return names;
+    }
+    format!(
+        ". Nor can one with a copy in a partition that is down, and nodes are missing in {names}"
+    )
 }
