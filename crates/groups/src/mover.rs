@@ -206,7 +206,10 @@ impl<F: Fleet> Mover<'_, F> {
         self.pages().await?;
         // They only rise, so they may be read before the seal.
         let ages = self.pool.ages(self.booked.source, self.booked.from).await?;
+        // Letters are let go of until the seal. The first call spares callers most of the second.
+        self.pool.pass_gone(self.booked.source, self.target.site).await?;
         let (seal, sealed_at) = self.seal().await?;
+        self.pool.pass_gone(self.booked.source, self.target.site).await?;
         self.take(&seal, &ages, sealed_at).await
     }
 

@@ -3,7 +3,7 @@
 //! It notes a `seq` of each partition by which all those had arrived there, before it deletes them. So
 //! whoever would return that partition to an earlier one can tell that no sender will make up for it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use shardroot_types::{Commit, DEEDS_SHARD, Item, Read, Scan, Seq};
 
@@ -47,11 +47,31 @@ impl<F: Fleet> Pool<F> {
         }
     }
 
-    /// Leaves what `site` has noted to every other partition that answers, since it is to be retired.
-    pub(crate) async fn bequeath_gone(&self, site: Site) -> Result<()> {
+    async fn gone(&self, site: Site) -> Result<Gone> {
         let scan = vec![Read::Scan(Scan::prefix(DEEDS_SHARD, GONE))];
         let (_, found) = self.read(site.partition, Some(site.origin), scan).await?;
-        let gone = letters_gone(|_| records::all_of(&found).map(Vec::from))?;
+        Ok(letters_gone(|_| records::all_of(&found).map(Vec::from))?)
+    }
+
+    /// Has `target` note all that `source` has, since the senders that move there may outlive `source`.
+    pub(crate) async fn pass_gone(&self, source: Site, target: Site) -> Result<()> {
+        let gone = self.gone(source).await?;
+        if gone.is_empty() {
+            return Ok(());
+        }
+        let known = self.gone(target).await?;
+        // In order, so that a simulation repeats.
+        for (partition, seq) in BTreeMap::from_iter(gone) {
+            if known.get(&partition) < Some(&seq) {
+                self.let_go(target, partition, seq, seq).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves what `site` has noted to every other partition that answers, since it is to be retired.
+    pub(crate) async fn bequeath_gone(&self, site: Site) -> Result<()> {
+        let gone = self.gone(site).await?;
         let leave_to = async |heir| {
             let heir = self.survey(heir).await?.site;
             for (&partition, &seq) in &gone {

@@ -292,6 +292,18 @@ fn a_recreation_is_refused_only_behind_letters_that_their_sender_has_let_go_of()
 }
 
 #[test]
+fn a_recreation_is_refused_behind_letters_whose_sender_let_go_and_then_moved() {
+    let (pool, from, to) = two_groups();
+    pool.last(&format!("cluster move --group={from} --to=1 --linger=0"));
+    let too_early = pool.blank_backup(1);
+    pool.deliver(&from, &to);
+    pool.last(&format!("compact --group={from}"));
+    pool.last(&format!("cluster move --group={from} --to=0"));
+    let _receiver = too_early();
+    pool.recreate(1).run().fails_with("partition 0 no longer keeps the letters");
+}
+
+#[test]
 fn a_lone_receivers_restart_leaves_no_other_letter_of_its_sender_in_doubt() {
     let (pool, from, to) = two_groups();
     [&from, &to].iter().for_each(|it| pool.deliver(&from, it));
