@@ -226,7 +226,7 @@ A second reader accepts this once history is gone. Before that, a store with a s
 There is no catalogue. B is forced on, replaces A, and grows to three. A is forced on while none of those runs. In the first run that comes last, and every clock is right. In the second it comes first, and B's side has slow clocks, which are then set.
 Every disk and message is the same in both. In the first, B's side is old, and must stop when it hears of A. So it stops in the second too (`bugs/1132`). It keeps its commits, and waits for an operator.
 
-A second reader accepts this for the stop. It does not cover the loss in `bugs/1132`: a forced recovery that reaches both sides could refuse to choose until the operator names one.
+A second reader accepts this for the stop. A forced recovery that reaches both sides refuses to choose (`bugs/1210`).
 
 ## The catalogue's own doubtful election
 

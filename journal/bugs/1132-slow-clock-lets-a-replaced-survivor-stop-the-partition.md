@@ -16,6 +16,6 @@ Found by: the second reader of the changed tests
 | Compare clocks when the sides meet | The slow node may not be the one that is met, and may have been set since |
 | Take both times from the operator's command | It often runs on the slow machine |
 
-**The way out,** seen once. Turn the old survivor off, and force a recovery: the saved key was there. With it still running, the command chose its log, and the key was absent.
+**The way out.** Turn the old survivor off, and force a recovery. While it runs, the command refuses (1210).
 
 Expected to fail: stuck/slow-clock-lets-a-replaced-survivor-stop-the-partition

@@ -5,6 +5,7 @@ forced on, and both others are replaced. Now the first survivor boots. It must n
 The second machine's clock is an hour slow during its recovery, so that the first has the higher era.
 With `control` the first survivor stays off.
 With `paused` it was suspended, and not off.
+With `forced-again` the operator answers a stop with a third recovery, and does what that says.
 """
 
 import signal
@@ -81,6 +82,16 @@ broke = within(35, fails, 0.5)
 if broke:
     time.sleep(10)
     broke = fails()
+if broke and "forced-again" in sys.argv:
+    again = "cluster", "force-recover", "--partition", 0, "--accept-data-loss", *at
+    done = call(*again)
+    if "different forced recoveries" in done.stderr:
+        need(all(addrs[n] in done.stderr for n in (FIRST, SECOND, *NEW)), done.stderr)
+        print(done.stderr)
+        cluster.kill(FIRST)
+        done = call(*again)
+    need(not done.returncode, done.stderr)
+    broke = not within(20, lambda: not fails(), 0.5)
 verdict(
     not broke,
     f"a new client of the three members reads: {answers[-1].stdout or answers[-1].stderr}",

@@ -63,7 +63,7 @@ use map::MapFile;
 use metered::Metered;
 
 pub use seat::seat_of;
-pub use shardroot_replication::LEASE_WAIT;
+pub use shardroot_replication::{LEASE_WAIT, era};
 
 /// The largest message between nodes: a batch with the largest commit, or a page of an image.
 const PEER_MESSAGE_BYTES: usize = 256 << 20;
