@@ -27,3 +27,14 @@ The same runs, of `4483ac46` and the later `f54ba8f2`:
 | | After | 4.0, 4.2, 4.4 | 58, 79, 55 | 51, 54, 54 |
 
 This time the tail on one core lay within 0.4.0's own spread. The lone node is slower again. It no longer defers its logs' syncs (988), which is the likely cause, and was not timed alone.
+
+Once more, after the fixes up to bug 1209. Those serve every connection with h2 itself (198), which shows no cost here.
+
+| Setting | Build | p50, ms | p99, ms | First node's CPU, µs a commit |
+|---|---|---|---|---|
+| A lone node, two cores | Before | 3.2, 3.1, 3.3 | 7, 10, 20 | 32, 29, 33 |
+| | After | **6.0, 5.7, 6.1** | **23, 18, 37** | 34, 32, 34 |
+| Three copies, one core each | Before | 4.7, 4.7, 5.0 | 108, 64, 168 | 24, 24, 25 |
+| | After | 4.5, 4.9, 5.2 | 46, 51, 125 | 22, 25, 27 |
+| Three copies, two cores, five reads a commit | Before | 4.1, 4.1, 4.5 | 70, 68, 47 | 52, 52, 54 |
+| | After | 4.2, 4.4, 4.0 | 44, 59, 45 | 53, 55, 52 |
