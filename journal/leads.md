@@ -171,3 +171,13 @@ So there are 149. Each was seen caught, though only the 16 above were run after 
 
 **Left:** `--within` is compared with an age that is taken up to 3 s later. Three places in the server still count learners as peers. `note_forgotten` does nothing after a later backup by hand.
 Mount units under `/run` and `/usr/local` are not read. The flag that 1160 asks for waives a recreation's other checks too.
+
+## The later fixes of moves and of one store
+
+**Held:** two decks of `testing/tenants`, 3,000 relayed reads a run, 11,289 appends after imports, and 1,818 writers that raced for a lock. With no inotify, 12 scenarios of `testing/promises`.
+
+**Failed once each, with `--bad-disks`.** In seed 811, a dead disk's errors were logged as damage. In seed 817, `watch --groups --snapshot` ended at one replica's damaged log.
+
+**Failed three times at a load of 150,** and then passed twice: "service resumes" in the scenario `three-cut`. Its proxy may have been starved, which was not shown.
+
+**Left:** whether a hot range's split can be put off for ever; a move that is booked anew beside `--cancel`.
