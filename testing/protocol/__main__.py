@@ -86,7 +86,7 @@ def keep(step, *given, pause=0.01, until=lambda: record.is_over):
                 return
             time.sleep(pause)
 
-    thread = threading.Thread(target=loop, daemon=True)
+    thread = threading.Thread(target=loop, name=step.__name__, daemon=True)
     thread.start()
     return thread
 
@@ -154,7 +154,7 @@ def fault():
 
 def judge(check):
     pasts = {it.group: verdicts.Past(it.group, it.changes, record, check) for it in whole}
-    verdicts.judge_commits(record, pasts, check)
+    verdicts.judge_commits(record, pasts, check, is_lone=len(crews[0]) == 1)
     verdicts.judge_reads(record, pasts, check)
     verdicts.judge_feeds(record, pasts, check)
     if args.plain:
@@ -201,7 +201,8 @@ if not args.plain:
 time.sleep(args.seconds)
 record.is_over = True
 rig.within(120, lambda: not any(it.is_alive() for it in threads))
-tally.check("Run: every caller ends", not any(it.is_alive() for it in threads))
+stuck = [it.name for it in threads if it.is_alive()]
+tally.check("Run: every caller ends", not stuck, stuck)
 # For the last letters and expiries, and the feeds that lag.
 progress = None
 while progress != (

@@ -136,7 +136,7 @@ class Past:
         return self.ceilings[bisect_right(self.starts, time)]
 
 
-def judge_commits(record, pasts, check):
+def judge_commits(record, pasts, check, is_lone):
     orders = defaultdict(list)
     for it in record.sent:
         past = pasts[it.group]
@@ -145,7 +145,10 @@ def judge_commits(record, pasts, check):
             check(f"P1 P188 saved at its seq, {it.kind}", seq == it.receipt[0], *about, seq)
             orders[it.group, it.order[0]].append(it.receipt[0])
         else:
-            check("P188 every commit is decided", it.outcome in ("conflict", "refused"), *about)
+            # A lone node may have started on an older disk: see bug 1124.
+            is_excused = is_lone and it.outcome == "forgotten" and it.commit.send
+            is_decided = it.outcome in ("conflict", "refused")
+            check("P188 every commit is decided", is_decided or is_excused, *about)
             check(f"P15 P16 P179 {it.outcome} is never applied", seq is None, *about, seq)
         if it.outcome == "conflict":
             first, last = past.index(past.floor(it.began)), past.index(past.ceiling(it.ended) - 1)
