@@ -181,3 +181,12 @@ Mount units under `/run` and `/usr/local` are not read. The flag that 1160 asks 
 **Failed three times at a load of 150,** and then passed twice: "service resumes" in the scenario `three-cut`. Its proxy may have been starved, which was not shown.
 
 **Left:** whether a hot range's split can be put off for ever; a move that is booked anew beside `--cancel`.
+
+## Serving with h2
+
+**Held:** 5,600 calls with cut, padded and cancelled frames, 40,000 dropped connections, and 14,559 conditional commits from each release's `apply` through 15 faults.
+
+**Seen once, and not traced:** in `testing/protocol --replicas 1 --seconds 120 --seed 72`, a caller did not end, and a node closed a connection with `PROTOCOL_ERROR`. Thirteen more long runs held.
+Two seconds after a lone partition grew, a new commit with a letter got *unknown* in place of its conflict.
+
+**Left:** peers under TLS, proxies, and gRPC in Go or Java. A request's body gets no end when its connection drops, so a reader that outlived its response would hang.
