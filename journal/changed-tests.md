@@ -114,3 +114,19 @@ That commit only has a compaction write more pages, and storms compact, so the s
 
 The excuse could lower a group's floor to 0, so a new tenure must now also pass every key that it keeps. Seeds 0 to 320 hold with that.
 A revival that only the catalogue records is still caught with the excuse, by seed 2, and is now a planted bug.
+
+## From 573d479a to 1c7f9c9a
+
+A tester that wrote none of these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `crates/cli/tests/cli/fleet/backups/schedule.rs` | `…emptied_survivor_takes_its_backups_back` is now `…_forks_the_place`: the root must be in `fork-1`, and a plain restore must refuse. Its sibling only moved into a helper | Rightly replaced: the old behaviour was bug 1202. It no longer restores that root, but the script below does. The sibling is as strict |
+| `crates/cli/tests/cli/groups/safety/damage.rs` | The `status` after the source's restart is retried | As strict on its subject: the 6 s and the assertion are the same, and begin once the source is open. It no longer requires the first `status` to succeed |
+| `crates/store/tests/held_memory.rs` | Imports, and a new test | As strict |
+| `crates/store/src/maintenance/windows.rs` (tests) | The helper `run` is split into `table` and `run` | As strict: same values, no assertion changed |
+| `testing/groups-sim/tests/storms/interrupted.rs`: `a_move_ends_though_its_target_never_gains_on_the_callers` | Covers an operator's move too | Stricter |
+| The same file: `a_long_pause_is_made_for_an_operator_but_not_for_balance` | Removed. `nothing_is_sealed_before_a_burst_has_been_copied` bounds the pause instead | Rightly replaced as to the pause (1196, 1197). **Weaker** as to ending: with slow rounds, an operator's move had to end and a balancing one to be cancelled, within 30 rounds. No passing test requires either now (open as 1200, with an expected failure). The new test allows 8 s where the code aims at 5 |
+| `testing/reproductions/lose/emptied-survivor-keeps-the-backups.py` | If the restore refuses and names `fork-1`, it restores from there | Rightly replaced (1202). It accepts more, a refusal as well as the value, but an older value still fails, and schedule.rs pins the refusal |
+| `testing/reproductions/lose/old-disk-that-finishes-growing-takes-a-moved-group-back.py` | The growth runs in the background. If it has not ended in 40 s, the paused owner is woken | Rightly replaced: the fix makes it wait, and the verdict is the same. Slightly **weaker** twice: `add-replicas`' exit code is no longer checked, and a broken build that needs over 40 s to grow (150 were allowed) loses its trigger and passes |
+| `testing/reproductions/bugs.toml` | 1188 and 1192 move from `open` to `fixed`. 198, 1146, 1189 and 1190 leave `open`, and their scripts no longer run in CI | Rightly replaced: each of the four has a test in Rust |

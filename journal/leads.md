@@ -190,3 +190,7 @@ Mount units under `/run` and `/usr/local` are not read. The flag that 1160 asks 
 Two seconds after a lone partition grew, a new commit with a letter got *unknown* in place of its conflict.
 
 **Left:** peers under TLS, proxies, and gRPC in Go or Java. A request's body gets no end when its connection drops, so a reader that outlived its response would hang.
+
+## The fixes of those fixes
+
+**Seen:** in two of four runs of `testing/protocol/tables.py pool`, a move lasted over 300 s. One is probably bug 1200, and the other is not traced.

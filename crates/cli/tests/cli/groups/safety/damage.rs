@@ -93,7 +93,7 @@ fn another_copy_answers_a_groups_read_that_meets_damage() {
     let groups = [(); 2].map(|()| pool.move_a_group());
     let reads = groups.map(|group| {
         pool.last(&format!("put --group={group} --lane=a/Z k v"));
-        let reads = json!([{"get": {"lane": "a/Z", "key": "k"}}, {"scan": {"limit": 2}},
+        let reads = json!([{"get": {"lane": "a/Z", "key": "k"}}, {"scan": {"limit": 100}},
                            {"scan": {"lane": "a/Z", "prefix": "k"}}]);
         json!({"group": group, "reads": reads})
     });
@@ -101,7 +101,8 @@ fn another_copy_answers_a_groups_read_that_meets_damage() {
     // So neither of the others is spared for a repair. Whichever leads, it has lost one group's table.
     let away = pool.kill_a_follower(1);
     for (rank, index) in (3..6).filter(|it| *it != away).enumerate() {
-        pool.garble_table(index, rank, 16);
+        // Many blocks, since a node may have cached the first.
+        pool.garble_table(index, rank, 64 << 10);
     }
     // A leader that meets damage first hands over to a copy that seems sound.
     for read in reads.chunks(1).cycle().take(6) {
