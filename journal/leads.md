@@ -194,3 +194,7 @@ Two seconds after a lone partition grew, a new commit with a letter got *unknown
 ## The fixes of those fixes
 
 **Seen:** in two of four runs of `testing/protocol/tables.py pool`, a move lasted over 300 s. One is probably bug 1200, and the other is not traced.
+
+**Held:** 47 rounds of `testing/recoveries/by_hand.py`, which restores backups by hand beside letters and moves.
+
+**Left:** `cluster status` says that to confirm an abandoned survivor loses nothing, beside a member with later commits.
