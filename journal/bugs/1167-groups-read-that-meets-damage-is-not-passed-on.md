@@ -11,7 +11,7 @@ A single damaged leader hides this, since it hands over.
 **Fix.** It turns them back into the group, its lanes and the caller's keys, and asks the other copies under the same tenure.
 
 **What failed.** The first test passed without the fix, since it read before both copies knew of their damage.
-The next garbled only a table's first block, and in about one loaded run of five no read met it, probably since it was cached. It now garbles and reads many.
+The next garbled only a table's first block, and in about one loaded run of five no read met it, probably since it was cached. It now garbles and reads many. That form failed once in 220 runs, 20 at a time, and the message was not kept.
 
 **Test.** `another_copy_answers_a_groups_read_that_meets_damage`.
 
