@@ -198,3 +198,14 @@ Two seconds after a lone partition grew, a new commit with a letter got *unknown
 **Held:** 47 rounds of `testing/recoveries/by_hand.py`, which restores backups by hand beside letters and moves.
 
 **Left:** `cluster status` says that to confirm an abandoned survivor loses nothing, beside a member with later commits.
+
+## The record after bug 1210
+
+On `1c7f9c9a`. **Held:** the full deck of `testing/tenants`, with 87,000 commits and 30 forgeries. Sixteen scenarios of `testing/promises`, and `testing/protocol` on a pool and on a plain partition.
+
+**Failed once, and not traced:** with eight movers and lone partitions, two commits of one gRPC writer that sends `born` were saved out of order (seed 6109). The record was not kept, and two more runs held.
+By reading, a store remembers `moved` for such an identity. If the group returns, a retry may get that old answer while a later commit is saved.
+
+**Failed through the checker:** `tenants --bad-disks` counts a dead disk's read errors as false damage.
+
+**Left:** `testing/protocol` excuses more *unknown* answers on lone partitions than bug 1124 needs. A second connection was closed with `PROTOCOL_ERROR`.
