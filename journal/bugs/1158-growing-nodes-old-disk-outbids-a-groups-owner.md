@@ -8,3 +8,5 @@ Found by: the tester of the tables and growth
 **Cause and fix.** Those of [1149](1149-growing-nodes-old-disk-takes-a-moved-group-back.md).
 
 **Test.** Script in CI: lose/growing-nodes-old-disk-outbids-a-groups-owner
+
+**Cost.** That of 1149, whose fix this is.

@@ -14,3 +14,5 @@ Found by: the tester of the fixes of identities
 **Test.** Script in CI: wrong/dumps-drop-a-letter-after-a-rollback-and-a-move
 
 **What is left** is bug 1204.
+
+**Cost.** A lone node's moves can wait for its letters, and the fix caused 1214. It was not timed.

@@ -6,3 +6,5 @@ Found by: the tester of the fixes of moves
 It is bug 1196.
 
 **Test.** `stuck/operators-move-seals-before-a-bursts-backlog`.
+
+**Cost.** That of 1196, whose fix this is.

@@ -15,3 +15,5 @@ founder passed as the same directory in any epoch.
 tester's script exits 0.
 
 **What was left.** A creation that failed after it had drawn the new epoch: see [1162](1162-recreation-forgets-its-seeds-epoch.md).
+
+**Cost.** Not measured.
