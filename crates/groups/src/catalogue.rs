@@ -11,7 +11,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shardroot_types::{Answer, Commit, DEEDS_SHARD, Origin, Read, Scan, Seq};
+#[cfg(feature = "host")]
+use shardroot_types::Answer;
+use shardroot_types::{Commit, DEEDS_SHARD, Origin, Read, Scan, Seq};
 
 use crate::edits::Edits;
 use crate::fleet::{Ask, Call, Carry, Reply, reply};

@@ -12,7 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardroot_types::retention::{check_age, pattern};
-use shardroot_types::{Commit, DEEDS_SHARD, Expect, Op, Origin, Scan, limits};
+use shardroot_types::{Commit, DEEDS_SHARD, Op, Origin, limits};
+#[cfg(feature = "host")]
+use shardroot_types::{Expect, Scan};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::edits::Edits;
@@ -62,11 +64,13 @@ pub fn mark(copy: Copy) -> Bytes {
 }
 
 /// The rules of a `group` of `copy`, which is given as its stored keys begin.
+#[cfg(feature = "host")]
 pub fn scan(copy: Copy, group: &[u8]) -> Scan {
     Scan::prefix(copy.first_shard, [group, b"!", OWN.as_bytes()].concat())
 }
 
 /// The key of a rule of such a `group`, and what requires that it is still this one.
+#[cfg(feature = "host")]
 pub fn stands(group: &[u8], pattern: &[u8], after: Duration) -> (Bytes, Expect) {
     let key = [group, b"!", own(pattern).as_bytes()].concat();
     (key.into(), Expect::Value(records::encode(&(pattern, after))))
