@@ -10,7 +10,17 @@ Found by: the review of stated limits, as the rest of 22 and 405
 **Fixed for a schedule.** A node notes each backup in its directory before its lease tells of it. A lone node whose own lease is ahead of that note has been put back. Its next backup then forks the place, unless history proves its descent.
 That costs one small synced write for each backup. `a_node_that_has_forgotten_its_last_backup_and_its_history_forks_the_place` puts only the note back, since no test can put a process back.
 
-**What is left.** A backup by hand, which [no store can remember](../limits.md#a-machine-that-goes-back-with-its-memory). And a schedule's, if the machine goes back to before its first lease, or in the moment between a backup and its lease, or its disk was too full for the note.
+**Fixed for a backup by hand,** by a second reader's way out. Before its record, it adds a notch to a file in its user's home, and the record names the file and the notch. The same file without that notch is from before the backup.
+A counter would not do, since backups to other places raise it again. A file for each place would pile up. `lose/machine-that-went-back-joins-backups-by-hand` puts only that file back, and failed before.
+
+**Cost.** Two syncs and 8 bytes for each such backup, not timed. A home that is restored by itself forks the place if history has a gap then.
+
+**What is left.** A backup by hand [that keeps nothing on the machine](../limits.md#a-machine-that-goes-back-with-its-memory), as in a new container or as another user, or a return to before its user's first backup. The simulation is such a case, since its user's files stay as they were.
+And a schedule's, if the machine goes back to before its first lease, or in the moment between a backup and its lease, or its disk was too full for the note.
+
+Script in CI: lose/machine-that-went-back-joins-backups-by-hand
+
+Known issue: a lone machine that is rolled back together with its memory can pass for its own later state in its backups, if none is tried while its history lasts. That takes a snapshot from before its first backup, or backups by hand that keep no home on it. Use `--backup-to`.
 
 **Weighed, and not built.**
 

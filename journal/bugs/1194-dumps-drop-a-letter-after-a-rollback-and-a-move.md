@@ -15,4 +15,4 @@ Found by: the tester of the fixes of identities
 
 **What is left** is bug 1204.
 
-**Cost.** A lone node's moves can wait for its letters, and the fix caused 1214. It was not timed.
+**Cost.** The fix caused 1214. It was not timed.

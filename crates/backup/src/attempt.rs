@@ -18,6 +18,7 @@ use crate::latest::Latest;
 use crate::line::{self, Owner};
 use crate::pack::{self, Needs, PackId, Packer, Stock};
 use crate::record::{self, Contents, History, Numbers, Record, Trailer};
+use crate::tally::Notch;
 use crate::work::Meter;
 use crate::{
     Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, history, inherit, made,
@@ -304,10 +305,16 @@ impl Attempt<'_> {
             history: history.clone().and_then(Result::ok),
             trailer: Some(trailer),
             hardware: scene.hardware,
+            notch: None,
         };
         let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
         record.needs = record.description().chain(blob_chunks).collect();
         let packed = packer.finish()?;
+        if self.latest.is_observed && !scene.owner.replicated {
+            let sign = record::serialized(&(record.info, record.head, record.time));
+            // A user with no home, or a full one, needs its backup all the same.
+            record.notch = Notch::cut(line::short_hash(&sign)).ok();
+        }
         let Some(written) = publish(place, &record)? else { return Ok(Ended::Overtaken) };
         let made = Made::of(&record, &scene.numbers, packed + written);
         let after = last.as_ref().filter(|_| line.is_some()).map(|last| last.head.seq);

@@ -19,6 +19,8 @@ pub struct Latest {
     pub(crate) snapshot: Snapshot,
     /// The store had saved no later root until this time. 0 if that is not known.
     pub(crate) current_at: u64,
+    /// It is a reader's, who can note nothing in the directory.
+    pub(crate) is_observed: bool,
 }
 
 /// Pins the store's latest root. `None` while it cannot be known to be the latest.
@@ -27,7 +29,7 @@ pub type Look<'a> = &'a dyn Fn() -> Result<Option<Latest>>;
 impl Latest {
     /// `snapshot` has every commit that was saved before `time`, as after a read barrier.
     pub fn saved_by(snapshot: Snapshot, time: SystemTime) -> Self {
-        Self { snapshot, current_at: record::micros(time) }
+        Self { snapshot, current_at: record::micros(time), is_observed: false }
     }
 
     /// An observer's snapshot, which may have been taken long ago.
@@ -36,7 +38,7 @@ impl Latest {
         let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
         let is_current = status.stale.is_none() && status.head == snapshot.head();
         let current_at = if is_current { now.saturating_sub(OBSERVER_LAG) } else { 0 };
-        Ok(Self { snapshot, current_at })
+        Ok(Self { snapshot, current_at, is_observed: true })
     }
 
     /// A new root of the same store, unless another has taken its directory.

@@ -56,6 +56,7 @@ mod record;
 mod restore;
 mod site;
 mod stamps;
+mod tally;
 mod work;
 
 pub use backup::{Made, Scope, backup, backup_checked, backup_latest, backup_rival};

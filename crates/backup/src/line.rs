@@ -262,6 +262,9 @@ pub fn continued(
                 is_proven = false;
                 let age = match last.writer_line {
                     0 => "an earlier release made that commit",
+                    _ if last.notch.is_some_and(|it| it.is_undone()) => {
+                        "this user's files on this machine are from before that backup"
+                    }
                     _ => "it has had over 65,000 restarts or elections since",
                 };
                 Some(format!(
@@ -305,7 +308,11 @@ fn lineage(
         let (note, from) = parting(last, snapshot);
         let is_open = history::batch_after(snapshot, last.head.seq)?.is_none();
         let was_seen = is_open && lease::if_whole(place.get(&note))? == Some(from);
-        return Ok(if was_seen { Lineage::Parted } else { seen });
+        return Ok(match last.notch {
+            _ if was_seen => Lineage::Parted,
+            Some(notch) if is_open && notch.is_undone() => Lineage::Unknown,
+            _ => seen,
+        });
     }
     if is_owner {
         note_parting(place, last, snapshot);

@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::path::{Component, Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use crate::{Error, Result};
 
@@ -111,8 +111,7 @@ pub fn remember(folder: &Path) -> io::Result<()> {
 }
 
 fn list_of_seen() -> Option<PathBuf> {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-    Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("shardroot/volumes"))
+    crate::tally::state_file("volumes")
 }
 
 /// Where volumes are mounted. A folder that is bound onto itself, as systemd does for

@@ -18,6 +18,7 @@ use shardroot_store::{Head, Info, Root, Seq, ShardId};
 use crate::hardware::Hardware;
 use crate::line::Owner;
 use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
+use crate::tally::Notch;
 use crate::{Error, Place, Result};
 
 pub const DIR: &str = "backups";
@@ -61,6 +62,8 @@ pub struct Record {
     pub trailer: Option<Trailer>,
     /// That of a lone owner, from format 4 on.
     pub hardware: Option<Hardware>,
+    /// Likewise, if it was made by hand and its user could keep one.
+    pub notch: Option<Notch>,
 }
 
 /// The end of a [`Record`].
