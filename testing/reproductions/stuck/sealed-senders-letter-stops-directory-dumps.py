@@ -1,0 +1,38 @@
+"""`dump --groups --sealed` must work once every letter has arrived, also if its sender has moved."""
+
+import sys
+import time
+
+from pools import Pool
+
+from rig import call, lines, need, run, verdict, within
+
+
+def has_arrived():
+    got = call("dump", *pool.at, "--group", receiver)
+    return "hello" in got.stdout
+
+
+pool = Pool(partitions=3, replicas=3).form(linger="5m")  # The default.
+sender, receiver = pool.group_in(0), pool.group_in(2)
+if "control" not in sys.argv:
+    pool.kill(*pool.nodes(2))  # It only keeps the letter on its way during the seal.
+letter = {"group": receiver, "ops": [{"op": "put", "lane": "c", "key": "k", "value": "hello"}]}
+run("apply", *pool.at, "--group", sender, stdin=lines([{"ops": [], "send": [letter]}]))
+time.sleep(1)
+pool.move(sender, 1)
+if "control" not in sys.argv:
+    pool.start(*pool.nodes(2))
+need(within(60, has_arrived), "the letter did not arrive")
+need(within(20, lambda: not call("dump", *pool.at, "--group", sender).returncode), "it still waits")
+
+tries = []
+
+
+def dumps():
+    pool.return_root(0)
+    tries.append(call("dump", "--dir", pool.dirs[0], "--groups", "--sealed"))
+    return tries[-1].returncode == 0
+
+
+verdict(within(20, dumps), f"{len(tries)} dumps, and the last said: {tries[-1].stderr[:200]}")
