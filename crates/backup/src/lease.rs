@@ -120,11 +120,12 @@ impl Covered {
         Ok(!noted.is_some_and(|it| it.copy == line::copy_of(snapshot) && it.purge != purge))
     }
 
-    /// Notes that the directory of `snapshot` has gone back to before it made that backup. While that
-    /// is the newest, only history can show that the store goes on from it.
+    /// Notes that the directory of `snapshot` has gone back to before it made that backup. Only history
+    /// can then show that the store goes on from the newest, which may be a later one by hand.
     pub fn note_forgotten(&self, place: &Place, snapshot: &Snapshot) -> Result<()> {
         let newest = newest_readable(place, &Numbers::list(place)?)?;
-        let Some(last) = newest.filter(|it| (it.info, it.head) == (self.info, self.head)) else {
+        let Some(last) = newest.filter(|it| it.info == self.info && it.head.seq >= self.head.seq)
+        else {
             return Ok(());
         };
         let (note, from) = line::parting(&last, snapshot);

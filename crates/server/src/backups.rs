@@ -326,7 +326,7 @@ impl Schedule {
         let recency = lease.as_ref().map_or(Ordering::Equal, |lease| holder.recency(&lease.holder));
         // A clone may have this node's address too.
         let is_contested =
-            !self.has_peers() && (!was_mine || self.written.is_some_and(|it| it != number));
+            standing.is_lone() && (!was_mine || self.written.is_some_and(|it| it != number));
         let is_free =
             number == 0 || is_contested || recency.is_gt() || self.seen.1.elapsed() >= self.lapse();
         if !was_mine || recency.is_ne() {

@@ -5,13 +5,15 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
-use shardroot_backup::{Lease, Place, Target};
+use shardroot_backup::{Holder, Lease, Place, Target};
+use shardroot_store::observer::Observer;
 use shardroot_wire::pb::DescribeRequest;
 use tempfile::TempDir;
 
 use super::{
     backups, holder, metric, metrics_addr, put_and_back_up, restore, scheduled, two_backed_up,
 };
+use crate::fleet::growth::add_replicas;
 use crate::fleet::recreation::recreate;
 use crate::fleet::rig::Rig;
 use crate::fleet::slips::ask;
@@ -276,9 +278,18 @@ fn expect_a_fork((all, rig, root): (TempDir, Rig, Value)) {
     restore.dir(rig.path("look")).run().fails_with("have parted");
 }
 
-/// No test can put a process back. So only the schedule's notes go back, and the store keeps its line.
 #[test]
 fn a_node_that_has_forgotten_its_last_backup_and_its_history_forks_the_place() {
+    forget_and_fork(false);
+}
+
+#[test]
+fn so_does_one_that_has_forgotten_a_later_backup_by_hand_too() {
+    forget_and_fork(true);
+}
+
+/// No test can put a process back. So only the schedule's notes go back, and the store keeps its line.
+fn forget_and_fork(is_last_by_hand: bool) {
     let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &["--shards", "8"]));
     schedule(&mut rig, all.path());
     let place = all.path().join("partition-0");
@@ -297,6 +308,10 @@ fn a_node_that_has_forgotten_its_last_backup_and_its_history_forks_the_place() {
     let notes = files.filter(|it| it.file_name().to_string_lossy().starts_with("place-"));
     let notes = Vec::from_iter(notes.map(|it| (it.path(), fs::read(it.path()).unwrap())));
     back_up(&mut rig, "lost");
+    if is_last_by_hand {
+        shardroot(["put", "--shard", "1", "k", "lost"]).dir(rig.path(0)).run().success();
+        shardroot(["backup", "--durable", "--to"]).args([&place]).dir(rig.path(0)).run().success();
+    }
     notes.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     shardroot(["put", "--shard", "1", "k", "later"]).dir(rig.path(0)).run().success();
     shardroot(["compact", "--purge"]).dir(rig.path(0)).run().success();
@@ -304,4 +319,32 @@ fn a_node_that_has_forgotten_its_last_backup_and_its_history_forks_the_place() {
     fails(&rig, 0);
     let restore = shardroot(["restore", "--from"]).args([&place]);
     restore.dir(rig.path("look")).run().fails_with("have parted");
+}
+
+#[test]
+fn a_growing_node_does_not_leave_its_backups_to_a_clone() {
+    let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &["--shards", "8"]));
+    rig.flags.push("--fsync-delay=1h".into());
+    rig.start_all(1..3);
+    rig.flags.pop();
+    schedule(&mut rig, all.path());
+    rig.start(0);
+    rig.init(1, 1).run().success();
+    put_and_back_up(&rig, 0, 0, "shared", all.path());
+    let _command = add_replicas(&rig, 0, [1, 2]).spawn();
+    let has_grown = |it: &Value| it.to_string().contains(&rig.addr(2));
+    rig.status_when("it has two learners", has_grown);
+
+    let place = Place::open(all.path().join("partition-0").to_str().unwrap()).unwrap();
+    let snapshot = Observer::open(rig.path(0)).unwrap().snapshot().unwrap();
+    let clone = Holder::admitted(&place, "clone", &snapshot).unwrap();
+    let mut has_taken = false;
+    eventually("it takes the lease back, though that never lapses", || {
+        let (number, Some(lease)) = Lease::read(&place).ok()? else { return None };
+        if has_taken && lease.holder != clone {
+            return Some(());
+        }
+        has_taken |= Lease { holder: clone.clone(), ..lease }.succeed(&place, number).unwrap();
+        None
+    });
 }
