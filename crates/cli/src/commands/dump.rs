@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
@@ -170,16 +170,18 @@ fn print(args: Args, out: Output) -> Result<()> {
         Place::Remote(remote) if has_groups => dump.of_cluster(remote, args.ages),
         Place::Dir(_) if has_groups && args.ages => bail!("a group's ages need --addr"),
         Place::Dir(dir) if has_groups => {
+            let started = Instant::now();
             // Another directory may have shown a seal whose move this one does not show yet.
             if args.groups && !args.sealed.sealed && !args.allow_stale {
                 std::thread::sleep(OBSERVER_LAG);
             }
+            let within = args.within.map(|it| it.0).or(args.allow_stale.then_some(Duration::ZERO));
             let all_saved = || Ok(Observer::open(dir)?.all_saved()?);
             dump.of_directory(
                 || observe(&Observer::open(dir)?, &args),
                 all_saved,
                 args.sealed.sealed,
-                args.within.map(|it| it.0).or(args.allow_stale.then_some(Duration::ZERO)),
+                (within, started),
             )
         }
         Place::Dir(dir) => dump_dir(dir, &args, out),

@@ -104,13 +104,14 @@ impl Dump {
         self.print(&head, partition, None, entries)
     }
 
-    /// A dump of all groups belongs with those of other directories that began `within` this time.
+    /// A dump of all groups belongs with those of other directories that began `within` this time
+    /// before the command `started`.
     pub fn of_directory(
         &self,
         observe: impl Fn() -> Result<Snapshot>,
         all_saved: impl Fn() -> Result<Snapshot>,
         shows_sealed: bool,
-        within: Option<Duration>,
+        (within, started): (Option<Duration>, Instant),
     ) -> Result<()> {
         let (mut snapshot, began) = (observe()?, Instant::now());
         // A receiver in this very dump must have its letters at this root.
@@ -130,7 +131,8 @@ impl Dump {
             && let Some(age) = groups.last_departure()?
         {
             ensure!(
-                within.is_some_and(|it| it <= age),
+                within
+                    .is_some_and(|it| it.is_zero() || it <= age.saturating_sub(started.elapsed())),
                 "groups left this directory {} s ago or more, and a dump of their target from before \
                  then lacks them too. Give --within the time since the first of the pool's dumps \
                  began, or 0s if this one stands alone. If they left within that, dump all anew",

@@ -3,11 +3,12 @@
 mod saved;
 
 use std::fs;
+use std::time::Instant;
 
 use serde_json::{Value, json};
 
 use super::Pool;
-use crate::support::{Call, eventually, program, shardroot};
+use crate::support::{Call, Signal, eventually, program, shardroot, signal};
 
 /// A dump's entries as `LANE:KEY=VALUE`, in order.
 fn listed(dump: Call) -> Vec<String> {
@@ -176,4 +177,31 @@ fn a_directory_that_a_group_has_left_is_dumped_only_with_dumps_from_after_that()
         dump(flags).fails_with("groups left this directory");
     }
     eventually("time passes", || dump(" --within=1s").status.success().then_some(()));
+}
+
+#[test]
+fn the_time_that_a_dump_takes_does_not_age_a_departure() {
+    let pool = Pool::start(1);
+    let (from, began) = (pool.home_of("a"), Instant::now());
+    pool.last(&format!("cluster move --group=a --to={}", 1 - from));
+    let (mut slow, flags) = eventually("a dump is paused before it has read", || {
+        let within = began.elapsed().as_secs() + 2;
+        let flags = format!("dump --groups --within={within}s");
+        let dump = pool.observe(from, &flags).spawn();
+        let shows = |file, word| {
+            fs::read_to_string(format!("/proc/{}/{file}", dump.pid())).unwrap().contains(word)
+        };
+        let is_asleep = eventually("it waits for the directory, or ends", || {
+            let is_asleep = shows("wchan", "nanosleep");
+            (is_asleep || shows("status", "zombie")).then_some(is_asleep)
+        });
+        is_asleep.then(|| signal(dump.pid(), Signal::STOP))?;
+        (began.elapsed().as_secs() < within).then_some((dump, flags))
+    });
+    eventually("that much time has passed", || {
+        pool.return_root(from);
+        pool.observe(from, &flags).run().status.success().then_some(())
+    });
+    signal(slow.pid(), Signal::CONT);
+    assert!(!slow.wait().success());
 }
