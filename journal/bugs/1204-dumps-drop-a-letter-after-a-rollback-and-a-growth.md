@@ -1,15 +1,20 @@
 # 1204. A rolled-back node that grows and restarts forgets its recall (the rest of 1122)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities, by reading
 
-**Promise.** A dump of a sender fails while its letters may not have arrived.
+**How it showed.** A lone receiver started on an older disk while its sender was paused. It grew to three, and was restarted, before the sender was back. Dumps of both then exited 0 without the letter.
 
-**Trigger.** A lone receiver starts on an older disk while its sender is paused or cut off. It grows to three, and is restarted, before the sender is back. Dumps of both then exit 0 without the letter.
-By the code it comes with the sender's next search, within 300 s. For `dump --dir` the same holds if every range leaves the node instead.
+**Cause.** Only that process knew that its recall had not ended. And a sender's dump believed its own record of the arrival.
 
-**Cause.** Only that process knew that its recall had not ended.
+**Fix.** A dump through the cluster, and an erasure, read the receiver's mark for each kept outbox, so they rest on no recall.
+`dump --dir` can ask nobody. For it, a partition that grows during a recall records that, and each later leader recalls until one has ended. A node whose ranges have all left still recalls, and senders search again when a partition is retired.
 
-**To try.** Record that in the store before a second node votes. To hold the growth back could deadlock, since deliveries to a sole survivor wait for its second copy.
+**Not chosen.** Holding the growth back until the recall ends, or until the record is saved: deliveries to a sole survivor wait for its second copy, and a full disk might never save it. So the record is written within 100 ms of the growth's start.
 
-Expected to fail: wrong/dumps-drop-a-letter-after-a-rollback-and-a-growth
+**Test.** Both scripts failed before. The second also runs with `emptied`. The search after a retirement has no test.
+
+Script in CI: wrong/dumps-drop-a-letter-after-a-rollback-and-a-growth
+Script in CI: wrong/directorys-dump-drops-a-letter-after-a-forgotten-recall
+
+**Cost.** One more call for each 256 receivers of a dump or an erasure. It was not timed.

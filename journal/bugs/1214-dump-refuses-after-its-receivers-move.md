@@ -1,11 +1,16 @@
-# 1214. REGRESSION of 1194 (20c99f1f), minor: a quiet group's dump is refused after its receivers move
+# 1214. A quiet group's dump is refused after its receivers move (a regression of 1194, 20c99f1f)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of fixes
 
-**Promise.** groups.md: a dump fails while letters wait, or a recent receiver is down. Neither holds here.
-**Trigger.** Letters have arrived, and are kept until the next backup. Their receivers move. No fault.
-**Seen.** The next `dump --group` exits 1 with "there are letters on their way", also 10 s after the move. A rerun works. Seen with one letter and syncs of 600 ms (the script), 20 receivers and 100 ms, and 10,000 receivers and 2 ms, where two dumps in a row failed. 5b1bdb6f passes the first two, and was not given the third. `control` holds.
-**Cause, by reading.** `await_letters` now counts such a letter as waiting until a courier has rewritten its record. Only the dump, or the search every 300 s, starts that. It gets 500 ms, and `Dump::of_cluster` does not ask again.
+**How it showed.** Letters had arrived, and were kept. Their receivers moved. With a slow disk or many receivers, the next `dump --group` exited 1 with "there are letters on their way".
 
-Expected to fail: promise/dump-refuses-after-its-receivers-move
+**Cause.** Such a letter counted as waiting until a courier had rewritten its record, for which the dump gave 500 ms.
+
+**Fix.** The dump finds the receivers' present copies, and reads their marks. It waits for no write.
+
+**Test.** The script.
+
+Script in CI: promise/dump-refuses-after-its-receivers-move
+
+**Cost.** If a receiver is not where it was, the dump asks every partition once, and waits up to 2 s for a silent one.

@@ -24,6 +24,7 @@
 //! Marks and stubs outlast an erasure, so they have only a hash of the two names, `PAIR`. They lie at the
 //! receiver's position under the empty name, which no group has.
 
+mod arrived;
 mod book;
 mod courier;
 mod gone;

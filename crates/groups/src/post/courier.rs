@@ -192,29 +192,12 @@ impl<F: Fleet> Round<'_, F> {
         keys.dedup();
         keys.retain(|key| !self.known.contains_key(key));
         if !keys.is_empty() {
-            let (seen, values) = self.courier.heard(self.partition(), self.read(&keys).await)?;
+            let read = self.courier.pool.marks((self.to.0, &self.to.1), &keys).await;
+            let (seen, values) = self.courier.heard(self.partition(), read)?;
             self.known.extend(keys.into_iter().zip(values));
             self.seen = seen;
         }
         Ok(())
-    }
-
-    /// A copy that has stopped serving may have a mark that a recovery has since undone.
-    async fn read(&self, keys: &[Bytes]) -> Result<(Seq, Vec<Option<Seq>>)> {
-        let ((site, seat), pool) = (&self.to, &self.courier.pool);
-        let get = |key: &Bytes| Read::Get { shard: seat.copy.first_shard, key: key.clone() };
-        let mut gets = Vec::from_iter(keys.iter().map(get));
-        gets.push(Read::Get { shard: DEEDS_SHARD, key: seat.deed.clone() });
-        let (_, mut reads) = pool.read(site.partition, Some(site.origin), gets).await?;
-        if !matches!(reads.answers.pop(), Some(Answer::Value(Some(it))) if it.version == seat.tenure)
-        {
-            return Err(Fault::Changed("its receiver has moved".into()));
-        }
-        let value = |answer| {
-            let found = reply!(answer, Answer::Value(found) => found);
-            Ok(found.map(|it| records::decode(&it.value)).transpose()?)
-        };
-        Ok((reads.head.seq, reads.answers.into_iter().map(value).collect::<Result<_>>()?))
     }
 
     /// Tells the sender of the `last` letter that has just come, and deletes those that are secured.

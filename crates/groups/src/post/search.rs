@@ -24,6 +24,8 @@ pub struct Kept {
     pub seq: Seq,
     /// What deletes them, and their record unless more have come.
     pub release: [Op; 2],
+    /// That of the last.
+    pub(super) course: u64,
 }
 
 /// The letters of one copy, through a function that scans its store.
@@ -161,17 +163,20 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
 
     /// Those of `outbox`, if there are any.
     pub fn kept(&self, outbox: &Outbox) -> Result<Option<Kept>> {
-        Ok(self.delivered(outbox)?.map(|Saved { value: Delivered { site, last, .. }, version }| {
-            let Scan { shard, start, end, .. } =
-                Scan::prefix(self.copy.first_shard, outbox.record(self.copy));
-            let forget = Op::DeleteRange { shard, start, end, before_seq: Some(version + 1) };
-            Kept {
-                last: last.id,
-                site,
-                seq: last.seq,
-                release: [outbox.release(self.copy, last.id), forget],
-            }
-        }))
+        Ok(self.delivered(outbox)?.map(
+            |Saved { value: Delivered { site, last, course, .. }, version }| {
+                let Scan { shard, start, end, .. } =
+                    Scan::prefix(self.copy.first_shard, outbox.record(self.copy));
+                let forget = Op::DeleteRange { shard, start, end, before_seq: Some(version + 1) };
+                Kept {
+                    last: last.id,
+                    site,
+                    seq: last.seq,
+                    release: [outbox.release(self.copy, last.id), forget],
+                    course,
+                }
+            },
+        ))
     }
 
     /// What has their shard compacted once those are deleted, since their receiver has been erased.

@@ -1,15 +1,15 @@
 //! Waits for letters to arrive, before a dump or an erasure.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_groups::keys::Copy;
-use shardroot_groups::records::{Part, Saved, Survey};
-use shardroot_groups::{Host, Letters, Outbox, Position, Positions};
+use shardroot_groups::records::{Part, Saved};
+use shardroot_groups::{Fleet, Host, Kept, Letters, Outbox, Position, Positions};
 use shardroot_store::{Deed, Seq, Store};
 use shardroot_wire::pb;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
 use crate::service::{Service, blocking};
@@ -18,6 +18,8 @@ use crate::service::{Service, blocking};
 const PATIENCE: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(10)];
 /// How long a receiver's partition gets to answer.
 const SILENCE: Duration = Duration::from_secs(2);
+/// The most receivers that it is asked about at a time.
+const ASKED: usize = 256;
 /// A reply names so many outboxes.
 const NAMED: usize = 4;
 
@@ -55,8 +57,7 @@ impl Service {
     }
 
     /// Gives the letters of `outboxes` up to the id `last` time to arrive. It returns those that still
-    /// have any, each with its first. One counts as arrived only while the store that took it serves
-    /// its receiver.
+    /// have any, each with its first. One counts as arrived only if its receiver shows it now.
     pub(super) async fn await_letters(
         self: &Arc<Self>,
         store: &Store,
@@ -65,6 +66,7 @@ impl Service {
         last: Seq,
         deadline: Instant,
     ) -> Result<Vec<(Outbox, Seq)>, Status> {
+        let mut may_search = true;
         loop {
             let store = store.clone();
             let look = blocking(move || {
@@ -77,20 +79,21 @@ impl Service {
                     let doubted = kept.as_ref().filter(|_| is_doubted).map(|it| it.last);
                     match letters.first_waiting(&outbox)?.filter(|id| *id <= last).or(doubted) {
                         Some(id) => waiting.push((outbox, id)),
-                        None => arrived.extend(kept.map(|it| (it.site, (outbox, it.last)))),
+                        None => arrived.extend(kept.map(|it| (outbox, it))),
                     }
                 }
                 Ok((waiting, arrived))
             });
             let (mut waiting, mut arrived) = look.await?;
-            let partitions = BTreeSet::from_iter(arrived.iter().map(|it| it.0.partition));
-            let surveys = self.surveys(partitions.into_iter().collect(), SILENCE).await;
-            arrived.retain(|(site, (outbox, _))| {
-                let mut deeds =
-                    surveys.iter().filter(|it| it.site == *site).flat_map(Survey::deeds);
-                !deeds.any(|it| it.value.positions.contains(Position::of(&outbox.to)))
-            });
-            waiting.extend(arrived.into_iter().map(|it| it.1));
+            let known = BTreeSet::from_iter(arrived.iter().map(|it| it.1.site.partition));
+            waiting.extend(self.lacking_in(known.iter().copied().collect(), &mut arrived).await);
+            // The couriers find those that move later.
+            if !arrived.is_empty() && std::mem::take(&mut may_search) {
+                let others =
+                    self.pool().0.partitions().into_iter().filter(|it| !known.contains(it));
+                waiting.extend(self.lacking_in(others.collect(), &mut arrived).await);
+            }
+            waiting.extend(arrived.into_iter().map(|(outbox, it)| (outbox, it.last)));
             if waiting.is_empty() || Instant::now() >= deadline {
                 return Ok(waiting);
             }
@@ -98,6 +101,37 @@ impl Service {
             self.pooling.due.add(outboxes.clone());
             sleep(PATIENCE[1]).await;
         }
+    }
+
+    /// Takes those out of `kept` whose receivers `partitions` serve, and gives any that these do not show.
+    async fn lacking_in(
+        self: &Arc<Self>,
+        partitions: Vec<u32>,
+        kept: &mut Vec<(Outbox, Kept)>,
+    ) -> Vec<(Outbox, Seq)> {
+        let (pool, mut lacking) = (self.pool(), Vec::new());
+        let mut placed = BTreeMap::<_, Vec<_>>::new();
+        kept.drain(..).for_each(|it| placed.entry(Position::of(&it.0.to).0).or_default().push(it));
+        'stores: for survey in self.surveys(partitions, SILENCE).await {
+            for deed in survey.deeds() {
+                let mut own = Vec::new();
+                for interval in deed.value.positions.intervals() {
+                    own.extend(placed.extract_if(interval, |_, _| true).flat_map(|it| it.1));
+                }
+                while !own.is_empty() {
+                    let (seat, rest) = (deed.seat(), own.len().saturating_sub(ASKED));
+                    let ask = pool.have_arrived((survey.site, &seat), &own[rest..]);
+                    let Ok(Ok(answers)) = timeout(SILENCE, Box::pin(ask)).await else {
+                        lacking.extend(own);
+                        continue 'stores;
+                    };
+                    lacking
+                        .extend(own.drain(rest..).zip(answers).filter(|it| !it.1).map(|it| it.0));
+                }
+            }
+        }
+        kept.extend(placed.into_values().flatten());
+        lacking.into_iter().map(|(outbox, it)| (outbox, it.last)).collect()
     }
 }
 

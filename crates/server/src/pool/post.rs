@@ -21,6 +21,7 @@ use tokio::time::{Instant, interval, sleep};
 use super::keeper::{led, note};
 use super::links::Links;
 use super::shares::{Holder, Shares};
+use crate::cluster::map;
 use crate::service::{Service, blocking};
 
 /// The most outboxes that are delivered at once.
@@ -89,7 +90,9 @@ async fn watch_revivals(service: &Arc<Service>, partition: impl Fn() -> u32) {
         let has_letters = due.added.lock().is_some_and(|at| at.elapsed() < 2 * SEARCH_EVERY);
         if has_letters
             && let Ok(revival) = service.pool().last_revival(partition()).await
-            && last.replace(revival.clone()) != Some(revival)
+            // A partition may be retired before its recall has ended.
+            && let now = (revival, map::live(&service.replica.cluster_map()).count())
+            && last.replace(now.clone()) != Some(now)
         {
             due.search_again();
         }

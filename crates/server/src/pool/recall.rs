@@ -1,6 +1,7 @@
 //! Has senders deliver again what a lone node lacks when it starts, since its disk may be an old copy.
 //!
 //! The node serves meanwhile, as letters may always be late. Only dumps and erasures of its groups wait.
+//! If its partition grows meanwhile, a record has each later leader do the same, until one has ended.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shardroot_groups::records::Site;
+use shardroot_groups::fleet::Carry;
+use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Fleet, Host, Letters, Position, Positions};
 use shardroot_store::{Seq, Store};
 use tokio::time::{Instant, sleep};
@@ -21,6 +23,8 @@ use crate::service::{Service, blocking};
 
 /// The least and the most time between two calls to one partition.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(3)];
+/// How often it looks whether it has come to lead.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Recalls {
@@ -30,8 +34,13 @@ pub(super) struct Recalls {
     heard: Mutex<HashMap<u64, (Site, Seq)>>,
 }
 
-/// Ends once every sender has answered, and never on a node that is not lone.
+/// Runs for as long as the node does.
 pub(super) async fn recall(service: &Arc<Service>) {
+    tokio::join!(recall_own(service), recall_owed(service));
+}
+
+/// Never begins on a node that is not lone.
+async fn recall_own(service: &Arc<Service>) {
     service.pooling.vouched.wait().await;
     let view = loop {
         match led(service).await {
@@ -39,7 +48,48 @@ pub(super) async fn recall(service: &Arc<Service>) {
             None => sleep(PAUSES[0]).await,
         }
     };
-    let (survey, pool) = (&view.survey, &service.pool());
+    let bequeath = async {
+        loop {
+            sleep(PAUSES[0]).await;
+            if service.standing().members.len() > 1
+                && service.pool().owe_recall(view.survey.site).await.is_ok()
+            {
+                std::future::pending::<()>().await;
+            }
+        }
+    };
+    let show = |left| *service.pooling.recalls.left.lock() = Some(left);
+    tokio::select! {
+        () = ask_senders(service, &view.survey, show) => {}
+        () = bequeath => {}
+    }
+}
+
+/// Looks for the record once in each term that this node leads. No dump waits for this recall, since
+/// that of a sender asks the receivers itself.
+async fn recall_owed(service: &Arc<Service>) {
+    let (pool, mut done) = (service.pool(), None);
+    loop {
+        sleep(LOOK_EVERY).await;
+        let term = Some(service.standing().term);
+        if term != done
+            && let Some(view) = led(service).await
+            && let Ok(owed) = pool.owed_recall(view.survey.site.partition).await
+        {
+            if let Some(end) = owed {
+                ask_senders(service, &view.survey, drop).await;
+                if pool.commit(view.survey.site, end, Carry::Nothing).await.is_err() {
+                    continue;
+                }
+            }
+            done = term;
+        }
+    }
+}
+
+/// Ends once every sender has answered. Meanwhile it can `show` the receivers that still wait.
+async fn ask_senders(service: &Arc<Service>, survey: &Survey, show: impl Fn(Positions)) {
+    let pool = &service.pool();
     let complete = survey.parts.iter().filter(|it| it.tenure().is_some());
     let receivers: Positions = complete.map(|it| &it.value.positions).collect();
     // Its own senders are of the same moment as their receivers.
@@ -50,8 +100,9 @@ pub(super) async fn recall(service: &Arc<Service>) {
     let (mut asked, mut calls) = (HashSet::new(), FuturesUnordered::new());
     let mut pauses = HashMap::new();
     loop {
-        *service.pooling.recalls.left.lock() = Some(left.iter().map(|it| &it[1]).collect());
-        if rest.is_empty() || receivers.is_empty() {
+        show(left.iter().map(|it| &it[1]).collect());
+        // One whose copies have all left may have passed their lack on.
+        if rest.is_empty() || (receivers.is_empty() && survey.copies.is_none()) {
             break;
         }
         // Each is asked apart from the others, so that a silent one holds up none.
@@ -73,15 +124,15 @@ pub(super) async fn recall(service: &Arc<Service>) {
         };
         for [senders, waiting] in news {
             left.iter_mut().for_each(|it| it[0] = it[0].without(&senders));
-            left.push([senders.common(&rest), waiting]);
+            left.extend((!waiting.is_empty()).then(|| [senders.common(&rest), waiting]));
         }
-        left.retain(|it| !it.iter().any(Positions::is_empty));
+        left.retain(|it| !it[0].is_empty());
         asked.remove(&partition);
         if std::mem::replace(&mut rest, left.iter().map(|it| &it[0]).collect()) == rest {
             pauses.insert(partition, (began.elapsed() / 8).clamp(PAUSES[0], PAUSES[1]));
         }
     }
-    *service.pooling.recalls.left.lock() = Some(Positions::default());
+    show(Positions::default());
 }
 
 impl Service {
