@@ -169,8 +169,7 @@ So there are 149. Each was seen caught, though only the 16 above were run after 
 **Seen once:** one such pair was empty, just after `init`. `backup --durable` beside a node that was paused just after a commit lacked it, and said that it was stale.
 `alerts.py` wants `NodeNotReady` of a frozen lone node, which pages but stays ready. `steps.py` could not tell twice, since it writes after a refused `init`.
 
-**Left:** `--within` is compared with an age that is taken up to 3 s later. Three places in the server still count learners as peers. `note_forgotten` does nothing after a later backup by hand.
-Mount units under `/run` and `/usr/local` are not read. The flag that 1160 asks for waives a recreation's other checks too.
+**Left:** Mount units under `/run` and `/usr/local` are not read. Four other leads became bugs 1231 to 1234.
 
 ## The later fixes of moves and of one store
 

@@ -1,14 +1,18 @@
 # 1211. A recreation loses a letter in silence if its receiver got it elsewhere, and came back (1130 by another way)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of connections
 
-**Trigger.** A partition is backed up by hand. One of its groups leaves, gets a letter, and returns. The sender lets go of the letter. The partition is recreated from that backup.
+**How it showed.** A partition was backed up by hand. One of its groups left, got a letter, and returned. The sender let go of the letter. A recreation from that backup exited 0, with the debit and no credit.
 
-**Seen.** Exit 0, with the debit and no credit.
+**Cause.** The sender's record names the partition where the letter arrived. Nothing recorded that it then reached another, inside its receiver.
 
-**Cause, by reading.** The sender's record of letters that it let go names the partition where they arrived. A move does not raise it for the target.
+**Fix.** Before a store drops a copy, it records the `seq` at which each present owner took those groups. Once any letter of the pool has been let go, a recreation or a restore below that needs `--accept-data-loss`.
 
-**To try.** When a source drops its copy, it could note the target's `seq` as it does for a letter.
+**What failed.** The first build counted those records in every pool. `wrong/refusal-at-home-hides-a-restored-groups-letter` showed that it refused a recreation which lost no letter.
 
-Expected to fail: lose/recreation-loses-a-letter-whose-receiver-came-back
+**Not chosen.** Searching the copy for marks before its drop: that seeks twice for each group, within one call's time.
+
+**Test.** `a_recreation_is_refused_behind_letters_that_came_with_their_receiver`, and its control `a_recreation_is_not_refused_from_after_its_last_take`.
+
+**Cost.** A commit for each drop, and moves pass these records on as they do those of letters. It was not timed. A backup from before a move needs the flag even if only other groups had letters.

@@ -215,6 +215,7 @@ impl<F: Fleet> Pool<F> {
         }
         let catalogue = self.catalogue_on(Some(positions)).await?;
         let (mut secured, mut alive) = (Positions::default(), Positions::default());
+        let mut owners = Vec::new();
         for partition in catalogue.members(positions) {
             let Some(other) = self.list_if_pooled(partition).await?.map(|it| it.survey) else {
                 continue;
@@ -233,11 +234,15 @@ impl<F: Fleet> Pool<F> {
                 alive.add(&deed.value.positions);
                 if deed.version <= safe {
                     secured.add(&deed.value.positions);
+                    owners.push((partition, deed.value.copy));
                 }
             }
         }
         if !secured.covers(positions) {
             return Ok(!alive.covers(positions));
+        }
+        for (owner, copy) in owners {
+            self.let_groups_go(survey.site, owner, copy).await?;
         }
         // An earlier part may have just been dropped.
         let others = self.survey(survey.site.partition).await?.parts;

@@ -39,6 +39,9 @@ pub(crate) const COPIES: &str = "s/copies";
 pub(crate) const FOUNDERS: &str = "s/founders";
 pub(crate) const RETIREMENT: &str = "s/retirement";
 
+/// Sets takes apart from letters in [`Gone`](crate::Gone). Partitions are numbered in turn, far below it.
+pub const TAKES: u32 = 1 << 31;
+
 /// One line of one partition's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use shardroot_groups::Gone;
+use shardroot_groups::records::TAKES;
 use shardroot_server::cluster::map;
 use shardroot_store::Seq;
 use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
@@ -46,13 +47,16 @@ pub async fn lost_in_recreation(
 
 fn lost<'a>(
     (to, start): (u32, Seq),
-    senders: impl Iterator<Item = (u32, &'a Gone)>,
+    senders: impl Iterator<Item = (u32, &'a Gone)> + Clone,
 ) -> Option<String> {
-    let (seq, from) = senders.filter_map(|(from, gone)| Some((*gone.get(&to)?, from))).max()?;
+    // Groups that moved there may have had any letter that has gone, wherever it reached them.
+    senders.clone().flat_map(|it| it.1.keys()).find(|it| **it < TAKES)?;
+    let last = |gone: &Gone| gone.get(&to).max(gone.get(&(to | TAKES))).copied();
+    let (seq, from) = senders.filter_map(|(from, gone)| Some((last(gone)?, from))).max()?;
     (start < seq).then(|| {
         format!(
             "partition {to} would start at seq {start}, and partition {from} no longer keeps the \
-             letters that reached it up to seq {seq}: use a later backup"
+             letters or groups that reached it up to seq {seq}: use a later backup"
         )
     })
 }

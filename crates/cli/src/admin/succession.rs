@@ -4,15 +4,15 @@ use anyhow::{Result, bail, ensure};
 use shardroot_wire::pb::{Description, Placement, Seed};
 
 use super::fleet::{self, ASKING, Fleet, Report};
-use super::seeding::{self, Overrides};
+use super::seeding::Overrides;
 
-/// Refuses `new` nodes for a partition that is not `lost`, or that has or may have more than they.
+/// Refuses `new` nodes for a partition that is not `lost`, and gives the losses if they take its place.
 pub async fn check(
     fleet: &Fleet,
     lost: &Placement,
     new: &[Description],
     overrides: Overrides,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let (number, seed) = (lost.partition, seed_seq(new));
     let old = match overrides.accept_data_loss {
         true => fleet.survey(lost, ASKING).await,
@@ -82,7 +82,7 @@ pub async fn check(
             copy.addr
         )
     }));
-    seeding::accept(&losses, overrides.accept_data_loss)
+    Ok(losses)
 }
 
 /// Refuses `new` nodes that hold nothing, unless the partition was never more than planned.

@@ -2,6 +2,9 @@
 //!
 //! It notes a `seq` of each partition by which all those had arrived there, before it deletes them. So
 //! whoever would return that partition to an earlier one can tell that no sender will make up for it.
+//!
+//! Letters also reach a partition inside the groups that move there. So a store notes the take likewise,
+//! before it drops its own copy of those.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -9,12 +12,13 @@ use shardroot_types::{Commit, DEEDS_SHARD, Item, Read, Scan, Seq};
 
 use crate::edits::Edits;
 use crate::fleet::Carry;
-use crate::records::{self, Site};
-use crate::{Fault, Fleet, Pool, Result};
+use crate::keys::Copy;
+use crate::records::{self, Site, TAKES};
+use crate::{Ages, Fault, Fleet, Pool, Result};
 
 const GONE: &str = "g/";
 
-/// That `seq`, by the receivers' partition.
+/// That `seq`, by the receivers' partition. That of its last take is under its number plus [`TAKES`].
 pub type Gone = HashMap<u32, Seq>;
 
 /// That of a pooled store, which gives the `items` of a scan.
@@ -44,6 +48,18 @@ impl<F: Fleet> Pool<F> {
                 Err(Fault::Changed(_)) if now == site => {}
                 saved => return saved.map(drop),
             }
+        }
+    }
+
+    /// Call it before `site` drops groups that `owner` now serves from `copy`.
+    pub(crate) async fn let_groups_go(&self, site: Site, owner: u32, copy: Copy) -> Result<()> {
+        if owner == site.partition {
+            return Ok(());
+        }
+        // A deed's version may be much later than its take.
+        match self.record::<Ages>(owner, records::ages_key(copy)).await?.1 {
+            Some(take) => self.let_go(site, owner | TAKES, take.version, take.version).await,
+            None => Ok(()),
         }
     }
 

@@ -77,13 +77,14 @@ async fn add_before(
     judges.hear(&fleet, &mut map).await;
     let earlier_run = create::earlier_run(&fleet, &mut map, &args.nodes, &nodes).await;
     let earlier_run = earlier_run.filter(|it| it.partition != map::CATALOGUE);
+    let mut losses = Vec::new();
     let mut plan = match (earlier_run, args.recreate) {
         (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => placement,
         (_, Some(number)) => {
             let Some(lost) = map::live(&map).find(|it| it.partition == number) else {
                 bail!("the cluster has no partition {number}: leave --recreate out to add one");
             };
-            succession::check(&fleet, lost, &nodes, args.overrides).await?;
+            losses = succession::check(&fleet, lost, &nodes, args.overrides).await?;
             let plan = create::plan(number, create::generation_after(lost.generation), &args.nodes);
             // One that was only planned was still to start from some store.
             let seq = lost.intent.filter(|_| lost.version == 0).map_or(0, |intent| intent.seq);
@@ -108,11 +109,12 @@ async fn add_before(
     create::check_unplaced(&map, &plan)?;
     let founder = create::founder(&plan, &nodes)?;
     let recreated = plan.generation > 0;
-    if recreated && founder.seat.is_none() && !args.overrides.accept_data_loss {
+    if recreated && founder.seat.is_none() && losses.is_empty() && !args.overrides.accept_data_loss
+    {
         succession::check_not_empty(map::placement(&map, number), &nodes)?;
     }
     let merged = seeding::foreign_groups(founder).filter(|_| !recreated || args.overrides.renumber);
-    let mut losses = Vec::from_iter(seeding::keep_to(&mut plan, founder).into_iter().chain(merged));
+    losses.extend(seeding::keep_to(&mut plan, founder).into_iter().chain(merged));
     if recreated && !args.overrides.accept_data_loss {
         losses.extend(letters::lost_in_recreation(&fleet, &map, number, founder).await);
     }

@@ -56,10 +56,17 @@ impl Pool {
         eventually("a backup has that", || backup().filter(|it| it["seq"].as_u64() >= seq));
         move || {
             self.kill(at);
-            eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
-            shardroot(["restore", "--from"]).args([&place]).dir(dir).run().success();
-            self.cluster.restart(at)
+            self.restore(at)
         }
+    }
+
+    /// Does that for a node that has ended.
+    fn restore(&self, at: usize) -> Running {
+        let dir = self.cluster.nodes[at]["dir"].as_str().unwrap();
+        let place = self.dir.path().join(format!("b/partition-{at}"));
+        eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
+        shardroot(["restore", "--from"]).args([&place]).dir(dir).run().success();
+        self.cluster.restart(at)
     }
 
     /// Copies a lone node's directory as it runs, and gives what starts it on that copy.
@@ -321,4 +328,43 @@ fn a_lone_receivers_restart_leaves_no_other_letter_of_its_sender_in_doubt() {
             .success()
             .then_some(())
     });
+}
+
+#[test]
+fn a_recreation_is_refused_behind_letters_that_came_with_their_receiver() {
+    let (pool, from, to) = two_groups();
+    pool.last("cluster auto --balance=off --linger=0s");
+    let too_early = pool.blank_backup(1);
+    pool.last(&format!("cluster move --group={to} --to=0"));
+    pool.deliver(&from, &to);
+    pool.last(&format!("compact --group={from}"));
+    pool.last(&format!("cluster move --group={to} --to=1"));
+    eventually("its old copies go", || pool.states().is_empty().then_some(()));
+    let _receiver = too_early();
+    pool.recreate(1).run().fails_with("partition 0 no longer keeps the letters");
+}
+
+#[test]
+fn a_recreation_is_not_refused_from_after_its_last_take() {
+    let (pool, from, to) = two_groups();
+    pool.deliver(&to, &from);
+    pool.last(&format!("compact --group={to}"));
+    pool.last("cluster auto --balance=off --linger=0s");
+    pool.last(&format!("cluster move --group={from} --to=1"));
+    let late_enough = pool.blank_backup(1);
+    eventually("its old copy goes", || pool.states().is_empty().then_some(()));
+    let _target = late_enough();
+    pool.recreate(1).run().success();
+}
+
+#[test]
+fn a_recreations_refusal_names_lost_letters_beside_its_other_losses() {
+    let (pool, from, to) = two_groups();
+    let node = pool.blank_backup(1)();
+    pool.recreate(1).run().success();
+    pool.deliver(&from, &to);
+    pool.last(&format!("compact --group={from}"));
+    drop(node);
+    let _node = pool.restore(1);
+    pool.recreate(1).run().fails_with("was last recreated").fails_with("keeps the letters");
 }
