@@ -1,14 +1,16 @@
 # 1223. A letter that was on its way at a seal stops `dump --groups --sealed` until the copy is dropped
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
-**Promise.** P107: "Read a whole pool with `--sealed`, which misses no group while a move's source keeps its copy." The error says to let the letters arrive.
+**How it showed.** A group moved while one of its letters waited. The letter arrived, and all writes stopped. Every dump of the source's directory still failed with "letters on their way".
 
-**Trigger.** A group moves while one of its letters is not yet recorded as delivered. The script forces that by stopping the receiver; any busy sender can meet it. The letter then arrives, and all writes stop.
+**Cause.** A sealed copy's outboxes are frozen, and the arrival is recorded at the target. The same held for kept letters that a later restart or recovery put in doubt.
 
-**Seen.** 3 of 3 on fd5f8b51, three copies: every dump of the source's directory for 20 s fails with "letters on their way", while `dump --addr` of the sender succeeds. By reading, it lasts for the linger and the target's next backup. The control holds.
+**Fix.** Once the source has recorded that the seal cannot thaw, the dump leaves such a copy out, as if it had been dropped then. So it needs `--within`, which shows that the target's dump has those groups. That dump checks their letters.
 
-**Cause.** `Observed::outboxes` includes sealed parts, and `has_delivered` reads their `Delivered` record, which is frozen at the seal. The courier records the arrival at the target.
+**Not chosen.** Skipping the check for every sealed copy: if the target was dumped before the move, the sealed copy counts, and its letter would be in no dump. Having the source record arrivals: a receiver in the sealed copy would still lack them.
 
-Expected to fail: stuck/sealed-senders-letter-stops-directory-dumps
+**Test.** `a_replaced_copy_whose_letter_waits_counts_as_having_left`. `stuck/sealed-senders-letter-stops-directory-dumps` now gives `--within`, and still fails without the fix.
+
+**Cost.** Such a dump needs `--within` from the move on, and not only from the drop. A seal cannot thaw either if its target has been recovered. Until the reconcile that follows, its groups may then show only as a gap in `positions`.

@@ -291,6 +291,6 @@ impl<F: Fleet> Pool<F> {
     }
 }
 
-fn decided_key(target: u32) -> Bytes {
+pub(crate) fn decided_key(target: u32) -> Bytes {
     format!("t/{target}").into()
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Answer, DEEDS_SHARD, Error, Group, Item, Read, Result, Scan, Seq};
 
-use crate::keeper::DEPARTED;
+use crate::keeper::{DEPARTED, decided_key};
 use crate::keys;
 use crate::records::{Part, Pass, Saved, Site, Stage, State, Survey, decode};
 use crate::{Letters, Outbox, Position, Positions, Translator};
@@ -16,6 +16,8 @@ pub struct Observed {
     snapshot: Snapshot,
     survey: Survey,
     shows_sealed: bool,
+    /// For each part that it leaves out as replaced, the key of the record that says so.
+    replaced: Vec<Bytes>,
 }
 
 /// A key of a group.
@@ -43,6 +45,42 @@ impl Observed {
             survey: Survey::new(site, snapshot.head().seq, &entries)?,
             snapshot,
             shows_sealed,
+            replaced: Vec::new(),
+        })
+    }
+
+    /// Leaves out the copies that others have replaced, if their letters may not have arrived. Only their
+    /// successors can ever show that. They count as [departed](Self::last_departure).
+    pub fn without_frozen_letters(mut self) -> Result<Self> {
+        let mut old = Vec::from_iter(self.shown().cloned());
+        old.sort_by_key(|it| std::cmp::Reverse(it.tenure()));
+        for part in old {
+            let Some(proof) = self.replacement_of(&part)? else { continue };
+            let (letters, mut have_arrived) =
+                (Letters::new(part.value.copy, |it| self.snapshot.scan(it)), true);
+            for outbox in letters.outboxes(&part.value.positions) {
+                have_arrived = have_arrived && self.has_delivered(&outbox?, Seq::MAX)?;
+            }
+            if !have_arrived {
+                self.survey.parts.retain(|it| *it != part);
+                self.replaced.push(proof);
+            }
+        }
+        Ok(self)
+    }
+
+    /// The key of a record that was written after another copy took the place of `part`.
+    fn replacement_of(&self, part: &Saved<Part>) -> Result<Option<Bytes>> {
+        Ok(match &part.value.state {
+            _ if self.survey.is_stale(&part.value) => None,
+            State::Left(_) => Some(part.value.key()),
+            State::Sealed(by) => {
+                let key = decided_key(by.target.partition);
+                let found = self.snapshot.get(DEEDS_SHARD, &key)?;
+                let decided = found.map(|it| decode::<(Site, Seq)>(&it.value)).transpose()?;
+                decided.filter(|it| it.0 == by.source && it.1 >= part.version).map(|_| key)
+            }
+            State::Owned | State::Incoming(_) => None,
         })
     }
 
@@ -91,12 +129,7 @@ impl Observed {
                 return Err(Error::Moved(why.into()));
             }
             None => {
-                for part in self.shown() {
-                    let later = self.shown().filter(|it| it.tenure() > part.tenure());
-                    let own = part
-                        .value
-                        .positions
-                        .without(&later.map(|it| &it.value.positions).collect());
+                for (part, own) in self.latest() {
                     let spans = |at| own.intervals().map(move |it| part.value.copy.span(at, it));
                     scans.push((part, part.value.copy.all_shards().flat_map(spans).collect()));
                 }
@@ -140,6 +173,13 @@ impl Observed {
         self.shown().map(|it| &it.value.positions).collect()
     }
 
+    /// The same by tenure. Across stores the highest counts, also for a group of which it has no key.
+    pub fn tenures(&self) -> impl Iterator<Item = (Seq, Positions)> {
+        self.latest()
+            .filter(|it| !it.1.is_empty())
+            .filter_map(|(it, own)| Some((it.tenure()?, own)))
+    }
+
     /// How long ago, at least, it last ceased to show some groups. A snapshot of their target from before
     /// then may lack them too. A restored store is of a moment that its reader chose, and gives none.
     pub fn last_departure(&self) -> Result<Option<Duration>> {
@@ -150,6 +190,7 @@ impl Observed {
             !self.shows_sealed && it.tenure().is_some() && !self.survey.serves(&it.value)
         };
         let keys = self.survey.parts.iter().filter(is_hidden).map(|it| it.value.key());
+        let keys = keys.chain(self.replaced.iter().cloned());
         let found = keys.chain([DEPARTED.into()]).map(|key| self.snapshot.get(DEEDS_SHARD, &key));
         let last =
             found.collect::<Result<Vec<_>>>()?.into_iter().flatten().map(|it| it.version).max();
@@ -165,10 +206,12 @@ impl Observed {
         Ok(matches!(stage, Some(Stage::Copying(it)) if it.pass == Pass::Follow))
     }
 
-    /// An outbox with a letter that may not have arrived, whose receiver it shows too.
-    pub fn waits_within(&self) -> Result<Option<Outbox>> {
-        for outbox in self.outboxes(None)? {
-            if self.part_at(Position::of(&outbox.to)).is_some()
+    /// An outbox with a letter that may not have arrived, whose receiver it shows too. With a `group`,
+    /// that is both its sender and its receiver.
+    pub fn waits_within(&self, group: Option<&Group>) -> Result<Option<Outbox>> {
+        for outbox in self.outboxes(group)? {
+            if group.is_none_or(|it| it.name == outbox.to)
+                && self.part_at(Position::of(&outbox.to)).is_some()
                 && !self.has_delivered(&outbox, Seq::MAX)?
             {
                 return Ok(Some(outbox));
@@ -185,6 +228,14 @@ impl Observed {
     fn shown(&self) -> impl Iterator<Item = &Saved<Part>> {
         self.survey.parts.iter().filter(|part| {
             self.survey.serves(&part.value) || (self.shows_sealed && part.tenure().is_some())
+        })
+    }
+
+    /// Each part that it shows, with the positions of which it has no later one.
+    fn latest(&self) -> impl Iterator<Item = (&Saved<Part>, Positions)> {
+        self.shown().map(|part| {
+            let later = self.shown().filter(|it| it.tenure() > part.tenure());
+            (part, part.value.positions.without(&later.map(|it| &it.value.positions).collect()))
         })
     }
 

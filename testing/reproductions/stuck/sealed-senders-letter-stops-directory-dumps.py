@@ -31,7 +31,7 @@ tries = []
 
 def dumps():
     pool.return_root(0)
-    tries.append(call("dump", "--dir", pool.dirs[0], "--groups", "--sealed"))
+    tries.append(call("dump", "--dir", pool.dirs[0], "--groups", "--sealed", "--within", "1s"))
     return tries[-1].returncode == 0
 
 

@@ -15,17 +15,19 @@ run("erase", *pool.at, "--group", group)
 if "control" in sys.argv:
     run("apply", *pool.at, "--group", group, stdin=lines([{"ops": [message | {"key": "new"}]}]))
 
-found = []
+position = run("locate", *pool.at, "--group", group)[0]["position"]
+found, tenures = [], []
 for partition in range(2):
     pool.return_root(partition)
     directory = pool.dirs[pool.nodes(partition)[0]]
     command = "dump", "--dir", directory, "--groups", "--sealed"
     need(within(20, lambda it=command: call(*it).returncode == 0), "the dump fails")
-    _, *entries = parse(call(*command).stdout)
-
+    head, *entries = parse(call(*command).stdout)
+    for it in head.get("tenures", []):
+        tenures += [it["tenure"] for first, last in it["positions"] if first <= position <= last]
     found += [it for it in entries if it["group"] == group]
 
 # "Across directories, the highest `tenure` counts."
-highest = max((it["tenure"] for it in found), default=0)
+highest = max([it["tenure"] for it in found] + tenures, default=0)
 keys = [it["key"] for it in found if it["tenure"] == highest]
 verdict("m/1" not in keys, f"the erased group has the keys {keys}")

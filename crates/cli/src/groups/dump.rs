@@ -6,11 +6,12 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::{Config, LaneEntries};
-use shardroot_groups::{Entry, Letters, Observed, Position, Positions};
+use shardroot_groups::{Entry, Letters, Observed, Position};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Seq};
 
 use super::saved::Extract;
+use super::watch::intervals;
 use crate::args::Remote;
 use crate::json::{Field, HeadLine};
 use crate::output::Output;
@@ -40,11 +41,27 @@ struct FirstLine<'a> {
     group: Option<Field<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     partition: Option<u32>,
-    /// What a dump of all groups covers, so that a reader of several can see a gap.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    positions: Option<Vec<[String; 2]>>,
+    #[serde(flatten)]
+    cover: &'a Cover,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     last: bool,
+}
+
+/// What a reader needs to join the dumps of several directories.
+#[derive(Default, Serialize)]
+struct Cover {
+    /// Those of a dump of all groups, so that a gap shows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    positions: Option<Vec<[String; 2]>>,
+    /// With sealed copies, so that a group with no keys outranks its older copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenures: Option<Vec<Tenure>>,
+}
+
+#[derive(Serialize)]
+struct Tenure {
+    tenure: Seq,
+    positions: Vec<[String; 2]>,
 }
 
 #[derive(Serialize)]
@@ -101,7 +118,7 @@ impl Dump {
             }
             Err(error) => vec![Err(error.into())],
         });
-        self.print(&head, partition, None, entries)
+        self.print(&head, partition, &Cover::default(), entries)
     }
 
     /// A dump of all groups belongs with those of other directories that began `within` this time
@@ -113,11 +130,17 @@ impl Dump {
         shows_sealed: bool,
         (within, started): (Option<Duration>, Instant),
     ) -> Result<()> {
+        let groups_of = |snapshot| {
+            let all = Observed::new(snapshot, shows_sealed)?;
+            match self.group.is_none() && !self.without_letters {
+                true => all.without_frozen_letters(),
+                false => Ok(all),
+            }
+        };
         let (mut snapshot, began) = (observe()?, Instant::now());
         // A receiver in this very dump must have its letters at this root.
-        while self.group.is_none()
-            && !self.without_letters
-            && let Some(outbox) = Observed::new(snapshot.clone(), shows_sealed)?.waits_within()?
+        while !self.without_letters
+            && let Some(outbox) = groups_of(snapshot.clone())?.waits_within(self.group.as_ref())?
         {
             if began.elapsed() >= PATIENCE[0] {
                 return refuse(outbox);
@@ -125,8 +148,7 @@ impl Dump {
             std::thread::sleep(PATIENCE[1]);
             snapshot = observe()?;
         }
-        let (head, groups) =
-            (snapshot.status().into(), Observed::new(snapshot.clone(), shows_sealed)?);
+        let (head, groups) = (snapshot.status().into(), groups_of(snapshot.clone())?);
         if self.group.is_none()
             && let Some(age) = groups.last_departure()?
         {
@@ -141,13 +163,13 @@ impl Dump {
         }
         if !self.without_letters {
             let (last, began) = (snapshot.head().seq, Instant::now());
-            let mut now = Observed::new(snapshot, shows_sealed)?;
+            let mut now = groups_of(snapshot)?;
             let outboxes = groups.outboxes(self.group.as_ref())?;
             // The news that a receiver has gone back returns no root, and takes a moment to show.
             if !outboxes.is_empty() {
                 std::thread::sleep(OBSERVER_LAG);
             }
-            let mut saved = Observed::new(all_saved()?, shows_sealed)?;
+            let mut saved = groups_of(all_saved()?)?;
             let mut is_late = false;
             for outbox in outboxes {
                 while !now.has_delivered(&outbox, last)? || saved.doubts(&outbox)? {
@@ -156,8 +178,8 @@ impl Dump {
                     }
                     is_late = began.elapsed() >= PATIENCE[0];
                     std::thread::sleep(PATIENCE[1]);
-                    now = Observed::new(observe()?, shows_sealed)?;
-                    saved = Observed::new(all_saved()?, shows_sealed)?;
+                    now = groups_of(observe()?)?;
+                    saved = groups_of(all_saved()?)?;
                 }
             }
         }
@@ -166,7 +188,14 @@ impl Dump {
             let tenure = shows_sealed.then_some(entry.tenure);
             Ok((entry, Extra { age_s: None, tenure }))
         });
-        self.print(&head, None, self.group.is_none().then(|| groups.positions()), entries)
+        let own = self.group.as_ref().map(|it| Position::of(&it.name));
+        let tenures = groups.tenures().filter(|it| own.is_none_or(|own| it.1.contains(own)));
+        let tenures = tenures.map(|(tenure, it)| Tenure { tenure, positions: intervals(&it) });
+        let cover = Cover {
+            positions: own.is_none().then(|| intervals(&groups.positions())),
+            tenures: shows_sealed.then(|| tenures.collect()),
+        };
+        self.print(&head, None, &cover, entries)
     }
 
     pub fn of_backups(&self, from: &str, at: Option<Moment>) -> Result<()> {
@@ -188,7 +217,7 @@ impl Dump {
             self.named().name.escape_ascii()
         );
         let entries = entries.map(|entry| Ok((entry?, Extra::default())));
-        self.print(&HeadLine::new(found.head), found.partition, None, entries)
+        self.print(&HeadLine::new(found.head), found.partition, &Cover::default(), entries)
     }
 
     /// Fails unless each letter of the `sender` is in the backup that `find` gives of its receiver.
@@ -228,7 +257,7 @@ impl Dump {
         &self,
         head: &HeadLine,
         partition: Option<u32>,
-        positions: Option<Positions>,
+        cover: &Cover,
         entries: impl Iterator<Item = Result<(Entry, Extra)>>,
     ) -> Result<()> {
         let (mut lines, mut previous) = (self.out.lines(), None);
@@ -237,8 +266,7 @@ impl Dump {
         let mut print = |entry: Option<(Entry, Extra)>, last| match entry {
             None => {
                 let group = self.group.as_ref().map(|group| Field::Group(&group.name));
-                let positions = positions.as_ref().map(super::watch::intervals);
-                lines.push(&FirstLine { head, group, partition, positions, last })
+                lines.push(&FirstLine { head, group, partition, cover, last })
             }
             Some((Entry { group, lane, item, .. }, extra)) => {
                 let group = self.group.is_none().then_some(Field::Group(&group));

@@ -80,6 +80,7 @@ struct FirstLine {
     #[serde(alias = "group_base64")]
     group: IgnoredAny,
     positions: IgnoredAny,
+    tenures: IgnoredAny,
     store: Option<String>,
     shards: Option<u32>,
     partition: Option<u32>,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shardroot_groups::keys::{self, Copy};
 use shardroot_groups::records::{Part, State, Survey};
-use shardroot_groups::{Ages, Fleet, Host, Letters, Positions};
+use shardroot_groups::{Ages, Fleet, Host, Letters, Outbox, Positions};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::{Malformed, pb, status_of};
@@ -101,19 +101,25 @@ impl Service {
         let store = self.for_reads(&header).await?;
         let (copy, store) = self.copy_of(store, &group)?;
         let awaits_letters = self.awaits_letters(&group.name);
+        // No later dump has the letters that it sent to itself, so they must arrive before the snapshot.
+        let (own, last) = (vec![Outbox::new(&group.name, &group.name)], store.head().seq);
+        self.await_letters(&store, copy, own, last, super::drain::deadline()).await?;
         let snapshot = self.snapshot(&header).await?;
         let live = store.clone();
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
         let scans = copy.scans(&group);
         let (read, name) = (snapshot.clone(), group.name.clone());
-        let sent =
-            self.read_history(move || Letters::new(copy, |it| read.scan(it)).outboxes_of(&name));
-        let (sent, last) = (sent.await?, snapshot.head().seq);
-        let has_letters = !self
-            .await_letters(&live, copy, sent, last, super::drain::deadline())
-            .await?
-            .is_empty();
+        let sent = self.read_history(move || {
+            let letters = Letters::new(copy, |it| read.scan(it));
+            Ok((letters.outboxes_of(&name)?, letters.first_waiting(&Outbox::new(&name, &name))?))
+        });
+        let ((sent, lacked), last) = (sent.await?, snapshot.head().seq);
+        let has_letters = lacked.is_some()
+            || !self
+                .await_letters(&live, copy, sent, last, super::drain::deadline())
+                .await?
+                .is_empty();
         Ok(self.spawn_stream(async move |service, sender| {
             let send = async |chunk| {
                 sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))

@@ -5,7 +5,7 @@ use std::path::Path;
 use serde_json::{Value, json};
 
 use super::Pool;
-use crate::support::{Call, Running, Signal, eventually, program, shardroot};
+use crate::support::{Call, Cluster, Ran, Running, Signal, eventually, program, shardroot};
 
 impl Pool {
     /// A commit of `from` that adds 1 to the `key` of `to`.
@@ -82,6 +82,15 @@ impl Pool {
             std::fs::rename(copy, dir).unwrap();
             self.cluster.restart(at)
         }
+    }
+
+    /// Runs `call` while observers of partition 0 are shown all that it saves.
+    fn with_roots(&self, call: Call) -> Ran {
+        let call = std::thread::spawn(|| call.run());
+        while !call.is_finished() {
+            self.return_root(0);
+        }
+        call.join().unwrap()
     }
 
     /// Sends a letter, and waits until its sender knows that it came.
@@ -236,14 +245,7 @@ fn a_dump_of_a_directory_has_the_letters_between_its_groups() {
     let group = pool.some_group_in(0);
     pool.apply(&vec![Pool::letter(&group, &group, "n"); 500]);
     let dir = pool.cluster.nodes[0]["dir"].as_str().unwrap();
-    let dump = || {
-        let dump = shardroot(["dump", "--groups", "--dir", dir]);
-        let dump = std::thread::spawn(|| dump.run());
-        while !dump.is_finished() {
-            pool.return_root(0);
-        }
-        dump.join().ok()
-    };
+    let dump = || Some(pool.with_roots(shardroot(["dump", "--groups", "--dir", dir])));
     let ran = eventually("it is dumped", || dump().filter(|it| it.status.success()));
     assert_eq!(ran.last()["value"], "500");
 }
@@ -367,4 +369,38 @@ fn a_recreations_refusal_names_lost_letters_beside_its_other_losses() {
     drop(node);
     let _node = pool.restore(1);
     pool.recreate(1).run().fails_with("was last recreated").fails_with("keeps the letters");
+}
+
+#[test]
+fn a_groups_dump_has_its_letters_to_itself() {
+    let pool = Pool::start(1);
+    let (group, dir) = (pool.some_group_in(0), pool.cluster.nodes[0]["dir"].as_str().unwrap());
+    for (count, is_local) in [("200", false), ("400", true)] {
+        pool.apply(&vec![Pool::letter(&group, &group, "n"); 200]);
+        let dump = || match is_local {
+            true => pool.with_roots(shardroot(["dump", "--group", &group, "--dir", dir])),
+            false => pool.call(&format!("dump --group={group}")).run(),
+        };
+        let ran = eventually("it is dumped", || Some(dump()).filter(|it| it.status.success()));
+        assert_eq!(ran.last()["value"], count);
+    }
+}
+
+#[test]
+fn a_replaced_copy_whose_letter_waits_counts_as_having_left() {
+    let dir = tempfile::tempdir().unwrap();
+    let pool = Pool { cluster: Cluster::start(&dir, 3, 1, &["--groups", "--shards=32"]), dir };
+    let [from, to] = [0, 2].map(|it| pool.some_group_in(it));
+    pool.last(&format!("put --group={from} debit 1"));
+    pool.kill(2);
+    pool.send(&Pool::letter(&from, &to, "n"));
+    pool.last(&format!("cluster move --group={from} --to=1"));
+    let dump = |within| {
+        let dir = pool.cluster.nodes[0]["dir"].as_str().unwrap();
+        pool.with_roots(shardroot(["dump", "--groups", "--sealed", within, "--dir", dir]))
+    };
+    let is_done = |it: &Ran| it.status.success();
+    let ran = eventually("it is dumped", || Some(dump("--within=1s")).filter(is_done));
+    assert!(!ran.stdout.contains("debit"), "{}", ran.stdout);
+    dump("--within=1h").fails_with("groups left this directory");
 }

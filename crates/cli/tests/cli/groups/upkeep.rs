@@ -205,3 +205,22 @@ fn the_time_that_a_dump_takes_does_not_age_a_departure() {
     signal(slow.pid(), Signal::CONT);
     assert!(!slow.wait().success());
 }
+
+#[test]
+fn an_emptied_groups_dump_outranks_its_sealed_copy_which_can_still_be_loaded() {
+    let pool = Pool::start(1);
+    let from = pool.home_of("a");
+    pool.last("put --group=a k v");
+    pool.last(&format!("cluster move --group=a --to={}", 1 - from));
+    pool.last("delete --group=a k");
+    let [old, new] = [(from, 2), (1 - from, 1)].map(|(at, lines)| {
+        eventually("the directory shows that", || {
+            pool.return_root(at);
+            let ran = pool.observe(at, "dump --group=a --sealed").run();
+            Some(ran).filter(|it| it.status.success() && it.lines().len() == lines)
+        })
+    });
+    let [before, after] = [&old, &new].map(|it| it.lines()[0]["tenures"][0]["tenure"].as_u64());
+    assert!(before.is_some() && before < after, "{before:?} {after:?}");
+    assert_eq!(pool.call("load --group=b").input(old.stdout).run().success().last()["loaded"], 1);
+}
