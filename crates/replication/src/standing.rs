@@ -9,6 +9,7 @@ use crate::leader::Leader;
 use crate::membership::{Health, Seat};
 use crate::message::{Beat, Verdict};
 use crate::node::Node;
+use crate::node::epoch::era;
 use crate::peers::Peer;
 use crate::reads::Reads;
 use crate::{
@@ -46,6 +47,7 @@ impl Standing<'_> {
             membership_index: self.node.members.index(),
             last_index: self.node.raft.raft_log.last_index(),
             last_term: self.node.last().term,
+            kept_in_era: self.node.promise.durable().era,
             last_head: self.node.raft.store().last_head().unwrap_or_else(|| self.node.store.head()),
             saved_index: self.node.log().bounds().saved_index,
             gear: self.gear(),
@@ -328,6 +330,22 @@ impl Standing<'_> {
             }
             Objection::NoList => self.inquiry.why_no_list(self.node),
         };
-        format!("{cause}, and {obstacle}. {}", how_to_confirm(&self.node.config.me.address))
+        format!("{cause}, and {obstacle}. {}", self.way_out_of_doubt())
+    }
+
+    fn way_out_of_doubt(&self) -> String {
+        let (node, address) = (self.node, &self.node.config.me.address);
+        if let Some(Peer { member, .. }) = node.other_side() {
+            format!(
+                "A forced recovery has parted it from {member}, which may have saved commits since. \
+                 To keep those, stop this node and run `cluster force-recover`. To lose them, stop \
+                 that one and run `cluster confirm {address}`"
+            )
+        } else if node.votes_alone() && era(node.last().term) > 0 {
+            let risk = "So it does if other nodes have gone on without this one's forced recovery";
+            format!("{}. {risk}", how_to_confirm(address))
+        } else {
+            how_to_confirm(address)
+        }
     }
 }

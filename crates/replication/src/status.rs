@@ -38,6 +38,8 @@ pub struct Status {
     pub last_index: u64,
     /// That entry's term. Logs are compared by this first, and then by their length.
     pub last_term: u64,
+    /// The latest [era](crate::era) whose log is known to have all of its saved commits.
+    pub kept_in_era: u64,
     /// The root of the last commit in its log. After a crash its store's may be short of that, though
     /// the commit was saved.
     pub last_head: Head,

@@ -4,6 +4,7 @@ A lagging node is forced on, and dies. The other two are mended, and save a comm
 the first boots. The operator forces a recovery, which must keep that commit or refuse. No clock is wrong.
 With `control` the first stays off.
 With `replaced` it was replaced meanwhile, and the operator runs the command where that says to.
+With `confirm` the operator confirms the first, which must be refused, and not be called harmless.
 """
 
 import sys
@@ -35,14 +36,22 @@ cluster.kill(3)
 if "control" not in sys.argv:
     cluster.start(0)
 time.sleep(12)
-print(cluster.problems())
+print(problems := cluster.problems())
+if "confirm" in sys.argv:
+    done = call("cluster", "confirm", addrs[0], "--addr", addrs[1])
+    if not done.returncode or "loses nothing" in str(problems):
+        verdict(False, f"confirm exits {done.returncode}, after {problems}")
 done = call(*force, addrs[1])
 if "run this there" in done.stderr:
     print(done.stderr)
     done = call(*force, addrs[0])
 if "nothing was changed" in done.stderr:
-    verdict(True, done.stderr)
-need(not done.returncode, done.stderr)
+    print(done.stderr)
+    cluster.kill(0)
+    time.sleep(1)
+    done = call(*force, addrs[1])
+if done.returncode:
+    verdict(False, f"no way out: {done.stderr}")
 time.sleep(8)
 print(done.stdout, done.stderr, cluster.problems())
 print(call("get", "--dir", cluster.dirs[1], "--shard", 0, "later").stdout)

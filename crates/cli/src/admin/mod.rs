@@ -15,6 +15,7 @@ pub mod off;
 pub mod pool;
 pub mod restore;
 pub mod seeding;
+pub mod sides;
 mod silence;
 pub mod succession;
 pub mod topology;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use super::Ballot;
 use crate::inquiry::Inquiry;
 use crate::membership::{self, Guards, Membership, Seat, VOTERS};
+use crate::node::epoch::is_forced;
 use crate::node::{Charter, Node};
 use crate::{Member, NodeId, Refusal};
 
@@ -62,6 +63,13 @@ pub(crate) fn forced(
         answering.filter(|peer| !node.has_outgrown(peer)).max_by_key(|peer| peer.report.last);
     if let Some(peer) = best.filter(|peer| peer.report.last > node.last()) {
         let member = &peer.member;
+        if is_forced(peer.report.last.term, node.last()) {
+            return Err(Refusal::Invalid(format!(
+                "nothing was changed, since {member} has had a forced recovery that this log lacks, \
+                 and either may have gone on last. Stop the side that is not to go on, and run this \
+                 again on the other"
+            )));
+        }
         return Err(Refusal::Invalid(format!(
             "{member} holds more of the log: run this there, or stop that node to go on without it"
         )));

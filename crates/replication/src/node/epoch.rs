@@ -88,6 +88,13 @@ impl Node {
         }
     }
 
+    /// A peer that answers, and whose log ends in another era, with an entry that this one lacks.
+    pub fn other_side(&self) -> Option<&Peer> {
+        let is_apart = |last: Position| era(last.term) != era(self.last().term) && self.lacks(last);
+        let mut answering = self.peers.iter().filter_map(|peer| self.reachable(peer.member.id));
+        answering.find(|peer| is_apart(peer.report.last))
+    }
+
     /// Whether the store is in the latest epoch, so that clients may be told of it.
     pub fn is_in_epoch(&self) -> bool {
         !self.is_left_behind() && self.store.info().epoch == self.log_epoch()

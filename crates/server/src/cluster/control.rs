@@ -229,6 +229,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         .and_then(|it| it.unlisted.clone())
         .or_else(|| lone_listing::unlisted(shared))
         .unwrap_or_default();
+    let kept_in_era = status.as_ref().map_or(0, |it| it.kept_in_era);
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
     Description {
@@ -260,6 +261,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         stall: standing.stall.as_deref().unwrap_or_default().into(),
         bar_to_commits: shared.bar_to_commits().unwrap_or_default().into(),
         last_term,
+        kept_in_era,
         restoring,
         disk_fault: if disk == DiskHealth::Sound { String::new() } else { disk.to_string() },
         backup_fault: shared.backup_fault.lock().clone().unwrap_or_default(),

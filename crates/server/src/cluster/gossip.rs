@@ -26,6 +26,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const FORMER_NODES: usize = 3;
 /// How many of them it keeps the time of, to know an abandoned recovery by.
 const DEPARTURES: usize = 16;
+/// How many earlier recoveries it names.
+const EARLIER_ERAS: usize = 16;
 /// What a forced recovery adds to a placement's version. Clients know of no era, and may have heard
 /// of changes that its survivors missed.
 const ERA_LEAP: u64 = 1 << 10;
@@ -192,6 +194,8 @@ fn correction(
     let left = held.hosts.iter().filter(|old| hosts.iter().all(|it| it.id != old.id));
     let left = left.map(|it| pb::Stamp { node: it.id, micros });
     let departures = left.chain(held.departures).take(DEPARTURES).collect();
+    let ended = [held.era, held.rival].into_iter().filter(|&it| it > 0 && era > held.era);
+    let earlier = ended.chain(held.earlier).take(EARLIER_ERAS).collect();
     let is_due = era > held.era || (era == held.era && (held.version == 0 || !same));
     is_due.then(|| Placement {
         partition: seat.partition,
@@ -206,6 +210,8 @@ fn correction(
         written: (era > 0).then_some(pb::Stamp { node: seat.id, micros }),
         departures,
         abandoned: held.abandoned,
+        earlier,
+        rival: if era > held.era { 0 } else { held.rival },
     })
 }
 
@@ -367,7 +373,7 @@ impl Shared {
         }
         let own = map::placement(&map, seat.partition);
         if let Some(own) = own.filter(|own| own.generation == seat.generation) {
-            self.process.note_era(own.era);
+            self.process.note_era(map::open_era(own));
         }
     }
 
@@ -534,6 +540,35 @@ mod tests {
     fn a_recovery_stands_if_it_came_after_the_removal_or_has_gained_a_node() {
         for both in [rivals([1, 2, 3], -1), rivals([1, 2, 5], 1)] {
             assert_eq!(merged(both.clone()), both[0]);
+        }
+    }
+
+    #[test]
+    fn two_recoveries_whose_order_is_in_dispute_are_both_over_until_a_third() {
+        let [recovery, other] = rivals([1, 2, 3], -1);
+        let other = Placement { era: 5, ..other };
+        let disputed = merged([recovery.clone(), other.clone()]);
+        assert_eq!(disputed, merged([other.clone(), recovery.clone()]));
+        assert_eq!(disputed, merged([recovery.clone(), disputed.clone()]));
+        let map = |it: &Placement| ClusterMap { cluster: None, placements: vec![it.clone()] };
+        assert!([5, 7].iter().all(|&era| map::is_over(&map(&disputed), 0, (0, era))));
+        assert_ne!(map::digest(&map(&disputed)), map::digest(&map(&recovery)));
+        for (id, side) in [(1, &recovery), (2, &other)] {
+            let seat = Seat { id, ..Seat::default() };
+            let third = correction(&seat, 9, side.hosts.clone(), Some(disputed.clone())).unwrap();
+            let all = merged([third, disputed.clone(), recovery.clone(), other.clone()]);
+            assert!(!map::is_over(&map(&all), 0, (0, 9)));
+        }
+    }
+
+    #[test]
+    fn a_recovery_is_not_disputed_by_one_that_it_knew_of_or_whose_node_it_replaced() {
+        let [recovery, other] = rivals([1, 2, 3], -1);
+        let (seat, other) = (Seat { id: 1, ..Seat::default() }, Placement { era: 5, ..other });
+        let known = Placement { era: 5, ..recovery.clone() };
+        for (ids, held) in [([1, 2, 3], known), ([1, 3, 6], recovery)] {
+            let later = correction(&seat, 7, hosts(ids), Some(held)).unwrap();
+            assert_eq!(merged([later.clone(), other.clone()]), later);
         }
     }
 

@@ -76,7 +76,11 @@ fn later(held: Placement, placement: Placement) -> Placement {
     }
     let mut abandoned = BTreeSet::from_iter(high.abandoned.iter().chain(&low.abandoned).copied());
     abandoned.extend(is_abandoned(&high, &low).then_some(high.era));
-    let kept = if abandoned.contains(&high.era) { low } else { high };
+    let rival = match high.era == low.era {
+        true => high.rival.max(low.rival),
+        false => high.rival.max(if is_disputed(&high, &low) { low.era } else { 0 }),
+    };
+    let kept = if abandoned.contains(&high.era) { low } else { Placement { rival, ..high } };
     Placement { abandoned: Vec::from_iter(abandoned), ..kept }
 }
 
@@ -91,6 +95,22 @@ fn is_abandoned(recovery: &Placement, other: &Placement) -> bool {
         && recovery.hosts.iter().all(|host| is_known(host.id))
 }
 
+/// Whether `other` is of a recovery that the clocks call the earlier, though it has replaced the leader
+/// of `recovery`, which has neither heard of it nor replaced a node of it. Either a clock was wrong, or
+/// a node that had been replaced was forced on. Nothing shows which.
+fn is_disputed(recovery: &Placement, other: &Placement) -> bool {
+    let has_left = |side: &Placement, id| side.departures.iter().any(|it| it.node == id);
+    other.era > 0
+        && !recovery.earlier.contains(&other.era)
+        && recovery.written.is_some_and(|it| has_left(other, it.node))
+        && !other.hosts.iter().any(|host| has_left(recovery, host.id))
+}
+
+/// The lowest era that may serve. After a dispute only a new recovery reaches it.
+pub(super) fn open_era(placement: &Placement) -> u64 {
+    placement.era.saturating_add((placement.rival > 0).into())
+}
+
 /// Whether `map` shows that `partition` has gone on without the recovery that `other` has it in.
 pub(crate) fn has_abandoned(map: &ClusterMap, other: &ClusterMap, partition: u32) -> bool {
     let both = placement(map, partition).zip(placement(other, partition));
@@ -103,7 +123,8 @@ pub(crate) fn has_abandoned(map: &ClusterMap, other: &ClusterMap, partition: u32
 /// Whether `partition` has gone on without the nodes of a generation and era.
 pub(crate) fn is_over(map: &ClusterMap, partition: u32, own: (u64, u64)) -> bool {
     placement(map, partition).is_some_and(|it| {
-        (it.generation, it.era) > own || (it.generation == own.0 && it.abandoned.contains(&own.1))
+        (it.generation, open_era(it)) > own
+            || (it.generation == own.0 && it.abandoned.contains(&own.1))
     })
 }
 
@@ -142,10 +163,11 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for placement in &map.placements {
         let (generation, era, version, is_settled, mut rest) = rank(placement);
-        // Without these three, it is the digest that release 0.4.0 makes.
+        // Without these four, it is the digest that release 0.4.0 makes.
         rest.extend((era > 0).then_some(era));
         rest.extend((!is_settled).then_some(0));
         rest.extend(&placement.abandoned);
+        rest.extend((placement.rival > 0).then_some(placement.rival));
         for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
         }

@@ -197,6 +197,7 @@ impl Host for Counting {
             membership_index: 0,
             last_index: 0,
             last_term: 0,
+            kept_in_era: 0,
             last_head: Default::default(),
             stall: None,
             saved_index: 0,

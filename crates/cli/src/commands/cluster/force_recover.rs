@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use shardroot_server::cluster::{LEASE_WAIT, era, map};
+use shardroot_server::cluster::{LEASE_WAIT, map};
 use shardroot_wire::pb::{Description, ForceRecoverRequest, Placement};
 use tonic::Code;
 
@@ -11,7 +11,7 @@ use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::admin::number::{self, Number};
 use crate::admin::off::Off;
-use crate::admin::succession::seq_of;
+use crate::admin::sides::{check_one_recovery, holders};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -118,31 +118,6 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     fleet.await_leader(&placement, args.patience).await
 }
 
-/// The nodes that have a log, the most complete first.
-fn holders(reports: &[Report]) -> Vec<&Description> {
-    let mut nodes: Vec<_> =
-        reports.iter().flat_map(|it| &it.answer).filter(|it| it.last_index > 0).collect();
-    nodes.sort_by_key(|node| std::cmp::Reverse((node.last_term, node.last_index)));
-    nodes
-}
-
-/// Refuses `holders` whose logs end in different forced recoveries. Those may never have met, and
-/// then only their clocks ranked them: journal/limits.md.
-fn check_one_recovery(name: &str, holders: &[&Description]) -> Result<()> {
-    let describe = |node: &&Description| format!("{} at seq {}", node.addr, seq_of(node));
-    let sides = holders.chunk_by(|a, b| era(a.last_term) == era(b.last_term));
-    let sides = sides.filter(|side| era(side[0].last_term) > 0);
-    let sides = Vec::from_iter(sides.map(|it| Vec::from_iter(it.iter().map(describe)).join(", ")));
-    ensure!(
-        sides.len() < 2,
-        "nothing was changed, since these nodes hold {name} from different forced recoveries, one \
-         on each line, and cannot prove which came last:{}\nStop the nodes of all but the one to \
-         go on from, name them with --off, and run this again",
-        fleet::list(&sides)
-    );
-    Ok(())
-}
-
 /// Only the node with the most complete log accepts. An old release does not say which that is.
 async fn force(
     fleet: &Fleet,
@@ -171,25 +146,4 @@ async fn force(
         }
     }
     bail!("no node could take over:{}", fleet::list(&refusals))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn check(terms: &[u64]) -> Result<()> {
-        let node =
-            |(at, &last_term)| Description { addr: format!("n{at}"), last_term, ..<_>::default() };
-        let nodes = Vec::from_iter(terms.iter().enumerate().map(node));
-        check_one_recovery("partition 0", &Vec::from_iter(&nodes))
-    }
-
-    #[test]
-    fn it_does_not_choose_between_two_recoveries() {
-        let (high, low) = (u64::MAX, u64::MAX / 2);
-        check(&[high, high - 1, 2, 1]).unwrap();
-        let refusal = check(&[high, low, low - 1, 1]).unwrap_err().to_string();
-        assert!(refusal.contains("n0 at seq 0\n"), "{refusal}");
-        assert!(refusal.contains("n1 at seq 0, n2 at seq 0\n"), "{refusal}");
-    }
 }
