@@ -13,9 +13,12 @@ Found by: the second reader of the changed tests
 |---|---|
 | A replaced survivor that has gained no node always gives way | A later recovery on a replaced node looks the same, and may have saved commits, with `--one-copy` or with nodes that were refilled at their addresses |
 | The side with a live quorum wins | Old nodes that boot would then end that later recovery, against P71 |
+| The survivor gives way if it has saved nothing | Only it knows that, and the members must stop on its map alone. They cannot take back a term, and to let them would have old nodes serve again, against P71 |
 | Compare clocks when the sides meet | The slow node may not be the one that is met, and may have been set since |
 | Take both times from the operator's command | It often runs on the slow machine |
 
-**The way out.** Turn the old survivor off, and force a recovery. While it runs, the command refuses (1210).
+**The way out.** Turn the old survivor off, and force a recovery. While it runs, the command refuses (1210), and the old survivor serves nothing either (1217).
+
+Known issue: with no catalogue, the replaced survivor of an earlier forced recovery can stop the partition when it boots, if the later survivor's clock is slow. Turn it off, and force a recovery.
 
 Expected to fail: stuck/slow-clock-lets-a-replaced-survivor-stop-the-partition

@@ -13,5 +13,6 @@ Found by: the tester of the tables and growth
 
 **Not changed.** [The wait is needed](../limits.md#the-catalogues-own-doubtful-election) as long as the catalogue's nodes are all that it asks.
 The data nodes' maps could witness its members, but nothing makes a change of those wait until a map has it. That would be a second catalogue, and was not built.
+Nor would it end the script's case, where the only partition has an empty disk too, and so has the same doubt. It would also make the mending of a catalogue wait for a partition whose lease may need that catalogue.
 
 Expected to fail: stuck/one-emptied-machine-waits-for-confirm-beside-a-catalogue

@@ -19,7 +19,7 @@ The clocks and the operator's acts then disagree. The map records that, both era
 |---|---|
 | The side that made the replacement wins | If the replaced node was truly forced on last, its saved commits would read as absent |
 | The members do not send clients on | One that names the survivor too would still read from it |
-| Dispute any two recoveries that never met | With right clocks, an earlier survivor that boots would stop the later one, which 1056 forbids |
+| Dispute any two recoveries that never met | With right clocks, an earlier survivor that boots would stop the later one, which 1056 forbids. What that leaves is 1240 |
 
 **Test.** `two_recoveries_whose_order_is_in_dispute_are_both_over_until_a_third`, `a_recovery_is_not_disputed_by_one_that_it_knew_of_or_whose_node_it_replaced`, and the script.
 

@@ -5,6 +5,7 @@ forced on, and both others are replaced. Now the first survivor boots. It must n
 The second machine's clock is an hour slow during its recovery, so that the first has the higher era.
 With `control` the first survivor stays off.
 With `paused` it was suspended, and not off.
+With `unreplaced` no node is replaced.
 With `forced-again` the operator answers a stop with a third recovery, and does what that says.
 """
 
@@ -58,12 +59,13 @@ else:
 if "stays-slow" not in sys.argv:
     clock.shift(0)
 at = ("--addr", ",".join(addrs[n] for n in (SECOND, *NEW)))
-for old, new in zip((FIRST, DEAD), NEW, strict=True):
-    run("cluster", "replace", addrs[old], addrs[new], "--addr", addrs[SECOND])
-need(
-    within(30, lambda: call("cluster", "status", *at, "--check").returncode == 0),
-    "not healthy",
-)
+if "unreplaced" not in sys.argv:
+    for old, new in zip((FIRST, DEAD), NEW, strict=True):
+        run("cluster", "replace", addrs[old], addrs[new], "--addr", addrs[SECOND])
+    need(
+        within(30, lambda: call("cluster", "status", *at, "--check").returncode == 0),
+        "not healthy",
+    )
 run("put", *at, "--shard", 0, "later", "confirmed")
 
 if is_paused:
@@ -92,7 +94,5 @@ if broke and "forced-again" in sys.argv:
         done = call(*again)
     need(not done.returncode, done.stderr)
     broke = not within(20, lambda: not fails(), 0.5)
-verdict(
-    not broke,
-    f"a new client of the three members reads: {answers[-1].stdout or answers[-1].stderr}",
-)
+worst = next((it for it in answers if '"value":null' in it.stdout), answers[-1])
+verdict(not broke, f"a new client of the three members reads: {worst.stdout or worst.stderr}")

@@ -65,8 +65,8 @@ pub(crate) fn forced(
         let member = &peer.member;
         if is_forced(peer.report.last.term, node.last()) {
             return Err(Refusal::Invalid(format!(
-                "nothing was changed, since {member} has had a forced recovery that this log lacks, \
-                 and either may have gone on last. Stop the side that is not to go on, and run this \
+                "{member} has had a forced recovery that this log lacks, and either may have gone on \
+                 last, so nothing was changed. Stop the side that is not to go on, and run this \
                  again on the other"
             )));
         }
