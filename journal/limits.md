@@ -25,10 +25,10 @@ A second reader accepts this.
 
 ## What a sole survivor still writes
 
-Until a second node votes, it saves no caller's commit or letter, and no rule that it alone would have. It does save a reconcile's verdicts, expiries, the notes of its outboxes, and the catalogue's records. All are made again after a loss, but for the catalogue's spares and settings.
+Until a second node votes, it saves no caller's commit or letter, and no rule that it alone would have. It does save a reconcile's verdicts, expiries, the notes of its outboxes, and the catalogue's records. All are made again after a loss, but for the catalogue's spares.
 Those cannot wait, since a spare is how its second copy comes.
 
-A second reader found a way out for the settings: no second copy needs a change of `--linger` or of the balance, so those could be refused. It accepts the rest.
+A second reader found a way out for the settings: no second copy needs a change of `--linger` or of the balance, so those are refused (`bugs/1239`). It accepts the rest.
 
 ## Two logs that have both grown
 
@@ -227,6 +227,9 @@ There is no catalogue. B is forced on, replaces A, and grows to three. A is forc
 Every disk and message is the same in both. In the first, B's side is old, and must stop when it hears of A. So it stops in the second too (`bugs/1132`). It keeps its commits, and waits for an operator.
 
 A second reader accepts this for the stop. A forced recovery that reaches both sides refuses to choose (`bugs/1210`).
+
+A stops too, since its replacement contradicts the clocks (`bugs/1217`). If B's side has not replaced it, nothing does. A then serves in the first run (`bugs/1056`), and so wrongly in the second (`bugs/1240`).
+That is a choice, and no proof: to stop it in both would cost only availability.
 
 ## The catalogue's own doubtful election
 

@@ -19,6 +19,8 @@ use crate::service::Service;
 /// Two rounds take no longer, even if some nodes hang.
 const ROUNDS: Duration = Duration::from_secs(30);
 
+const NO_LEADER: &str = "the catalogue has no leader that answers";
+
 pub(super) struct Steering(pub Arc<Service>);
 
 #[tonic::async_trait]
@@ -36,6 +38,14 @@ impl Controller for Steering {
         let rate =
             new.move_rate.map(|it| NonZeroU64::new(it).ok_or(Malformed("give a rate above 0")));
         let rate = rate.transpose()?;
+        if new != pb::AutoSettings::default() {
+            // Only the catalogue's leader is sure to know how many copies a change would have.
+            self.0.controls().ok_or_else(|| Status::unavailable(NO_LEADER))?;
+            let replica = &self.0.replica;
+            if let Some(why) = replica.bar_to_commits().filter(|_| replica.awaits_copy()) {
+                return Err(Status::failed_precondition(format!("in the catalogue, {why}")));
+            }
+        }
         let change = |Roster { settings: old, .. }: &mut Roster| {
             let span = |new: Option<u64>, old| new.map_or(old, Duration::from_micros);
             old.replaces = new.replace.unwrap_or(old.replaces);
@@ -103,7 +113,7 @@ impl Controller for Steering {
         });
         let found = timeout(ROUNDS, found).await.ok().and_then(|found| found.ok()?.clone());
         let found = found.filter(|it| is_new(&it.0)).map(|it| Response::new(overview(&it.1)));
-        found.ok_or_else(|| Status::unavailable("the catalogue has no leader that answers"))
+        found.ok_or_else(|| Status::unavailable(NO_LEADER))
     }
 }
 
