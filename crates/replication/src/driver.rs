@@ -64,9 +64,9 @@ pub enum Input {
     Read(Reply<()>),
     /// An operator's request.
     Request(Request, Reply<()>),
-    /// The peer at this address asks for part of an image. Unless that is refused, the reply is the
+    /// This peer asks for part of an image. Unless that is refused, the reply is the
     /// [gear](Status::gear) that it should keep to.
-    Fetching(String, Reply<u32>),
+    Fetching(crate::Fetcher, Reply<u32>),
     /// This peer is blank, and takes no seat until this replica
     /// [vouches](crate::Replica::vouches_for_members) for it, or the catalogue does.
     Unseated(NodeId),
@@ -205,6 +205,8 @@ pub enum Output {
         damaged: Vec<ShardId>,
         /// If the store is only behind: the entry that an image must pass, to be of any use.
         past: Option<u64>,
+        /// The highest term that the replica has seen.
+        term: u64,
     },
     /// The replica has stopped. Close it, wait, and open it again.
     Restart {

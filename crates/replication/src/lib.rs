@@ -43,6 +43,7 @@ mod status;
 
 pub use catalogue::{Listing, Question, VoterList};
 pub use driver::{Config, Input, Internal, Output, Refusal, Reply, Request, Timing};
+pub use fetchers::Fetcher;
 pub use leader::{FIRST_GEAR, TOP_GEAR};
 pub use membership::{Member, NodeId};
 pub use message::{Message, Traffic};

@@ -23,6 +23,8 @@ pub(crate) struct Peer {
     pub greeted: Option<Duration>,
     /// When it last asked for part of this node's image.
     pub fetched: Option<Duration>,
+    /// A time at which its store was closed for a fetch, and it had seen no later term than this node.
+    pub closed: Option<Duration>,
     pub trusted: bool,
     pub report: Report,
     pub stature: Option<Stature>,
@@ -74,6 +76,7 @@ impl Peers {
             heard: None,
             greeted: None,
             fetched: None,
+            closed: None,
             trusted: false,
             report: Report::default(),
             stature: None,

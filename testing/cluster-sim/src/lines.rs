@@ -47,9 +47,10 @@ impl life::Line for Line {
     async fn ask(&mut self, request: Bytes) -> Result<(Bytes, u32), String> {
         let (reader, node) = (self.reader.clone(), self.host.node);
         let (peer, process) = (self.peer, Some(self.process.clone()));
+        let fetcher = reader.fetcher();
         let gear = self.host.call(move |cluster, reply| {
             let reply = Box::new(move |gear| drop(reply.send(gear)));
-            cluster.deliver(peer, Input::Fetching(node.to_string(), reply));
+            cluster.deliver(peer, Input::Fetching(fetcher, reply));
         });
         let silence = Box::pin(self.host.after(PING_TIMEOUT, |_| ()));
         let Either::Left((gear, _)) = select(Box::pin(gear), silence).await else {

@@ -278,7 +278,8 @@ impl Follower {
             let damaged = node.damage.shards();
             let (from, past) =
                 (peer.member.clone(), self.is_only_behind(node).then(|| node.committed().index));
-            node.outbox.push(Output::FetchImage { from, reason, damaged, past });
+            let term = node.raft.term;
+            node.outbox.push(Output::FetchImage { from, reason, damaged, past, term });
         }
     }
 }

@@ -185,8 +185,10 @@ impl Leader {
 
     pub fn renew_lease(&mut self, node: &Node) {
         let (round, asked) = self.renewal;
-        if !node.members.guards.awaits_listing && self.followers.rounds().all(|it| it >= round) {
-            node.renew_lease(asked);
+        let time = self.followers.all_in_term_at(node, round, asked);
+        let Some(time) = time.filter(|_| !node.members.guards.awaits_listing) else { return };
+        node.renew_lease(time);
+        if time == asked {
             self.renewal = (self.rounds.next(false), node.now);
         }
     }

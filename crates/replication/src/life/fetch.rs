@@ -86,6 +86,7 @@ impl Fetcher {
         leader: &Member,
         damaged: &[ShardId],
         past: Option<u64>,
+        term: u64,
     ) -> Result<(), String> {
         self.pace.lock().resume(past.is_some(), self.now());
         let mut sources = host.peers().await;
@@ -96,7 +97,7 @@ impl Fetcher {
         let mut failures = Vec::new();
         for source in &sources {
             let only_if_serving = source.id != leader.id;
-            let mut opening = Opening { only_if_serving, pin: 0, mended: false };
+            let mut opening = Opening { only_if_serving, pin: 0, mended: false, term };
             loop {
                 match self.round(host, source, opening, damaged, past).await {
                     Ok(()) => return Ok(()),

@@ -104,6 +104,8 @@ pub enum Exit {
         damaged: Vec<ShardId>,
         /// The entry that an image must pass, to be of any use.
         past: Option<u64>,
+        /// The highest term that the replica had seen.
+        term: u64,
     },
 }
 
@@ -111,8 +113,8 @@ impl Exit {
     /// The exit that `output` asks for, if it asks for one.
     pub fn of(output: Output) -> Option<Self> {
         match output {
-            Output::FetchImage { from, reason, damaged, past } => {
-                Some(Self::Fetch { why: reason, from, damaged, past })
+            Output::FetchImage { from, reason, damaged, past, term } => {
+                Some(Self::Fetch { why: reason, from, damaged, past, term })
             }
             Output::Restart { reason, after } => Some(Self::Restart { why: reason, after }),
             Output::Send { .. }
@@ -175,8 +177,8 @@ async fn recover(host: &impl Host, fetcher: &Fetcher, exit: Exit) {
     match exit {
         Exit::Stopped => {}
         Exit::Restart { after, .. } => host.sleep(after).await,
-        Exit::Fetch { why, from, damaged, past, .. } => {
-            match fetcher.fetch(host, &from, &damaged, past).await {
+        Exit::Fetch { why, from, damaged, past, term } => {
+            match fetcher.fetch(host, &from, &damaged, past, term).await {
                 Ok(()) => host.installed(&damaged),
                 // The store is opened again, since its peers may be waiting for this node's vote.
                 Err(failure) => {

@@ -10,7 +10,7 @@ use shardroot_store::image::{Request, Source};
 use shardroot_store::observer::Observer;
 use shardroot_store::{Bytes, Error, Result};
 
-use crate::{MemberStatus, Role, Status};
+use crate::{Fetcher, MemberStatus, Role, Status};
 
 /// What a peer says when it connects.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,8 @@ pub struct Opening {
     /// A file has failed the caller's check, so a new pin must not
     /// [trust its logs](Source::trusting_logs).
     pub mended: bool,
+    /// See [`Fetcher::term`].
+    pub term: u64,
 }
 
 /// The size of a page of an image, which can be larger than any message.
@@ -51,6 +53,8 @@ pub struct Reader {
     source: Arc<Source>,
     /// The pages of the image that have yet to be sent.
     pages: Mutex<Bytes>,
+    env: Env,
+    fetcher: Mutex<Fetcher>,
 }
 
 impl<'a> Offer<'a> {
@@ -100,14 +104,23 @@ impl Pins {
         let image = &next_page(&mut pages);
         let offer = Offer { pin: name, is_replicated, image, image_bytes };
         let offer = postcard::to_stdvec(&offer).expect("an offer always serializes");
-        Ok((Reader { source: pin, pages: pages.into() }, offer))
+        let fetcher =
+            Fetcher { address: caller.into(), term: opening.term, answered: env.clock.monotonic() };
+        let (pages, fetcher) = (pages.into(), fetcher.into());
+        Ok((Reader { source: pin, pages, env: env.clone(), fetcher }, offer))
     }
 }
 
 impl Reader {
+    /// What a request that has just come shows of its sender.
+    pub fn fetcher(&self) -> Fetcher {
+        self.fetcher.lock().clone()
+    }
+
     /// The bytes that the peer's `request` asks for. It reads the disk. The replica must have
     /// agreed to an [`Input::Fetching`](crate::Input::Fetching) first.
     pub fn read(&self, request: &[u8]) -> Result<Vec<u8>> {
+        self.fetcher.lock().answered = self.env.clock.monotonic();
         let mut pages = self.pages.lock();
         if request == NEXT_PAGE && !pages.is_empty() {
             return Ok(next_page(&mut pages).into());

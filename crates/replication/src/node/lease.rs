@@ -39,6 +39,12 @@ impl Node {
             || self.now < self.config.process.lease()
     }
 
+    /// Whether it needs its lease, and over half of that has gone.
+    pub fn is_lease_ending(&self) -> bool {
+        let left = self.config.process.lease().checked_sub(self.now);
+        self.members.guards.leased && left.is_some_and(|left| left < LEASE / 2)
+    }
+
     /// No recovery had begun its wait at the time `asked`.
     pub fn renew_lease(&self, asked: Duration) {
         self.config.process.extend_lease(asked + LEASE);

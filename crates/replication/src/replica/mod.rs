@@ -144,9 +144,9 @@ impl Replica {
         match input {
             Input::Read(reply) => self.read(reply),
             Input::Request(request, reply) => self.request(request, reply),
-            Input::Fetching(address, reply) => {
+            Input::Fetching(fetcher, reply) => {
                 let has_leader = self.known_leader().is_some();
-                let admitted = fetchers::admit(&mut self.node, &address, has_leader);
+                let admitted = fetchers::admit(&mut self.node, &fetcher, has_leader);
                 reply(admitted.map(|()| self.standing().gear()));
             }
             Input::Message(message) if self.node.only_votes() => self.receive(message),

@@ -52,8 +52,8 @@ impl Pins {
 struct Reading(Option<life::Reader>, Arc<Shared>);
 
 impl Reading {
-    fn read(&self, request: &[u8]) -> Result<Vec<u8>, Error> {
-        self.0.as_ref().expect("it is taken only to be dropped").read(request)
+    fn get(&self) -> &life::Reader {
+        self.0.as_ref().expect("it is taken only to be dropped")
     }
 }
 
@@ -72,26 +72,25 @@ pub async fn serve(
 ) -> Result<impl Stream<Item = Result<Chunk, Status>> + use<>, Status> {
     let inbox = shared.inbox()?;
     let status = inbox.status().await.ok_or_else(|| Status::unavailable("its store is closed"))?;
-    let FetchRequest { only_if_serving, pin, mended, .. } = *first;
-    let opening = Opening { only_if_serving, pin, mended };
+    let FetchRequest { only_if_serving, pin, mended, term, .. } = *first;
+    let opening = Opening { only_if_serving, pin, mended, term };
     let caller = first.hello.as_ref().map(|hello| hello.from.clone()).unwrap_or_default();
-    let (opener, name) = (shared.clone(), caller.clone());
+    let opener = shared.clone();
     let opened =
-        shared.pins.read(move || opener.pins.pins.open(&opener.env, &status, &name, opening));
+        shared.pins.read(move || opener.pins.pins.open(&opener.env, &status, &caller, opening));
     let (reader, offer) = opened.await.map_err(|error| report(shared, error))?;
 
-    let start = (Reading(Some(reader), shared.clone()), requests, inbox, shared.clone(), caller);
-    let answers =
-        stream::try_unfold(start, |(reader, mut requests, inbox, shared, caller)| async {
-            let Some(FetchRequest { parts, .. }) = requests.message().await? else {
-                return Ok(None);
-            };
-            let gear = inbox.ask(|reply| Input::Fetching(caller.clone(), reply)).await;
-            let gear = gear.map_err(|refusal| Status::unavailable(refusal.to_string()))?;
-            let (read, reader) = shared.pins.read(move || (reader.read(&parts), reader)).await;
-            let data = read.map_err(|error| report(&shared, error))?.into();
-            Ok(Some((Chunk { data, gear }, (reader, requests, inbox, shared, caller))))
-        });
+    let start = (Reading(Some(reader), shared.clone()), requests, inbox, shared.clone());
+    let answers = stream::try_unfold(start, |(reader, mut requests, inbox, shared)| async {
+        let Some(FetchRequest { parts, .. }) = requests.message().await? else {
+            return Ok(None);
+        };
+        let gear = inbox.ask(|reply| Input::Fetching(reader.get().fetcher(), reply)).await;
+        let gear = gear.map_err(|refusal| Status::unavailable(refusal.to_string()))?;
+        let (read, reader) = shared.pins.read(move || (reader.get().read(&parts), reader)).await;
+        let data = read.map_err(|error| report(&shared, error))?.into();
+        Ok(Some((Chunk { data, gear }, (reader, requests, inbox, shared))))
+    });
     Ok(stream::iter([Ok(Chunk { data: offer.into(), gear: FIRST_GEAR })]).chain(answers))
 }
 

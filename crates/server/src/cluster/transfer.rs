@@ -31,10 +31,10 @@ impl Line {
         shared: &Shared,
         seat: &Seat,
         peer: &Member,
-        Opening { only_if_serving, pin, mended }: Opening,
+        Opening { only_if_serving, pin, mended, term }: Opening,
     ) -> Result<(Self, Bytes), Status> {
         let hello = Some(super::hello(seat, peer.id, &peer.address));
-        let opening = FetchRequest { hello, only_if_serving, pin, mended, ..<_>::default() };
+        let opening = FetchRequest { hello, only_if_serving, pin, mended, term, ..<_>::default() };
         let (asks, mut asked) = mpsc::unbounded_channel();
         let outgoing =
             stream::iter([opening]).chain(stream::poll_fn(move |it| asked.poll_recv(it)));

@@ -1,7 +1,8 @@
 //! Nodes that are only cut off stop before a forced recovery serves.
 
 use shardroot_cluster_sim::{Catalogue, Cluster, ms};
-use shardroot_replication::{Input, LEASE_WAIT, Request, Role};
+use shardroot_replication::{Fetcher, Input, LEASE_WAIT, Request, Role};
+use shardroot_store::Commit;
 
 use crate::replacements::begin_to_replace;
 use crate::{assert_stopped, await_commit, loaded};
@@ -73,6 +74,55 @@ fn commits_stop_only_once_a_member_and_the_catalogue_have_both_been_away_for_a_m
     await_commit(&mut cluster);
     cluster.start(leader);
     cluster.finish();
+}
+
+#[test]
+fn a_member_that_fetches_is_not_away_whichever_node_it_began_with() {
+    for hands_over in [false, true] {
+        let mut cluster = Cluster::new(7);
+        (cluster.options.history, cluster.replay_rate) = (Some(0), 1);
+        (cluster.fetching.rate, cluster.fetching.request_bytes) = (16 << 10, 16 << 10);
+        cluster.create();
+        cluster.await_health();
+        cluster.empty_disk(2);
+        cluster.run_for(ms(7000));
+        let (leader, mut rng) = (cluster.leader().unwrap(), cluster.world.rng());
+        for key in 0..40 {
+            let mut value = vec![0; 200 << 10];
+            rng.fill(&mut value);
+            let commit = Commit::new().put(0, key.to_string(), value);
+            cluster.nodes[leader].store().unwrap().submit(commit, drop);
+            cluster.run_for(ms(50));
+        }
+        cluster.start(2);
+        cluster.run_for(ms(5000));
+        cluster.catalogue.as_mut().unwrap().is_down = true;
+        if hands_over {
+            assert_eq!(cluster.request(leader, Request::HandOver(None)), Ok(()));
+            cluster.run_for(ms(1000));
+        }
+        let has_stopped = |it: &Cluster| !leads(it, 0) && !leads(it, 1);
+        assert!(!cluster.run_until(LEASE_WAIT * 3, has_stopped), "hands over: {hands_over}");
+        assert!(cluster.nodes[2].status().is_none(), "the fetch has ended");
+        cluster.kill(2);
+        assert!(cluster.run_until(LEASE_WAIT, has_stopped));
+    }
+}
+
+#[test]
+fn a_fetch_renews_no_lease_if_its_requests_are_old_or_of_a_later_term() {
+    for (later, is_old, renews) in [(0, false, true), (0, true, false), (1 << 28, false, false)] {
+        let (mut cluster, [leader, _], away) = split(8);
+        let clock = cluster.nodes[leader].process.read_only_env().clock;
+        let (term, began) = (cluster.status().unwrap().term + later, clock.monotonic());
+        for _ in 0..LEASE_WAIT.as_secs() {
+            let answered = if is_old { began } else { clock.monotonic() };
+            let fetcher = Fetcher { address: away.to_string(), term, answered };
+            cluster.deliver(leader, Input::Fetching(fetcher, Box::new(drop)));
+            cluster.run_for(ms(1000));
+        }
+        assert_eq!(cluster.ask(leader, Input::Read).is_ok(), renews);
+    }
 }
 
 #[test]

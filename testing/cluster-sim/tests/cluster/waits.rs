@@ -170,7 +170,9 @@ impl Host for Counting {
         let from = Member { id: 1, address: "source".into(), zone: String::new() };
         Ok(match self.is_installed.get() {
             true => Exit::Stopped,
-            false => Exit::Fetch { why: String::new(), from, damaged: Vec::new(), past: None },
+            false => {
+                Exit::Fetch { why: String::new(), from, damaged: Vec::new(), past: None, term: 1 }
+            }
         })
     }
 

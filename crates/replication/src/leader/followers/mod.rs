@@ -145,6 +145,15 @@ impl Followers {
         self.tracked.values().map(|tracked| tracked.round)
     }
 
+    /// A time at which none had seen a later term: `asked`, once all have answered `round`, which was
+    /// sent after that. One that fetches answers none, and its requests give a time.
+    pub fn all_in_term_at(&self, node: &Node, round: u64, asked: Duration) -> Option<Duration> {
+        self.tracked
+            .iter()
+            .filter(|(_, it)| it.round < round)
+            .try_fold(asked, |time, (&id, _)| Some(time.min(node.peers.get(id)?.closed?)))
+    }
+
     /// Vouches for each starting node once every other voter has confirmed this term. A majority
     /// is not enough: the node itself may have helped to elect a later leader, and forgotten.
     pub fn vouch(&mut self, node: &Node, rounds: &mut Rounds) {
