@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shardroot_store::catalog::Handover;
 use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
 use shardroot_store::{
-    Cause, Commit, CommitError, Condition, DEEDS_SHARD, Op, Read, Seq, ShardId, Store,
+    Cause, Commit, CommitError, Condition, DEEDS_SHARD, Error, Op, Read, Seq, ShardId, Store,
 };
 
 use crate::catalogue::{Catalogue, Sieve};
@@ -24,6 +24,9 @@ const CHANGES_BYTES: usize = 512 << 10;
 const FEEDS: usize = 4;
 const FEED_MEMORY: u64 = 16 << 20;
 
+const TOO_FAR_BEHIND: &str = "too_old: it fell further behind than its source keeps history \
+                              (--history), since it stalled or callers outran it";
+
 /// Keeps movers' feeds open between their calls.
 #[derive(Default)]
 pub struct Host {
@@ -39,7 +42,10 @@ impl Host {
         Ok(match ask {
             Ask::Read(reads) => Reply::Read(store.read(&reads)?),
             Ask::Changes { after, copy, positions } => {
-                self.changes(store, after, copy, &positions)?
+                match self.changes(store, after, copy, &positions) {
+                    Err(Error::TooOld { .. }) => return Err(Fault::Refused(TOO_FAR_BEHIND.into())),
+                    changes => changes?,
+                }
             }
             Ask::Clients { from, to, after } => {
                 let (seq, pieces) = store.hand_over(from, to, after);
@@ -62,7 +68,7 @@ impl Host {
             }
             Ask::Spread(copy) => Reply::Spread(match spread_of(store, copy) {
                 // It only sizes a move's new copy, and the sound groups must be able to leave.
-                Err(shardroot_store::Error::Damaged { .. }) => Default::default(),
+                Err(Error::Damaged { .. }) => Default::default(),
                 spread => spread?,
             }),
             Ask::HighestCount(shards) => Reply::HighestCount(store.highest_count(shards)?),
@@ -179,7 +185,7 @@ impl Host {
         after: Seq,
         copy: Copy,
         positions: &Positions,
-    ) -> Result<Reply> {
+    ) -> shardroot_store::Result<Reply> {
         store.keep_for_mover(copy.number, after);
         let (key, cursor) = ((store.fence(), copy), Cursor::at(store.info(), after));
         // A mover names no line. The fence shows that the store has kept its course.

@@ -12,6 +12,7 @@
 
 mod ages;
 mod catalogue;
+mod chase;
 #[cfg(feature = "host")]
 pub mod control;
 #[cfg(feature = "host")]

@@ -12,6 +12,7 @@ use shardroot_types::{
     Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
 };
 
+use crate::chase::{BEARABLE, Chase, MOST_GROWTH};
 use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Digest, Reply, reply};
 use crate::keys::{self, Copy};
@@ -24,19 +25,20 @@ use crate::{Ages, Fault, Fleet, Pool, Positions, Result};
 /// wait behind it.
 const PAGE_BYTES: [u64; 2] = [4 << 10, 256 << 10];
 const PAGES_A_SECOND: u64 = 64;
-/// A pass reads further by what callers have written since its last page, up to this. Otherwise keys that
-/// are added ahead of it could keep it from ever ending.
-const MOST_GROWTH: usize = 4 << 20;
+/// A commit has all the changes that wait, up to this. Callers share their syncs, so a mover that took one
+/// for each page could not keep up with a load that its target can bear.
+const COMMIT_BYTES: usize = 4 << 20;
 /// A page has no more keys than if each took this much.
 const KEY_BYTES: usize = 128;
 /// The source is sealed once a round of following it takes no longer.
 const CLOSE: Duration = Duration::from_millis(20);
-/// Or once so many rounds in a row had little to apply, since the way there is then just slow.
+/// Or once so many rounds in a row were light, since the way there is then just slow. Or once a heavy
+/// round has gained nothing on the last, since only the seal can then stop the callers.
 const LIGHT_ROUNDS: u32 = 10;
-/// Or once a round with much to apply has gained nothing on the last, since only the seal can then stop
-/// the callers. They wait for the changes that are left, so those must take no longer than this.
-const BEARABLE: Duration = Duration::from_secs(5);
-/// Nor may they fill more commits than this, since they are fetched to be measured.
+/// The most pages that a light round saves.
+const LIGHT_PAGES: u64 = 2;
+/// Callers wait for the changes that are left, so in each case those must be [`BEARABLE`]. Nor may they fill
+/// more pages than this, since they are fetched to be measured.
 const MOST_LEFT: f64 = 64.0;
 /// The second pass only reads, so it may go this much faster.
 const CHECK_SPEED: usize = 8;
@@ -64,7 +66,9 @@ struct Mover<'a, F> {
     fetched: Seq,
     /// The bytes of those fetched since the last page was asked for.
     growth: usize,
-    commits: u64,
+    /// What it has saved, in the largest pages. A commit counts for one at least.
+    pages: u64,
+    chase: Chase,
     saved_at: Duration,
 }
 
@@ -165,7 +169,7 @@ impl<F: Fleet> Pool<F> {
             return Err(Fault::Changed("the move has ended".into()));
         };
         let (fetched, progress) = (value.feed, Saved { value, version });
-        let (draft, draft_bytes, backlog, commits) = Default::default();
+        let (draft, draft_bytes, backlog, pages, chase) = Default::default();
         let mut mover = Mover {
             pool: self,
             target: &target,
@@ -177,7 +181,8 @@ impl<F: Fleet> Pool<F> {
             backlog,
             fetched,
             growth: 0,
-            commits,
+            pages,
+            chase,
             saved_at: self.0.now(),
         };
         let ended = match mover.run().await {
@@ -251,7 +256,9 @@ impl<F: Fleet> Mover<'_, F> {
         if self.deed_in(&source).or(self.seal_in(&source)).is_none() {
             // A new move must not undo an operator's later one.
             let free = source.parts.iter().map(|it| &it.value).filter(|it| match &it.state {
-                State::Sealed(by) => by.is_automatic && it.copy == self.booked.from,
+                // Positions that have come back are in a new copy.
+                _ if it.copy != self.booked.from => false,
+                State::Sealed(by) => by.is_automatic,
                 _ => source.serves(it),
             });
             let is_free =
@@ -283,13 +290,16 @@ impl<F: Fleet> Mover<'_, F> {
         let mut ahead = pool.sheet(booked, pass, followed, self.fetched, 0).await?;
         while let Some(Sheet { found, root, changes, next }) = ahead {
             self.queue(changes);
+            self.chase.begin_round(pool.0.now());
             self.follow_to(root).await?;
-            let growth = std::mem::take(&mut self.growth).min(MOST_GROWTH);
-            let reading = pool.sheet(booked, next.clone(), followed, self.fetched, growth);
+            let growth = std::mem::take(&mut self.growth);
+            let reading =
+                pool.sheet(booked, next.clone(), followed, self.fetched, growth.min(MOST_GROWTH));
             let looking =
                 OptionFuture::from((pool.0.now() >= next_look).then(|| pool.is_strained(booked)));
             let (done, read, is_strained) = join3(self.page(found, next), reading, looking).await;
             let cost = Duration::from_secs_f64(done? as f64 / booked.pace.rate.get() as f64);
+            self.chase.end_page(pool.0.now(), growth)?;
             (ahead, due) = (read?, due.max(pool.0.now().saturating_sub(CREDIT)) + cost);
             match is_strained {
                 Some(true) => due = due.max(pool.0.now() + LOOK_EVERY),
@@ -353,24 +363,26 @@ impl<F: Fleet> Mover<'_, F> {
     async fn seal(&mut self) -> Result<(Saved<Part>, Option<Duration>)> {
         let (mut light_rounds, mut last) = (0, (u64::MAX, Duration::MAX));
         loop {
-            let (began, commits, source) = (self.pool.0.now(), self.commits, self.source().await?);
+            self.chase.begin_round(self.pool.0.now());
+            let (pages, source) = (self.pages, self.source().await?);
             if let Some(seal) = self.seal_in(&source) {
                 return Ok((seal.clone(), None));
             }
             self.follow_to(source.seq).await?;
             let carry = self.hand_over().await?;
             self.save(carry).await?;
-            let now = self.pool.0.now();
-            let (saved, took) = (self.commits - commits, now - began);
-            light_rounds = if saved <= 2 { light_rounds + 1 } else { 0 };
+            let (saved, took) = (self.pages - pages, self.chase.end_round(self.pool.0.now()));
+            light_rounds = if saved <= LIGHT_PAGES { light_rounds + 1 } else { 0 };
             let is_futile = light_rounds == 0 && saved >= last.0 && took >= last.1;
             last = (saved, took);
-            let is_due = took <= CLOSE
-                || light_rounds >= LIGHT_ROUNDS
-                || (is_futile && self.is_rest_bearable(took / saved as u32).await?);
-            if !is_due {
+            if took > CLOSE && light_rounds < LIGHT_ROUNDS && !is_futile {
                 continue;
             }
+            if !self.is_rest_bearable(took / saved as u32).await? {
+                self.chase.put_off_seal(self.pool.0.now())?;
+                continue;
+            }
+            let now = self.pool.0.now();
             let deed = self.deed_in(&source).expect("it has the deed or the seal");
             let (positions, state) =
                 (self.booked.positions.clone(), State::Sealed(self.booked.clone()));
@@ -383,18 +395,15 @@ impl<F: Fleet> Mover<'_, F> {
         }
     }
 
-    /// Fetches the source's changes up to now, unless they would take too long at that time for `each` commit.
+    /// Fetches the source's changes up to now, unless they would take too long at that time for `each` page.
     async fn is_rest_bearable(&mut self, each: Duration) -> Result<bool> {
-        let most = BEARABLE.div_duration_f64(each).min(MOST_LEFT) * PAGE_BYTES[1] as f64;
-        let last = self.source().await?.seq;
-        self.growth = 0;
-        while self.fetched < last {
+        let pages = BEARABLE.div_duration_f64(each).clamp(LIGHT_PAGES as f64, MOST_LEFT);
+        let (most, last) = ((pages * PAGE_BYTES[1] as f64) as usize, self.source().await?.seq);
+        self.growth = self.backlog.iter().map(weight).sum();
+        while self.growth <= most && self.fetched < last {
             self.queue(self.pool.changes(self.booked, self.fetched).await?);
-            if self.growth as f64 > most {
-                return Ok(false);
-            }
         }
-        Ok(true)
+        Ok(self.growth <= most)
     }
 
     /// Applies the rest of the feed, and saves the deed and the outcome with it.
@@ -404,6 +413,7 @@ impl<F: Fleet> Mover<'_, F> {
         ages: &Ages,
         sealed_at: Option<Duration>,
     ) -> Result<()> {
+        self.chase.begin_last_round(self.pool.0.now());
         self.follow_to(seal.version).await?;
         self.pass_counts().await?;
         let carry = self.hand_over().await?;
@@ -458,8 +468,9 @@ impl<F: Fleet> Mover<'_, F> {
                 let ops = self.adopt_all(change.ops);
                 let ops = Commit::new().replay(&Change { ops, ..change }).ops;
                 for op in ops.into_iter().skip(self.progress.value.ops) {
-                    if self.draft_bytes as u64 >= PAGE_BYTES[1] {
+                    if self.draft_bytes >= COMMIT_BYTES {
                         self.save(Carry::Nothing).await?;
+                        self.chase.check(self.pool.0.now())?;
                     }
                     self.push(op);
                     self.progress.value.ops += 1;
@@ -471,12 +482,14 @@ impl<F: Fleet> Mover<'_, F> {
                 return Ok(());
             }
             self.queue(self.pool.changes(self.booked, self.fetched).await?);
+            if self.fetched < last {
+                self.chase.check(self.pool.0.now())?;
+            }
         }
     }
 
     fn queue(&mut self, (changes, reached): Changes) {
-        let ops = changes.iter().flat_map(|it| &it.ops);
-        self.growth += ops.map(|op| op.bytes().max(KEY_BYTES)).sum::<usize>();
+        self.growth += changes.iter().map(weight).sum::<usize>();
         self.backlog.extend(changes);
         self.fetched = reached;
     }
@@ -531,9 +544,10 @@ impl<F: Fleet> Mover<'_, F> {
     }
 
     async fn save(&mut self, carry: Carry) -> Result<()> {
+        self.pages += (self.draft_bytes as u64).div_ceil(PAGE_BYTES[1]).max(1);
         let commit = self.commit(&Stage::Copying(self.progress.value.clone()));
         self.progress.version = self.pool.step(self.target, commit, carry).await?;
-        (self.commits, self.saved_at) = (self.commits + 1, self.pool.0.now());
+        self.saved_at = self.pool.0.now();
         Ok(())
     }
 
@@ -550,6 +564,10 @@ impl<F: Fleet> Mover<'_, F> {
         let commit = commit.unchanged(Stage::key(id), Some(&self.progress));
         commit.record(Stage::key(id), stage).past(id, self.progress.value.read)
     }
+}
+
+fn weight(change: &Change) -> usize {
+    change.ops.iter().map(|op| op.bytes().max(KEY_BYTES)).sum()
 }
 
 fn page_bytes(pace: Pace) -> usize {

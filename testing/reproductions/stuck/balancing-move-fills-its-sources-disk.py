@@ -23,9 +23,13 @@ def incoming() -> list[str]:
     return [it["positions"] for it in run("ranges", *pool.at) if it["state"] == "incoming"]
 
 
+def position_of(name: str) -> str:
+    return hashlib.sha256(name.encode()).hexdigest()[:12]
+
+
 def find(is_moving: bool, stem: str) -> str:
     for name in (f"{stem}{n}" for n in itertools.count()):
-        position = hashlib.sha256(name.encode()).hexdigest()[:12]
+        position = position_of(name)
         if first <= position <= last if is_moving else position > "f":
             return name
 
@@ -72,6 +76,10 @@ for _ in range(4):
     threading.Thread(target=write, daemon=True).start()
 before = pace()
 time.sleep(30)
+# Once that move has ended, the controller may give the bystander's own range to the slow partition.
+names = itertools.chain([bystander], (f"b{n}" for n in itertools.count()))
+bystander = next(it for it in names if position_of(it) > last and pool.locate(it) == 0)
 after, free = pace(), free_mib(TMP / "disk")
+need(pool.locate(bystander) == 0, "the bystander has moved")
 figure = f"another group saved {before} commits in 3 s, and later {after}. {free} MiB are free"
 verdict_now(3 * after > before, f"{figure}. Moving: {incoming()}")

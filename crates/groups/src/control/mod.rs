@@ -23,7 +23,7 @@ pub use machines::{Machines, Member, Node, Probed};
 pub use roster::{Duty, Roster, Settings, Spare};
 
 use crate::fleet::{Ask, Call, Reply};
-use crate::records::{Move, Retirement, Stage};
+use crate::records::{Move, Retirement, Saved, Stage};
 use crate::{CATALOGUE, Fault, Order, Pool, Positions, Result, Weights};
 use machines::Crew;
 use spares::{Found, Look};
@@ -201,7 +201,7 @@ impl Controller {
         stores: &BTreeMap<u32, Weights>,
         view: &mut Overview,
     ) {
-        self.review_moves(pool, stores).await;
+        self.review_moves(pool, stores, view).await;
         let fit = stores.iter().filter(|(at, store)| !store.is_held && self.crews[at].is_steady());
         let sources = BTreeSet::from_iter(fit.map(|(partition, _)| *partition));
         let targets = sources.iter().copied().filter(|it| self.crews[it].missing.is_empty());
@@ -210,8 +210,7 @@ impl Controller {
         let orders = self.balancer.plan(stores, (sources, targets), &settings, scale);
         let started = join_all(orders.iter().map(|order| pool.obey(order, settings.pace))).await;
         for (order, started) in orders.into_iter().zip(started) {
-            let Order { positions, from, to, .. } = &order;
-            let what = format!("moving {positions} from partition {from} to {to}");
+            let what = moving(&order);
             match &started {
                 Ok(booked) => self.begun.extend(booked.as_ref().map(|it| (order, it.id))),
                 Err(Fault::Unavailable(_) | Fault::Changed(_)) => self.balancer.excuse(&order),
@@ -221,8 +220,14 @@ impl Controller {
         }
     }
 
-    /// A move that gave way to an operator's is no less likely to succeed the next time.
-    async fn review_moves<M: Machines>(&mut self, pool: &Pool<M>, stores: &BTreeMap<u32, Weights>) {
+    /// Tells why moves were cancelled. One that gave way to an operator's is no less likely to succeed
+    /// the next time.
+    async fn review_moves<M: Machines>(
+        &mut self,
+        pool: &Pool<M>,
+        stores: &BTreeMap<u32, Weights>,
+        view: &mut Overview,
+    ) {
         let has_ended = |(order, id): &mut (Order, u64)| {
             stores
                 .get(&order.to)
@@ -230,10 +235,12 @@ impl Controller {
         };
         let ended = Vec::from_iter(self.begun.extract_if(.., has_ended));
         let stages = join_all(ended.iter().map(|(order, id)| pool.stage(order.to, *id))).await;
-        let gave_way = Stage::Cancelled(Stage::OVERRULED.into());
         for ((order, _), stage) in ended.iter().zip(stages) {
-            if matches!(stage, Ok(Some(it)) if it.value == gave_way) {
+            let Ok(Some(Saved { value: Stage::Cancelled(why), .. })) = stage else { continue };
+            if why == Stage::OVERRULED {
                 self.balancer.excuse(order);
+            } else {
+                view.actions.push((moving(order), Err(Fault::Refused(why))));
             }
         }
     }
@@ -265,4 +272,8 @@ impl Controller {
             view.actions.push((format!("{what} the empty partition {partition}"), done));
         }
     }
+}
+
+fn moving(Order { positions, from, to, .. }: &Order) -> String {
+    format!("moving {positions} from partition {from} to {to}")
 }

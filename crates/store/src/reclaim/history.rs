@@ -82,8 +82,13 @@ impl Reclaimer {
             let is_wanted =
                 |next: Start| !allowed.is_past(next.base_seq) && next.index > first_index();
             let is_purged = name.segment_number() < retained.purged_below;
-            let is_unread =
-                |next: Start| next.base_seq > read_by_movers && next.index > first_index();
+            // A mover may have read nearly all of its own segment, so only the later ones count.
+            let later_bytes = kept_bytes - self.size_of(retained, name)?;
+            let is_unread = |next: Start| {
+                next.base_seq > read_by_movers
+                    && next.index > first_index()
+                    && later_bytes + self.logs_from(retained, next.index) <= self.most_unread()
+            };
             if (fits && !is_purged && next.is_none_or(is_wanted)) || next.is_some_and(is_unread) {
                 break;
             }
@@ -93,7 +98,7 @@ impl Reclaimer {
                 });
             }
             kept.pop_front();
-            kept_bytes -= self.size_of(retained, name)?;
+            kept_bytes = later_bytes;
             self.start_of(retained, manifest, name.segment_number())?;
             // One with a bad inode cannot be removed, and is passed in the same way.
             if retained.is_segment_pinned(name)
@@ -135,9 +140,13 @@ impl Reclaimer {
 
     /// Bytes of flushed shard logs that history needs.
     fn history_logs(&self, retained: &Retained) -> u64 {
-        let (stretches, first_index) =
-            (self.stretches.lock(), self.shared.first_index.load(Ordering::SeqCst));
-        retained.garbage.iter().map(|file| stretches.needed_bytes(file, first_index)).sum()
+        self.logs_from(retained, self.shared.first_index.load(Ordering::SeqCst))
+    }
+
+    /// The same, if it began with the record at `index`.
+    fn logs_from(&self, retained: &Retained, index: u64) -> u64 {
+        let stretches = self.stretches.lock();
+        retained.garbage.iter().map(|file| stretches.needed_bytes(file, index)).sum()
     }
 
     fn size_of(&self, retained: &mut Retained, segment: Name) -> Result<u64> {

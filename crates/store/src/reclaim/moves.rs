@@ -1,7 +1,8 @@
 //! What moves between pooled stores ask of history.
 //!
 //! At its target, a move must not push other groups' commits out. At its source, the mover must be able
-//! to read each commit, even if the disk is full or a purge is running.
+//! to read each commit, even if the disk is full or a purge is running. But one that falls behind must
+//! not fill that disk, so it loses its history, and its move with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +29,12 @@ impl Reclaimer {
         let (now, mut movers) = (self.shared.now(), self.movers.lock());
         movers.retain(|_, (_, at)| now < *at + PATIENCE);
         movers.values().map(|(after, _)| *after).min().unwrap_or(Seq::MAX)
+    }
+
+    /// The most history that is kept only because a mover has yet to read it.
+    pub(super) fn most_unread(&self) -> u64 {
+        let level = self.shared.space.level();
+        if level.is_low() { level.floor().bytes / 2 } else { level.total().bytes / 10 }
     }
 
     /// For each move to this store, its last commit and the bytes that it has logged. They are keys, so

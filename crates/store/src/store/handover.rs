@@ -12,6 +12,7 @@ use crate::{Commit, Outcome, Seq, ShardId, Store};
 
 impl Store {
     /// Keeps the history `after` a commit for ten seconds, or until the next call for that `copy`.
+    /// It keeps a tenth of the disk at most, and far less of one that is low.
     pub fn keep_for_mover(&self, copy: u32, after: Seq) {
         self.core.reclaimer.keep_for_mover(copy, after);
     }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::Stage;
-use shardroot_groups::{Host, Positions, Seat};
+use shardroot_groups::{Fault, Host, Positions, Seat};
 use shardroot_store::format::Name;
 use shardroot_store::{Commit, Scan, Seq};
 
-use crate::partition::Partition;
+use crate::partition::{FILLER, Partition};
 use crate::storm::{Storm, Weather};
 
 /// Stores with 512 KiB of history each, and the first tenant's partition and seat.
@@ -82,6 +82,38 @@ fn a_purge_waits_ten_seconds_for_a_mover() {
     storm.world.run_for(Duration::from_secs(10));
     assert!(source.store.purge(None).unwrap().held_by.is_empty());
     assert!(!can_read(source, &seat, cursor));
+}
+
+/// The megabytes that a mover may fall behind, on a disk of 200 with so many `free`.
+fn lag_allowed(free: u64) -> u64 {
+    let (mut storm, at, seat) = scene();
+    let (mut rng, store) = (fastrand::Rng::with_seed(1), storm.partitions[at].store.clone());
+    let mut noise = || Vec::from_iter((0..125_000).flat_map(|_| rng.u64(..).to_le_bytes()));
+    let disk = storm.partitions[at].process.machine().disk();
+    disk.set_capacity(200_000_000);
+    while disk.used() < (200 - free) * 1_000_000 {
+        store.commit(Commit::new().append(1, FILLER, noise())).unwrap();
+    }
+    let (after, source) = (store.head().seq, &mut storm.partitions[at]);
+    for lag in 0..50 {
+        let ask = Ask::Changes { after, copy: seat.copy, positions: Positions::all() };
+        if let Err(fault) = source.answer(Call { origin: None, ask }, None) {
+            assert!(matches!(&fault, Fault::Refused(why) if why.contains("behind")), "{fault}");
+            return lag;
+        }
+        for value in noise().chunks(10_000) {
+            let commit = Commit::new().put(0, "key", value.to_vec());
+            storm.tenants[0].send(&store, &seat, commit).unwrap();
+        }
+        storm.world.run_for(Duration::from_secs(1));
+    }
+    panic!("history is kept without bound");
+}
+
+#[test]
+fn a_mover_holds_a_tenth_of_its_sources_disk_and_little_of_a_low_one() {
+    let lags = [200, 24].map(lag_allowed);
+    assert!(matches!(lags, [9..=22, 3..=9]), "{lags:?}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::races::founded;
 use crate::tenant::Tenant;
 
 /// The network, and what happens before each call.
-struct Interrupted<F>(Network, F);
+pub struct Interrupted<F>(pub Network, pub F);
 
 impl<F: AsyncFn(u32, &Ask)> Fleet for Interrupted<F> {
     async fn call(&self, partition: u32, call: Call) -> Result<(Origin, Reply)> {
@@ -99,6 +99,16 @@ fn nothing_is_sealed_before_a_burst_has_been_copied() {
 
 #[test]
 fn a_move_that_an_operator_has_overridden_is_not_to_be_booked_anew() {
+    override_a_move(&[1]);
+}
+
+#[test]
+fn nor_is_one_whose_range_has_left_and_come_back() {
+    override_a_move(&[1, 0]);
+}
+
+/// While the target of a move from partition 0 is silent, the range goes to each of `homes`.
+fn override_a_move(homes: &'static [u32]) {
     let mut storm = founded();
     let positions = storm.surveys()[0].parts[0].value.positions.clone();
     let first = positions.clone();
@@ -106,8 +116,10 @@ fn a_move_that_an_operator_has_overridden_is_not_to_be_booked_anew() {
     let id = storm.surveys()[2].incoming().unwrap().1.id;
     storm.partitions[2].fault = Some(Fault::Unavailable("it is paused".into()));
     storm.finish(async move |pool| {
-        pool.start(&positions, 1, Pace::default()).await.unwrap();
-        pool.carry_on(1).await.unwrap();
+        for &home in homes {
+            pool.start(&positions, home, Pace::default()).await.unwrap();
+            pool.carry_on(home).await.unwrap();
+        }
     });
     storm.partitions[2].fault = None;
     storm.finish(async move |pool| {

@@ -11,6 +11,7 @@ mod interrupted;
 mod limits;
 mod mail;
 mod network;
+mod outrun;
 mod partition;
 mod races;
 mod rounds;
@@ -65,7 +66,8 @@ fn controllers_split_balance_and_retire_with_no_loss() {
         storm.controllers = 2;
         storm
     };
-    blow_on(storm, 24, &["taken", "split", "grew", "retired", "revived"]);
+    // Only one storm in nine ends a retirement.
+    blow_on(storm, 72, &["taken", "split", "grew", "retired", "revived"]);
 }
 
 #[test]

@@ -71,8 +71,8 @@ async fn retire(&Args { partition, cancel, patience, ref seeds }: &Args) -> Resu
         ensure!(
             progressed.elapsed() < patience.timeout.0,
             "no range is leaving partition {partition}, and that goes on when it can. It needs another \
-             with all its nodes, room and a free shard, and a damaged range cannot leave{}: \
-             see `cluster status`, or add --cancel",
+             with all its nodes, room, a free shard and the speed to keep up with callers, and a \
+             damaged range cannot leave{}: see `cluster status`, or add --cancel",
             silent_copies(&view)
         );
         tokio::time::sleep(POLL).await;
