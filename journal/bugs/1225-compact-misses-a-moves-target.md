@@ -1,6 +1,6 @@
 # 1225. `compact --group` succeeds during a move, and the target keeps the deleted value
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Promise.** P221: the slow erasure (delete, `compact --group`, wait until `ranges` shows only `owned`, wait for history) leaves no value.
@@ -11,4 +11,10 @@ Found by: the tester of the core
 
 **Cause.** `compact::group` compacts the incoming copy too early, which writes the value to a table. The delete comes later, and nothing compacts there again: `scour` covers only dropped parts. `held_by` has `move:`, but only `copy:` fails the command (bug 944), and the guide says that waiting is enough. `erase` shares this code, as does a moving sender's outbox.
 
-Expected to fail: secure/compact-misses-a-moves-target
+**Fix.** `compact --group` and `erase` wait until no partition has an incoming copy of the group or of its senders. After `--timeout` they compact what there is, and fail. A move that opens later never copies the key.
+
+**Test.** The script, which failed before.
+
+**Cost.** During a long move both now fail, where they used to succeed too early. `erase` has deleted the keys by then.
+
+Script in CI: secure/compact-misses-a-moves-target

@@ -3,19 +3,23 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
-use shardroot_client::Client;
-use shardroot_client::pb::CompactResponse;
+use shardroot_client::pb::{CompactResponse, RangeState};
+use shardroot_client::{Client, Config};
 use shardroot_groups::{Host, Position, Positions};
 use shardroot_store::{Commit, Compacted, Group, Seq, ShardId, Store};
 
+use crate::args::Remote;
 use crate::groups::letters::{drain, release};
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
+
+const POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(mut_arg("create", |create| create.hide(true)))]
@@ -51,6 +55,14 @@ struct Line {
     held_by: Vec<String>,
 }
 
+/// Where a group's values may lie.
+struct Tour {
+    /// Partitions, each with one of its shards or all.
+    visits: BTreeSet<(u32, Option<ShardId>)>,
+    /// A move's target is among them, which may have copied a key and not yet its delete.
+    is_early: bool,
+}
+
 pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(name) = args.group {
         let remote = &args.writer.target.remote;
@@ -60,7 +72,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             client.group(named.clone()).locate().await?;
             drain(&client, &named, remote).await?;
             let senders = release(&client, &named, false).await?;
-            group(&client, (&named, &senders), args.purge, out).await
+            group(&client, (&named, &senders), args.purge, remote, out).await
         });
     }
     let lines = args.writer.with(|writer| match writer {
@@ -78,23 +90,17 @@ pub async fn group(
     client: &Client,
     (group, senders): (&Group, &Positions),
     purges: bool,
+    remote: &Remote,
     out: Output,
 ) -> Result<()> {
-    let (position, mut visits) = (Position::of(&group.name), BTreeSet::new());
-    for partition in client.map().await?.created() {
-        let list = client.partition(partition).ranges(false).await?;
-        if purges {
-            visits.extend((!list.plain).then_some((partition, None)));
-            continue;
+    let deadline = Instant::now() + remote.timeout.map_or(Config::default().timeout, |span| span.0);
+    let Tour { visits, is_early } = loop {
+        let tour = Tour::plan(client, (group, senders), purges).await?;
+        if !tour.is_early || Instant::now() >= deadline {
+            break tour;
         }
-        for range in list.ranges {
-            let positions: Positions = range.positions.parse().map_err(anyhow::Error::msg)?;
-            // Outboxes lie in a copy's first shard.
-            let first = u32::from(positions.overlaps(senders));
-            let shards = if positions.contains(position) { range.shards } else { first };
-            visits.extend((0..shards).map(|it| (partition, Some(range.first_shard + it))));
-        }
-    }
+        tokio::time::sleep(POLL).await;
+    };
     let (mut is_done, mut is_missed) = (true, false);
     for (partition, shard) in visits {
         let lines = of_copies(&client.partition(partition), shard, purges, true).await?;
@@ -104,7 +110,35 @@ pub async fn group(
     end(purges, is_done)?;
     // History and readers let go by themselves, but such a copy may never merge those tables.
     ensure!(!is_missed, "a copy was not compacted, and keeps the values: bring it back first");
+    ensure!(!is_early, "a move's target may keep the values: let it end, or cancel it, first");
     Ok(())
+}
+
+impl Tour {
+    async fn plan(
+        client: &Client,
+        (group, senders): (&Group, &Positions),
+        purges: bool,
+    ) -> Result<Self> {
+        let (position, mut visits, mut is_early) =
+            (Position::of(&group.name), BTreeSet::new(), false);
+        for partition in client.map().await?.created() {
+            let list = client.partition(partition).ranges(false).await?;
+            if purges {
+                visits.extend((!list.plain).then_some((partition, None)));
+                continue;
+            }
+            for range in list.ranges {
+                let positions: Positions = range.positions.parse().map_err(anyhow::Error::msg)?;
+                // Outboxes lie in a copy's first shard.
+                let first = u32::from(positions.overlaps(senders));
+                let shards = if positions.contains(position) { range.shards } else { first };
+                is_early |= shards > 0 && range.state() == RangeState::Incoming;
+                visits.extend((0..shards).map(|it| (partition, Some(range.first_shard + it))));
+            }
+        }
+        Ok(Self { visits, is_early })
+    }
 }
 
 /// It says whether nothing is still held.

@@ -35,7 +35,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         drained.context("its keys are deleted, but more may arrive: run `erase` again")?;
         let compacted = async {
             let senders = release(&client, &group, true).await?;
-            compact::group(&client, (&group, &senders), false, out).await
+            compact::group(&client, (&group, &senders), false, &args.remote, out).await
         };
         compacted
             .await
