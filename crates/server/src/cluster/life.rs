@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardroot_groups as groups;
 use shardroot_replication::life::{self, Exit, Fetching, Host, Opening};
 use shardroot_replication::{Member, Replica, Status};
 use shardroot_store::{Bytes, Error, Result, ShardId, Store};
@@ -18,6 +19,8 @@ use super::{Shared, blocking, gossip, lone, map, seat};
 
 /// The size of one request for part of an image.
 const REQUEST_BYTES: u64 = 512 << 10;
+/// How long a retired node puts off its exit for its purge.
+const LAST_PURGE: Duration = Duration::from_secs(60);
 
 pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     if let Some(seat) = shared.seat.get() {
@@ -44,12 +47,37 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
     tokio::select! {
         biased;
         superseded = gossip::publish(shared, seat) => {
-            let _ = shared.stopping.set(());
-            store.await.and(Err(shared.give_up(superseded)))
+            let stop = async {
+                purge_if_retired(shared, seat).await;
+                let _ = shared.stopping.set(());
+            };
+            tokio::join!(stop, store).1.and(Err(shared.give_up(superseded)))
         }
         ended = &mut store => ended,
         never = gossip::run(shared, seat) => match never {},
         never = gossip::seek_witness(shared, seat) => match never {},
+    }
+}
+
+/// No later purge visits a retired partition, and its leader waits for no follower's compaction or history.
+async fn purge_if_retired(shared: &Arc<Shared>, seat: &Seat) {
+    let is_retired = map::placement(&shared.load_map().await, seat.partition)
+        .is_some_and(|it| it.retired.is_some());
+    let Some(store) = shared.view.borrow().store.clone().filter(|_| is_retired) else { return };
+    let is_empty = |store: &Store| -> Result<bool> {
+        Ok(groups::Host::served_shards(store)?.is_empty()
+            && groups::Host::holders(store)?.is_empty())
+    };
+    let purge = blocking(move || match is_empty(&store)? {
+        true => store.purge(None).map(|it| it.held_by.join("; ")),
+        false => Ok("it is behind, and still has ranges".into()),
+    });
+    let why = match tokio::time::timeout(LAST_PURGE, purge).await {
+        Ok(held_by) => held_by.unwrap_or_else(|error| error.to_string()),
+        Err(_) => "its purge took too long".into(),
+    };
+    if !why.is_empty() {
+        tracing::warn!("this directory may keep values that are erased later, so wipe it: {why}");
     }
 }
 
