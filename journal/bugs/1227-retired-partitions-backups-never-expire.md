@@ -1,6 +1,6 @@
 # 1227. A retired partition's backups never expire, so an erased group stays restorable
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Promise.** P221: the slow erasure ends with "wait for `--backup-keep`", and leaves no value.
@@ -11,4 +11,15 @@ Found by: the tester of the core
 
 **Cause.** Only a partition's own nodes prune its place, and they exit once `--history` has expired, which by default is an hour into a keep of a week. So the last week of all its groups stays for good. The manual never says to prune or remove that place. `dump --from` and `cluster restore` also still look for it, so check before you advise that.
 
-Expected to fail: secure/retired-partitions-backups-never-expire
+The tester of the operator's tools found it too.
+
+**Fix.** The first partition that stays prunes those places. No wall clock may hasten a prune, so it notes in each how long it has seen pass. The last backup must stay, for `dump --from` and `cluster restore`.
+So an emptied partition's backups are full ones, which share no pack with its former groups.
+
+**Not chosen.** To keep the nodes running for `--backup-keep` would hold three machines for a week.
+
+**Test.** The script, which failed before.
+
+**Cost.** A listing, two reads and a write for each retired place in each period, not timed. The last backup of a partition that 0.4.0 retired may still share such packs.
+
+Script in CI: secure/retired-partitions-backups-never-expire

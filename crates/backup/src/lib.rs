@@ -32,6 +32,7 @@ mod bucket;
 mod check;
 mod copier;
 mod destination;
+mod ended;
 mod error;
 mod extract;
 mod fault;
@@ -61,6 +62,7 @@ mod work;
 
 pub use backup::{Made, Scope, backup, backup_checked, backup_latest, backup_rival};
 pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
+pub use ended::note_time_since_end;
 pub use error::{Error, Result};
 pub use extract::extract;
 pub use fork::expect_no_fork;

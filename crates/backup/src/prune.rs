@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::pack::{self, PackId, Stock};
 use crate::record::{self, Numbers, PRUNED, Record, between_prunes};
-use crate::{Covered, Error, Place, Result, fork};
+use crate::{Covered, Error, Place, Result, ended, fork};
 
 /// A pruned backup's number stays taken until this many later backups are complete.
 const NUMBERS_HELD: u64 = 100;
@@ -98,9 +98,10 @@ fn to_keep(
     keep: Keep,
 ) -> Result<(BTreeSet<u64>, BTreeSet<PackId>)> {
     // Dates come from clocks that may be wrong, so the store must also have seen that much time pass.
-    let with_old_seq = |age| {
-        let when_made = newest.contents(place, stock)?.image.seq_older_than(age);
-        let is_old = Covered::age_of(place, newest)? >= Some(age);
+    let with_old_seq = |age: Duration| {
+        let rest = age.saturating_sub(ended::time_since(place, newest)?);
+        let when_made = newest.contents(place, stock)?.image.seq_older_than(rest);
+        let is_old = rest.is_zero() || Covered::age_of(place, newest)? >= Some(age);
         Ok::<_, Error>((age, if is_old { newest.head.seq } else { when_made }))
     };
     let within = keep.within.map(with_old_seq).transpose()?;

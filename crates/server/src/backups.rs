@@ -12,6 +12,7 @@
 
 mod audit;
 mod opening;
+mod retired;
 mod round;
 mod saved;
 mod told;
@@ -36,6 +37,7 @@ use crate::Standing;
 use crate::cluster::map;
 use crate::service::Service;
 use audit::Audit;
+use retired::Retired;
 use round::{Claim, Done, Plan, Round};
 use saved::{Pinned, Saved};
 use told::Told;
@@ -92,6 +94,7 @@ struct Schedule {
     written: Option<u64>,
     running: Option<Round>,
     audit: Audit,
+    retired: Retired,
     /// The packs that the audit has found damaged, until a backup does without them.
     damaged: Vec<Damage>,
     /// What this node's last backup covers, until the lease says so.
@@ -125,6 +128,7 @@ impl Backups {
                 newest: None,
             },
             audit: Audit::new(&self),
+            retired: Retired::default(),
             damaged: Vec::new(),
             settings: self,
             saved: Saved { service: service.clone(), runtime: Handle::current() },
@@ -266,7 +270,17 @@ impl Schedule {
     fn plan(&self, snapshot: Snapshot, began: SystemTime) -> Plan {
         let (settings, saved, damaged) =
             (self.settings.clone(), self.saved.clone(), self.damaged.clone());
-        Plan { settings, saved, snapshot, began, damaged, prunes: false, claim: Claim::Owner }
+        let retired = self.retired.clone();
+        Plan {
+            settings,
+            saved,
+            snapshot,
+            began,
+            damaged,
+            prunes: false,
+            retired,
+            claim: Claim::Owner,
+        }
     }
 
     /// This node's claim to a place that a forced recovery has, whose map is `theirs`. A node that led

@@ -9,9 +9,11 @@ use shardroot_backup::{
     Covered, Damage, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, backup_rival,
     prune,
 };
+use shardroot_groups::Observed;
 use shardroot_store::observer::{Snapshot, give_way};
 
 use super::Backups;
+use super::retired::Retired;
 use super::saved::{Pinned, Saved};
 
 /// Packs in flight. They take memory beyond the store's budget.
@@ -27,6 +29,7 @@ pub(super) struct Plan {
     /// Packs that it must not rely on.
     pub damaged: Vec<Damage>,
     pub prunes: bool,
+    pub retired: Retired,
     pub claim: Claim,
 }
 
@@ -64,14 +67,17 @@ impl Round {
         let thread = thread::spawn(move || {
             give_way();
             let (settings, prunes) = (plan.settings.clone(), plan.prunes);
-            let failures = plan.saved.service.metrics.backups.failures.clone();
+            let (service, retired) = (plan.saved.service.clone(), plan.retired.clone());
             let done = plan.back_up(&place);
             // The place may have been full.
             if (prunes || matches!(done, Err(Error::Place(_))))
                 && !settings.prune(&place)
                 && done.is_ok()
             {
-                failures.inc();
+                service.metrics.backups.failures.inc();
+            }
+            if done.is_ok() {
+                retired.tend(&service, &settings, prunes);
             }
             done
         });
@@ -90,7 +96,9 @@ impl Round {
 impl Plan {
     fn back_up(self, place: &Place) -> Result<Done> {
         let Self { settings, saved, snapshot, began, damaged, claim, .. } = self;
-        let scope = Scope { take_over: claim == Claim::Heir, ..Scope::default() };
+        // A retired partition's last backup stays for good, so it must share no pack with its groups' values.
+        let full = Observed::new(snapshot.clone(), false).is_ok_and(|it| it.is_retired());
+        let scope = Scope { full, take_over: claim == Claim::Heir, ..Scope::default() };
         let work = Work { rate: settings.rate, jobs: JOBS, ..Work::default() };
         let failures = &saved.service.metrics.backups.failures;
 
