@@ -1,6 +1,6 @@
 # 1230. The recipe for one group stops after its `erase`, and its rerun destroys the only copy of later commits
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** P250: `erase` and `load` bring the group back. restore.md: `acme-before.jsonl` "alone has what came after the newest backup".
@@ -11,4 +11,10 @@ Found by: the tester of the operator's tools
 
 **Cause.** Since 944, `erase` deletes the keys and then exits with 1 if a copy is down, so `&&` skips `load`. And `load` lacks `--overwrite`, so one letter after the erasure stops it. Nothing guards the `before` file (the rest of 902).
 
-Expected to fail: lose/group-recipe-stops-after-its-erase
+**Fix.** The fault was the recipe's. Each run now has a `before` file of its own. A `compact` comes first, which fails for the causes that `erase` does, and the load overwrites what letters have added.
+
+**Test.** The script, which runs the manual's text, with and without `letters`.
+
+**Cost.** The recipe does not start while a copy is down.
+
+Script in CI: lose/group-recipe-stops-after-its-erase
