@@ -1,6 +1,6 @@
 # 1235. A purge leaves an erased group's name in the manifests, if one of its keys had expired
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Promise.** docs/building/retention.md: "A purge removes an erased group's name too, unless it has rules or is named in another's `undelivered/`" (bug 951).
@@ -11,4 +11,10 @@ Found by: the tester of the core
 
 **Cause.** An expiry leaves a floor whose pattern has the group's name, and any lane's. Only the end of a merge forgets floors (`Merge::apply`, `TableSet::forgetting`). `Flushed::onto` keeps them even when it writes no table, and a shard with no run is never merged. `Maintenance::sizes` then skips it for good. By reading, a plain store keeps such patterns too.
 
-Expected to fail: secure/purge-leaves-a-name-in-an-expirys-floor
+**Fix.** A shard that is left with no table keeps no floor. That holds after a flush, a merge, and the removal of tables that have expired whole. One that 0.4.0 left so loses its floors at its next flush.
+
+**Test.** The script, which failed before. The trees' random tests now assert it after each flush.
+
+**Cost.** None seen.
+
+Script in CI: secure/purge-leaves-a-name-in-an-expirys-floor

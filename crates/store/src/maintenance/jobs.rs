@@ -77,7 +77,7 @@ impl Maintenance {
         });
         if let Some(ids) = expired.ok().filter(|ids| !ids.is_empty()) {
             let (old, flushed) = tree.tables();
-            let new = old.dropping(&ids);
+            let new = old.expiring(&ids);
             self.tally.lock().expired_bytes += old.bytes() - new.bytes();
             self.install(planner, shard, new, flushed);
         }

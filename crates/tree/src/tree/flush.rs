@@ -37,6 +37,7 @@ impl Flushed {
             numbers: self.numbers,
             ..tables.with(self.seq, self.tables, self.is_oldest)
         }
+        .forgetting(&Expiry::default())
     }
 }
 

@@ -132,7 +132,9 @@ impl TableSet {
     }
 
     /// Without those of its floors that are in `swept`, under which no table has a key left.
+    /// With no table it keeps none, since no merge would come to remove their patterns.
     pub(super) fn forgetting(mut self, swept: &Expiry) -> TableSet {
+        let swept = if self.runs.is_empty() { &self.expiry.clone() } else { swept };
         self.settled = self.settled.max(self.expiry.forget(swept));
         self
     }
@@ -150,6 +152,11 @@ impl TableSet {
                 (!span.is_empty()).then(|| TableMeta { span, clipped: true, ..table.clone() })
             },
         )
+    }
+
+    /// As [`dropping`](Self::dropping), for tables that have expired whole.
+    pub fn expiring(&self, ids: &[u64]) -> TableSet {
+        self.dropping(ids).forgetting(&Expiry::default())
     }
 
     /// Without the tables with these ids.

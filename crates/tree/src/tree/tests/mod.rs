@@ -185,7 +185,12 @@ impl Rig {
         let (tables, flushed) = self.tree.tables();
         if seq > flushed {
             let run = self.with_output(|output| self.tree.flush(&self.forest, seq, output));
-            self.install(run.unwrap().onto(&tables), seq);
+            let tables = run.unwrap().onto(&tables);
+            assert!(
+                tables.depth() > 0 || !tables.expiry.touches(&crate::table::Span::ALL),
+                "a floor outlives all keys"
+            );
+            self.install(tables, seq);
         }
     }
 
@@ -214,7 +219,7 @@ impl Rig {
 
     fn expire(&self) {
         let (tables, flushed) = self.tree.tables();
-        self.install(tables.dropping(&self.tree.expired(&self.forest).unwrap()), flushed);
+        self.install(tables.expiring(&self.tree.expired(&self.forest).unwrap()), flushed);
     }
 
     fn reopen(&mut self) {
