@@ -5,6 +5,7 @@ It needs the Python client's development environment, and SHARDROOT and SHARDROO
 
 import argparse
 import json
+import pickle
 import random
 import re
 import shutil
@@ -25,7 +26,7 @@ import grpc  # noqa: E402
 import verdicts  # noqa: E402
 from pools import Pool  # noqa: E402
 from record import Tally  # noqa: E402
-from wire import Fleet, covers  # noqa: E402
+from wire import Fleet, Node, covers  # noqa: E402
 
 import rig  # noqa: E402
 import shardroot  # noqa: E402
@@ -39,6 +40,9 @@ parser.add_argument("--seconds", type=float, default=60)
 parser.add_argument("--reconcile", action="store_true", help="also run that command, needlessly")
 parser.add_argument("--wide", action="store_true", help="first move 1.1 GB, into several shards")
 parser.add_argument("--retire", action="store_true", help="also begin and cancel retirements")
+parser.add_argument("--grow", action="store_true", help="give lone partitions replicas meanwhile")
+parser.add_argument("--backups", action="store_true", help="schedule them, and release letters")
+parser.add_argument("--keep", type=Path, help="a new folder for the record and disks of a failure")
 parser.add_argument("--forge", action="store_true", help="also tell the judge lies")
 args = parser.parse_args()
 sys.excepthook = lambda *error: traceback.print_exception(*error) or rig.crashed(*error)
@@ -49,7 +53,9 @@ if args.plain:
     rig.settle_doubts(cluster.addr)
     crews, at = [range(3)], ("--addr", cluster.addr)
 else:
-    cluster = Pool(partitions=3, replicas=args.replicas)
+    (place := rig.TMP / "backups").mkdir()
+    flags = ["--backup-to", place, "--backup-every", "3s"] * args.backups
+    cluster = Pool(*flags, partitions=3, replicas=args.replicas)
     settings = cluster.topology.read_text()
     cluster.topology.write_text(settings.replace("shards = 32", f"shards = {args.shards}"))
     cluster.form()
@@ -69,6 +75,7 @@ if args.wide:
     for n in range(9):
         ballast.commit(shardroot.Commit().delete_range(f"{n}", "004", None))
 fleet = Fleet([[cluster.addrs[n] for n in crew] for crew in crews])
+was_lone = bool(lone := {at for at, crew in enumerate(crews) if len(crew) == 1})
 
 
 def keep(step, *given, pause=0.01, until=lambda: record.is_over):
@@ -127,11 +134,34 @@ def retire():
     faults["retire"] += rig.call(*command, "--cancel").returncode == 0
 
 
+def grow():
+    """Each partition in turn, while the faults go on."""
+    for partition, crew in enumerate(crews):
+        time.sleep(rng.uniform(0, args.seconds / 4))
+        new = range(len(cluster.addrs), len(cluster.addrs) + 2)
+        cluster.addrs += rig.free_addrs(2)
+        cluster.dirs += [rig.TMP / f"new-{n}" for n in new]
+        cluster.start(*new)
+        fleet.crews[partition] += [Node(cluster.addrs[n]) for n in new]
+        crews[partition] = [*crew, *new]
+        nodes = [f"z{n}={cluster.addrs[n]}" for n in new]
+        command = "cluster", "add-replicas", "--addr", cluster.addrs[crew[0]], *nodes
+        has_grown = rig.within(120, lambda it=command: rig.call(*it).returncode == 0, 0.3)
+        tally.check("P145 a growth survives restarts", has_grown, partition)
+        lone.discard(partition)
+        faults["grow"] += 1
+
+
+def compact():
+    done = rig.call("compact", *at, "--group", rng.choice(names).decode())
+    faults["compact"] += done.returncode == 0
+
+
 def fault():
     partition = rng.randrange(len(crews))
     leader = cluster.addrs.index(fleet.leader(partition)[0].addr)
     node = rng.choice([leader, rng.choice(crews[partition])])
-    kinds = ["kill", "term", "pause"] + ["wipe", "kill all"] * (len(crews[0]) > 1)
+    kinds = ["kill", "term", "pause"] + ["wipe", "kill all"] * (partition not in lone)
     kind, child = rng.choice(kinds), cluster.children[node]
     if kind == "wipe" and rig.call("cluster", "status", *at, "--check").returncode:
         return
@@ -154,7 +184,7 @@ def fault():
 
 def judge(check):
     pasts = {it.group: verdicts.Past(it.group, it.changes, record, check) for it in whole}
-    verdicts.judge_commits(record, pasts, check, is_lone=len(crews[0]) == 1)
+    verdicts.judge_commits(record, pasts, check, is_lone=was_lone)
     verdicts.judge_reads(record, pasts, check)
     verdicts.judge_feeds(record, pasts, check)
     if args.plain:
@@ -190,6 +220,8 @@ if not args.plain:
     threads += [keep(move, pause=0.5) for _ in range(2)]
     threads += [keep(reconcile, pause=0.05) for _ in range(args.reconcile)]
     threads += [keep(retire) for _ in range(2 * args.retire)]
+    threads += [keep(grow, until=lambda: not lone) for _ in range(args.grow)]
+    threads += [keep(compact, pause=1) for _ in range(args.backups)]
     plans = [dict(group=None, lanes=[], snapshot=n % 2 == 0, lag=n * 1500) for n in range(4)]
     for n, group in enumerate(names):
         lanes = [it.hex() for it in rng.sample(callers.LANES, n % 3)]
@@ -226,4 +258,10 @@ for name, times in sorted(tally.checked.items()):
     print(f"{times:10,}  {name}", *[f"({len(evidence)} FAILED)"] * bool(evidence))
     for text in evidence[:2]:
         print(f"{'':12}{text}")
+if args.keep and tally.violations:
+    for child in cluster.children.values():
+        rig.kill(child)
+    shutil.copytree(rig.TMP, args.keep)
+    changes = {it.group: it.changes for it in whole}
+    (args.keep / "record.pickle").write_bytes(pickle.dumps((record.sent, record.repeats, changes)))
 rig.verdict_now(not tally.violations, f"{len(tally.violations)} violations")
