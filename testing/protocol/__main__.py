@@ -37,6 +37,7 @@ parser.add_argument("--replicas", type=int, default=3, help="of a pool")
 parser.add_argument("--shards", type=int, default=1024, help="of a pool")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--seconds", type=float, default=60)
+parser.add_argument("--movers", type=int, default=2, help="how many moves may run at once")
 parser.add_argument("--reconcile", action="store_true", help="also run that command, needlessly")
 parser.add_argument("--wide", action="store_true", help="first move 1.1 GB, into several shards")
 parser.add_argument("--retire", action="store_true", help="also begin and cancel retirements")
@@ -217,7 +218,7 @@ threads += [keep(callers.read, fleet, record, rng, names) for _ in range(3)]
 threads += [keep(short_feed) for _ in range(6)] + [keep(fault, pause=1.5)]
 if not args.plain:
     rig.run(*rule, "u/", "--group", names[0].decode())
-    threads += [keep(move, pause=0.5) for _ in range(2)]
+    threads += [keep(move, pause=0.5) for _ in range(args.movers)]
     threads += [keep(reconcile, pause=0.05) for _ in range(args.reconcile)]
     threads += [keep(retire) for _ in range(2 * args.retire)]
     threads += [keep(grow, until=lambda: not lone) for _ in range(args.grow)]

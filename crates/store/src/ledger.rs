@@ -67,6 +67,9 @@ struct Verdict {
     outcome: Outcome,
     digest: Digest,
     was_handed_over: bool,
+    /// Set if it is `moved`, which answers no attempt under a later tenure. A later commit of its
+    /// client may have been saved under that, and this one must not be sent on to run behind it.
+    last_tenure: Option<Seq>,
 }
 
 impl Ledger {
@@ -321,10 +324,13 @@ impl Ledger {
         self.verdicts.get(&(id.client.clone(), id.number)).is_some_and(|it| it.digest != digest)
     }
 
-    /// Remembers how a commit that saved nothing ended.
-    pub fn decide(&mut self, id: &Identity, digest: Digest, outcome: &Outcome) {
+    /// Remembers how a commit that saved nothing ended under `tenure`.
+    pub fn decide(&mut self, id: &Identity, digest: Digest, tenure: Seq, outcome: &Outcome) {
         let key = (Bytes::copy_from_slice(&id.client), id.number);
-        self.keep(key, Verdict { outcome: outcome.clone(), digest, was_handed_over: false });
+        let earlier = || self.verdicts.get(&key).and_then(|it| it.last_tenure).unwrap_or(0);
+        let is_moved = matches!(outcome, Err(CommitError::Refused(Cause::Moved, _)));
+        let (outcome, last_tenure) = (outcome.clone(), is_moved.then(|| tenure.max(earlier())));
+        self.keep(key, Verdict { outcome, digest, was_handed_over: false, last_tenure });
     }
 
     /// Those of `copy`'s clients that were decided at `seq` `from` or later, with that `seq`, in order.
@@ -345,7 +351,7 @@ impl Ledger {
     pub fn adopt_verdicts(&mut self, copy: u32, verdicts: Vec<Unsaved>) {
         for (name, number, outcome, digest) in verdicts {
             let key = (Scope::name(copy, &name), number);
-            self.keep(key, Verdict { outcome, digest, was_handed_over: true });
+            self.keep(key, Verdict { outcome, digest, was_handed_over: true, last_tenure: None });
         }
     }
 
@@ -375,9 +381,9 @@ impl Ledger {
         table.apply(&summary, &mut overview.forgotten);
     }
 
-    /// The answer to a commit with `digest` under `id`. Its client has had that number or a higher
-    /// one decided, and all that was ordered before this question is saved.
-    pub fn outcome_of(&mut self, id: &Identity, digest: Digest) -> Outcome {
+    /// The answer to a commit with `digest` under `id` and `tenure`. Its client has had that number or
+    /// a higher one decided, and all that was ordered before this question is saved.
+    pub fn outcome_of(&mut self, id: &Identity, digest: Digest, tenure: Seq) -> Outcome {
         let doubt = |outcome: &Outcome| match outcome {
             Ok(_) => 0,
             Err(CommitError::Refused(Cause::Superseded, _)) => 4,
@@ -385,12 +391,12 @@ impl Ledger {
             Err(CommitError::Unknown(..)) => 2,
             Err(CommitError::Invalid(_)) => 3,
         };
-        let own = self.outcome_under(id, digest);
+        let own = self.outcome_under(id, digest, tenure);
         let Some(twin) = id.twin() else { return own };
-        std::cmp::min_by_key(own, self.outcome_under(&twin, digest), doubt)
+        std::cmp::min_by_key(own, self.outcome_under(&twin, digest, tenure), doubt)
     }
 
-    fn outcome_under(&mut self, id: &Identity, digest: Digest) -> Outcome {
+    fn outcome_under(&mut self, id: &Identity, digest: Digest, tenure: Seq) -> Outcome {
         let decided = match self.receipt(id) {
             Some((receipt, Digest::UNKNOWN)) => return undigested(id, receipt),
             Some((receipt, digest)) => {
@@ -400,6 +406,7 @@ impl Ledger {
             None => (self.verdicts.get(&(id.client.clone(), id.number)))
                 // With no `born`, a repeat may have been saved since, and its receipt dropped.
                 .filter(|_| self.would_remember(id))
+                .filter(|it| it.last_tenure.is_none_or(|last| tenure <= last))
                 .map(|it| (it.outcome.clone(), it.digest, it.was_handed_over)),
         };
         if let Some((outcome, first, has_moved)) = decided {
@@ -482,8 +489,11 @@ mod tests {
         let mut catalog = Catalog::new(Overview::default());
         catalog.clients.apply(&summary, &mut catalog.overview.forgotten);
         let id = Identity { since, ..Identity::new(client, 1) };
-        let outcome =
-            Ledger::new(catalog, 0, 0, Duration::ZERO).outcome_of(&id, Digest::of(&Commit::new()));
+        let outcome = Ledger::new(catalog, 0, 0, Duration::ZERO).outcome_of(
+            &id,
+            Digest::of(&Commit::new()),
+            0,
+        );
         assert!(matches!(outcome, Ok(_) | Err(CommitError::Unknown(Cause::Forgotten, _))));
         outcome.ok().map(|receipt| receipt.seq)
     }

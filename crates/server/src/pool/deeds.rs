@@ -141,10 +141,13 @@ impl Placer {
             (Some(_), Some(group)) if stays && group.tenure == 0 && seen_seq == 0 => {
                 Err(UNBOUND.into())
             }
-            (Some((view, store)), Some(group)) => {
+            (Some((view, store)), Some(mut group)) => {
                 let position = Position::of(&group.name);
                 let seat = view.find(&group, position).map(|(seat, _)| seat);
-                let seat = seat.filter(|it| !stays || it.tenure <= seen_seq.max(group.tenure));
+                if stays && group.tenure == 0 {
+                    group.tenure = seen_seq;
+                }
+                let seat = seat.filter(|it| !stays || it.tenure <= group.tenure);
                 // Its receipt is not here, so the store must not judge it, not even as overloaded.
                 if seat.is_none() && commit.id.is_some() && !stays && group.check().is_ok() {
                     return Err(CommitError::Refused(Cause::Moved, not_here(&group)));

@@ -26,11 +26,8 @@ pub(super) fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: V
         Verdict::Failed(error) => Err(error),
     };
     let Some(id) = &reply.id else { return unsaved };
-    // It uses up no number, and its look-up under the next tenure must not be sent away again.
+    ledger.decide(id, reply.digest, reply.tenure, &unsaved);
     let is_moved = matches!(unsaved, Err(CommitError::Refused(Cause::Moved, _)));
-    if !(is_moved && id.is_born_in_group) {
-        ledger.decide(id, reply.digest, &unsaved);
-    }
     match unsaved {
         // A repeat may have been judged again since, and saved in the same batch.
         Err(CommitError::Refused(..)) if !is_moved && id.born.is_none() => recall(ledger, reply),
@@ -40,7 +37,7 @@ pub(super) fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: V
 
 fn recall(ledger: &mut Ledger, reply: &Reply) -> Outcome {
     let id = reply.id.as_ref().expect("only an identity is retried");
-    let outcome = ledger.outcome_of(id, reply.digest);
+    let outcome = ledger.outcome_of(id, reply.digest, reply.tenure);
     proven(ledger, reply, outcome)
 }
 

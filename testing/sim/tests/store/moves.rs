@@ -7,8 +7,8 @@ use rayon::prelude::*;
 use shardroot_sim::{Survival, Workload};
 use shardroot_store::observer::{Change, Cursor, Observer};
 use shardroot_store::{
-    Bytes, Cause, Commit, CommitError, Error, Expect, Op, Options, Outcome, Scan, Seq, ShardId,
-    Store, audit, limits,
+    Bytes, Cause, Commit, CommitError, Error, Expect, Identity, Op, Options, Outcome, Scan, Seq,
+    ShardId, Store, audit, limits,
 };
 
 use crate::node::{MINUTE, Node};
@@ -215,4 +215,30 @@ fn a_wrong_tenure_is_moved_after_a_receipt_and_before_a_conflict_and_uses_up_no_
     assert_eq!(node.store.commit(add(2, first)), Ok(moved));
     assert_moved(node.store.commit(add(3, first)));
     assert_eq!(node.store.clone().under("deed", second).get(1, "n").unwrap().unwrap().value, "2");
+}
+
+#[test]
+fn a_commit_that_a_later_one_has_passed_is_moved_only_under_the_tenures_that_it_had_tried() {
+    let node = node();
+    let store = &node.store;
+    let renew = || store.commit(Commit::new().put(0, "deed", "")).unwrap().seq;
+    for (name, born) in [("bare", None), ("born", Some(store.fence()))] {
+        let send = |number, tenure| {
+            let id = Some(Identity { born, ..Identity::new(name, number) });
+            store.commit(Commit { id, ..Commit::new().add(1, "n", 1).under("deed", tenure) })
+        };
+        let is_passed =
+            |tenure| matches!(send(1, tenure), Err(CommitError::Refused(Cause::Superseded, _)));
+        let [first, second, third] = [(); 3].map(|()| renew());
+        // The network has delayed the first attempt.
+        assert_moved(send(1, second));
+        assert_moved(send(1, first));
+        send(2, third).unwrap();
+        assert!(is_passed(third), "{name}: sent away under a tenure that holds");
+        renew();
+        assert!(is_passed(third), "{name}: sent on, to run behind the later commit");
+        // These may have been saved where the range had gone.
+        assert_moved(send(1, first));
+        assert_moved(send(1, second));
+    }
 }
