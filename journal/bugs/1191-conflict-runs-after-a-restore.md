@@ -1,14 +1,18 @@
-# 1191. NEW with 1147's fix: a commit that was called a conflict is saved after a restore of a later backup
+# 1191. A commit that was called a conflict was saved after the restore of a later backup
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities
 
-**Promise.** 1115: a commit that was called a conflict or refused never runs. The manual names only crashes, restarts and elections, so this may count as a limit. But the backup is made *after* the verdict, and loses no commit.
-**Trigger.** A bare identity's `add` fails on a quiet store, and its retry is told `conflict`. `backup`, `restore`, a later put, and a replay.
-**Seen.** The replay is saved, over the later value. 2 of 2. The control (a real commit carries the listing) is refused. cec19030 says *unknown* in place of `conflict`.
-**Cause.** Backups go by `seq`, and leave out a last record that has only listings.
+**How it showed.** A bare identity's `add` failed on a quiet store, and its retry was told `conflict`. After `backup`, `restore` and a later put, its replay was saved over that value.
 
-**What was weighed.** Nothing was built. An observer reads only up to the record of the last returned `seq`, since it cannot know that a later one is saved. And a backup takes a store at the same root for unchanged.
-A fix must have both go by the record's index. 1147's record was kept, since the bugs that it ends are worse: retries that never end, and earlier clients that get no conflict (1152).
+**Cause.** Since 1147 such a verdict rests on a record with no commits. A backup read only up to the record of its `seq`, and took a store at the same root for unchanged.
 
-Expected to fail: promise/conflict-runs-after-a-restore
+**Fix.** A backup's image also takes the listings of the records with no commits that follow its root. It is a repeat of the last backup only if that has them all.
+
+**Wrong guess.** That an observer must know such a record to be saved, which needs the record's index in the watermark. It need not: to refuse a commit that the restored store lacks is always true.
+History can then be replayed on a listing that was never saved, so a client's first number may now go down.
+
+**Test.** `restoring::a_conflict_that_was_decided_before_a_backup_never_runs_in_its_restore` failed before. It also covers a place that has the root already, and restores through history.
+Script in CI: promise/conflict-runs-after-a-restore
+
+**Cost.** After such a verdict, the next backup of an unchanged store writes a record and the pages that changed. It was not timed. A backup that cannot read past its root warns, and goes on.

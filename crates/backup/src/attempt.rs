@@ -118,7 +118,8 @@ impl Scene {
 
 impl Attempt<'_> {
     pub fn run(&self, progress: &mut Progress) -> Result<Ended> {
-        let (place, snapshot) = (self.place, self.latest.snapshot.in_background()?);
+        let snapshot = self.latest.snapshot.clone().with_used_numbers();
+        let (place, snapshot) = (self.place, snapshot.in_background()?);
         let numbers = Numbers::list(place)?;
         let last = newest_readable(place, &numbers)?;
         let (known, may_wait) = (snapshot.head().seq, !self.scope.take_over && !progress.is_behind);
@@ -231,7 +232,10 @@ impl Attempt<'_> {
                 && !is_wanted_anew
         };
         let Some(same) = scene.base().filter(is_repeat) else { return Ok(None) };
-        if scene.contents.is_none() || unless_damaged(stock.meets(&same.needs))?.is_none() {
+        let has_all = |it: &Contents| it.image.has_used_numbers_of(snapshot);
+        if !scene.contents.as_ref().is_some_and(has_all)
+            || unless_damaged(stock.meets(&same.needs))?.is_none()
+        {
             return Ok(None);
         }
         // A later record has gone missing, and only a new backup makes up for that.

@@ -67,6 +67,8 @@ pub fn backup_checked(
     scope: Scope,
     work: &Work,
 ) -> Result<Made> {
+    // The reading may outlast those records.
+    let snapshot = snapshot.with_used_numbers();
     // With a wrong key, all would look damaged.
     place.prepare_key()?;
     let damaged = if scope.full { Vec::new() } else { damage_to_avoid(place, work)? };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use shardroot_backup::{Error, Keep, Scope, State, Target, Work, backup, list, prune, restore};
 use shardroot_store::observer::Observer;
-use shardroot_store::{Commit, Options, Scan, Store};
+use shardroot_store::{Commit, CommitError, Options, Scan, Store};
 
 use crate::faulty::hooked;
 use crate::support::{Subject, assert_holds, assert_invalid, keep, noise};
@@ -257,4 +257,36 @@ fn a_time_while_a_backup_ran_is_in_the_next_one_and_a_time_in_a_gap_is_refused()
     let target = Target::at(&place, while_it_ran).unwrap();
     assert_eq!((target.backup, target.seq), (Some(2), Some(6)));
     assert_invalid(Target::at(&place, in_a_gap), "--backup 2 from before it, or --backup 3");
+}
+
+#[test]
+fn a_conflict_that_was_decided_before_a_backup_never_runs_in_its_restore() {
+    for has_root_already in [false, true] {
+        let mut subject = Subject::new(1, 2);
+        let place = subject.folder();
+        subject.commit(Commit::new().put(0, "n", "x"));
+        if has_root_already {
+            subject.backup(&place);
+        }
+        let add = Commit::new().id("api-7", 1).add(0, "n", 1);
+        subject.store.commit(add.clone()).unwrap_err();
+        assert!(matches!(subject.store.commit(add.clone()), Err(CommitError::Conflict(_))));
+        subject.backup(&place);
+        assert_eq!(subject.backup(&place).bytes_copied, 0);
+
+        let assert_refused = |seq| {
+            let dir = tempfile::tempdir().unwrap();
+            restore(&place, Target { seq, backup: None }, dir.path(), &Work::default()).unwrap();
+            let store = Store::open(dir.path(), Options::default()).unwrap();
+            store.commit(Commit::new().put(0, "n", "0")).unwrap();
+            let replayed = store.commit(add.clone());
+            assert!(matches!(replayed, Err(CommitError::Refused(..))), "{seq:?}: {replayed:?}");
+            store.commit(add.clone().id("api-7", 2)).unwrap();
+        };
+        assert_refused(None);
+        // History is replayed on that backup's image.
+        ["y", "z"].into_iter().for_each(|it| subject.commit(Commit::new().put(0, "n", it)));
+        subject.backup(&place);
+        (1..=3).map(Some).for_each(assert_refused);
+    }
 }

@@ -144,6 +144,12 @@ impl Image {
         own.info == info || (recovered && Info { epoch: info.epoch, ..own.info } == info)
     }
 
+    /// Whether it has every number that `snapshot`, of the same root, lists after its last commit.
+    pub fn has_used_numbers_of(&self, snapshot: &Snapshot) -> bool {
+        let mut listed = snapshot.catalog().clients.listed_after(self.head().seq);
+        listed.all(|(name, it)| self.catalog.clients.highest(name) >= Some(it.highest))
+    }
+
     /// Every blob, by shard.
     pub fn blobs(&self) -> impl Iterator<Item = Blob> {
         blobs_of(&self.catalog)

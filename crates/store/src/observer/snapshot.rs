@@ -94,6 +94,27 @@ impl Snapshot {
         Ok((pin, view))
     }
 
+    /// The same root for a backup, with the numbers that later records with no commits list as used.
+    /// Their callers may have been told that those commits never run.
+    ///
+    /// It need not know that such a record is saved: a store that lacks a commit may always refuse it.
+    pub fn with_used_numbers(self) -> Self {
+        let (mut view, mut reader) = (self.pinned.view.clone(), self.reader());
+        let mut at = *view.catalog.position();
+        let warn =
+            |error: &Error| tracing::warn!(%error, "the backup may lack the latest verdicts");
+        // Damage past the root must not keep the data from being backed up.
+        while let Ok(Some((record, _))) = reader.next(&at).inspect_err(warn)
+            && record.summary.commits == 0
+        {
+            let Catalog { clients, overview, .. } = &mut Arc::make_mut(&mut view).catalog;
+            clients.apply(&record.summary, &mut overview.forgotten);
+            at = record.position();
+        }
+        let (pin, turns) = (self.pinned.pin.clone(), self.pinned.turns.clone());
+        Self { pinned: Arc::new(Pinned { pin, view, hash_tree: OnceLock::new(), turns }), ..self }
+    }
+
     /// The same snapshot, for a job that reads whole files on many threads. While a node is live,
     /// those reads go to the disk one small step at a time, so that they do not hold up its commits.
     pub fn in_turns(&self) -> Result<Self> {

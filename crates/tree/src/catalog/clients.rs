@@ -156,6 +156,8 @@ impl Clients {
             }
             (client.highest, client.last_seq) = (highest, last_seq);
             for it in &saved.commits {
+                // History may be replayed on a backup that has a listing which was never saved.
+                client.first = client.first.min(it.number);
                 client.receipts.push((it.number, summary.receipt(it), it.digest));
             }
             let settled = client.receipts.partition_point(|&(number, ..)| number < settled_below);
@@ -351,6 +353,16 @@ mod tests {
         clients.apply(&summary, &mut forgotten);
         let new = Identity { since: Some(summary.head.seq), ..Identity::new("new", 1) };
         assert!(clients.would_remember(&new, &forgotten));
+    }
+
+    #[test]
+    fn a_commit_below_a_listing_that_was_never_saved_is_not_denied() {
+        let (mut clients, mut forgotten) = (Clients::default(), Forgotten::default());
+        let listed = vec![ClientCommits::used("c".into(), 9, false)];
+        clients.apply(&Summary { clients: listed, ..<_>::default() }, &mut forgotten);
+        let id = |number| Identity { settled_below: number, ..Identity::new("c", number) };
+        (1..=2).for_each(|seq| save(&mut clients, &mut forgotten, seq, &id(seq)));
+        assert!(clients.receipt(&id(1)).is_none() && !clients.would_remember(&id(1), &forgotten));
     }
 
     #[test]
