@@ -202,8 +202,7 @@ Two seconds after a lone partition grew, a new commit with a letter got *unknown
 
 On `1c7f9c9a`. **Held:** the full deck of `testing/tenants`, with 87,000 commits and 30 forgeries. Sixteen scenarios of `testing/promises`, and `testing/protocol` on a pool and on a plain partition.
 
-**Failed once, and not traced:** with eight movers and lone partitions, two commits of one gRPC writer that sends `born` were saved out of order (seed 6109). The record was not kept, and two more runs held.
-By reading, a store remembers `moved` for such an identity. If the group returns, a retry may get that old answer while a later commit is saved.
+**Failed once:** with eight movers and lone partitions, two commits of one gRPC writer that sends `born` were saved out of order (seed 6109). That led to bug 1218.
 
 **Failed through the checker:** `tenants --bad-disks` counts a dead disk's read errors as false damage.
 

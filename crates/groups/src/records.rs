@@ -8,6 +8,7 @@
 //! | `s/copies` | The highest number that it has given to a copy |
 //! | `s/founders` | The stores among which the pool's positions were first shared |
 //! | `s/retirement` | Its [`Retirement`] |
+//! | `s/lone` | Nothing. It has taken a range that a lone node may have had |
 //! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
@@ -37,6 +38,7 @@ pub(crate) const HOLD: &str = "s/hold";
 pub(crate) const CENSUS: &str = "s/census";
 pub(crate) const COPIES: &str = "s/copies";
 pub(crate) const FOUNDERS: &str = "s/founders";
+pub(crate) const LONE: &str = "s/lone";
 pub(crate) const RETIREMENT: &str = "s/retirement";
 
 /// Sets takes apart from letters in [`Gone`](crate::Gone). Partitions are numbered in turn, far below it.
@@ -218,6 +220,8 @@ pub struct Survey {
     pub founders: Option<Saved<Vec<Site>>>,
     /// Set if it is leaving the pool.
     pub retirement: Option<Saved<Retirement>>,
+    /// Whether it has taken a range that a lone node may have had, and lost commits of unnoticed.
+    pub took_from_lone: bool,
 }
 
 impl Default for Pace {
@@ -290,6 +294,7 @@ impl Survey {
             copies: find(entries, COPIES)?,
             founders: find(entries, FOUNDERS)?,
             retirement: find(entries, RETIREMENT)?,
+            took_from_lone: find::<()>(entries, LONE)?.is_some(),
         })
     }
 

@@ -307,6 +307,13 @@ impl Store {
         self.core.pipeline.state.lock().first_fence.max(1)
     }
 
+    /// Whether it may have gone back unnoticed: it has had an earlier run, and has voted alone.
+    pub fn was_lone(&self) -> bool {
+        let own = self.own_line();
+        let lines = self.core.lines.read();
+        lines.of(1) != own && (crate::catalog::Lines::is_lone(own, 0) || lines.has_lone())
+    }
+
     /// False if it lacks commit `seq`, or gave that `seq` anew after a copy in `line` had.
     pub fn may_have_passed(&self, seq: Seq, line: u64) -> bool {
         seq <= self.head().seq && (line == 0 || self.core.lines.read().may_have_passed(seq, line))

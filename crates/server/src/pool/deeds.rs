@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use rangemap::RangeMap;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Author, Position, Seat, Translator, keys};
+use shardroot_store::catalog::Lines;
 use shardroot_store::{
     Answer, Cause, Commit, CommitError, Deed, Error, Group, Identity, Page, Read, Reads, Result,
     Store,
@@ -153,7 +154,8 @@ impl Placer {
                     return Err(CommitError::Refused(Cause::Moved, not_here(&group)));
                 }
                 seat.inspect(|_| view.meter.count(position));
-                let is_in_doubt = seat.is_some_and(|it| self.may_lack_attempt(store, it, commit));
+                let is_in_doubt =
+                    seat.is_some_and(|it| self.may_lack_attempt((view, store), it, commit));
                 let placed = TRANSLATOR.with_borrow_mut(|it| {
                     if !commit.letters.is_empty() {
                         it.author = Author::of(store, self.is_lone, commit.id.as_ref());
@@ -168,17 +170,28 @@ impl Placer {
     }
 
     /// Whether an earlier run of a lone node may have posted the letters of `commit`, on a disk that is gone.
-    fn may_lack_attempt(&self, store: &Store, seat: &Seat, commit: &Commit) -> bool {
+    fn may_lack_attempt(
+        &self,
+        (view, store): (&View, &Store),
+        seat: &Seat,
+        commit: &Commit,
+    ) -> bool {
         let Some(id) = commit.id.as_ref().filter(|_| !commit.letters.is_empty()) else {
             return false;
         };
-        let may_be_earlier = || match id.is_bare() {
-            // Clients of 0.4.0 can give no `born`, and would never hear of a conflict.
-            true => !commit.needs_born() && store.line_of(seat.tenure) != store.own_line(),
-            // The store knows a group's `born` that still holds.
-            false => id.is_born_in_group || id.born != id.fence,
-        };
-        id.revived == Identity::OF_LONE_NODE || (self.is_lone && may_be_earlier())
+        let was_lone = || view.survey.took_from_lone || store.was_lone();
+        id.revived == Identity::OF_LONE_NODE
+            || match id.born {
+                // Clients of 0.4.0 can give no `born`, and would never hear of a conflict.
+                None | Some(Identity::FINDS_OUT) => !commit.needs_born() && was_lone(),
+                // A client has put that in the place of one that it could not send.
+                Some(0) => self.is_lone || was_lone(),
+                // The store knows a group's `born` that still holds.
+                Some(born) => {
+                    (id.is_born_in_group || id.born != id.fence)
+                        && (self.is_lone || Lines::is_lone(born, seat.tenure))
+                }
+            }
     }
 }
 

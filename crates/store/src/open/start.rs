@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use super::Opening;
 use super::repair::Repaired;
 use super::resume::Tail;
+use crate::catalog::Lines;
 use crate::checkpoint::Checkpointer;
 use crate::core::Core;
 use crate::format::Name;
@@ -148,7 +149,7 @@ impl Opening {
         let saved_index = tail.saved.position().index;
         State::new(
             role,
-            (self.env.random)(),
+            Lines::draw((self.env.random)(), role == Role::Alone),
             saved_index,
             tail.flights(),
             recent,

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::catalog::Lines;
 use crate::pipeline::{Peers, Pipeline, Role, State};
 use crate::{Cause, Headroom, LogEntry, Seq, ShardId};
 
@@ -107,9 +108,10 @@ impl ReplicaLog {
         ledger.forget_verdicts();
         ledger.inherited = ledger.saved().head.seq;
         drop(ledger);
-        let fence = (self.0.shared.env.random)();
+        let random = (self.0.shared.env.random)();
         self.change(|state| {
             if !self.0.shared.is_closing() {
+                let fence = Lines::draw(random, state.votes_alone);
                 (state.role, state.fence) =
                     (Role::Leading { term, inherited: state.recent.last_index }, fence);
                 (state.first_fence, state.peers) = (fence, Peers::default());
