@@ -1,7 +1,7 @@
 # 1218. A remembered `moved` let a commit be saved behind a later one of its client
 
 Status: fixed
-Found by: the check of the record after bug 1210
+Found by: the check of the record after bug 1210, and a later tester with a script of its own
 
 **How it showed.** Once, in `testing/protocol --replicas 1 --movers 8 --seed 6109`, two commits of a gRPC writer that sends `born` were saved out of order. That record was not kept, so the script builds
 the one order of events that reading gave. Commits 1 and 2 are told `moved`. The group returns, 2 arrives first and is saved, and the group leaves again. 1 is told `moved`, and is saved at the new place, over 2's value.
