@@ -12,6 +12,6 @@ so only another commit could wake it.
 
 **Wrong guesses.** The mover, since the seed passed without its change. A loop of skips.
 
-**Test.** `storm::rules::no_key_expires_early_or_after_its_rule_and_feeds_see_what_went` fails without it. That rests on its seed, and no test forces the order.
+**Test.** `rules::a_groups_rule_changes_on_a_quiet_store_when_only_its_tally_is_cold` forces the order, and fails without it. So does seed 8 of the storm.
 
 **Cost.** The order stage may wait for that one read.

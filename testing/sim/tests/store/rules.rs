@@ -6,7 +6,9 @@ use std::time::Duration;
 use shardroot_sim::{Fault, Survival};
 use shardroot_store::env::Pool;
 use shardroot_store::format::Name;
-use shardroot_store::{Commit, CommitError, Op, Options, Scan, ShardId, Store, limits};
+use shardroot_store::{
+    Commit, CommitError, Expect, Info, Op, Options, Read, Scan, ShardId, Store, limits,
+};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -325,4 +327,26 @@ fn rules_hold_and_can_be_changed_though_the_log_that_set_them_is_lost() {
         assert_eq!(keys(&node, 1), ["later", "removed"]);
         assert_eq!(node.store.damage().len(), 1);
     }
+}
+
+#[test]
+fn a_groups_rule_changes_on_a_quiet_store_when_only_its_tally_is_cold() {
+    let identity = Some(Info { id: 1, epoch: 1, shards: 2 }.pooled());
+    let mut node = Node::new(Options { identity, shards: Some(2), ..Options::creating() });
+    let (rule, between, tally) = ("0/g!rA", "0/g!s", "0/g!t");
+    let keys = Commit::new().put(1, between, vec![0; 1 << 20]).put(1, tally, "1 3");
+    node.store.commit(keys).unwrap();
+    node.store.compact(Some(1)).unwrap();
+    node.store.clone().close().unwrap();
+    node.reopen();
+    // The order stage now knows the only key that an errand would read.
+    node.store.commit(Commit::new().when(1, rule, Expect::Absent)).unwrap();
+    let get = [Read::Get { shard: 1, key: tally.into() }];
+    assert!(node.store.read_cached(&get).unwrap().is_none(), "the tally is cached");
+
+    let (done, outcome) = std::sync::mpsc::channel();
+    node.store.submit(Commit::new().add(1, rule, 4), move |it| drop(done.send(it)));
+    node.world.run_for(SECOND);
+    outcome.try_recv().expect("it is still parked").unwrap();
+    assert_eq!(node.store.get(1, tally).unwrap().unwrap().value, "2 7");
 }
