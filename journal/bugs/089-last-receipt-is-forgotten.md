@@ -23,6 +23,9 @@ earlier process may have sent it.
 **Weighed again, on paper.** `identity()` could add `since`, or a current `born` could count as proof that 0.1.0 never saw the commit. But a program that lost its record makes the same identity anew,
 and its forgotten commit would then apply twice. Neither was built.
 
+**Built, and taken out.** A current `born` counted as that proof. On a store to which 0.1.0 had been sent 140,000 names, a new name was then saved.
+So was the first name's `add`, under an identity that was made anew, and its counter went from 1 to 2.
+
 Known issue: a store in which 0.1.0 had seen more than 131,072 client names answers *unknown* to every new name that sends no `since`. Send `since`, as both clients do for the identities that they make.
 
 Expected to fail: crates/store/src/catalog/clients.rs::a_new_name_is_known_to_be_new_after_format_1_has_dropped_one

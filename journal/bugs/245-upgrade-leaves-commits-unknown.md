@@ -25,6 +25,9 @@ Every such retry is now *unknown*, which is never wrong. It concerns only commit
 
 **Weighed again, on paper.** A node could now know a client of 0.1.0 by the `born` that it lacks. That says who sends, and not whether the identity is the client's or its caller's, so it is the same guess. Nothing was built.
 
+**Built, and taken out.** A retry of plain puts got its receipt if each key still had that value, at the saved commit's `seq`. On a store that 0.1.0 wrote, the true retry got its receipt.
+So did another commit under that number, which had only one of the puts and a condition that was false. A retry whose key had been written since stayed *unknown*. History would find a missing put, but no condition.
+
 Known issue: the retry of a commit that 0.1.0 saved is answered *unknown*, with a message that names its `seq`. Pause writers while a partition upgrades from 0.1.0.
 
 Expected to fail: crates/backup/tests/format/main.rs::the_retry_of_a_commit_that_format_1_saved_gets_its_receipt

@@ -23,6 +23,10 @@ sends a new commit.
 
 No way helps if the restart comes before any record. The disk is then that of a run in which the commit never came, where only *refused* is true.
 
+**Built, and taken out.** The first of those ways: a retry with no receipt and no verdict was resolved again, and given its conflict if it failed. After a power loss, a conflict on a key that had not changed repeated.
+One whose key had been deleted since was still refused. And a commit that was never judged was called a conflict with its own client's *later* commit, with no restart at all, which no order of that client's commits explains.
+`unchanged::a_failed_rule_or_append_is_listed_by_the_first_change_that_is_ordered_behind_it` failed too. That trades a true answer for a false one.
+
 Known issue: if a restart or an election comes before the answer to a commit that changed nothing, and a later commit was saved, it can end as refused (`superseded`) in place of its conflict or its empty receipt. Nothing was applied, so send it as a new commit.
 
 Expected to fail: promise/conflict-repeats-as-refused
