@@ -141,7 +141,7 @@ def no_lease(site):
     site.kill(*site.with_role("follower")[:1], 3, 4, 5)
 
 
-@case("NodeNotReady", copies=1, disk="ext4")
+@case("NoLeader", copies=1, disk="ext4")
 def frozen_lone(site):
     site.freeze(0)
 

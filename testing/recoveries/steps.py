@@ -32,7 +32,7 @@ def insist(*command):
         child, delay = spawn(*command), dice.uniform(0.02, 0.7)
         with suppress(subprocess.TimeoutExpired):
             if child.wait(delay) == 0:
-                return
+                return True
         node, fault = dice.choice(list(pool.children)), dice.choice(("none", "crash", "empty"))
         if fault != "none":
             pool.kill(node)
@@ -41,10 +41,11 @@ def insist(*command):
         kill(child)
         cuts.append((command[1], round(delay, 2), fault, node))
         if child.returncode == 0:
-            return
+            return True
         time.sleep(2 if fault == "empty" else dice.choice((0, 1)))
     if (done := call(*command, "--timeout", "25s")).returncode:
         print("refused:", cuts[-4:], done.stderr.split("error:")[-1], flush=True)
+    return done.returncode == 0
 
 
 def expect(value):
@@ -68,7 +69,11 @@ def write(value):
 while time.time() < began + SECONDS:
     BACKUPS.mkdir()
     pool = Pool("--backup-to", BACKUPS, "--backup-every", "1s", partitions=3, replicas=REPLICAS)
-    insist("cluster", "init", pool.topology, "--groups")
+    if not insist("cluster", "init", pool.topology, "--groups"):
+        empty(*pool.children)
+        for place in BACKUPS.iterdir():
+            shutil.rmtree(place)
+        run("cluster", "init", pool.topology, "--groups")
     moment, _ = write("old"), write("new")
     for value, at in (("new", ()), ("old", ("--at", moment))):
         time.sleep(2)

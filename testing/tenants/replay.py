@@ -100,7 +100,11 @@ class Group:
                     keys = [f"{it['prefix']}{first['seq']:020}" for it in appends]
                     self.check("Groups: appended keys", first.get("appended", []) == keys, call)
                 elif call.outcome == "unknown":
-                    self.check("Groups: unknown only by a timeout", "hasty" in call.stream, call)
+                    # A full disk cannot record the refusal of an identity that has no `born`.
+                    is_bare = "born" not in call.request.get("id", ["born"])
+                    is_full = "applied nothing (disk_full)" in call.result.get("message", "")
+                    is_due = "hasty" in call.stream or (is_bare and is_full)
+                    self.check("Groups: unknown only by a timeout", is_due, call)
                 else:
                     is_fair = call.outcome in ("refused", "conflict") or "limited" in call.stream
                     self.check("Groups: a failed commit never appears", is_fair and not seq, call)
