@@ -24,6 +24,7 @@ sys.path += [str(HERE.parent / it) for it in ("reproductions", "promises", "../e
 import callers  # noqa: E402
 import grpc  # noqa: E402
 import verdicts  # noqa: E402
+from libraries import Libraries  # noqa: E402
 from pools import Pool  # noqa: E402
 from record import Tally  # noqa: E402
 from wire import Fleet, Node, covers  # noqa: E402
@@ -37,22 +38,24 @@ parser.add_argument("--replicas", type=int, default=3, help="of a pool")
 parser.add_argument("--shards", type=int, default=1024, help="of a pool")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--seconds", type=float, default=60)
-parser.add_argument("--movers", type=int, default=2, help="how many moves may run at once")
+parser.add_argument("--movers", type=int, default=2, help="that move groups at the same time")
+parser.add_argument("--libraries", action="store_true", help="add callers of the three clients")
+parser.add_argument("--keep", type=Path, help="a new folder for a failed run's record and stores")
 parser.add_argument("--reconcile", action="store_true", help="also run that command, needlessly")
 parser.add_argument("--wide", action="store_true", help="first move 1.1 GB, into several shards")
 parser.add_argument("--retire", action="store_true", help="also begin and cancel retirements")
 parser.add_argument("--grow", action="store_true", help="give lone partitions replicas meanwhile")
 parser.add_argument("--backups", action="store_true", help="schedule them, and release letters")
-parser.add_argument("--keep", type=Path, help="a new folder for the record and disks of a failure")
 parser.add_argument("--forge", action="store_true", help="also tell the judge lies")
 args = parser.parse_args()
 sys.excepthook = lambda *error: traceback.print_exception(*error) or rig.crashed(*error)
 rng, record, tally, faults = random.Random(args.seed), callers.Record(), Tally(), Counter()
 
 if args.plain:
-    cluster, names = rig.Cluster("--memory", "32MiB").form(), [None]
+    crews = [range(3)] + [range(3, 6)] * args.libraries
+    cluster, names = rig.Cluster("--memory", "32MiB", partitions=len(crews)).form(), [None]
     rig.settle_doubts(cluster.addr)
-    crews, at = [range(3)], ("--addr", cluster.addr)
+    at = "--addr", cluster.addr
 else:
     (place := rig.TMP / "backups").mkdir()
     flags = ["--backup-to", place, "--backup-every", "3s"] * args.backups
@@ -77,6 +80,7 @@ if args.wide:
         ballast.commit(shardroot.Commit().delete_range(f"{n}", "004", None))
 fleet = Fleet([[cluster.addrs[n] for n in crew] for crew in crews])
 was_lone = bool(lone := {at for at, crew in enumerate(crews) if len(crew) == 1})
+others = ["c0", "c1", "c2", "c3"] * args.libraries
 
 
 def keep(step, *given, pause=0.01, until=lambda: record.is_over):
@@ -111,7 +115,7 @@ def short_feed():
 
 
 def move():
-    group = rng.choice(names).decode()
+    group = rng.choice([it.decode() for it in names] + others)
     command = "cluster", "move", *at, "--group", group, "--to", rng.randrange(3)
     mover = rig.spawn(*command)
     if rng.random() < 0.3:
@@ -185,9 +189,11 @@ def fault():
 
 def judge(check):
     pasts = {it.group: verdicts.Past(it.group, it.changes, record, check) for it in whole}
-    verdicts.judge_commits(record, pasts, check, is_lone=was_lone)
+    verdicts.judge_commits(record, pasts, check, fleet.runs if was_lone else None)
     verdicts.judge_reads(record, pasts, check)
     verdicts.judge_feeds(record, pasts, check)
+    if libraries:
+        libraries.judge(check)
     if args.plain:
         verdicts.judge_roots(record, pasts[None], shardroot.SetRetention(0, b"t/", 10**6), check)
     else:
@@ -200,6 +206,10 @@ def forge():
     lies = [(saved, "outcome", "refused"), (saved, "receipt", (1, *saved.receipt[1:]))]
     lies += [(it, "changes", it.changes[:5] + it.changes[6:]) for it in (feed, whole[0])]
     lies.append((feed, "changes", feed.changes[:6] + feed.changes[5:]))
+    fresh = (it for it in record.sent if it.kind == "born" and it.commit.send)
+    lies += islice(((it, "outcome", "forgotten") for it in fresh if it.outcome == "conflict"), 1)
+    if libraries:
+        lies += [(libraries, "lines", it) for it in libraries.lies()]
     for it, field, lie in lies:
         truth, caught = getattr(it, field), Tally()
         setattr(it, field, lie)
@@ -215,6 +225,7 @@ rig.run(*rule, "t/", *["--groups"] * (not args.plain))
 threads = [keep(callers.Writer(fleet, record, names, n, args.seed).run) for n in range(8)]
 threads += [keep(callers.repeat, fleet, record, rng) for _ in range(2)]
 threads += [keep(callers.read, fleet, record, rng, names) for _ in range(3)]
+threads.append(keep(callers.stray, fleet, record, random.Random(args.seed), names, pause=0.05))
 threads += [keep(short_feed) for _ in range(6)] + [keep(fault, pause=1.5)]
 if not args.plain:
     rig.run(*rule, "u/", "--group", names[0].decode())
@@ -230,12 +241,15 @@ if not args.plain:
     printed = rig.TMP / "typescript.jsonl"
     argv = "node", HERE / "follow.mjs", at[1], json.dumps(plans)
     node = rig.cleanup.start(argv, stdout=printed.open("w"))
+libraries = args.libraries and Libraries(at[1], names if args.plain else others, args.seconds)
 
 time.sleep(args.seconds)
 record.is_over = True
 rig.within(120, lambda: not any(it.is_alive() for it in threads))
 stuck = [it.name for it in threads if it.is_alive()]
 tally.check("Run: every caller ends", not stuck, stuck)
+if libraries:
+    print(libraries.counts())
 # For the last letters and expiries, and the feeds that lag.
 progress = None
 while progress != (
@@ -259,9 +273,11 @@ for name, times in sorted(tally.checked.items()):
     print(f"{times:10,}  {name}", *[f"({len(evidence)} FAILED)"] * bool(evidence))
     for text in evidence[:2]:
         print(f"{'':12}{text}")
-if args.keep and tally.violations:
+if tally.violations and args.keep:
     for child in cluster.children.values():
         rig.kill(child)
+    (rig.TMP / "sent.txt").write_text("".join(f"{it}\n" for it in record.sent))
+    (rig.TMP / "violations.txt").write_text("".join(f"{it}\n" for it in tally.violations))
     shutil.copytree(rig.TMP, args.keep)
     changes = {it.group: it.changes for it in whole}
     (args.keep / "record.pickle").write_bytes(pickle.dumps((record.sent, record.repeats, changes)))

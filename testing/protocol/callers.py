@@ -22,20 +22,22 @@ class Sent:
     group: bytes | None
     tag: bytes
     kind: str
-    commit: object
+    commit: object = field(repr=False)
     began: float
     order: tuple = ()
     route: tuple = ()
     outcome: str = "unknown"
     receipt: tuple = ()
     ended: float = float("inf")
-    attempts: list = field(default_factory=list)
+    attempts: list = field(default_factory=list, repr=False)
+    answers: list = field(default_factory=list)
 
 
 @dataclass
 class Record:
     sent: list = field(default_factory=list)
     repeats: list = field(default_factory=list)
+    strays: list = field(default_factory=list)
     reads: list = field(default_factory=list)
     dumps: list = field(default_factory=list)
     proofs: list = field(default_factory=list)
@@ -166,6 +168,7 @@ class Writer:
                     self.end(due[it.position], VERDICTS[it.verdict], cause, text=it.message)
 
     def end(self, sent, outcome, cause, receipt=(), text=""):
+        sent.answers.append((sent.route, outcome, cause, text))
         if outcome in ("refused", "invalid") or cause in ("forgotten", "rolled_back"):
             self.record.errors.append(f"{sent.kind} {outcome} {cause}: {text}")
         if cause == "moved":
@@ -200,6 +203,47 @@ def repeat(fleet, record, rng):
         record.repeats.append((sent, is_retry, *verdict_of(error)))
 
 
+def stray(fleet, record, rng, names):
+    """Sends a commit with one mistake to any node. Its key would also show in the feed."""
+    group = rng.choice(names)
+    partition, tenure = fleet.route(group)
+    put = dict(put=dict(key=b"stray"))
+    named = group and dict(name=group, tenure=tenure)
+    commit = dict(ops=[put], group=named)
+    request = commits.CommitRequest(header=fleet.header(partition), commit=commit)
+    mistakes = {
+        "P190 version": dict(header=dict(version=2)),
+        "P190 partition": dict(header=dict(partition=partition + 1)),
+        "P190 store": dict(header=dict(store_id=request.header.store_id[::-1])),
+        "P190 epoch": dict(header=dict(epoch=request.header.epoch + 1)),
+        "P190 generation": dict(header=dict(generation=1)),
+        "P190 seen_seq": dict(header=dict(seen_seq=2**50)),
+        "P184 long name": dict(commit=dict(id=dict(client=b"x" * 129, number=1))),
+        "P184 reserved name": dict(commit=dict(id=dict(client=b"\0copy 1", number=1))),
+    }
+    if group is None:
+        mistakes["P103 group"] = dict(commit=dict(group=dict(name=b"g")))
+        mistakes["P114 letter"] = dict(commit=dict(send=[dict(group=dict(name=b"g"), ops=[put])]))
+    else:
+        letter = dict(group=dict(name=group), ops=[put])
+        large = letter | dict(ops=[dict(put=dict(key=b"stray", value=bytes(2**20 + 1)))])
+        mistakes["P97 name"] = dict(commit=dict(group=dict(name=b"x" * 65, tenure=0)))
+        mistakes["P97 lane"] = dict(commit=dict(group=dict(lanes=[b"x" * 256])))
+        mistakes["P97 key"] = dict(commit=dict(ops=[dict(put=dict(key=b"x" * 3073))]))
+        mistakes["P114 two letters"] = dict(commit=dict(send=[letter, letter]))
+        mistakes["P114 large letter"] = dict(commit=dict(send=[large]))
+    mistake, node = rng.choice(list(mistakes)), fleet.any(partition)
+    request.MergeFrom(commits.CommitRequest(**mistakes[mistake]))
+    batch = commits.CommitBatch(header=request.header, commits=[request.commit])
+    is_saved = False
+    with suppress(grpc.RpcError):
+        if rng.random() < 0.5:
+            is_saved = bool(node.store.Commit(request, timeout=1).root)
+        else:
+            is_saved = any(it.saved for it in node.store.CommitStream(iter([batch]), timeout=1))
+    record.strays.append((mistake, is_saved))
+
+
 def entries(lane, all):
     return [((lane, it.key), (it.value, it.version)) for it in all]
 
@@ -222,7 +266,7 @@ def read(fleet, record, rng, names):
     group, pick = rng.choice(names), rng.random()
     partition, tenure = fleet.route(group)
     # Any partition may be asked. One that does not serve the group must say so.
-    if rng.random() < 0.3:
+    if rng.random() < 0.3 and group is not None:
         partition, tenure = rng.randrange(len(fleet.crews)), 0
     named = group and dict(name=group, lanes=LANES[1:], tenure=tenure)
     node, header = fleet.any(partition), fleet.header(partition, group=named)

@@ -136,7 +136,23 @@ class Past:
         return self.ceilings[bisect_right(self.starts, time)]
 
 
-def judge_commits(record, pasts, check, is_lone):
+def may_have_posted(sent, lone_runs):
+    """Whether bug 1124 leaves it unknown: its letters may be from a run whose disk is gone."""
+    if not (lone_runs and sent.outcome == "forgotten" and sent.commit.send):
+        return False
+    partition, request = sent.attempts[-1]
+    id, fence, tenure = request.commit.id, request.fence, request.commit.group.tenure
+    if sent.kind == "bare":
+        runs = lone_runs[partition]
+        may_be_older = fence != next(iter(runs)) and tenure <= runs[fence]
+    elif sent.kind == "group_born":
+        may_be_older = id.group_born != (fence + tenure) % 2**64
+    else:
+        may_be_older = id.born != fence
+    return may_be_older and "its letters may have arrived" in sent.answers[-1][-1]
+
+
+def judge_commits(record, pasts, check, lone_runs):
     orders = defaultdict(list)
     for it in record.sent:
         past = pasts[it.group]
@@ -145,8 +161,7 @@ def judge_commits(record, pasts, check, is_lone):
             check(f"P1 P188 saved at its seq, {it.kind}", seq == it.receipt[0], *about, seq)
             orders[it.group, it.order[0]].append(it.receipt[0])
         else:
-            # A lone node may have started on an older disk: see bug 1124.
-            is_excused = is_lone and it.outcome == "forgotten" and it.commit.send
+            is_excused = may_have_posted(it, lone_runs)
             is_decided = it.outcome in ("conflict", "refused")
             check("P188 every commit is decided", is_decided or is_excused, *about)
             check(f"P15 P16 P179 {it.outcome} is never applied", seq is None, *about, seq)
@@ -157,7 +172,10 @@ def judge_commits(record, pasts, check, is_lone):
             )
             check("P16 P26 a conflict has a saved cause", fails, *about)
     for who, seqs in orders.items():
-        check("P184 P187 a client's commits keep their order", seqs == sorted(seqs), who)
+        swapped = [(a, b) for a, b in pairwise(seqs) if a > b]
+        check("P184 P187 a client's commits keep their order", not swapped, who, swapped)
+    for mistake, is_saved in record.strays:
+        check("P97 P103 P114 P184 P190 a mistaken commit is not saved", not is_saved, mistake)
     for sent, is_retry, outcome, more in record.repeats:
         about = sent.tag, sent.kind, sent.outcome, sent.receipt, is_retry, outcome, more
         if outcome == "saved":
@@ -289,8 +307,8 @@ def judge_roots(record, past, rule, check):
         top, seq = proof.shard_root, proof.head.seq
         for level, it in enumerate(proof.path):
             top = auditor.keyed("node", it + top if proof.shard >> level & 1 else top + it)
-        holds = auditor.keyed("global", (8).to_bytes(4, "little") + top) == roots[seq]
-        holds &= proof.shard_root == leaves[seq][proof.shard] and seq >= past.floor(began)
+        holds = auditor.keyed("global", (8).to_bytes(4, "little") + top) == roots.get(seq)
+        holds = holds and proof.shard_root == leaves[seq][proof.shard] and seq >= past.floor(began)
         check("P38 a proof leads to a fresh root", holds, seq)
     times = [it[1] for it in past.changes]
     check("P204 dates never go back", all(a <= b for a, b in pairwise(times)))

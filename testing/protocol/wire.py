@@ -61,6 +61,8 @@ class Fleet:
     def __init__(self, crews):
         self.crews = [[Node(addr) for addr in crew] for crew in crews]
         self.seen, self.origins = [0] * len(crews), {}
+        # By partition, each fence in turn, with the first `seq` that was seen under it.
+        self.runs = [{} for _ in crews]
         for partition in range(len(crews)):
             self.leader(partition)
 
@@ -73,6 +75,7 @@ class Fleet:
                     continue
                 if info.role == nodes.ROLE_LEADER:
                     self.origins.setdefault(partition, (info.store_id, info.epoch))
+                    self.runs[partition].setdefault(info.fence, info.head.seq)
                     return node, info
             time.sleep(0.05)
 

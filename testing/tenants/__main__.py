@@ -107,8 +107,9 @@ def main():
     tally.check("Run: it finishes", not problem, repr(problem))
     for log in home.glob("*.log"):
         tally.check("Run: no command panics", b"panicked" not in log.read_bytes(), log)
-        while_sound = log.read_bytes()[: harmed.get(log)]
-        tally.check("Run: no node finds damage", b"found damage" not in while_sound, log)
+        # A dead disk harms no file, so its read errors are no damage either: see bug 465.
+        claims = re.findall(rb".*found damage.*", log.read_bytes()[: harmed.get(log)])
+        tally.check("Run: no node finds damage", not claims, log, claims[:1])
     (home / "history.pickle").write_bytes(pickle.dumps(history))
     if history.orders:
         tally.add(judge(history))
