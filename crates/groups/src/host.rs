@@ -71,7 +71,7 @@ impl Host {
                 Err(Error::Damaged { .. }) => Default::default(),
                 spread => spread?,
             }),
-            Ask::HighestCount(shards) => Reply::HighestCount(store.highest_count(shards)?),
+            Ask::HighestCount(shards) => Reply::HighestCount(store.highest_numbers(shards)?),
             Ask::Damaged => Reply::Damaged(Self::damaged(store)),
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())

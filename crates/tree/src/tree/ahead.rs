@@ -55,11 +55,12 @@ impl Tree {
         })
     }
 
-    /// A `seq` above which no append can repeat a count that a key has had here.
-    pub fn highest_count(&self, forest: &Forest) -> Result<Seq> {
+    /// Raises `highest` to the numbers that keys have had here: those below 10^12, and the others.
+    pub fn highest_numbers(&self, forest: &Forest, highest: &mut [Number; 2]) -> Result<()> {
         let (view, _turn) = self.passing_view(forest)?;
-        let logged = view.memtable.read().log.numbers().highest_count();
-        Ok(logged.max(view.tables.numbers.highest_count()))
+        view.memtable.read().log.numbers().leave_in(highest);
+        view.tables.numbers.leave_in(highest);
+        Ok(())
     }
 }
 
