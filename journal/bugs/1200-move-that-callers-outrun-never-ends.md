@@ -17,10 +17,11 @@ Seed 5011 of `testing/protocol/tables.py pool` is probably this too: after 274 s
 **The long moves of `tables.py`.** Seeds 5011 and 5012 both stuck at their first move. Timings showed that most of the target's commits took a second, on an idle node.
 It had 2 or 4 MiB of `--memory` and no caller. A mover's roots are not returned, so a flush [waits a second](../unreturned.md) for them, and such a target takes about one budget, or one commit, a second.
 In 5011 the mover fell behind. In 5012 it kept up with its feed once its commits were larger, but copied one page a second, and the first rule alone did not end it.
+Its pass also gained only one page a round on all that was appended meanwhile. A pass now reads further by twice what was written, up to 8 MiB.
 
 **Not built.** A brake on the callers at the source. A stream is read in order, so it would hold up the groups that stay. To seal at once would stop the group for its whole copy.
 
-**Test.** The module `outrun` of the storms. The script's move succeeds within 10 s.
+**Test.** The module `outrun` of the storms, and `interrupted::a_pass_gains_on_appends_as_fast_as_they_come`. The script's move succeeds within 10 s.
 
 **Cost.** Other groups at the target can wait behind a commit of 4 MiB while the mover is that far behind, which was not timed. A range whose callers outrun every target stays where it is, and its split or its partition's retirement is tried again until they slow.
 A move that only just keeps up, with under 4 MiB a page, can still take long.

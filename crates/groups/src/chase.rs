@@ -10,7 +10,7 @@ use crate::{Fault, Result};
 pub(crate) const BEARABLE: Duration = Duration::from_secs(5);
 /// How long a mover that gains nothing may stay behind.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A pass reads further by what callers have written since its last page, up to this. Otherwise keys that
+/// A pass reads further for what callers have written since its last page, up to this. Otherwise keys that
 /// are added ahead of it could keep it from ever ending.
 pub(crate) const MOST_GROWTH: usize = 4 << 20;
 

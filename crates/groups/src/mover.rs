@@ -20,7 +20,7 @@ use crate::keys::{self, Copy};
 use crate::records::{
     Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
-use crate::{Ages, Fault, Fleet, Pool, Position, Positions, Result};
+use crate::{Fault, Fleet, Pool, Position, Positions, Result};
 
 /// A page, and so a commit, has what the rate allows in 1/64 s, within these. Other groups' commits
 /// wait behind it.
@@ -210,13 +210,11 @@ impl<F: Fleet> Mover<'_, F> {
             (self.progress.value.feed, self.fetched) = (source.seq, source.seq);
         }
         self.pages().await?;
-        // They only rise, so they may be read before the seal.
-        let ages = self.pool.ages(self.booked.source, self.booked.from).await?;
         // Letters are let go of until the seal. The first call spares callers most of the second.
         self.pool.pass_gone(self.booked.source, self.target.site).await?;
         let (seal, sealed_at) = self.seal().await?;
         self.pool.pass_gone(self.booked.source, self.target.site).await?;
-        self.take(&seal, &ages, sealed_at).await
+        self.take(&seal, sealed_at).await
     }
 
     /// Refuses a target that would take no caller's commit, and a source that could not finish.
@@ -294,8 +292,9 @@ impl<F: Fleet> Mover<'_, F> {
             self.chase.begin_round(pool.0.now());
             self.follow_to(root).await?;
             let growth = std::mem::take(&mut self.growth);
-            let reading =
-                pool.sheet(booked, next.clone(), followed, self.fetched, growth.min(MOST_GROWTH));
+            // So it gains on appends as fast as they come.
+            let further = 2 * growth.min(MOST_GROWTH);
+            let reading = pool.sheet(booked, next.clone(), followed, self.fetched, further);
             let looking =
                 OptionFuture::from((pool.0.now() >= next_look).then(|| pool.is_strained(booked)));
             let (done, read, is_strained) = join3(self.page(found, next), reading, looking).await;
@@ -408,22 +407,22 @@ impl<F: Fleet> Mover<'_, F> {
     }
 
     /// Applies the rest of the feed, and saves the deed and the outcome with it.
-    async fn take(
-        &mut self,
-        seal: &Saved<Part>,
-        ages: &Ages,
-        sealed_at: Option<Duration>,
-    ) -> Result<()> {
+    async fn take(&mut self, seal: &Saved<Part>, sealed_at: Option<Duration>) -> Result<()> {
         self.chase.begin_last_round(self.pool.0.now());
         self.follow_to(seal.version).await?;
         self.pass_counts().await?;
         let carry = self.hand_over().await?;
+        // They count on only from the take, so they are read last.
+        let ages = self.pool.ages(self.booked.source, self.booked.from).await?;
+        // The take must pass their `seq`s, or later commits here would seem as old.
+        self.progress.value.read =
+            self.progress.value.read.max(ages.seq_older_than(Duration::ZERO));
         let deed =
             Part { state: State::Owned, revived: seal.value.revived, ..self.part.value.clone() };
         let taken =
             Taken { bytes: self.progress.value.bytes, copy: self.to().number, report: None };
         let commit = self.commit(&Stage::Taken(taken)).replace(self.part, [deed]);
-        let commit = commit.record(ages_key(self.to()), ages);
+        let commit = commit.record(ages_key(self.to()), &ages);
         let tenure = self.pool.step(self.target, commit, carry).await?;
 
         let report = Some((tenure, sealed_at.map(|at| self.pool.0.now() - at)));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::{Pace, Stage};
-use shardroot_groups::{Fault, Fleet, Order, Pool, Position, Result};
+use shardroot_groups::{Fault, Fleet, Host, Order, Pool, Position, Result};
 use shardroot_store::Commit;
 use shardroot_store::observer::Origin;
 
@@ -162,4 +162,74 @@ fn a_move_overtakes_appends_that_come_faster_than_its_rate() {
         Pool(Interrupted(pool.0.clone(), append)).carry_on(to).await.unwrap();
     });
     assert_eq!(storm.home_of(b"a").1.partition, to);
+}
+
+#[test]
+fn a_slow_target_takes_little_off_an_age() {
+    let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+    let (store, site, seat) = storm.home_of(b"a");
+    let version = tenant.send(&store, &seat, Commit::new().put(0, "k", "v")).unwrap().seq;
+    let to = u32::from(site.partition == 0);
+    storm.finish(async move |pool| {
+        pool.0.sleep(Duration::from_secs(20)).await;
+        pool.start(&Position::of(b"a").into(), to, Pace::default()).await.unwrap();
+        let sync = async |_, ask: &Ask| {
+            if let Ask::Commit { .. } = ask {
+                pool.0.sleep(Duration::from_millis(500)).await;
+            }
+        };
+        Pool(Interrupted(pool.0.clone(), sync)).carry_on(to).await.unwrap();
+        pool.0.sleep(Duration::from_secs(5)).await;
+    });
+    let (home, _, moved) = storm.home_of(b"a");
+    let [stayed, moved] = [(store, seat), (home, moved)]
+        .map(|(store, seat)| Host::ages(&store, seat.copy).unwrap().of(version));
+    assert!(moved <= stayed && stayed - moved < Duration::from_secs(3), "{stayed:?} {moved:?}");
+}
+
+#[test]
+fn a_pass_gains_on_appends_as_fast_as_they_come() {
+    let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+    let (store, site, seat) = storm.home_of(b"a");
+    let (to, commits) = (u32::from(site.partition == 0), Cell::new(0));
+    let append = move |count| {
+        for _ in 0..count {
+            tenant.send(&store, &seat, Commit::new().append(0, "m/", vec![1; 1900])).ok();
+        }
+    };
+    // It has 20 pages, and grows by ten for each that is copied.
+    append(40);
+    storm.finish(async move |pool| {
+        let pace = Pace { rate: 100_000.try_into().unwrap(), ..Pace::default() };
+        pool.start(&Position::of(b"a").into(), to, pace).await.unwrap();
+        let callers = async |_, ask: &Ask| {
+            if let Ask::Commit { .. } = ask {
+                assert!(commits.replace(commits.get() + 1) < 150, "the move crawls");
+                append(20);
+            }
+        };
+        Pool(Interrupted(pool.0.clone(), callers)).carry_on(to).await.unwrap();
+    });
+    assert_eq!(storm.home_of(b"a").1.partition, to);
+}
+
+#[test]
+fn a_commit_after_the_take_gets_no_age_from_the_source() {
+    let (mut storm, tenant) = (founded(), Tenant::new("a".into()));
+    let (store, site, _) = storm.home_of(b"a");
+    let to = u32::from(site.partition == 0);
+    storm.finish(async move |pool| {
+        pool.start(&Position::of(b"a").into(), to, Pace::default()).await.unwrap();
+        let others = async |_, ask: &Ask| {
+            if let Ask::Ages = ask {
+                store.commit(Commit::new().put_at(0, "leap", "", 100_000)).unwrap();
+                pool.0.sleep(Duration::from_secs(5)).await;
+            }
+        };
+        Pool(Interrupted(pool.0.clone(), others)).carry_on(to).await.unwrap();
+        pool.0.sleep(Duration::from_secs(20)).await;
+    });
+    let (home, _, seat) = storm.home_of(b"a");
+    let version = tenant.send(&home, &seat, Commit::new().put(0, "k", "v")).unwrap().seq;
+    assert_eq!(Host::ages(&home, seat.copy).unwrap().of(version), Duration::ZERO);
 }
