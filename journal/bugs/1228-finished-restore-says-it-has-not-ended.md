@@ -1,6 +1,6 @@
 # 1228. With the default period, a finished `cluster restore` makes no backup, and the status says to run it again
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** P229, P255: a restored partition "takes over at once". The destination waits only "until every partition exists, with the catalogue". P69: the status is true.
@@ -11,4 +11,8 @@ Found by: the tester of the operator's tools
 
 **Cause.** `Schedule::run` beats as soon as its partition serves, and `check_restore_stands` fails. The next beat is `period / BEATS` later, three minutes by default, and the fault stays noted until then. By reading, a second restore in that time gives the undone history with no flag, and old nodes still hold the place.
 
-Expected to fail: wrong/finished-restore-says-it-has-not-ended
+**Fix.** While a schedule waits for a restore, it looks at its map five times a second. Once that shows the end, it clears the fault and beats at once.
+
+**Cost.** None seen.
+
+Script in CI: wrong/finished-restore-says-it-has-not-ended

@@ -113,6 +113,8 @@ struct Schedule {
     next_prune: Instant,
     /// Since when it has not been able to tell what its partition has saved.
     cut_off_since: Option<Instant>,
+    /// Its last beat found that the cluster's restore had not ended.
+    awaits_restore: bool,
 }
 
 impl Backups {
@@ -145,6 +147,7 @@ impl Backups {
             rests_until: now,
             next_prune: now,
             cut_off_since: None,
+            awaits_restore: false,
         };
         thread::spawn(move || schedule.run(&cut));
     }
@@ -160,6 +163,10 @@ impl Schedule {
             *self.service.metrics.backups.state.lock() = serves.then_some(self.state);
             let has_news = self.collect();
             let now = Instant::now();
+            if self.awaits_restore && self.check_restore().is_ok() {
+                self.report(None);
+                next_beat = now;
+            }
             if !serves || (!has_news && now < next_beat) {
                 thread::sleep(POLL);
                 continue;
@@ -186,6 +193,13 @@ impl Schedule {
         let lasting = self.fork.as_ref().or(self.failure.as_ref().map(|(_, why)| why));
         let fault = of_beat.map(|error| error.to_string()).or(lasting.cloned());
         self.service.replica.note_backup_fault(fault);
+    }
+
+    fn check_restore(&mut self) -> Result<()> {
+        let replica = &self.service.replica;
+        let stands = check_restore_stands(&replica.cluster_map(), replica.standing().partition);
+        self.awaits_restore = stands.is_err();
+        stands
     }
 
     fn lapse(&self) -> Duration {
@@ -309,7 +323,7 @@ impl Schedule {
         self.date_from(&snapshot)?;
         self.state.holds_lease = false;
         let standing = self.service.replica.standing();
-        check_restore_stands(&self.service.replica.cluster_map(), standing.partition)?;
+        self.check_restore()?;
         let place = opening::open(&self.settings.to, standing.partition, &*snapshot.env().disk)?;
         let holder = Holder::admitted(&place, &standing.addr, &snapshot);
         let ((number, lease), map) = (Lease::read(&place)?, self.service.replica.cluster_map());
