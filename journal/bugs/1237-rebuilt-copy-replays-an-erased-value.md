@@ -1,6 +1,6 @@
 # 1237. A rebuilt copy gets an erased value back, after it had left every file
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Promise.** P221, P216: after `erase`, or a delete and `compact`, and then `--history`, no value is left.
@@ -11,4 +11,10 @@ Found by: the tester of the core
 
 **Cause.** A blank node replays entries if the leader has them. `Recent::trim` (`store/src/pipeline/recent.rs`) keeps 8 MiB with no limit of time, and only a purge cuts it. Besides, a compaction is no entry, so any replay writes the put and the delete to a log that nothing then flushes. Trimming alone would not mend `early`.
 
-Expected to fail: secure/rebuilt-copy-replays-an-erased-value
+**Fix.** A replica that is compacted on request leaves the empty file `compacted`. From then on, as a leader, it sends an empty node for an image, which has no such value.
+
+**Not chosen.** To have the new node compact after its replay would first write the value again. To send every empty node for an image would take its history from partitions that erase nothing.
+
+**Test.** `nor_what_was_compacted_away_though_history_has_it_and_all_have_restarted`, and `secure/rebuilt-copy-replays-an-erased-value`, also with `early`.
+
+**Cost.** After an erasure, a `compact` or a move away, a new copy of a small partition starts with no history, as that of a large one does. A compaction syncs one more directory.

@@ -43,6 +43,8 @@ pub enum Name {
     Label,
     /// Empty. Its name marks the latest purge.
     Purged(u64),
+    /// Empty. Says that a replica has been compacted on request.
+    Compacted,
     /// A file being written, before it is renamed into place.
     Draft(Dir),
     /// A file of the commit log.
@@ -143,6 +145,7 @@ impl Name {
             | Name::Ballast
             | Name::Replica
             | Name::Label
+            | Name::Compacted
             | Name::Purged(_) => Dir::Top,
             Name::Draft(dir) => dir,
             Name::Suspects | Name::Aside(..) | Name::Runs => Dir::Top,
@@ -201,6 +204,7 @@ impl Name {
             Name::Ballast => "ballast".into(),
             Name::Replica => "replica".into(),
             Name::Label => "label".into(),
+            Name::Compacted => "compacted".into(),
             Name::Purged(mark) => format!("{mark}.purged"),
             Name::Draft(_) => "draft".into(),
             Name::Segment { number, size } => format!("{number:010}-{size}.commits"),
@@ -241,6 +245,7 @@ impl Name {
             .into_iter()
             .chain([
                 Name::Label,
+                Name::Compacted,
                 Name::Install,
                 Name::Progress,
                 Name::Suspects,

@@ -86,6 +86,7 @@ impl Node {
     ) -> Result<Self> {
         let saved_index = log.store.bounds().saved_index;
         let members = Roster::read(&log)?;
+        store.recall_compactions()?;
 
         let mut raft = steps::new_raft(config.me.id, log);
         raft.raft_log.commit_to(saved_index);

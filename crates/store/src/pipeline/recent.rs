@@ -22,6 +22,8 @@ pub(crate) struct Recent {
     pub known_from: u64,
     /// A purge has ended the history before this entry.
     pub purged_below: u64,
+    /// See [`Store::was_compacted`](crate::Store::was_compacted).
+    pub was_compacted: bool,
     /// The last saved record that was read from history. The next read usually follows it, and
     /// finding its place anew would take a read of every header before it in its segment.
     pub last_read: Option<Position>,
@@ -38,6 +40,7 @@ impl Recent {
             terms,
             known_from,
             purged_below: 0,
+            was_compacted: false,
             last_read: None,
         };
         later.for_each(|record| recent.extend_terms(record.header.term));

@@ -7,7 +7,8 @@ use futures_channel::oneshot;
 use shardroot_tree::retention::RULES_SHARD;
 
 use super::{Store, may_wait};
-use crate::format::purge_mark;
+use crate::disk::Mode;
+use crate::format::{Dir, Name, purge_mark};
 use crate::shared::Part;
 use crate::{Error, Result, Seq, ShardId};
 
@@ -51,6 +52,7 @@ impl Store {
         }
         maintenance.wait_for_catalog(self.head().seq)?;
         let before = maintenance.sizes(shard);
+        core.pipeline.state.lock().recent.was_compacted |= self.is_replica() && !before.is_empty();
         let (done, finished) = oneshot::channel();
         maintenance.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
         core.env.wait(finished).unwrap_or_else(|| Err(Error::closed()))?;
@@ -70,6 +72,14 @@ impl Store {
         // Segments that wait to be reused still have their old records.
         open()?.segments.drop_reusable()?;
         open()?.reclaimer.blank_spares()?;
+        // Only now may a full disk have room for it.
+        if self.was_compacted() {
+            let _open = open()?;
+            if !self.has_compaction_mark()? {
+                core.files.open(Name::Compacted, Mode::Create)?;
+            }
+            core.files.sync_dir(Dir::Top)?;
+        }
 
         let total = |sizes: &[(ShardId, Seq, u64)]| sizes.iter().map(|size| size.2).sum();
         Ok(Compacted {
@@ -78,6 +88,25 @@ impl Store {
             bytes_after: total(&maintenance.sizes(shard)),
             held_by: self.holders(),
         })
+    }
+
+    /// Whether this replica has been asked to [`compact`](Self::compact). That is no entry, so a peer
+    /// that replayed its log would get back the deleted values, and keep them.
+    #[doc(hidden)]
+    pub fn was_compacted(&self) -> bool {
+        self.core.pipeline.state.lock().recent.was_compacted
+    }
+
+    /// Has [`was_compacted`](Self::was_compacted) cover earlier openings too. It reads the disk.
+    #[doc(hidden)]
+    pub fn recall_compactions(&self) -> Result<()> {
+        let has_mark = self.has_compaction_mark()?;
+        self.core.pipeline.state.lock().recent.was_compacted |= has_mark;
+        Ok(())
+    }
+
+    fn has_compaction_mark(&self) -> Result<bool> {
+        Ok(self.core.files.list(Dir::Top)?.contains(&Name::Compacted))
     }
 
     fn holders(&self) -> Vec<String> {

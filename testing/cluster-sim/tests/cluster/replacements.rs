@@ -55,6 +55,32 @@ fn a_new_node_is_not_sent_what_was_purged() {
     assert!(!batches.any(|batch| batch.windows(12).any(|bytes| bytes == b"to be erased")));
 }
 
+#[test]
+fn nor_what_was_compacted_away_though_history_has_it_and_all_have_restarted() {
+    for restarts in [true, false] {
+        let mut cluster = Cluster::new(4);
+        cluster.options.history = Some(32 << 20);
+        cluster.create();
+        let leader = cluster.await_health();
+        for commit in [Commit::new().put(0, "k", "to be erased"), Commit::new().delete(0, "k")] {
+            cluster.nodes[leader].store().unwrap().submit(commit, drop);
+            cluster.run_for(ms(300));
+        }
+        for node in 0..3 {
+            cluster.nodes[node].store().unwrap().compact(Some(0)).unwrap();
+            if restarts {
+                cluster.kill(node);
+                cluster.start(node);
+            }
+        }
+        let leader = cluster.await_health();
+        cluster.network.tape.clear();
+        cluster.replace((leader + 1) % 3);
+        let mut batches = cluster.network.tape.iter().flat_map(|(_, message)| &message.batches);
+        assert!(!batches.any(|batch| batch.windows(12).any(|bytes| bytes == b"to be erased")));
+    }
+}
+
 /// Its log does not name it yet, and is longer than that of the only member left.
 #[test]
 fn a_recovery_goes_on_from_a_replacement_that_is_half_way_through_its_replay() {

@@ -142,7 +142,7 @@ impl Feed {
             return self.set_verdict(node, Verdict::Diverged);
         } else if start.index < oldest
             || was_made_alone(node, start.index + 1)
-            || (start.index == 0 && is_long_to_replay(node))
+            || (start.index == 0 && (is_long_to_replay(node) || node.store.was_compacted()))
         {
             return self.set_verdict(node, Verdict::Behind);
         }
