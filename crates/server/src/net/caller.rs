@@ -144,6 +144,8 @@ impl Caller {
             .max_concurrent_streams((SHARED_CALLS / among).clamp(FEWEST_CALLS, MAX_CALLS) as u32)
             // A caller may cancel all of its calls at once.
             .max_pending_accept_reset_streams(MAX_CALLS)
+            // h2 never refunds the frames of a call that has ended. `paced` bounds those that it holds.
+            .data_frame_budget(usize::MAX)
             .initial_connection_window_size(window)
             .initial_window_size(STREAM_WINDOW.min(window / 2))
             .max_frame_size(if is_peer { PEER_FRAME_BYTES } else { FRAME_BYTES.min(window / 4) })

@@ -1,7 +1,7 @@
 //! A call's request body, which holds small frames joined.
 //!
-//! h2 ends a connection that leaves about a hundred small frames unread, though its caller has kept
-//! to flow control. So frames leave h2 at once, and the window opens only for what the call has taken.
+//! h2 spends about 256 bytes on each unread frame, however small, which flow control does not count.
+//! So frames leave h2 at once, and the window opens only for what the call has taken.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use futures_util::future::{AbortHandle, abortable};
-use h2::{FlowControl, RecvStream};
+use h2::{FlowControl, Reason, RecvStream};
 use hyper::body::{Body, Bytes, Frame};
 use parking_lot::Mutex;
 
@@ -30,19 +30,36 @@ struct Unread {
     window: FlowControl,
 }
 
+/// Ends a body that is still open when its connection drops the pump.
+struct Filler(Arc<Mutex<Unread>>);
+
+impl Filler {
+    async fn pump(self, mut stream: RecvStream) {
+        while self.0.lock().end.is_none() {
+            let next = stream.data().await;
+            self.0.lock().put(next);
+        }
+    }
+}
+
+impl Drop for Filler {
+    fn drop(&mut self) {
+        let mut unread = self.0.lock();
+        if unread.end.is_none() {
+            // tonic would take `CANCEL` for a request's proper end.
+            unread.put(Some(Err(Reason::CONNECT_ERROR.into())));
+        }
+    }
+}
+
 impl Inflow {
     /// Also gives its pump, for the connection to run.
     pub fn new(mut stream: RecvStream) -> (Self, impl Future + Send) {
         let (pieces, joined, end, reader) = Default::default();
         let window = stream.flow_control().clone();
         let unread = Arc::new(Mutex::new(Unread { pieces, joined, end, reader, window }));
-        let filled = unread.clone();
-        let (pumping, pump) = abortable(async move {
-            while filled.lock().end.is_none() {
-                let next = stream.data().await;
-                filled.lock().put(next);
-            }
-        });
+        let filler = Filler(unread.clone());
+        let (pumping, pump) = abortable(filler.pump(stream));
         (Self { unread, pump }, pumping)
     }
 }
@@ -103,5 +120,27 @@ impl Drop for Unread {
     /// The connection's other calls need that window.
     fn drop(&mut self) {
         while self.take().is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use http_body_util::BodyExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_body_fails_once_its_connection_is_gone() {
+        let (near, far) = tokio::io::duplex(1000);
+        let (mut calls, caller) = h2::client::handshake(far).await.unwrap();
+        let head = hyper::Request::post("http://node/").body(()).unwrap();
+        let _call = calls.send_request(head, false).unwrap();
+        tokio::spawn(caller);
+        let mut connection = h2::server::handshake(near).await.unwrap();
+        let (request, _reply) = connection.accept().await.unwrap().unwrap();
+        let (mut body, pump) = Inflow::new(request.into_body());
+        drop((connection, pump));
+        assert!(matches!(body.frame().now_or_never(), Some(Some(Err(_)))));
     }
 }

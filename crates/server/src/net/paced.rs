@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use super::greeting::{FRAME_HEADER, PREFACE};
 use super::inflow::SMALL_FRAME;
 
-/// h2 allows 100, and may parse one turn's frames only in the next.
+/// h2 holds twice as many at most, since it may parse one turn's frames only in the next.
 const SMALL_FRAMES_PER_TURN: usize = 48;
 const DATA: u8 = 0;
 const MOST_PADDING: usize = 256;

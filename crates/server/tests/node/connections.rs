@@ -90,3 +90,38 @@ async fn a_burst_of_the_smallest_messages_keeps_its_connection() {
     }
     assert_eq!(rig.store.head().seq, 2000);
 }
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RESET: u8 = 3;
+const PING: u8 = 6;
+
+fn frame(kind: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {
+    [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
+}
+
+async fn await_frame(socket: &mut TcpStream, kind: u8) {
+    loop {
+        let mut header = [0; 9];
+        socket.read_exact(&mut header).await.expect("the connection stays");
+        let length = u16::from_be_bytes([header[1], header[2]]);
+        socket.read_exact(&mut vec![0; length.into()]).await.unwrap();
+        if header[3] == kind {
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn small_frames_behind_a_call_that_the_node_has_ended_keep_their_connection() {
+    let rig = Rig::start().await;
+    let _crowd = join_all((0..100).map(|_| TcpStream::connect(rig.node().addr()))).await;
+    let mut socket = TcpStream::connect(rig.node().addr()).await.unwrap();
+    socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    // POST http://n/, which is no call.
+    socket.write_all(&frame(HEADERS, 4, 1, b"\x83\x86\x84\x01\x01n")).await.unwrap();
+    await_frame(&mut socket, RESET).await;
+    let late = [frame(DATA, 0, 1, b"x").repeat(10_000), frame(PING, 0, 0, &[0; 8])];
+    socket.write_all(&late.concat()).await.unwrap();
+    await_frame(&mut socket, PING).await;
+}
