@@ -1,6 +1,6 @@
 # 1229. A dead file system's read errors are called damage, with advice to restore
 
-Status: open
+Status: fixed
 Found by: the tester of the clients
 
 **Promise.** Bug 465's rule: a read error counts as damage only while the file system works. failures.md mends a failing disk, but answers a lone node's damage with a restore, which drops commits.
@@ -11,4 +11,12 @@ Found by: the tester of the clients
 
 **Cause.** `read_checked` in crates/disk/src/disk/unreadable.rs takes a successful `size()` to show that the rest works. `statx` of an open file succeeds on a dead ext4. `inode_checked` beside it also calls `check_alive`. By reading, crates/store/src/audit/verify.rs likewise turns every EIO into damage.
 
-Expected to fail: promise/dead-file-system-is-called-damage
+**Fix.** After a failed read, `read_checked` and `verify` ask the file system whether it has shut down. If it has, the error stays an I/O error. Reads in turns pass that question on.
+
+**Test.** Script in CI: promise/dead-file-system-is-called-damage
+
+The changes to `verify` and to reads in turns have no test of their own.
+
+**Rejected.** Any failure of `check_alive`, as `inode_checked` takes it. It fails on every read-only mount, where an observer must still find a bad sector. So a file system that has only turned read-only still has its failed reads called damage.
+
+**Cost.** One system call after each failed read.

@@ -18,7 +18,9 @@ impl dyn File + '_ {
     /// [`read_at`](File::read_at). If that keeps failing while the file answers other calls, the error
     /// is [`InvalidData`](io::ErrorKind::InvalidData).
     pub fn read_checked(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        insist(|| self.read_at(buffer, offset), || self.size().is_ok())
+        // A dead ext4 still gives an open file's size.
+        let works = || self.size().is_ok() && !shows_shutdown(self.check_alive());
+        insist(|| self.read_at(buffer, offset), works)
     }
 }
 
@@ -56,6 +58,11 @@ impl dyn Disk + '_ {
         is_of_the_medium(error) && self.check_alive(Path::new("")).is_err()
     }
 
+    /// Whether the file system has shut down, so that a read's failure says nothing of its file.
+    pub fn has_shut_down(&self) -> bool {
+        shows_shutdown(self.check_alive(Path::new("")))
+    }
+
     /// Whether the file at `path` can all be read at the first try, or has gone.
     pub fn is_readable(&self, path: &Path) -> bool {
         let file = match self.open(path, Mode::Read) {
@@ -87,6 +94,11 @@ fn insist<T>(mut call: impl FnMut() -> io::Result<T>, works: impl Fn() -> bool) 
             return Err(io::Error::new(io::ErrorKind::InvalidData, error));
         }
     }
+}
+
+/// A read-only file system does not count: observers may be given one, and must find its damage.
+fn shows_shutdown(checked: io::Result<()>) -> bool {
+    checked.is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
 }
 
 fn is_of_the_medium(error: &io::Error) -> bool {

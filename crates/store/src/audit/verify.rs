@@ -236,7 +236,10 @@ impl Task {
         found.or_else(|error| {
             let error = match snapshot.checked(Ok(error))? {
                 // A bad sector is damage too, and must not end the search for more.
-                Error::Io { source, .. } if source.raw_os_error() == Some(libc::EIO) => {
+                Error::Io { source, .. }
+                    if source.raw_os_error() == Some(libc::EIO)
+                        && !files.disk().has_shut_down() =>
+                {
                     self.name().unreadable(&source)
                 }
                 error => error,

@@ -182,6 +182,10 @@ impl File for FileInTurns {
         self.inner.sync()
     }
 
+    fn check_alive(&self) -> io::Result<()> {
+        self.inner.check_alive()
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.inner.size()
     }
@@ -212,6 +216,15 @@ impl File for FileInTurns {
 }
 
 impl Disk for DiskInTurns {
+    /// A read-only file system is alive enough for an observer.
+    fn check_alive(&self, _: &Path) -> io::Result<()> {
+        if self.inner.has_shut_down() {
+            Err(io::Error::from_raw_os_error(libc::EIO))
+        } else {
+            Ok(())
+        }
+    }
+
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn File>> {
         let (inner, turns) = (self.inner.open(path, mode)?, self.turns.clone());
         let (fetched, was_cold, is_wanted) = Default::default();
