@@ -1,6 +1,6 @@
 # 1219. A feed with a snapshot ends at one replica's damaged table
 
-Status: open
+Status: fixed
 Found by: the tester of the core
 
 **Promise.** P74: with three copies "other copies answer its reads, proofs and feeds". Only a dump is excepted. P196: a snapshot that is cut short gives `reset`, and comes again.
@@ -11,4 +11,9 @@ Found by: the tester of the core
 
 **Cause.** `Feeds::snapshot` (`server/src/pool/feed.rs`) sends its own damage as the stream's error, and asks no peer. `Nodes::dump` (`client/src/groups/feed.rs`) starts again only after `Unavailable`.
 
-Expected to fail: promise/snapshot-ends-at-one-damaged-copy
+**Fix.** Snapshots and groups' dumps now do as a plain dump does (`service/pages.rs`). With other copies, damage half way is `UNAVAILABLE`, so a feed resets and asks again.
+A copy that knows of damage in a shard that it would read passes on another copy's stream. Clients did not change.
+
+**Test.** Script in CI: promise/snapshot-ends-at-one-damaged-copy
+
+**Cost,** by reading. While a shard is known to be damaged, its groups' dumps and snapshots need another sound copy, even if their own keys lie elsewhere in it.

@@ -214,6 +214,16 @@ impl Front {
                 let open = |request| async move { service.dump(request).await }.boxed();
                 return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
+            "/shardroot.v1.Groups/Dump" => {
+                let service = self.service.clone();
+                let open = |request| async move { service.dump_group(request).await }.boxed();
+                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+            }
+            "/shardroot.v1.Feeds/Snapshot" => {
+                let service = self.service.clone();
+                let open = |request| async move { service.feed_snapshot(request).await }.boxed();
+                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+            }
             _ => match self.route(request, caller, gate) {
                 Ok(answer) => return Either::Right(Either::Right(answer)),
                 Err(refusal) => refusal.into_http(),

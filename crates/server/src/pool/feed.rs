@@ -3,19 +3,22 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures_util::stream::Empty;
 use shardroot_groups::feed::{Answer, Deed, Scope, entries_of};
 use shardroot_groups::records::{self, Part, Saved, Site, Stage, Survey};
 use shardroot_groups::{Position, Positions};
 use shardroot_store::observer::{Change, Cursor, Selection, Sieve, Snapshot};
-use shardroot_store::{DEEDS_SHARD, Group, Scan, Seq, Store};
+use shardroot_store::{Bytes, DEEDS_SHARD, Group, Scan, Seq, Store};
+use shardroot_wire::pb::feeds_client::FeedsClient;
 use shardroot_wire::pb::feeds_server::Feeds;
 use shardroot_wire::pb::sight::Outcome;
 use shardroot_wire::{parse_cursor, parse_positions, pb, status_of};
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Result, Status};
 
 use super::deeds::PLAIN;
-use crate::service::{Service, blocking, reached};
+use super::rpc::check_size;
+use crate::net::frame;
+use crate::service::{Pages, Pieces, Service, SharedSnapshot, blocking, misrouted, reached};
 
 /// A snapshot takes no further range once it has this much. It pins its files until it has been read.
 const SNAPSHOT_BYTES: u64 = 256_000_000;
@@ -64,13 +67,13 @@ impl Form {
 
 #[tonic::async_trait]
 impl Feeds for Rpc {
-    type SnapshotStream = ReceiverStream<Result<pb::SnapshotChunk>>;
+    type SnapshotStream = Empty<Result<pb::SnapshotChunk>>;
 
     async fn look(&self, request: Request<pb::LookRequest>) -> Result<Response<pb::Sight>> {
         let id = request.get_ref().r#move;
         let passed = request.get_ref().passed.iter().map(|it| parse_cursor(it));
         let passed = passed.collect::<Result<Vec<_>, _>>()?;
-        let (header, _, positions) = parse(request)?;
+        let (header, _, positions) = parse(request.into_inner())?;
         let store = self.0.for_reads(&header).await?;
         let mut own = passed.into_iter().filter(|it| it.origin == Some(store.info().into()));
         if let Some(lost) = own.find(|it| !store.may_have_passed(it.seq, it.line)) {
@@ -101,16 +104,49 @@ impl Feeds for Rpc {
 
     async fn snapshot(
         &self,
-        request: Request<pb::LookRequest>,
+        _: Request<pb::LookRequest>,
     ) -> Result<Response<Self::SnapshotStream>> {
+        Err(misrouted())
+    }
+}
+
+/// What a snapshot has yet to read. A plain partition's has nothing.
+#[derive(Clone)]
+struct Unread(Option<(SharedSnapshot, VecDeque<Scan>)>);
+
+impl Pages for Unread {
+    type Chunk = pb::SnapshotChunk;
+
+    fn read(mut self) -> shardroot_store::Result<(Bytes, Option<Self>)> {
+        let Some((snapshot, scans)) = self.0.as_mut().filter(|it| !it.1.is_empty()) else {
+            return Ok((frame(&pb::SnapshotChunk { last: true, ..<_>::default() }), None));
+        };
+        let lanes = chunk(snapshot, scans)?;
+        Ok((frame(&pb::SnapshotChunk { lanes, ..<_>::default() }), Some(self)))
+    }
+}
+
+impl Service {
+    pub async fn feed_snapshot(self: &Arc<Self>, request: pb::LookRequest) -> Result<Pieces> {
+        check_size(&request)?;
+        let opened = self.open_snapshot(request.clone()).await;
+        let ask = |channel, header| {
+            let mut copy = FeedsClient::new(channel).max_decoding_message_size(usize::MAX);
+            let request = pb::LookRequest { header, ..request.clone() };
+            async move { copy.snapshot(request).await }
+        };
+        self.stream_pages(&request.header.clone().unwrap_or_default(), opened, ask).await
+    }
+
+    async fn open_snapshot(&self, request: pb::LookRequest) -> Result<(pb::SnapshotChunk, Unread)> {
         let (header, scope, positions) = parse(request)?;
-        let store = self.0.for_reads(&header).await?;
+        let store = self.for_reads(&header).await?;
         let (mut first, mut rest) = (sight_of_plain(&store), None);
         if store.info().is_pooled() {
-            let snapshot = self.0.snapshot(&header).await?;
+            let snapshot = self.snapshot(&header).await?;
             let site = Site { partition: 0, origin: snapshot.info().into() };
             let read = snapshot.clone();
-            let survey = self.0.read_history(move || {
+            let survey = self.read_history(move || {
                 Survey::new(
                     site,
                     read.head().seq,
@@ -125,28 +161,17 @@ impl Feeds for Rpc {
                 fits
             });
             let scans = deeds.iter().flat_map(|it| scope.scans(it.value.copy, &it.value.positions));
-            (first, rest) =
-                (sight(site, survey.seq, &deeds), Some((snapshot, VecDeque::from_iter(scans))));
+            let scans = VecDeque::from_iter(scans);
+            self.check_sound(&header, |shard| scans.iter().any(|it| it.shard == shard)).await?;
+            (first, rest) = (sight(site, survey.seq, &deeds), Some((snapshot, scans)));
         }
         first.reached = Some(reached(&store));
-        Ok(Response::new(self.0.spawn_stream(async move |service, sender| {
-            let send = async |chunk| {
-                sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))
-            };
-            send(pb::SnapshotChunk { sight: Some(first), ..<_>::default() }).await?;
-            while let Some((snapshot, mut scans)) = rest.take().filter(|it| !it.1.is_empty()) {
-                let read = move || Ok((chunk(&snapshot, &mut scans)?, Some((snapshot, scans))));
-                let lanes;
-                (lanes, rest) = service.read_history(read).await?;
-                send(pb::SnapshotChunk { lanes, ..<_>::default() }).await?;
-            }
-            send(pb::SnapshotChunk { last: true, ..<_>::default() }).await
-        })))
+        Ok((pb::SnapshotChunk { sight: Some(first), ..<_>::default() }, Unread(rest)))
     }
 }
 
-fn parse(request: Request<pb::LookRequest>) -> Result<(pb::Header, Scope, Positions)> {
-    let pb::LookRequest { header, group, positions, .. } = request.into_inner();
+fn parse(request: pb::LookRequest) -> Result<(pb::Header, Scope, Positions)> {
+    let pb::LookRequest { header, group, positions, .. } = request;
     let (scope, mut positions) = (scope_of(group)?, parse_positions(&positions)?);
     if let Scope::Group(group) = &scope {
         positions = positions.common(&Position::of(&group.name).into());

@@ -1,5 +1,6 @@
 //! What callers ask about groups, besides their keys' values.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,15 +9,17 @@ use shardroot_groups::records::{Part, State, Survey};
 use shardroot_groups::{Ages, Fleet, Host, Letters, Outbox, Positions};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
+use shardroot_wire::pb::groups_client::GroupsClient;
 use shardroot_wire::{Malformed, pb, status_of};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::check_plain;
 use super::deeds::PLAIN;
-use crate::service::{Service, blocking};
+use super::rpc::check_size;
+use crate::net::frame;
+use crate::service::{Pages, Pieces, Service, SharedSnapshot, blocking};
 
 /// How long routes are kept, and how long if there were none.
 const KEPT_FOR: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
@@ -93,10 +96,24 @@ impl Service {
         Ok(Some(ages.seq_older_than(Duration::from_micros(age))))
     }
 
-    pub(super) async fn dump_group(
+    pub async fn dump_group(
+        self: &Arc<Self>,
+        request: pb::GroupDumpRequest,
+    ) -> Result<Pieces, Status> {
+        check_size(&request)?;
+        let opened = self.open_group(request.clone()).await;
+        let ask = |channel, header| {
+            let mut copy = GroupsClient::new(channel).max_decoding_message_size(usize::MAX);
+            let request = pb::GroupDumpRequest { header, ..request.clone() };
+            async move { copy.dump(request).await }
+        };
+        self.stream_pages(&request.header.clone().unwrap_or_default(), opened, ask).await
+    }
+
+    async fn open_group(
         self: &Arc<Self>,
         pb::GroupDumpRequest { header, group }: pb::GroupDumpRequest,
-    ) -> Result<ReceiverStream<Result<pb::GroupChunk, Status>>, Status> {
+    ) -> Result<(pb::GroupChunk, Dumping), Status> {
         let (header, group) = (header.unwrap_or_default(), Group::from(group.unwrap_or_default()));
         let store = self.for_reads(&header).await?;
         let (copy, store) = self.copy_of(store, &group)?;
@@ -108,7 +125,8 @@ impl Service {
         let live = store.clone();
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
-        let scans = copy.scans(&group);
+        let scans = VecDeque::from_iter(copy.scans(&group));
+        self.check_sound(&header, |shard| scans.iter().any(|it| it.shard == shard)).await?;
         let (read, name) = (snapshot.clone(), group.name.clone());
         let sent = self.read_history(move || {
             let letters = Letters::new(copy, |it| read.scan(it));
@@ -120,31 +138,9 @@ impl Service {
                 .await_letters(&live, copy, sent, last, super::drain::deadline())
                 .await?
                 .is_empty();
-        Ok(self.spawn_stream(async move |service, sender| {
-            let send = async |chunk| {
-                sender.send(Ok(chunk)).await.map_err(|_| Status::cancelled("the caller left"))
-            };
-            send(pb::GroupChunk {
-                head: Some(snapshot.head().into()),
-                has_letters,
-                awaits_letters,
-                ..<_>::default()
-            })
-            .await?;
-            for scan in scans {
-                let mut rest = Some(scan);
-                while let Some(scan) = rest {
-                    let (snapshot, ages) = (snapshot.clone(), ages.clone());
-                    let chunks;
-                    (chunks, rest) =
-                        service.read_history(move || page_of(&snapshot, scan, &ages)).await?;
-                    for chunk in chunks {
-                        send(chunk).await?;
-                    }
-                }
-            }
-            send(pb::GroupChunk { last: true, ..<_>::default() }).await
-        }))
+        let head = Some(snapshot.head().into());
+        let first = pb::GroupChunk { head, has_letters, awaits_letters, ..<_>::default() };
+        Ok((first, Dumping { snapshot, ages, scans }))
     }
 
     /// The copy that serves `group`, and a handle whose reads require that it still does.
@@ -152,6 +148,27 @@ impl Service {
         let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
         let (_, (seat, deed)) = view.seat(group).map_err(status_of)?;
         Ok((seat.copy, store.under_deed(deed.clone())))
+    }
+}
+
+/// What a group's dump has yet to read.
+#[derive(Clone)]
+struct Dumping {
+    snapshot: SharedSnapshot,
+    ages: Arc<Ages>,
+    scans: VecDeque<Scan>,
+}
+
+impl Pages for Dumping {
+    type Chunk = pb::GroupChunk;
+
+    fn read(mut self) -> shardroot_store::Result<(Bytes, Option<Self>)> {
+        let Some(scan) = self.scans.pop_front() else {
+            return Ok((frame(&pb::GroupChunk { last: true, ..<_>::default() }), None));
+        };
+        let (chunks, rest) = page_of(&self.snapshot, scan, &self.ages)?;
+        rest.into_iter().for_each(|rest| self.scans.push_front(rest));
+        Ok((Vec::from_iter(chunks.iter().map(frame)).concat().into(), Some(self)))
     }
 }
 

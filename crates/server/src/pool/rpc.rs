@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::stream::Empty;
 use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
 use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
 use shardroot_wire::pb::controller_server::ControllerServer;
@@ -12,18 +13,27 @@ use shardroot_wire::pb::groups_server::{Groups, GroupsServer};
 use shardroot_wire::pb::pool_server::{Pool, PoolServer};
 use shardroot_wire::pb::{self, MoveStage};
 use shardroot_wire::{MAX_MESSAGE_BYTES, status_of};
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::RoutesBuilder;
 use tonic::{Request, Response, Result, Status};
 
 use super::steering::Steering;
 use crate::net::Who;
-use crate::service::Service;
+use crate::service::{Service, misrouted};
 
 /// The largest request about groups. None has keys.
 const REQUEST_BYTES: usize = 256 << 10;
 
 struct Rpc(Arc<Service>);
+
+/// Holds a stream's request, which tonic does not see, to the same limit.
+pub(super) fn check_size(request: &impl prost::Message) -> Result<()> {
+    match request.encoded_len() {
+        ..=REQUEST_BYTES => Ok(()),
+        bytes => Err(Status::out_of_range(format!(
+            "message too large: {bytes} bytes, and the limit is {REQUEST_BYTES}"
+        ))),
+    }
+}
 
 pub(crate) fn add_services(service: &Arc<Service>, routes: &mut RoutesBuilder) {
     let feeds = FeedsServer::new(super::feed::Rpc(service.clone()));
@@ -43,7 +53,7 @@ pub(crate) fn add_services(service: &Arc<Service>, routes: &mut RoutesBuilder) {
 
 #[tonic::async_trait]
 impl Groups for Rpc {
-    type DumpStream = ReceiverStream<Result<pb::GroupChunk>>;
+    type DumpStream = Empty<Result<pb::GroupChunk>>;
 
     async fn routes(&self, _: Request<pb::RoutesRequest>) -> Result<Response<pb::RouteList>> {
         Ok(Response::new(self.0.hints().await))
@@ -53,11 +63,8 @@ impl Groups for Rpc {
         self.0.ranges(request.into_inner()).await.map(Response::new)
     }
 
-    async fn dump(
-        &self,
-        request: Request<pb::GroupDumpRequest>,
-    ) -> Result<Response<Self::DumpStream>> {
-        self.0.dump_group(request.into_inner()).await.map(Response::new)
+    async fn dump(&self, _: Request<pb::GroupDumpRequest>) -> Result<Response<Self::DumpStream>> {
+        Err(misrouted())
     }
 
     async fn letters(

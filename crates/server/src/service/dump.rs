@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardroot_store::observer::{Selected, Selection, Snapshot};
+use shardroot_store::observer::{Selected, Selection};
 use shardroot_store::{Bytes, Error, KeyAges, Memory, Scan, ShardId};
 use shardroot_wire::{pb, repeated, status_of};
 use tokio_stream::wrappers::ReceiverStream;
@@ -11,7 +11,7 @@ use tonic::Status;
 use super::history::CHUNK_BYTES;
 use super::parcel::Parcel;
 use super::relay::{Copy, is_damage, pass_on};
-use super::{Service, blocking};
+use super::{Service, SharedSnapshot, blocking};
 use crate::net::frame;
 
 /// The most scans in a step, however little they find.
@@ -20,7 +20,7 @@ const STEP_SCANS: usize = 256;
 const SMALLEST_PARCEL: usize = 256;
 
 struct Dumping {
-    snapshot: Snapshot,
+    snapshot: SharedSnapshot,
     ages: Option<KeyAges>,
     ranges: Selected,
     last_key: Option<(ShardId, Bytes)>,
@@ -75,7 +75,7 @@ impl Service {
         crate::pool::check_plain(&self.serving(&header)?)?;
         let memory = self.serving(&header)?.memory().clone();
         let is_replicated = self.replica.standing().members.len() > 1;
-        let opened = match self.open_dump(&request, is_replicated).await {
+        let opened = match self.open_dump(&request).await {
             Err(damage) if is_damage(&damage) && self.may_relay(&header) => Err(damage),
             opened => Ok(opened?),
         };
@@ -116,21 +116,25 @@ impl Service {
         }))
     }
 
-    /// It fails on a copy that is known to be damaged in a shard that is asked for, if there are others.
-    async fn open_dump(
+    /// Fails on a copy that is known to be damaged in a shard that `is_asked` for, if there are others.
+    pub(crate) async fn check_sound(
         &self,
-        request: &pb::DumpRequest,
-        is_replicated: bool,
-    ) -> Result<Dumping, Status> {
+        header: &pb::Header,
+        is_asked: impl Fn(ShardId) -> bool,
+    ) -> Result<(), Status> {
+        let store = self.serving(header)?;
+        let known = blocking(move || Ok(store.damage())).await?;
+        let is_in_the_way = |error: &Error| matches!(error, &Error::Damaged { shard: Some(it), .. } if is_asked(it));
+        match known.into_iter().find(is_in_the_way) {
+            Some(damage) if self.replica.standing().members.len() > 1 => Err(status_of(damage)),
+            _ => Ok(()),
+        }
+    }
+
+    async fn open_dump(&self, request: &pb::DumpRequest) -> Result<Dumping, Status> {
         let pb::DumpRequest { header, shards, prefixes, ages } = request.clone();
         let header = header.unwrap_or_default();
-        let store = self.serving(&header)?;
-        let is_asked = |shard| shards.is_empty() || shards.contains(&shard);
-        let is_in_the_way = |error: &Error| matches!(error, &Error::Damaged { shard: Some(it), .. } if is_asked(it));
-        let damage = blocking(move || Ok(store.damage())).await?.into_iter().find(is_in_the_way);
-        if let Some(damage) = damage.filter(|_| is_replicated) {
-            return Err(status_of(damage));
-        }
+        self.check_sound(&header, |shard| shards.is_empty() || shards.contains(&shard)).await?;
         let snapshot = self.snapshot(&header).await?;
         let selection = Selection { shards, prefixes };
         let ranges = snapshot.select(&selection).map_err(status_of)?;

@@ -5,6 +5,7 @@
 mod fan;
 mod feeds;
 
+use std::ops::Deref;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -44,6 +45,21 @@ struct View {
     /// The store's fence when the observer was opened. The directory may be swapped under another.
     fence: u64,
     door: fan::Door,
+}
+
+/// A snapshot that keeps its observer shared. Otherwise each slow reader would hold caches of its own.
+#[derive(Clone)]
+pub(crate) struct SharedSnapshot {
+    snapshot: Snapshot,
+    _view: Arc<View>,
+}
+
+impl Deref for SharedSnapshot {
+    type Target = Snapshot;
+
+    fn deref(&self) -> &Snapshot {
+        &self.snapshot
+    }
 }
 
 impl View {
@@ -141,14 +157,14 @@ impl Service {
         Ok((view, seq))
     }
 
-    pub(crate) async fn snapshot(&self, header: &pb::Header) -> Result<Snapshot, Status> {
+    pub(crate) async fn snapshot(&self, header: &pb::Header) -> Result<SharedSnapshot, Status> {
         let (view, seq) = self.view(header).await?;
         let deadline = Instant::now() + CATCH_UP;
         while Instant::now() < deadline {
             let observer = view.observer.clone();
             let snapshot = self.read_history(move || observer.snapshot()).await?;
             if snapshot.head().seq >= seq {
-                return Ok(snapshot);
+                return Ok(SharedSnapshot { snapshot, _view: view });
             }
             sleep(POLL).await;
         }

@@ -8,6 +8,7 @@ mod health;
 mod history;
 mod locate;
 mod outbox;
+mod pages;
 mod parcel;
 mod queries;
 mod queue;
@@ -40,6 +41,9 @@ use crate::shares::Shares;
 use crate::top::Top;
 pub(crate) use admit::reached;
 use history::History;
+pub(crate) use history::SharedSnapshot;
+pub(crate) use pages::{Pages, Pieces};
+pub(crate) use rpc::misrouted;
 
 /// The most requested compactions that run at once.
 const COMPACTIONS: usize = 4;

@@ -16,6 +16,12 @@ use crate::net::frame;
 const PIECE_BYTES: usize = 32 << 10;
 /// A caller that takes no piece for this long has stalled.
 const STALL: Duration = Duration::from_secs(1);
+/// The same for a message that can be built again, so that its caller loses nothing.
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub(super) fn left<E>(_: E) -> Status {
+    Status::cancelled("the caller left")
+}
 
 /// A framed message, and its charge.
 pub(super) struct Parcel {
@@ -38,22 +44,42 @@ impl Parcel {
 
     /// After an error the message may be cut short, so the stream must end.
     pub async fn send(self, sender: &Sender<Bytes>) -> Result<(), Status> {
-        for piece in self.framed.chunks(PIECE_BYTES) {
+        if self.send_from(&mut 0, STALL, sender).await? {
+            return Ok(());
+        }
+        Err(Status::unavailable(
+            "this stream was not being read while others waited for its memory: open it again",
+        ))
+    }
+
+    /// Sends on from byte `sent`. False if the caller has paused while others want this room.
+    pub async fn offer(&self, sent: &mut usize, sender: &Sender<Bytes>) -> Result<bool, Status> {
+        self.send_from(sent, PAUSE, sender).await
+    }
+
+    /// The hash of its first `bytes`.
+    pub fn hash_of(&self, bytes: usize) -> blake3::Hash {
+        blake3::hash(&self.framed[..bytes.min(self.framed.len())])
+    }
+
+    async fn send_from(
+        &self,
+        sent: &mut usize,
+        patience: Duration,
+        sender: &Sender<Bytes>,
+    ) -> Result<bool, Status> {
+        for piece in self.framed[*sent..].chunks(PIECE_BYTES) {
             let place = loop {
-                match timeout(STALL, sender.reserve()).await {
-                    Ok(place) => break place.map_err(|_| Status::cancelled("the caller left"))?,
-                    Err(_) if self.memory.is_wanted(Use::Watchers) => {
-                        return Err(Status::unavailable(
-                            "this stream was not being read while others waited for its memory: \
-                             open it again",
-                        ));
-                    }
+                match timeout(patience, sender.reserve()).await {
+                    Ok(place) => break place.map_err(left)?,
+                    Err(_) if self.memory.is_wanted(Use::Watchers) => return Ok(false),
                     Err(_) => {}
                 }
             };
             // A slice would keep the whole message.
             place.send(Ok(Bytes::copy_from_slice(piece)));
+            *sent += piece.len();
         }
-        Ok(())
+        Ok(true)
     }
 }

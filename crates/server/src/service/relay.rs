@@ -57,6 +57,10 @@ impl Relay {
     }
 }
 
+fn copy(channel: Channel) -> Copy {
+    Copy::new(channel).max_decoding_message_size(usize::MAX)
+}
+
 pub(super) fn is_damage(status: &Status) -> bool {
     status.code() == Code::DataLoss
 }
@@ -83,7 +87,7 @@ impl Service {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        self.ask_all(self.other_copies()?, store, damage, ask).await
+        self.ask_all(self.other_copies()?, store, damage, |it, header| ask(copy(it), header)).await
     }
 
     /// The same on connections of its own, since a few unread streams would block a shared one.
@@ -92,6 +96,19 @@ impl Service {
         store: &Store,
         lack: Status,
         ask: impl Fn(Copy, Option<pb::Header>) -> F,
+    ) -> Result<T, Status>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        self.relay_on_channels(store, lack, |it, header| ask(copy(it), header)).await
+    }
+
+    /// The same for a stream of any service.
+    pub(super) async fn relay_on_channels<T, F>(
+        &self,
+        store: &Store,
+        lack: Status,
+        ask: impl Fn(Channel, Option<pb::Header>) -> F,
     ) -> Result<T, Status>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -107,15 +124,14 @@ impl Service {
         channels: Vec<(String, Channel)>,
         store: &Store,
         damage: Status,
-        ask: impl Fn(Copy, Option<pb::Header>) -> F,
+        ask: impl Fn(Channel, Option<pb::Header>) -> F,
     ) -> Result<T, Status>
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
         let _turn = self.relay.turns.acquire().await;
         let header = Some(self.relayed_header(store));
-        let copy = |channel| Copy::new(channel).max_decoding_message_size(usize::MAX);
-        let call = |(addr, channel)| ask(copy(channel), header.clone()).map(|it| (addr, it));
+        let call = |(addr, channel)| ask(channel, header.clone()).map(|it| (addr, it));
         let mut calls: FuturesUnordered<_> = channels.into_iter().map(call).collect();
         let (mut failures, asked) = (Vec::new(), Instant::now());
         while let Some((addr, answer)) = calls.next().await {

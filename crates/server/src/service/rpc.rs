@@ -172,7 +172,7 @@ impl store_server::Store for Rpc {
 }
 
 /// `net::streams` serves every stream, before a call gets here.
-fn misrouted() -> Status {
+pub(crate) fn misrouted() -> Status {
     Status::internal("a stream was routed to the wrong handler")
 }
 
