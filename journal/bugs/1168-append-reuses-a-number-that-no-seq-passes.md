@@ -32,6 +32,6 @@ The floor travels as a put and a delete of one key, so replicas and restarts get
 | Let the `seq` leap here too, as in 1095 | Auditors rely on a plain store's `seq`s having no gaps, and a time does not fit in one |
 | A filter of the prefixes that were crowded out | A large import fills any bounded one. Every new prefix then loses its `seq`, or is refused |
 
-Known issue: `append` can reuse a number that you had put above the `seq` yourself, once its prefix has lost all such keys, or if release 0.4.0 wrote that key. [Modelling](building/modelling.md) has the cases.
+Known issue: `append` can reuse a number that you had put above the `seq` yourself, once its prefix has lost all such keys, or if release 0.4.0 wrote that key. [Modelling](../../docs/building/modelling.md) has the cases.
 
 Expected to fail: wrong/append-reuses-a-number-that-no-seq-passes
