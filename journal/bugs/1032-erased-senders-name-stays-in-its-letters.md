@@ -15,6 +15,8 @@ Found by: the tester of the fixes of letters
 Each requested compaction now renews those, as only a purge did: `a_compaction_leaves_a_deleted_key_in_no_page_once_history_has_passed`.
 The short wait cannot hold beside 1019: a kept letter has its sender's name, and must stay until its receiver cannot lose it. The manual had said that the name goes, with no word of a purge, and now names one.
 
+With `long`, the script now holds (1 of 1), so the name does go with the letter. To let those letters go sooner would lose them to a lone receiver that starts on an older disk.
+
 **The fix to try.** Outboxes could lie under a hash of their sender, as marks do, with the name in one key that an erasure takes. A letter that is set aside after that could not name its sender. It is not built: a pair would have two outboxes beside 0.4.0, with no order between them.
 
 Expected to fail: secure/erased-senders-name-stays-in-its-letters

@@ -1,6 +1,6 @@
 # 1245. `erase` and `compact --group` fail until the last partition has left 0.4.0, and the changelog has no such step
 
-Status: open
+Status: partly fixed
 Found by: the tester of the operator's tools
 
 **Promise.** operations.md: "Partitions on either release work side by side". The changelog's list for that time has only balancing, moves, `rekey` and letters. It lets these commands fail only "if a copy or a pooled partition was down".
@@ -10,5 +10,15 @@ Found by: the tester of the operator's tools
 **Seen.** On fd5f8b51, 2 of 2, and twice more with three copies. After a whole timeout: "the server does not know this call". `erase` has deleted the keys by then, and exits with 1, so the recipe for one group stops before its `load`. 0.4.0's binary erases and purges there, but cannot `dump --from`. With all upgraded it holds.
 
 **Cause.** `groups/letters.rs::drain` needs every partition to answer `Drain`, which 0.4.0 lacks.
+
+**Partly fixed.** `erase` now deletes nothing in that case, and both commands name the partition to upgrade. So the recipe for one group no longer leaves it empty.
+
+**Test.** `promise/erase-deletes-keys-before-it-asks-for-an-upgrade`, which needs the binary of 0.4.0.
+
+**What is left.** They still fail. A partition on 0.4.0 cannot say whether it holds letters for the group, which would bring erased values back after an exit with 0.
+
+**Cost.** None seen.
+
+Known issue: `erase` and `compact --group` are refused until every pooled partition has left release 0.4.0.
 
 Expected to fail: promise/erase-fails-until-every-partition-is-upgraded

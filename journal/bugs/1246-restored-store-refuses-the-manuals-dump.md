@@ -1,6 +1,6 @@
 # 1246. The manual's dump of a restored pooled store fails for any group that has lately sent a letter
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** P259, restore.md: "read it with `dump --dir DIR --group G --sealed`". The changelog lets a dump fail "while their letters wait".
@@ -11,4 +11,11 @@ Found by: the tester of the operator's tools
 
 **Cause.** `Observed::has_delivered` is false for every stale part, so kept letters count as waiting. It never looks at a receiver's mark in the same snapshot.
 
-Expected to fail: promise/restored-store-refuses-the-manuals-dump
+**Fix.** A restored store counts a letter as arrived if its receiver's mark in the same snapshot has it.
+For a receiver in another store it still refuses, as it must: that one's backup may be older, and the dumps would then have a debit with no credit. The refusal now says so. `dump --from` reads both backups, and needs no flag.
+
+**Test.** The script.
+
+**Cost.** None seen.
+
+Script in CI: promise/restored-store-refuses-the-manuals-dump

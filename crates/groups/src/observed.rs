@@ -153,11 +153,18 @@ impl Observed {
     }
 
     /// Whether it shows that the letters of `outbox` up to the id `last` have arrived. A restored store
-    /// cannot, since their receiver may have gone further back.
+    /// can only if it has their receiver too, since any other may have gone further back.
     pub fn has_delivered(&self, outbox: &Outbox, last: Seq) -> Result<bool> {
         let part = self.part_at(Position::of(&outbox.from)).map(|it| &it.value);
-        let Some(part) = part.filter(|it| !self.survey.is_stale(it)) else { return Ok(false) };
-        let letters = Letters::new(part.copy, |it| self.snapshot.scan(it));
+        let Some(part) = part else { return Ok(false) };
+        let letters_of = |part: &Part| Letters::new(part.copy, |it| self.snapshot.scan(it));
+        let letters = letters_of(part);
+        if self.survey.is_stale(part) {
+            let Some(receiver) = self.part_at(Position::of(&outbox.to)) else { return Ok(false) };
+            if !letters.are_in(outbox, &letters_of(&receiver.value))? {
+                return Ok(false);
+            }
+        }
         Ok(letters.first_waiting(outbox)?.is_none_or(|id| id > last) && !self.doubts(outbox)?)
     }
 
@@ -220,7 +227,8 @@ impl Observed {
         Ok(None)
     }
 
-    fn awaits_reconcile(&self) -> bool {
+    /// Whether it was restored or recovered, and serves nothing yet.
+    pub fn awaits_reconcile(&self) -> bool {
         let mut parts = self.survey.parts.iter().map(|it| &it.value);
         parts.any(|part| part.state == State::Owned && self.survey.is_stale(part))
     }

@@ -8,7 +8,7 @@ use shardroot_store::{Commit, Group};
 
 use super::compact;
 use crate::args::Remote;
-use crate::groups::letters::{drain, release};
+use crate::groups::letters::{NotUpgraded, drain, release};
 use crate::json::{Failure, ResultLine};
 use crate::output::Output;
 use crate::runtime;
@@ -28,8 +28,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     runtime::block_on(async {
         let client = args.remote.connect().await?;
         client.group(group.clone()).locate().await?;
-        // The keys go in any case, since that may be what makes room for the letters.
-        let drained = drain(&client, &group, &args.remote).await;
+        let drained = match drain(&client, &group, &args.remote).await {
+            Err(error) if error.is::<NotUpgraded>() => return Err(error),
+            // The keys go all the same, since that may be what makes room for the letters.
+            drained => drained,
+        };
         let receipt = client.commit(Commit::erasing(group.clone())).await.map_err(Failure::from)?;
         out.line(&ResultLine::Saved(receipt, <_>::default()))?;
         drained.context("its keys are deleted, but more may arrive: run `erase` again")?;

@@ -174,6 +174,11 @@ impl Dump {
             for outbox in outboxes {
                 while !now.has_delivered(&outbox, last)? || saved.doubts(&outbox)? {
                     if is_late {
+                        ensure!(
+                            !now.awaits_reconcile(),
+                            "this store was restored or recovered, so it cannot show that the \
+                             letters {outbox} arrived. To dump it anyway, add --without-letters"
+                        );
                         return refuse(outbox);
                     }
                     is_late = began.elapsed() >= PATIENCE[0];

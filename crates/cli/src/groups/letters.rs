@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::join_all;
 use shardroot_client::{Client, Config, Error, pb};
 use shardroot_groups::Positions;
@@ -15,6 +15,16 @@ const UNDER_WAY: &str = "letters from or to this group may still be on their way
 const PAUSE: Duration = Duration::from_millis(100);
 /// How often a release is tried, as ranges move and leaders change.
 const TRIES: u32 = 5;
+
+/// Why a [`drain`] fails whenever it is tried.
+#[derive(Debug)]
+pub struct NotUpgraded(u32);
+
+impl std::fmt::Display for NotUpgraded {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "nothing was changed: upgrade partition {} first", self.0)
+    }
+}
 
 /// Returns once each such letter that was sent before now has arrived, or fails after a timeout in
 /// which none did.
@@ -29,7 +39,7 @@ pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<()
         let asks = live
             .map(|it| (it.id, heard.get(&it.id).map(|it| it.0)))
             .map(|(at, up_to)| async move { (at, client.partition(at).drain(group, up_to).await) });
-        let mut causes = BTreeSet::new();
+        let (mut causes, mut old) = (BTreeSet::new(), None);
         for (at, reply) in join_all(asks).await {
             match reply {
                 Ok(reply) => {
@@ -41,6 +51,10 @@ pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<()
                     causes.extend(reply.waiting.iter().map(|it| format!("those {it} wait")));
                 }
                 Err(error @ (Error::Denied(_) | Error::Invalid(_))) => return Err(error.into()),
+                Err(Error::Failed(why)) if why.contains("does not know this call") => {
+                    causes.insert(format!("partition {at} runs a release that cannot tell"));
+                    old = Some(NotUpgraded(at));
+                }
                 Err(error) => _ = causes.insert(format!("partition {at}: {error}")),
             }
         }
@@ -50,7 +64,8 @@ pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<()
         if stirred.elapsed() >= patience {
             causes.extend(causes.is_empty().then(|| format!("no partition serves {rest}")));
             let causes = Vec::from_iter(causes).join("; ");
-            bail!("{UNDER_WAY}: {causes}");
+            let error = anyhow!("{UNDER_WAY}: {causes}");
+            return Err(old.into_iter().fold(error, anyhow::Error::context));
         }
         tokio::time::sleep(PAUSE).await;
     }

@@ -20,6 +20,8 @@ const PROBE: Duration = Duration::from_secs(20);
 const KEPT: Duration = Duration::from_secs(300);
 /// How often a partition is asked what it has secured.
 const SECURED_EVERY: Duration = Duration::from_secs(60);
+/// How often a round looks whether another has had that answer.
+const POLL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Book {
@@ -30,6 +32,8 @@ pub(super) struct Book {
     pauses: HashMap<Option<u32>, Duration>,
     /// When each is to be asked again what it has secured, and its last answer.
     secured: HashMap<u32, (Duration, Option<(Site, Seq)>)>,
+    /// Those that are being asked that, and how long to wait for it.
+    awaited: HashMap<u32, Duration>,
 }
 
 impl<F: Fleet> Courier<F> {
@@ -54,19 +58,25 @@ impl<F: Fleet> Courier<F> {
         })
     }
 
-    /// A `seq` that no recovery of `site` will go back behind, as far as that is known.
-    pub(super) async fn secured(&self, site: Site) -> Seq {
+    /// A `seq` that no recovery of `site` will go back behind, as far as that is known. A search
+    /// starts many rounds at once, and one asks. The rest get the last search's answer, unless it `is_urgent`.
+    pub(super) async fn secured(&self, site: Site, is_urgent: bool) -> Seq {
         let (now, partition) = (self.pool.0.now(), site.partition);
         let next = now + SECURED_EVERY;
-        let (due, mut last) = *self.book().secured.entry(partition).or_insert((next, None));
+        let (due, last) = *self.book().secured.entry(partition).or_insert((next, None));
         if due <= now {
             self.book().secured.insert(partition, (next, last));
+            self.book().awaited.insert(partition, now + PROBE);
             if let Ok(seq) = self.pool.secured(site, KEPT).await {
-                last = Some((site, seq));
-                self.book().secured.insert(partition, (next, last));
+                self.book().secured.insert(partition, (next, Some((site, seq))));
             }
+            self.book().awaited.remove(&partition);
         }
-        last.filter(|it| it.0 == site).map_or(0, |it| it.1)
+        let is_awaited = || self.book().awaited.get(&partition) > Some(&self.pool.0.now());
+        while is_urgent && is_awaited() {
+            self.pool.0.sleep(POLL).await;
+        }
+        self.book().secured[&partition].1.filter(|it| it.0 == site).map_or(0, |it| it.1)
     }
 
     /// Follows the hint and any seals, and then asks every partition.

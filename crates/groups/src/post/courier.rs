@@ -209,7 +209,7 @@ impl<F: Fleet> Round<'_, F> {
         let moved = before.filter(|_| after.is_none()).map(|it| (it.course, it.last.id));
         let (mut commit, mut erased) = (Commit::new(), before.and_then(|it| it.erased));
         if let Some(record) = after {
-            let secured = self.courier.secured(self.to.0).await;
+            let secured = self.courier.secured(self.to.0, erased.is_some()).await;
             if let Some(safe) = [record.last, record.first].iter().find(|it| it.seq <= secured) {
                 self.courier.pool.let_go(site, self.partition(), safe.seq, secured).await?;
                 commit.ops.push(self.outbox.release(seat.copy, safe.id));

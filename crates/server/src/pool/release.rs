@@ -100,6 +100,8 @@ impl Service {
                 break;
             }
         }
+        // If the receiver has moved, their time counts only from the round that records that.
+        self.pooling.due.add(vec![outbox]);
         result
     }
 

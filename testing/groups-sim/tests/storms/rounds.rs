@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures_util::future::join;
+use shardroot_groups::fleet::Carry;
 use shardroot_groups::records::{Site, encode};
 use shardroot_groups::{
     Ages, Courier, Fleet, Letters, Observed, Outbox, Pool, Position, Positions, Seat,
@@ -127,6 +129,34 @@ fn an_erased_groups_letters_leave_the_files_when_they_go() {
         assert_eq!(pool.dropped(site).await.unwrap()[0].1.value.first_shard, seat.copy.first_shard);
     });
     assert_eq!(letters.outboxes_of(b"a").unwrap(), []);
+}
+
+#[test]
+fn they_go_in_the_first_search_that_could_know_them_secured() {
+    let (mut storm, outbox) = (founded(), Outbox::new(b"a", b"b"));
+    let (sender, site, seat) = storm.home_of(b"a");
+    let letter = Commit::new().send(Group::new("b"), Commit::new().put(0, "k", "v").ops);
+    Tenant::new("a".into()).send(&sender, &seat, letter).unwrap();
+    storm.run_round();
+    let (store, copy) = (sender.clone(), seat.copy);
+    storm.partitions.iter_mut().for_each(|it| it.back_up());
+    let condemn = Letters::new(copy, |it| store.scan(it)).condemn(&outbox).unwrap().unwrap();
+    storm.finish(async move |pool| {
+        let courier = Courier::new(Pool(pool.0.clone()));
+        let begin = async || {
+            let round = courier.begin(site, &seat, &outbox).await.unwrap();
+            let letters = round.collect().await.unwrap();
+            move || round.deliver(letters)
+        };
+        (begin().await)().await.unwrap();
+        pool.0.sleep(Duration::from_secs(400)).await;
+        // This one asks the receiver, as another outbox's would, and can delete nothing.
+        let outdated = begin().await;
+        pool.commit(site, condemn, Carry::Nothing).await.unwrap();
+        let urgent = begin().await;
+        join(outdated(), urgent()).await.1.unwrap();
+    });
+    assert_eq!(Letters::new(copy, |it| sender.scan(it)).outboxes_of(b"a").unwrap(), []);
 }
 
 /// A leader writes two commits that its successor lacks. That saves the first one's retry and two later
