@@ -11,6 +11,6 @@ Found by: the tester of the core
 
 **Not chosen.** Skipping the check for every sealed copy: if the target was dumped before the move, the sealed copy counts, and its letter would be in no dump. Having the source record arrivals: a receiver in the sealed copy would still lack them.
 
-**Test.** `a_replaced_copy_whose_letter_waits_counts_as_having_left`. `stuck/sealed-senders-letter-stops-directory-dumps` now gives `--within`, and still fails without the fix.
+**Test.** `a_replaced_copy_whose_letter_waits_counts_as_having_left`. `stuck/sealed-senders-letter-stops-directory-dumps` now gives `--within`, and finds the sender's key and its letter in the other dumps. It still fails without the fix.
 
-**Cost.** Such a dump needs `--within` from the move on, and not only from the drop. A seal cannot thaw either if its target has been recovered. Until the reconcile that follows, its groups may then show only as a gap in `positions`.
+**Cost.** Such a dump needs `--within` from the move on, and not only from the drop. The fix caused 1250. A seal cannot thaw either if its target has been recovered. Until the reconcile that follows, its groups may then show only as a gap in `positions`.

@@ -18,7 +18,8 @@ sender, receiver = pool.group_in(0), pool.group_in(2)
 if "control" not in sys.argv:
     pool.kill(*pool.nodes(2))  # It only keeps the letter on its way during the seal.
 letter = {"group": receiver, "ops": [{"op": "put", "lane": "c", "key": "k", "value": "hello"}]}
-run("apply", *pool.at, "--group", sender, stdin=lines([{"ops": [], "send": [letter]}]))
+debit = {"op": "put", "key": "k", "value": "debit"}
+run("apply", *pool.at, "--group", sender, stdin=lines([{"ops": [debit], "send": [letter]}]))
 time.sleep(1)
 pool.move(sender, 1)
 if "control" not in sys.argv:
@@ -29,10 +30,14 @@ need(within(20, lambda: not call("dump", *pool.at, "--group", sender).returncode
 tries = []
 
 
-def dumps():
-    pool.return_root(0)
-    tries.append(call("dump", "--dir", pool.dirs[0], "--groups", "--sealed", "--within", "1s"))
+def dumps(partition):
+    pool.return_root(partition)
+    directory = pool.dirs[pool.nodes(partition)[0]]
+    tries.append(call("dump", "--dir", directory, "--groups", "--sealed", "--within", "1s"))
     return tries[-1].returncode == 0
 
 
-verdict(within(20, dumps), f"{len(tries)} dumps, and the last said: {tries[-1].stderr[:200]}")
+for partition, text in enumerate(["", "debit", "hello"]):
+    if not (within(20, lambda it=partition: dumps(it)) and text in tries[-1].stdout):
+        verdict(False, f"no dump of partition {partition} has {text!r}: {tries[-1].stderr[:200]}")
+verdict(True, "the three dumps have the sender's key and its letter")

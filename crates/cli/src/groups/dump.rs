@@ -130,12 +130,20 @@ impl Dump {
         shows_sealed: bool,
         (within, started): (Option<Duration>, Instant),
     ) -> Result<()> {
+        // Only that time can show that another dump has what this one leaves out.
+        let has_others = self.group.is_none() && within.is_some_and(|it| !it.is_zero());
         let groups_of = |snapshot| {
             let all = Observed::new(snapshot, shows_sealed)?;
-            match self.group.is_none() && !self.without_letters {
+            match has_others && !self.without_letters {
                 true => all.without_frozen_letters(),
                 false => Ok(all),
             }
+        };
+        let refuse = |outbox| match shows_sealed && self.group.is_none() && !has_others {
+            true => {
+                refuse(format!("{outbox} (if their sender has moved, give --within 1s or more)"))
+            }
+            false => refuse(outbox),
         };
         let (mut snapshot, began) = (observe()?, Instant::now());
         // A receiver in this very dump must have its letters at this root.
