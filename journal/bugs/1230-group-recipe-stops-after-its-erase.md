@@ -15,6 +15,8 @@ Found by: the tester of the operator's tools
 
 **Test.** The script, which runs the manual's text, with and without `letters`.
 
-**Cost.** The recipe does not start while a copy is down.
+**What failed.** That `compact` waited for backups, so 1251 replaced it.
+
+**Cost.** None.
 
 Script in CI: lose/group-recipe-stops-after-its-erase

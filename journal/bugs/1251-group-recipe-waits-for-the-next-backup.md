@@ -1,6 +1,6 @@
 # 1251. The recipe for one group waits for the next backup if the group has a recent letter (a regression of 1230, 76d4bae2)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of erasure and letters
 
 **Promise.** restore.md: "The `compact` fails where `erase` would". The group's writers and senders are stopped during the recipe. Minor: it costs time, and no data.
@@ -11,4 +11,10 @@ Found by: the tester of the fixes of erasure and letters
 
 **Cause.** `compact --group` calls `release` with `is_erased` false, which waits until the receivers' backups have the letters. `erase` only condemns them, and waits for nothing. So the tenant is down for up to 15 minutes. By reading, if a receiver's backups are failing, the recipe waits three periods and then fails, though `erase` and `load` would work. `cluster status --check` or a check of the copies would not wait.
 
-Expected to fail: promise/group-recipe-waits-for-the-next-backup
+**Fix.** The recipe has no `compact`. It loads once `erase` has printed its receipt, so it also works while a copy is down.
+
+**Test.** The script, and that of 1230.
+
+**Cost.** None.
+
+Script in CI: promise/group-recipe-waits-for-the-next-backup
