@@ -5,7 +5,19 @@ from __future__ import annotations
 import itertools
 import subprocess
 
-from rig import TMP, Json, free_addrs, kill, lines, need, next_line, run, spawn, within
+from rig import (
+    TMP,
+    Json,
+    await_listening,
+    free_addrs,
+    kill,
+    lines,
+    need,
+    next_line,
+    run,
+    spawn,
+    within,
+)
 
 from harness.launch import three_zones, topology
 
@@ -64,6 +76,7 @@ class Pool:
         new = dict(zip("xy", free_addrs(2), strict=True))
         for zone, addr in new.items():
             spawn("serve", "--cluster", self.name, "--dir", TMP / zone, "--listen", addr)
+        await_listening(*new.values())
         run("cluster", "add-replicas", "--addr", self.addrs[partition], *map("=".join, new.items()))
 
     def retire(self, partition: int) -> None:
