@@ -1,6 +1,6 @@
 # 1242. `backup --durable` refuses every healthy copy of a pooled partition after a letter
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** backup.md: "In a pool, add `--durable`", which "copies all that the node has saved, returned or not, and does not fail if it is stale". The changelog's step for a quiet pooled partition is just this: "Give `backup --dir` `--durable`".
@@ -11,4 +11,12 @@ Found by: the tester of the operator's tools
 
 **Cause.** `backup.rs::backup_avoiding` calls `refuse_unsaved` for any stale replicated snapshot. That takes the observer's last *returned* root for what is saved, though `by_its_nodes_word` has the running node's word for more.
 
-Expected to fail: stuck/durable-backup-refuses-a-healthy-pooled-replica
+**Fix.** `refuse_unsaved` also counts what the running node says it has saved. A crashed node says nothing, so its unsaved commits are still refused.
+
+**Test.** The script, which failed before.
+
+**Lead.** By reading, a backup that loses its pin or is overtaken goes on only at a returned root, so it may still fail and need a second run.
+
+**Cost.** None seen.
+
+Script in CI: stuck/durable-backup-refuses-a-healthy-pooled-replica

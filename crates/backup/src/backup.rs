@@ -101,7 +101,9 @@ fn backup_avoiding(
 /// would be what a restore gives, and the place would refuse the partition's own from then on.
 fn refuse_unsaved(snapshot: &Snapshot, place: &Place) -> Result<()> {
     let seq = snapshot.head().seq;
-    let saved = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?.head.seq;
+    let observer = Observer::open_in(snapshot.env().clone(), Default::default())?;
+    // A letter or an expiry is saved and never returned, which only a running node can say.
+    let saved = observer.poll()?.head.seq.max(observer.saved_seq()?.unwrap_or(0));
     let would_extend = match newest_readable(place, &Numbers::list(place)?)? {
         Some(last) => last.info != snapshot.info() || last.head.seq < seq,
         None => Lease::read(place)?.0 > 0,
