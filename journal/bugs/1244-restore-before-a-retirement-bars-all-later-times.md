@@ -1,6 +1,6 @@
 # 1244. After a restore to before a retirement, the cluster can never be restored to a later time of its old history
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** P222: "restore any root of the last week". P261: `--at` "follows the clock into an earlier epoch".
@@ -11,4 +11,10 @@ Found by: the tester of the operator's tools
 
 **Cause.** `Archive::root` lets a retired partition's last root stand for later times only if the *newest* saved map says `retired`. The first restore makes it live again, so the span since its retirement counts as a gap. `groups/saved.rs::look` likewise asks only the newest backup.
 
-Expected to fail: stuck/restore-before-a-retirement-bars-all-later-times
+**Fix.** For a time between a line's last backup and the next line's start, `target_at` reads that backup's deeds. If they say that the store was retired, its root stands. `cluster restore` and `dump --from` share this. The topology must have all the partitions.
+
+**Test.** The script, which failed before. It does not try `dump --from`.
+
+**Cost.** One more read of a shard before such a time is refused, not timed.
+
+Script in CI: stuck/restore-before-a-retirement-bars-all-later-times

@@ -80,6 +80,18 @@ impl Target {
         )))
     }
 
+    /// The last backup of a line, if `time` is between that and the start of the next line.
+    pub fn last_of_ended_line(place: &Place, time: SystemTime) -> Result<Option<Self>> {
+        let (forks, time) = (Forks::list(place)?, record::micros(time));
+        forks.expect_settled(place)?;
+        let records = from_before(place, &Numbers::list(place)?, time)?;
+        let [.., next, last] = &records[..] else { return Ok(None) };
+        let is_between = !next.continues(last)
+            && (last.time..next.start(true).time).contains(&time)
+            && !forks.may_have_displaced(place, last, next.number)?;
+        Ok(is_between.then_some(Self { backup: Some(last.number), seq: None }))
+    }
+
     fn of(record: &Record, seq: u64, newest: shardroot_store::Info) -> Self {
         if record.info != newest {
             tracing::warn!(

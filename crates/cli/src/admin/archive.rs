@@ -8,7 +8,7 @@ use prost::Message;
 use rayon::prelude::*;
 use shardroot_backup::{Error, Found, Lease, Moment, Place, Target, Work, extract};
 use shardroot_groups::records::{Site, State, Survey};
-use shardroot_groups::{Positions, letters_gone};
+use shardroot_groups::{Observed, Positions, letters_gone};
 use shardroot_server::cluster::map;
 use shardroot_store::format::Label;
 use shardroot_store::observer::Snapshot;
@@ -192,8 +192,7 @@ impl Archive {
         {
             return Ok((Some(found), None));
         }
-        let target =
-            at.map_or(Ok(Some(Target::default())), |it| Target::at_if_begun(&place, it))?;
+        let target = at.map_or(Ok(Some(Target::default())), |it| target_at(&place, it))?;
         let Some(target) = target else { return empty() };
         let (found, missing) = match target.find(&place) {
             // Any damage but a missing newest record shows again.
@@ -228,6 +227,22 @@ impl Archive {
             ),
         }
     }
+}
+
+/// As [`Target::at_if_begun`]. A retired partition makes no backups, so its last root also stands
+/// for the time until a restore brought it back.
+pub fn target_at(place: &Place, at: Moment) -> Result<Option<Target>> {
+    let target = Target::at_if_begun(place, at);
+    if matches!(target, Err(Error::Invalid(_)))
+        && let Ok(Some(last)) = Target::last_of_ended_line(place, at.time)
+        && let Some(found) = last.find(place)?.filter(|it| it.info.is_pooled())
+    {
+        let (deeds, _dir) = read_shards(place, &found, DEEDS_SHARD..DEEDS_SHARD + 1)?;
+        if Observed::new(deeds, true)?.is_retired() {
+            return Ok(Some(last));
+        }
+    }
+    Ok(target?)
 }
 
 /// Some `shards` of a root that was `found`, in a private temporary folder.

@@ -10,7 +10,7 @@ use shardroot_groups::records::{Part, Saved, State};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{DEEDS_SHARD, Group, Head};
 
-use crate::admin::archive::{Archive, check_label, read_shards};
+use crate::admin::archive::{Archive, check_label, read_shards, target_at};
 use crate::scratch::Scratch;
 
 /// A group's shards, as one partition's backup has them.
@@ -121,7 +121,7 @@ fn look(from: &str, partition: Option<u32>, at: Option<Moment>, group: &Group) -
         return Ok(Sight::NoGroups);
     }
     let found = match at {
-        Some(at) => Target::at_if_begun(&place, at)?.map_or(Ok(None), |it| it.find(&place))?,
+        Some(at) => target_at(&place, at)?.map_or(Ok(None), |it| it.find(&place))?,
         None => Some(newest),
     };
     let Some(found) = found.filter(|it| it.info.is_pooled()) else { return Ok(Sight::NoGroups) };
