@@ -1,6 +1,6 @@
 # 1241. Soon after a finished restore, a second one silently brings back the commits that the first undid
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** P257: `cluster restore` needs `--accept-data-loss` for a partition that "was recreated or restored after its last" backup. P229: a restored partition "takes over at once".
@@ -11,4 +11,13 @@ Found by: the tester of the operator's tools
 
 **Cause.** The same as in `finished-restore-says-it-has-not-ended`. The first beat fails `check_restore_stands`, and `Schedule::run` then sleeps for `period / BEATS`. Until then no lease or backup shows the new generation, so `Archive::root` finds nothing outdated. A sooner beat only narrows that time. The command could wait for the leases before it exits.
 
-Expected to fail: wrong/second-restore-brings-back-undone-commits
+**Fix.** That of 1228. The restored nodes write their leases as soon as the restore has ended.
+
+**Test.** The script. Its first form passed once on unfixed code, so it now loses the cluster as soon as the command exits. That failed 3 of 3 before, and holds 3 of 3.
+
+**Built, and not kept.** The command waited 10 s for those leases. The script held as well without that, and the wait could only end in a warning, since the nodes may back up elsewhere.
+So a cluster that is lost before it has reached its destination at all still leaves no sign there.
+
+**Cost.** None.
+
+Script in CI: wrong/second-restore-brings-back-undone-commits

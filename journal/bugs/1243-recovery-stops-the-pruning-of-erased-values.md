@@ -11,4 +11,8 @@ Found by: the tester of the operator's tools
 
 **Cause.** In `prune.rs::to_keep`, `is_recent` holds for every record that is `is_inherited`, or that does not `continue` the newest line, whatever its date. A quiet partition therefore never prunes again. By reading, a busy one prunes nothing until its new line is a whole `--backup-keep` old, which nearly doubles the wait, and each further recovery, recreation or restore starts that afresh. The rule came with bug 180, but the guide does not know of it.
 
+**Tried, and not finished.** A patch counted the age of each line of backups without a wall clock. It compiled, but there was no time to test it, and a prune that comes too early loses data.
+
+Known issue: after a forced recovery, a recreation or a restore, earlier backups stay until the partition's first new commit is `--backup-keep` old, and so do the erased values in them. Prune those by count.
+
 Expected to fail: secure/recovery-stops-the-pruning-of-erased-values

@@ -54,8 +54,7 @@ need(within(30, lambda: any((it / "member").exists() for it in pool.dirs), 0.002
 catalogue(signal.SIGSTOP)
 time.sleep(1)
 catalogue(signal.SIGCONT)
-need(first.wait(60) == 0 and set(values()) == {"good"}, "the first restore failed")
-time.sleep(25)
+need(first.wait(60) == 0, "the first restore failed")
 lose_all()
 done = call(*restore)
 if done.returncode and "--accept-data-loss" in done.stderr:
