@@ -207,3 +207,10 @@ On `1c7f9c9a`. **Held:** the full deck of `testing/tenants`, with 87,000 commits
 **Failed through the checker:** `tenants --bad-disks` counts a dead disk's read errors as false damage.
 
 **Left:** `testing/protocol` excuses more *unknown* answers on lone partitions than bug 1124 needs. A second connection was closed with `PROTOCOL_ERROR`.
+
+## A duplicate's conflict, and then a receipt
+
+**Failed through the checker:** in `testing/protocol --plain --libraries --seed 4`, a duplicate of a commit was told `conflict`. Its writer, which sends `born`, heard nothing for 2.4 s, and then got a receipt.
+
+The record has no fences, but shows that the fence changed in between. The writer's earlier commit was saved at the `seq` just before, in the same batch, and under one fence the conflict would have superseded it.
+A writer that has had no answer may move `born` on, so that is within the promise. The checker now excuses a denial only if its writer left that `born` unanswered, and the commit's `seq` is past the store's at that time.

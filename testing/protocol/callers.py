@@ -31,6 +31,8 @@ class Sent:
     ended: float = float("inf")
     attempts: list = field(default_factory=list, repr=False)
     answers: list = field(default_factory=list)
+    # Each `born` that its writer moved on from with no answer, and the store's `seq` by then.
+    left: dict = field(default_factory=dict)
 
 
 @dataclass
@@ -140,6 +142,9 @@ class Writer:
         header = self.fleet.header(partition)
         for it in due:
             id = it.commit.id
+            is_unanswered = it.attempts and it.attempts[-1][0] == partition
+            if it.kind == "born" and is_unanswered and id.born != info.fence:
+                it.left[id.born] = info.head.seq
             if it.kind == "born" or (it.kind == "fixed" and not it.attempts):
                 id.born = info.fence
             elif it.kind == "group_born" and not it.attempts:
@@ -198,9 +203,10 @@ def repeat(fleet, record, rng):
         request.fence = info.fence
     try:
         got = rng.choice([node, node, fleet.any(partition)]).store.Commit(request, timeout=0.5)
-        record.repeats.append((sent, is_retry, "saved", (got.seq, got.root, got.root_seq)))
+        answer = "saved", (got.seq, got.root, got.root_seq)
     except grpc.RpcError as error:
-        record.repeats.append((sent, is_retry, *verdict_of(error)))
+        answer = verdict_of(error)
+    record.repeats.append((sent, is_retry, *answer, request.commit.id.born))
 
 
 def stray(fleet, record, rng, names):

@@ -176,12 +176,15 @@ def judge_commits(record, pasts, check, lone_runs):
         check("P184 P187 a client's commits keep their order", not swapped, who, swapped)
     for mistake, is_saved in record.strays:
         check("P97 P103 P114 P184 P190 a mistaken commit is not saved", not is_saved, mistake)
-    for sent, is_retry, outcome, more in record.repeats:
+    for sent, is_retry, outcome, more, born in record.repeats:
         about = sent.tag, sent.kind, sent.outcome, sent.receipt, is_retry, outcome, more
+        about += born, sent.left
         if outcome == "saved":
             check("P19 P119 P181 a repeat gets the same receipt", more == sent.receipt, *about)
         elif outcome != "unknown" and (is_retry or more != "moved"):
-            check("P183 P189 no repeat denies a saved commit", sent.outcome != "saved", *about)
+            # Its writer never heard this answer, so it may have moved `born` on, and saved it then.
+            holds = sent.outcome != "saved" or sent.receipt[0] > sent.left.get(born, 2**64)
+            check("P183 P189 no repeat denies a saved commit", holds, *about)
     for group, past in pasts.items():
         due = [it for it in record.sent if it.commit.send and it.tag in pasts[it.group].applied]
         due = Counter(it.tag for it in due if it.commit.send[0].group.name == group)
