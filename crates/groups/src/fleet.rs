@@ -117,6 +117,8 @@ pub enum Ask {
     /// Has `senders` deliver again what `receivers` lack, since their lone node has begun this `run`.
     /// That goes too for receivers that have left its partition, `of`, since they had their letters.
     Recall { of: u32, run: u64, senders: Positions, receivers: Positions },
+    /// Whether a lone node may have had any of its ranges, and gone back unnoticed.
+    WasLone,
 }
 
 impl Ask {
@@ -182,6 +184,7 @@ pub enum Reply {
     Damaged(Vec<ShardId>),
     /// Some of the senders, each with the receivers that they have yet to do it for.
     Recall(Vec<[Positions; 2]>),
+    WasLone(bool),
 }
 
 /// See [`Ask::Digest`].

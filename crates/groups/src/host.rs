@@ -72,6 +72,10 @@ impl Host {
                 spread => spread?,
             }),
             Ask::HighestCount(shards) => Reply::HighestCount(store.highest_numbers(shards)?),
+            Ask::WasLone => {
+                let took = store.get(DEEDS_SHARD, records::LONE)?.is_some();
+                Reply::WasLone(took || store.was_lone())
+            }
             Ask::Damaged => Reply::Damaged(Self::damaged(store)),
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
