@@ -179,7 +179,8 @@ So there are 149. Each was seen caught, though only the 16 above were run after 
 
 **Failed three times at a load of 150,** and then passed twice: "service resumes" in the scenario `three-cut`. Its proxy may have been starved, which was not shown.
 
-**Left:** whether a hot range's split can be put off for ever; a move that is booked anew beside `--cancel`.
+**Left:** by reading, a split is put off for as long as callers outrun it (1200). No real split was run.
+`--cancel` beside a move that was due to be booked anew held 8 times of 8. By reading, one that comes between the two bookings, about 50 ms, exits 1 with "is not moving", and the move goes on.
 
 ## Serving with h2
 
@@ -192,7 +193,7 @@ Two seconds after a lone partition grew, a new commit with a letter got *unknown
 
 ## The fixes of those fixes
 
-**Seen:** in two of four runs of `testing/protocol/tables.py pool`, a move lasted over 300 s. One is probably bug 1200, and the other is not traced.
+**Seen:** in two of four runs of `testing/protocol/tables.py pool`, a move lasted over 300 s. Seeds 5011 and 5012 repeat that, and bug 1200 has both.
 
 **Held:** 47 rounds of `testing/recoveries/by_hand.py`, which restores backups by hand beside letters and moves.
 
