@@ -1,6 +1,6 @@
 # 1252. Not a regression (the rest of 1216): a forced recovery silently passes over a node that answers, if the other side replaced it
 
-Status: open
+Status: partly fixed
 Found by: the tester of the fixes of moves and recoveries
 
 **Promise.** failures.md: `force-recover` "refuses if an earlier forced recovery has parted the nodes that answer, and names each side".
@@ -10,5 +10,13 @@ Found by: the tester of the fixes of moves and recoveries
 **Seen.** Exit 0, with nothing on stderr. A leads from seq 1, and the confirmed key reads as absent. B still runs, was the command's only seed, and was not named as off. `cluster status` reports no problem of B, before or after. 3 of 3 on ee44c922, and 2 of 2 on fd5f8b51. With `control` (C was replaced) it refuses, and the commit is kept, 2 of 2.
 
 **Cause, by reading.** `recover` surveys only the hosts of the merged placement, which is A's. So `check_one_recovery` never sees B, nor does the check of `--off`. It should also ask the seeds and `placement.former`. `confirm` surveys likewise (not tried).
+
+**Fix.** `force-recover` and `confirm` also ask the nodes that have left, and refuse if one runs with a log from before the recovery. The script shows that with `refusal`.
+
+**What is left.** If B has meanwhile learned A's map, it is no member there, and cannot be forced on once A is stopped. That was 1 run of 2.
+
+**Cost.** A dead former node delays both commands by one timeout. No new tester has tried this fix.
+
+Known issue: if an abandoned forced recovery has replaced the one node with the latest commits, `force-recover` may find no holder. Nothing is lost: back that node up, and recreate the partition.
 
 Expected to fail: lose/recovery-ignores-the-side-that-it-replaced

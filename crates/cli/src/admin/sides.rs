@@ -4,10 +4,11 @@
 //! the other nodes went on: journal/limits.md.
 
 use anyhow::{Result, ensure};
-use shardroot_server::cluster::era;
-use shardroot_wire::pb::Description;
+use futures_util::future::join_all;
+use shardroot_server::cluster::{era, map};
+use shardroot_wire::pb::{Description, Placement};
 
-use super::fleet::{self, Report};
+use super::fleet::{self, ASKING, Fleet, Report};
 use super::succession::seq_of;
 
 /// The nodes that have a log, the most complete first.
@@ -18,9 +19,30 @@ pub fn holders(reports: &[Report]) -> Vec<&Description> {
     nodes
 }
 
+/// As [`check_one_recovery`], with the nodes that a recovery has replaced and that still run without it.
+pub async fn check_sides(
+    fleet: &Fleet,
+    placement: &Placement,
+    holders: &[&Description],
+) -> Result<()> {
+    let Some(best) = holders.first() else { return Ok(()) };
+    let place = |node: &Description| {
+        node.seat.as_ref().map(|it| (it.cluster.clone(), it.partition, it.generation))
+    };
+    let former = join_all(placement.former.iter().map(|addr| fleet.describe(addr, ASKING))).await;
+    let outcasts = former.iter().flatten().filter(|node| {
+        place(node) == place(best)
+            && node.last_index > 0
+            && era(node.last_term) < era(best.last_term)
+            && holders.iter().all(|it| it.addr != node.addr)
+    });
+    let all = Vec::from_iter(holders.iter().copied().chain(outcasts));
+    check_one_recovery(&map::name(placement.partition), &all)
+}
+
 /// Refuses `holders` if to go on from the first could drop commits that another has saved since that
 /// one's recovery.
-pub fn check_one_recovery(name: &str, holders: &[&Description]) -> Result<()> {
+fn check_one_recovery(name: &str, holders: &[&Description]) -> Result<()> {
     let describe = |node: &&Description| format!("{} at seq {}", node.addr, seq_of(node));
     let sides = holders.chunk_by(|a, b| era(a.last_term) == era(b.last_term));
     let sides = Vec::from_iter(sides.map(|it| Vec::from_iter(it.iter().map(describe)).join(", ")));

@@ -8,7 +8,7 @@ use shardroot_wire::pb::{ConfirmRequest, Description, Host, Placement};
 
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Seeds};
 use crate::admin::number::Number;
-use crate::admin::sides::{check_one_recovery, holders};
+use crate::admin::sides::{check_sides, holders};
 use crate::output::Output;
 
 const RISK: &str = "\
@@ -43,7 +43,7 @@ async fn confirm(args: &Args) -> Result<(u32, (String, u64))> {
     match (fleet::leader(&reports), report) {
         (None, Some(report)) => {
             let node = report.answer.as_ref().map_err(|_| anyhow!("{report}. Start it first"))?;
-            check_one_recovery(&map::name(partition), &holders(&reports))?;
+            check_sides(&fleet, placement, &holders(&reports)).await?;
             // It may show the node that its partition has grown, or was created again.
             fleet
                 .share(&host.addr, &map)

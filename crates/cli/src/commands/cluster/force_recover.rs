@@ -11,7 +11,7 @@ use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::admin::number::{self, Number};
 use crate::admin::off::Off;
-use crate::admin::sides::{check_one_recovery, holders};
+use crate::admin::sides::{check_sides, holders};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -84,7 +84,7 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         !holders.is_empty(),
         "no node that answers holds {name}:{nodes}\nIf it is lost, {remedy}"
     );
-    check_one_recovery(&name, &holders)?;
+    check_sides(&fleet, &placement, &holders).await?;
     ensure!(
         args.accept_data_loss,
         "{name} waits:{nodes}\nForcing it on LOSES every saved commit that only the \
