@@ -1,6 +1,6 @@
 # 1224. A recreation takes a group's `seq`s and append numbers backward, after another group moved in
 
-Status: fixed
+Status: open
 Found by: the tester of the core
 
 **Promise.** P177: a revived range's "`seq`s leap by over 2^36". P99, and `groups/src/lib.rs`: "A group's `seq`s rise across moves and recoveries."
@@ -11,12 +11,4 @@ Found by: the tester of the core
 
 **Cause.** `Mover::pass_counts` takes the target's `seq` past `highest_count`, which goes up to 10^12 (`tree/numbers.rs`). `Pool::leap` adds only 2^36 to 2^37 to what survives. `SMALL_COUNTS` guards the append path against just this, and the move has no such guard.
 
-The same holds for the `seq` of the move's source, which the target passes too. A revival looked only at the stores that it held, and a busy source can be over 2^36 ahead of those.
-
-**Fix.** A revival leaps from 10^12 or from the highest `seq` of any partition, if that is more. It already asked each of them.
-
-**Not chosen.** A move could pass only counts below 10^9, but larger numbers would then be used twice.
-
-**Test.** `races::a_revival_passes_the_count_that_a_lost_move_brought` and `races::a_revival_passes_the_seq_of_a_lost_moves_source`.
-
-**Cost.** After a pool's first revival, the `seq`s have 13 digits, where they had 11 or 12.
+Expected to fail: wrong/revival-lowers-seqs-after-a-move

@@ -26,8 +26,6 @@ pub(crate) const REVIVED: &str = "pool/revived";
 
 /// A revival passes all `seq`s that may have been lost by this much.
 const LEAP: Seq = 1 << 36;
-/// A move takes its target's `seq` past [`Ask::HighestCount`], which is below this.
-const COUNTS: Seq = 1_000_000_000_000;
 
 /// What one partition may hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -244,20 +242,13 @@ impl<F: Fleet> Pool<F> {
 
     /// A `seq` far above `seen`, and above any that an earlier revival can have reached. Every store
     /// records it too, since the catalogue and the revived store may both be recovered, and forget it.
-    ///
-    /// A move that was lost may have taken its target past any count, and past any other store's `seq`.
     pub(crate) async fn leap(&self, catalogue: &Catalogue, seen: Seq) -> Result<Seq> {
         let mut ceilings = vec![(catalogue.site, catalogue.revived.clone())];
-        let mut seen = seen.max(COUNTS);
         for partition in self.0.partitions() {
-            let scan = vec![Read::Scan(Scan::prefix(DEEDS_SHARD, REVIVED))];
-            let (origin, found) = match self.read(partition, None, scan).await {
-                Err(Fault::Plain(_)) => continue,
-                found => found?,
-            };
-            let last = records::find(records::all_of(&found)?, REVIVED)?;
-            ceilings.push((Site { partition, origin }, last));
-            seen = seen.max(found.head.seq);
+            match self.record::<Seq>(partition, REVIVED.into()).await {
+                Err(Fault::Plain(_)) => {}
+                found => ceilings.push(found?),
+            }
         }
         let highest = ceilings.iter().flat_map(|it| &it.1).map(|it| it.value).fold(seen, Seq::max);
         let seq = highest + LEAP + self.0.random() % LEAP;

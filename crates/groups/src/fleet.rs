@@ -110,7 +110,7 @@ pub enum Ask {
     Spread(Copy),
     /// Its ranges, which `rest` so long after a move. Those over `large` bytes come with their spreads.
     Weigh { rest: Duration, large: u64 },
-    /// The highest count and the highest larger number, which appends that leave these shards must pass.
+    /// The `seq` that a store must pass before it takes over the appends of these shards.
     HighestCount(Range<ShardId>),
     /// The shards with damage that no peer can repair.
     Damaged,
@@ -180,7 +180,7 @@ pub enum Reply {
     Strained(bool),
     Spread(Spread),
     Weigh(Box<Weights>),
-    HighestCount([u128; 2]),
+    HighestCount(Seq),
     Damaged(Vec<ShardId>),
     /// Some of the senders, each with the receivers that they have yet to do it for.
     Recall(Vec<[Positions; 2]>),

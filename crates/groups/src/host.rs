@@ -71,7 +71,7 @@ impl Host {
                 Err(Error::Damaged { .. }) => Default::default(),
                 spread => spread?,
             }),
-            Ask::HighestCount(shards) => Reply::HighestCount(store.highest_numbers(shards)?),
+            Ask::HighestCount(shards) => Reply::HighestCount(store.highest_count(shards)?),
             Ask::WasLone => {
                 let took = store.get(DEEDS_SHARD, records::LONE)?.is_some();
                 Reply::WasLone(took || store.was_lone())

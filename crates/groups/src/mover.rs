@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{OptionFuture, join, join3};
-use shardroot_types::commit::{NUMBER_DIGITS, NUMBER_FLOOR};
 use shardroot_types::{
     Answer, COPIED, Change, Commit, DEEDS_SHARD, Item, Op, Page, Read, Scan, Seq, ShardId,
 };
@@ -20,7 +19,7 @@ use crate::keys::{self, Copy};
 use crate::records::{
     Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
-use crate::{Fault, Fleet, Pool, Position, Positions, Result};
+use crate::{Fault, Fleet, Pool, Positions, Result};
 
 /// A page, and so a commit, has what the rate allows in 1/64 s, within these. Other groups' commits
 /// wait behind it.
@@ -431,28 +430,14 @@ impl<F: Fleet> Mover<'_, F> {
         self.pool.commit(self.target.site, commit, Carry::Nothing).await.map(drop)
     }
 
-    async fn highest_count(&self) -> Result<[u128; 2]> {
+    async fn highest_count(&self) -> Result<Seq> {
         let ask = Ask::HighestCount(self.booked.from.all_shards());
         Ok(reply!(self.pool.ask(self.booked.source, ask).await?, Reply::HighestCount(it) => it))
     }
 
-    /// Deleted keys are not copied, and the target must not use their numbers again. Its `seq` passes the
-    /// counts, and its shards get a floor for larger numbers.
+    /// Deleted keys are not copied, so only its `seq` can keep the target from using their numbers again.
     async fn pass_counts(&mut self) -> Result<()> {
-        let [count, large] = self.highest_count().await?;
-        if large > 0 {
-            let first = Position(self.booked.positions.hull().start);
-            let key =
-                self.to().key(format!("{first}{NUMBER_FLOOR}{large:0NUMBER_DIGITS$}").as_bytes());
-            for shard in self.to().all_shards() {
-                if self.draft_bytes as u64 >= PAGE_BYTES[1] {
-                    self.save(Carry::Nothing).await?;
-                }
-                self.push(Op::Put { shard, key: key.clone(), value: Bytes::new() });
-                self.push(Op::Delete { shard, key: key.clone() });
-            }
-        }
-        let count = count as Seq;
+        let count = self.highest_count().await?;
         if count > self.progress.value.read {
             self.draft.extend(Commit::new().past(self.booked.id, count).ops);
         }

@@ -126,13 +126,10 @@ impl Store {
         self.core.is_replica()
     }
 
-    /// The highest numbers that keys of `shards` have had above the `seq`: below 10^12, and from there on.
-    pub fn highest_numbers(&self, shards: std::ops::Range<ShardId>) -> Result<[u128; 2]> {
-        let mut highest = [0; 2];
-        for shard in shards.start..shards.end.min(self.shards()) {
-            self.core.tree(shard).highest_numbers(&self.core.forest, &mut highest)?;
-        }
-        Ok(highest)
+    /// The highest number below 10^12 that a key of `shards` has had while it was above the `seq`.
+    pub fn highest_count(&self, shards: std::ops::Range<ShardId>) -> Result<Seq> {
+        let of = |shard| self.core.tree(shard).highest_count(&self.core.forest);
+        (shards.start..shards.end.min(self.shards())).try_fold(0, |most, it| Ok(of(it)?.max(most)))
     }
 
     pub(crate) fn submit_on(

@@ -52,10 +52,6 @@ pub type Number = u128;
 /// The highest number that a key can have.
 pub const LAST_NUMBER: Number = Number::pow(10, NUMBER_DIGITS as u32) - 1;
 
-/// A put whose key ends in this and a number speaks for its whole shard: any prefix there may have had
-/// that number. A move has no other way to pass on the numbers of deleted keys.
-pub const NUMBER_FLOOR: &str = "!floor-";
-
 /// A number is handled as two halves of ten digits, which each fit in a word.
 const HALF_NUMBER: Number = 10_000_000_000;
 

@@ -55,12 +55,11 @@ impl Tree {
         })
     }
 
-    /// Raises `highest` to the numbers that keys have had here: those below 10^12, and the others.
-    pub fn highest_numbers(&self, forest: &Forest, highest: &mut [Number; 2]) -> Result<()> {
+    /// A `seq` above which no append can repeat a count that a key has had here.
+    pub fn highest_count(&self, forest: &Forest) -> Result<Seq> {
         let (view, _turn) = self.passing_view(forest)?;
-        view.memtable.read().log.numbers().leave_in(highest);
-        view.tables.numbers.leave_in(highest);
-        Ok(())
+        let logged = view.memtable.read().log.numbers().highest_count();
+        Ok(logged.max(view.tables.numbers.highest_count()))
     }
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Seq;
-use crate::commit::{LAST_NUMBER, NUMBER_FLOOR, Number, split_number};
+use crate::commit::{LAST_NUMBER, Number, split_number};
 
 /// Prefixes that a shard keeps apart: those that last had such a put.
 const MOST: usize = 128;
@@ -43,21 +43,11 @@ fn kind(number: Number) -> usize {
     usize::from(number >= COUNTS)
 }
 
-fn raise_floor(floors: &mut [Number; 2], number: Number) {
-    // One prefix must not use up the numbers of the others.
-    if number < LAST_NUMBER / 2 {
-        floors[kind(number)] = number.max(floors[kind(number)]);
-    }
-}
-
 impl Numbers {
     /// Takes in a put of commit `seq`.
     pub(super) fn put(&mut self, key: &[u8], seq: Seq) {
         if let Some((prefix, number)) = split_number(key).filter(|it| it.1 > seq.into()) {
-            match prefix.ends_with(NUMBER_FLOOR.as_bytes()) {
-                true => raise_floor(&mut self.change().floors, number),
-                false => self.change().raise(xxh3_64(prefix), number),
-            }
+            self.change().raise(xxh3_64(prefix), number);
         }
     }
 
@@ -99,9 +89,9 @@ impl Numbers {
         self.all().any(|number| number >= seq.into())
     }
 
-    /// Raises `floors` to what its own would be, if every prefix were crowded out.
-    pub(super) fn leave_in(&self, floors: &mut [Number; 2]) {
-        self.all().for_each(|number| raise_floor(floors, number));
+    /// The highest that counts things, or 0.
+    pub(super) fn highest_count(&self) -> Seq {
+        self.all().filter(|&number| number < COUNTS).max().unwrap_or(0) as Seq
     }
 
     /// How many prefixes it has.
@@ -131,7 +121,10 @@ impl Contents {
             if old < SMALL_COUNTS {
                 self.forgotten = self.forgotten.max(old as Seq);
             }
-            raise_floor(&mut self.floors, old);
+            // One prefix must not use up the numbers of the others.
+            if old < LAST_NUMBER / 2 {
+                self.floors[kind(old)] = old.max(self.floors[kind(old)]);
+            }
         }
         self.highest.push((hash, number));
     }

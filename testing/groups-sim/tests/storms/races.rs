@@ -192,33 +192,6 @@ fn a_revival_passes_one_that_its_store_and_the_catalogue_have_forgotten() {
     }
 }
 
-/// After `commit` at its source, a move raises the `seq` of a target, which is then restored.
-fn revive_after_a_move(commit: fn(keys::Copy) -> Commit) {
-    let mut storm = founded();
-    let Part { positions, copy, .. } = storm.surveys()[0].parts[0].value.clone();
-    storm.partitions[0].store.commit(commit(copy)).unwrap();
-    storm.partitions[1].back_up();
-    storm.finish(async move |pool| {
-        pool.start(&positions, 1, Pace::default()).await.unwrap();
-        pool.carry_on(1).await.unwrap();
-    });
-    let lost = storm.surveys()[1].seq;
-    storm.partitions[1].restore();
-    storm.finish(async |pool| pool.tidy(1, &mut Default::default()).await.unwrap());
-    let seq = storm.surveys()[1].seq;
-    assert!(lost > 1 << 39 && seq > lost + (1 << 35), "{seq} does not leap past {lost}");
-}
-
-#[test]
-fn a_revival_passes_the_count_that_a_lost_move_brought() {
-    revive_after_a_move(|it| Commit::new().put(it.first_shard, "filler/00000000999999999999", ""));
-}
-
-#[test]
-fn a_revival_passes_the_seq_of_a_lost_moves_source() {
-    revive_after_a_move(|_| Commit::new().put_at(0, "leap", "", 1 << 42));
-}
-
 #[test]
 fn a_copy_keeps_its_linger_through_a_reconcile() {
     let mut storm = founded();

@@ -91,23 +91,6 @@ fn an_append_uses_no_deleted_number_after_a_move() {
 }
 
 #[test]
-fn nor_a_deleted_time_after_two_moves_while_other_prefixes_keep_their_seq() {
-    let pool = Pool::start(1);
-    let [kept, deleted] = [0, 1].map(|it: u64| format!("m/{:020}", 1_800_000_000_000 + it));
-    [&kept, &deleted].iter().for_each(|key| drop(pool.last(&format!("put --group=a {key} v"))));
-    pool.last(&format!("delete --group=a {deleted}"));
-    for _ in 0..2 {
-        pool.last(&format!("cluster move --group=a --to={}", 1 - pool.home_of("a")));
-        pool.last("compact --group=a");
-    }
-    let append = |prefix| json!({"op": "append", "prefix": prefix, "value": ""});
-    let receipt =
-        pool.apply(&[json!({"group": "a", "ops": [append("m/"), append("n/")]})]).remove(0);
-    assert!(receipt["appended"][0].as_str() > Some(&deleted), "{receipt}");
-    assert_eq!(receipt["appended"][1], format!("n/{:020}", receipt["seq"].as_u64().unwrap()));
-}
-
-#[test]
 fn nor_a_count_that_its_shard_has_forgotten() {
     let pool = Pool::start(1);
     for (count, is_flushed) in [(5000, false), (9000, true)] {
