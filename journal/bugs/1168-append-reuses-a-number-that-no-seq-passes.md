@@ -23,4 +23,6 @@ Found by: the fixer of 927, by reasoning
 | Let the `seq` leap here too, as in 1095 | Auditors rely on a plain store's `seq`s having no gaps, and a time does not fit in one |
 | A filter of the prefixes that were crowded out | A large import fills any bounded one. Every new prefix then loses its `seq`, or is refused |
 
+**Built, and undone.** A move gave its target the source's highest large number as a floor. That showed one tenant another's number (1253), and its marker could be a caller's key (1254).
+
 Expected to fail: wrong/append-reuses-a-number-that-no-seq-passes

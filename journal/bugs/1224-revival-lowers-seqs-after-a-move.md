@@ -11,4 +11,9 @@ Found by: the tester of the core
 
 **Cause.** `Mover::pass_counts` takes the target's `seq` past `highest_count`, which goes up to 10^12 (`tree/numbers.rs`). `Pool::leap` adds only 2^36 to 2^37 to what survives. `SMALL_COUNTS` guards the append path against just this, and the move has no such guard.
 
+**Built, and undone.** Every revival leapt past 10^12. Moves then took the store's own numbers for times, and appends reused keys (1255). That needs no imported number, so it was the worse bug.
+To try: tell counts from times by their distance from the pool's last revival.
+
+Known issue: if you have imported keys with numbers between 2^36 and 10^12, the recreation of a partition that their group has just moved to can take its groups' `seq`s and appended keys backward.
+
 Expected to fail: wrong/revival-lowers-seqs-after-a-move

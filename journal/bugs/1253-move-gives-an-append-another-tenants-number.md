@@ -1,6 +1,6 @@
 # 1253. REGRESSION from 1168's fix: after a move, an append shows an erased tenant's number, and is not told its key
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities and numbers
 
 **Promise.** Groups are apart. cli.md: `appended` has the keys, or `null` only "if several were numbered above `seq`".
@@ -11,4 +11,10 @@ Found by: the tester of the fixes of identities and numbers
 
 **Cause.** `pass_counts` gives every shard of the target the highest number of the whole source copy, also of groups that stay or are erased. A floor past 2^64 gives `Ahead::Unknown`, by reading for all that prefix's later appends, and its own later times sort before them. Earlier this took 128 such prefixes in one shard. Now it takes one key and a move, which balancing makes by itself. The journal admits the skip, but not the disclosure or the lost key. It had rejected this design for that reason.
 
-Expected to fail: secure/move-gives-an-append-another-tenants-number
+**Fix.** That of 1168 was undone, so 1168 is open again.
+
+**Test.** The script.
+
+**Cost.** None beyond that bug.
+
+Script in CI: secure/move-gives-an-append-another-tenants-number

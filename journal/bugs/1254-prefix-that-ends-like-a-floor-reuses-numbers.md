@@ -1,6 +1,6 @@
 # 1254. REGRESSION from 1168's fix: a caller's prefix that ends in `!floor-` uses numbers again
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities and numbers
 
 **Promise.** P24, and modelling.md: `append` counts on from the highest that the prefix has had, even if that key is deleted.
@@ -11,4 +11,8 @@ Found by: the tester of the fixes of identities and numbers
 
 **Cause.** `Numbers::put` takes any key whose prefix ends in `NUMBER_FLOOR` for the mover's marker, so it does not remember that prefix. By reading, such a put also raises the floor of the shard's other tenants. The marker needs a form that no caller can write, or a check of the whole key.
 
-Expected to fail: wrong/prefix-that-ends-like-a-floor-reuses-numbers
+**Fix.** That of 1168 was undone, so 1168 is open again.
+
+**Test.** The script.
+
+**Cost.** None beyond that bug.

@@ -1,6 +1,6 @@
 # 1255. REGRESSION from 1224's fix: after a revival, a move makes `append` use numbers again
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities and numbers
 
 **Promise.** P24: a key that `append` made names one message.
@@ -11,4 +11,10 @@ Found by: the tester of the fixes of identities and numbers
 
 **Cause.** Since ee44c922 a revival puts ordinary `seq`s above `COUNTS` (10^12). `numbers.rs` takes those for times, so `pass_counts` no longer takes the target's `seq` past them, and 1168's floor holds only while a live key is left. So 1168's known rest now reaches the store's own numbers. By the manual, `cluster restore` leaps too. To try: class a number as a count if it is within some distance of the pool's revival ceiling.
 
-Expected to fail: wrong/move-after-a-revival-reuses-append-numbers
+**Fix.** That of 1224 was undone, so 1224 is open again.
+
+**Test.** The script.
+
+**Cost.** None beyond that bug.
+
+Script in CI: wrong/move-after-a-revival-reuses-append-numbers

@@ -1,6 +1,6 @@
 # 1256. 1185's fix lacks its half for moves: nothing writes `s/lone`
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities and numbers
 
 **Promise.** A refused commit had no effect. clients.md: a bare identity is *unknown* "in any [partition] that its ranges go on to".
@@ -11,4 +11,8 @@ Found by: the tester of the fixes of identities and numbers
 
 **Cause.** `records::LONE` is declared, and read into `took_from_lone`, but no code writes it, also on f4329cb4. a26fb687 has no change to `mover.rs`, so a rebase may have dropped it. `Mover::take` should record it. Have CI run `moved`.
 
-Expected to fail: wrong/refusal-after-a-rollback-and-a-move-hides-a-letter
+**Fix.** That half was not yet in the tested build. A move now records at its target that the range has been on a lone node.
+
+**Test.** The script of 1185 with `moved`, which CI runs.
+
+**Cost.** A move asks its source twice more. It was not timed.

@@ -11,4 +11,8 @@ Found by: the tester of the fixes of identities and numbers
 
 **Cause.** The leader keeps its lone fence through the growth, so every `born` looks lone until the first election, which may be months later. To try: draw a new fence, or step down, once the growth ends.
 
+The fix of 1185 stays, since a wrong refusal is worse. Nothing was built for this.
+
+Known issue: after a lone node grows, and until its first election, new identities count as a lone node's. An unsaved commit with letters can then stay *unknown*. Drain that node once after the growth.
+
 Expected to fail: promise/identity-made-after-a-growth-stays-unknown
