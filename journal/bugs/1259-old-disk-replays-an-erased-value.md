@@ -11,4 +11,8 @@ Found by: the tester of the fixes of connections and backups
 
 **Cause.** `Feed::start` (`replication/src/leader/followers/feed.rs`) asks `was_compacted()` only if `start.index == 0`. Any other follower from before the compaction replays the put and the delete from `Recent`, which has no limit of time, and nothing compacts it. The mark could hold the compaction's index, so that every follower below it is sent for an image. By reading, a disk from between the put and the erasure keeps the value too.
 
+No fix was tried, for lack of time.
+
+Known issue: a replica that starts on an old disk can get an erased value back from its leader's recent entries, and keep it on disk. No read shows it. Erase with a purge, or `compact` again after such a start.
+
 Expected to fail: secure/old-disk-replays-an-erased-value
