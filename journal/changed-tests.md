@@ -130,3 +130,17 @@ A tester that wrote none of these changes read them.
 | `testing/reproductions/lose/emptied-survivor-keeps-the-backups.py` | If the restore refuses and names `fork-1`, it restores from there | Rightly replaced (1202). It accepts more, a refusal as well as the value, but an older value still fails, and schedule.rs pins the refusal |
 | `testing/reproductions/lose/old-disk-that-finishes-growing-takes-a-moved-group-back.py` | The growth runs in the background. If it has not ended in 40 s, the paused owner is woken | Rightly replaced: the fix makes it wait, and the verdict is the same. Slightly **weaker** twice: `add-replicas`' exit code is no longer checked, and a broken build that needs over 40 s to grow (150 were allowed) loses its trigger and passes |
 | `testing/reproductions/bugs.toml` | 1188 and 1192 move from `open` to `fixed`. 198, 1146, 1189 and 1190 leave `open`, and their scripts no longer run in CI | Rightly replaced: each of the four has a test in Rust |
+
+## After fd5f8b51
+
+Testers that wrote none of these changes read them, except where noted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `controllers_split_balance_and_retire_with_no_loss` | 72 seeds, from 24, after none of those ended a retirement | As strict on safety. **Weaker** on progress |
+| The scripts of 1212, 1216, 1217 and 1222, and `it_does_not_choose_between_two_recoveries` | They follow their fixes | As strict, or rightly replaced |
+| The script of 1223 | It gives `--within` | Weaker, so it now checks the dumps' contents. That form was not read again |
+| The script of 1241, and `recoveries/steps.py` | No pause before the loss; a refused `init` starts over | Each had lost a check, which is back. Not read again |
+| `tenants/replay.py` | *Unknown* is excused with no `born` on a full disk | Sound: the manual states it |
+| `recoveries/alerts.py` | A frozen lone node raises `NoLeader`, not `NodeNotReady` | Fits 1154, but the manual's new sentence on `/readyz` **narrows** P371 |
+| The script of 1228 | It passes over a slow disk in the status, which failed it under load | Not read by another |

@@ -38,3 +38,21 @@ Once more, after the fixes up to bug 1209. Those serve every connection with h2 
 | | After | 4.5, 4.9, 5.2 | 46, 51, 125 | 22, 25, 27 |
 | Three copies, two cores, five reads a commit | Before | 4.1, 4.1, 4.5 | 70, 68, 47 | 52, 52, 54 |
 | | After | 4.2, 4.4, 4.0 | 44, 59, 45 | 53, 55, 52 |
+
+## The last build
+
+`4483ac46` and `e3fe095c`, as above, but for 30 s a run, and 15 s for the lone node. The disk was ext4 with no journal. No run had an error or a wrong answer.
+The host was crowded at first: the cores waited for it 151, 0 and 1 s in the runs before, and 46, 16 and 0 s in those after.
+
+| Setting | Build | p50, ms | p99, ms | First node's CPU, µs a commit |
+|---|---|---|---|---|
+| A lone node, two cores | Before | 3.5, 3.3, 3.4 | 6, 14, 15 | 35, 34, 35 |
+| | After | **7.6, 5.8, 6.2** | **48, 11, 31** | 48, 33, 37 |
+| Three copies, one core each | Before | 8.7, 4.3, 4.7 | 130, 14, 178 | 34, 21, 24 |
+| | After | 7.0, 4.8, 4.9 | 183, 19, 56 | 34, 25, 26 |
+| Two cores, five reads a commit | Before | 7.9, 3.6, 4.0 | 45, 12, 16 | 57, 46, 51 |
+| | After | 7.2, 5.0, 4.1 | 45, 23, 17 | 59, 57, 52 |
+| Four cores, likewise, 35,000 a second | Before | 13.2, 4.1, 4.7 | 108, 11, 18 | 52, 45, 51 |
+| | After | 7.4, 5.5, 4.2 | 33, 22, 13 | 56, 54, 47 |
+
+Only the lone node's cost stands out from the spread.

@@ -34,3 +34,13 @@ That missed once more in 16 runs, and never in 16 on 0.3.0. The manual states th
 
 On `181bacc5`, `stuck/leader-on-a-dead-file-system-fails-reads` also could not tell four times in a row, in both its forms, at loads of 45 to 75. Its `compact`, straight after 48 MB of puts, failed with
 "too far behind its leader to answer in time". The client does not try that again. It held in the run above.
+
+## On 43c5d80d
+
+Both sets ran at once, beside other checks, at a load of over 100.
+
+**The present scripts:** 843 cases passed, 18 failed as expected, and 14 failed. One of those was a wrong path in `bugs.toml`. Twelve were run again on a quieter machine, where nine held and 1145's showed its known fault.
+`second-recovery-ignores-one-copy no-catalogue` and `memory-after-a-crash-on-a-full-disk` again could not set their scenes. `crowd-never-recovers-from-a-pause` needs quiet cores, and was not run again.
+**Not traced:** under load, `bad-sector-leaves-two-copies-for-ten-seconds` had no leader for 30 s.
+
+**The 80 first forms:** 67 held, 11 could not tell, and two gave a fault. Most of the 11 stop at a refusal or a wait that came later, and one ran out of time. The faults are of `append-ignores-its-own-commits-deletes` and `expiry-leaves-a-quiet-store-unreadable`.

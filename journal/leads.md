@@ -215,3 +215,10 @@ On `1c7f9c9a`. **Held:** the full deck of `testing/tenants`, with 87,000 commits
 
 The record has no fences, but shows that the fence changed in between. The writer's earlier commit was saved at the `seq` just before, in the same batch, and under one fence the conflict would have superseded it.
 A writer that has had no answer may move `born` on, so that is within the promise. The checker now excuses a denial only if its writer left that `born` unanswered, and the commit's `seq` is past the store's at that time.
+
+## After bug 1217
+
+**Failed once, and not traced:** `many_large_calls_on_one_connection_do_not_wait_for_each_other` got no answer to a ping for 3 s, on a loaded machine. Over 1,000 more runs passed.
+`salvage-keeps-commits-that-it-cannot-read` could not tell. `protocol/erasures.py --slow --seed 3` found values in shards' logs before the fix of 1237, and has not been run to its end since.
+
+**Left:** `confirm` lacks the check for a closed store that `force-recover` has. `testing/recoveries` forgets when a commit was saved once it has checked it, and so can report a false loss with a long period.

@@ -28,4 +28,4 @@ So was the first name's `add`, under an identity that was made anew, and its cou
 
 Known issue: a store in which 0.1.0 had seen more than 131,072 client names answers *unknown* to every new name that sends no `since`. Send `since`, as both clients do for the identities that they make.
 
-Expected to fail: crates/store/src/catalog/clients.rs::a_new_name_is_known_to_be_new_after_format_1_has_dropped_one
+Expected to fail: crates/tree/src/catalog/clients.rs::a_new_name_is_known_to_be_new_after_format_1_has_dropped_one

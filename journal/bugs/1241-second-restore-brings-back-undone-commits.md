@@ -13,7 +13,7 @@ Found by: the tester of the operator's tools
 
 **Fix.** That of 1228. The restored nodes write their leases as soon as the restore has ended.
 
-**Test.** The script. Its first form passed once on unfixed code, so it now loses the cluster as soon as the command exits. That failed 3 of 3 before, and holds 3 of 3.
+**Test.** The script. Its first form passed once on unfixed code, so it now loses the cluster as soon as the command exits. That failed 3 of 3 before, and holds 3 of 3. A tester saw it fail only 3 of 9, so the script of 1228 is the firm guard. What is left is 1260.
 
 **Built, and not kept.** The command waited 10 s for those leases. The script held as well without that, and the wait could only end in a warning, since the nodes may back up elsewhere.
 So a cluster that is lost before it has reached its destination at all still leaves no sign there.

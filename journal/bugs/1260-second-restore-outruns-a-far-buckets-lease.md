@@ -11,4 +11,8 @@ Found by: the tester of the fixes of connections and backups
 
 **Cause.** The command exits, and partitions take commits, before any lease shows the new generation. 1228's fix only narrows that time. 1241's journal admits this gap, but calls the bug fixed. It dropped the command's wait for the leases because a local folder was quick enough. By reading, that wait would close this case.
 
+The wait that 1241 describes is the fix to try. It was wrong to drop it, and this came too late to test it.
+
+Known issue: if a cluster is lost within seconds of its restore, before it has reached a slow destination, a second `cluster restore` gives the history that the first undid, with no warning. Repeat the first one's `--at`.
+
 Expected to fail: wrong/second-restore-outruns-a-far-buckets-lease

@@ -1,6 +1,6 @@
 # 1261. The recipe for one group exits with 0 while letters to it are under way (a regression of 1251, 4af7b900)
 
-Status: open
+Status: fixed
 Found by: the tester of the last record
 
 **Promise.** P250, restore.md: the recipe brings the group back. "After any failure, run it all again."
@@ -11,4 +11,10 @@ Found by: the tester of the last record
 
 **Cause.** `erase` prints its receipt before it reports a failed drain. `| grep '"root"'` drops that status too, not only a failed compaction's. The recipe could stop on that message, or on a distinct exit code.
 
-Expected to fail: promise/group-recipe-hides-that-letters-are-under-way
+**Fix.** The recipe goes on after a failed `erase` only if nothing but its removal from the disks failed.
+
+**Test.** The script. No new tester has tried this form.
+
+**Cost.** None.
+
+Script in CI: promise/group-recipe-hides-that-letters-are-under-way

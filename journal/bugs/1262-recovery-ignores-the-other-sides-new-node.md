@@ -11,4 +11,8 @@ Found by: the tester of the last record
 
 **Cause, by reading.** `check_sides` (cc4a9f1e) asks the hosts and `former` of the merged placement, which is A's. D is in neither. The seeds, and the hosts of the seed's own placement, are still not asked.
 
+No fix was tried, for lack of time.
+
+Known issue: with no catalogue, `force-recover` can go on from an abandoned recovery's survivor, and pass over a node that joined the others since. Its later commits stay only on its disk. **Turn such a survivor off first.**
+
 Expected to fail: lose/recovery-ignores-the-other-sides-new-node

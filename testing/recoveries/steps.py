@@ -70,6 +70,8 @@ while time.time() < began + SECONDS:
     BACKUPS.mkdir()
     pool = Pool("--backup-to", BACKUPS, "--backup-every", "1s", partitions=3, replicas=REPLICAS)
     if not insist("cluster", "init", pool.topology, "--groups"):
+        if all(it[2] != "empty" for it in cuts[-4:]):
+            verdict(False, f"init is refused, though no disk was lost: {cuts[-4:]}")
         empty(*pool.children)
         for place in BACKUPS.iterdir():
             shutil.rmtree(place)

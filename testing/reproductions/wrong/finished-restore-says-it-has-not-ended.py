@@ -29,7 +29,8 @@ def untaken():
 
 def problems():
     status = parse(call("cluster", "status", *pool.at).stdout)
-    return [it["message"] for each in status for it in each["problems"]]
+    messages = [it["message"] for each in status for it in each["problems"]]
+    return [it for it in messages if "has a slow disk" not in it]  # A loaded machine has.
 
 
 def catalogue(what):

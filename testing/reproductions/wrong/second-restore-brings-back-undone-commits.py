@@ -1,6 +1,6 @@
 """`cluster restore` needs a flag for a partition that was restored after its last backup (restore.md).
 
-With the default period, `--at` undoes bad commits. The pool serves for 25 s, is lost, and is restored
+With the default period, `--at` undoes bad commits. The pool is lost at once, and is restored
 again. The catalogue's nodes pause for a second, to force the usual order. `control` has a short period.
 """
 
@@ -54,7 +54,7 @@ need(within(30, lambda: any((it / "member").exists() for it in pool.dirs), 0.002
 catalogue(signal.SIGSTOP)
 time.sleep(1)
 catalogue(signal.SIGCONT)
-need(first.wait(60) == 0, "the first restore failed")
+need(first.wait(60) == 0 and set(values()) == {"good"}, "the first restore failed")
 lose_all()
 done = call(*restore)
 if done.returncode and "--accept-data-loss" in done.stderr:
