@@ -15,7 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from archive_release import Release, archive
+from archive_release import IMPORTED, Release, archive
 
 from shardroot import Client, Commit, Unknown
 
@@ -69,12 +69,22 @@ class PoolRelease(Release):
             return dataclasses.asdict(error.identity)
         raise AssertionError("a paused node has answered")
 
+    def delete_imported(self, group: str) -> list[str]:
+        """Imports a key under each of several prefixes, deletes those, and gives them."""
+        keys = [f"m{n}/{number:020}" for n, number in enumerate(IMPORTED)]
+        for ops in ({"op": "put", "value": "imported"}, {"op": "delete"}):
+            self.last(
+                "apply", json.dumps({"group": group, "ops": [ops | {"key": it} for it in keys]})
+            )
+        return keys
+
     def pool(self) -> None:
         Path("requests.jsonl").unlink()
         nodes = self.form()
         homes = {"mover": 0, "sender": 0, "receiver": 2}
         facts: dict[str, Any] = {stem: self.group_in(home, stem) for stem, home in homes.items()}
         mover, sender, receiver = facts.values()
+        facts["deleted"] = self.delete_imported(mover)
         facts["cursor"] = self.last("watch --groups --snapshot --no-follow")["cursor"]
         facts["identity"] = self.leave_unknown(nodes[6:9], receiver)
         saved = f"dump --from backups --backup-key backup.key --group {receiver}"

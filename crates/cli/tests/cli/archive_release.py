@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Makes a release's archives for `upgrade.rs`: archive_release.py PROGRAM VERSION KIND...
 
-The kinds are `partition` and `lone`, which send an earlier archive's requests, and `pinned`.
+The kinds are `partition` and `lone`, which send an earlier archive's requests, `pinned` and `imported`.
 """
 
 import json
@@ -16,6 +16,8 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ADDRS = [f"127.0.1.77:{port}" for port in (7411, 7412, 7413)]
+# Numbers as a counter, a date in milliseconds and Slack give them.
+IMPORTED = [50_000, 1_512_085_950_000, 1_512_085_950_000_216]
 
 
 class Release:
@@ -121,6 +123,28 @@ class Release:
             node.terminate()
             node.wait()
             reader.kill()
+
+    def imported(self) -> None:
+        """A crashed store whose keys have another system's numbers, in tables and in logs."""
+        flags = f"--dir store --create --shards 2 --listen {ADDRS[0]}"
+        node = self.serve(flags)
+        apply = f"apply --addr {ADDRS[0]}"
+        highest = []
+        for n in range(400):
+            place = {"shard": n % 2, "prefix": f"c/{n}/m/"}
+            key = f"{place['prefix']}{IMPORTED[n % 5 % 3] + n * 7919 % 1000:020}"
+            ops = [{"op": "put", "shard": n % 2, "key": key, "value": "imported"}]
+            self.run(apply, json.dumps({"ops": ops}))
+            if n % 3:
+                self.run(f"delete --addr {ADDRS[0]} --shard {n % 2} {key}")
+            highest.append(json.dumps({**place, "key": key}) + "\n")
+            if n == 200:
+                self.run(f"compact --addr {ADDRS[0]}")
+        Path("requests.jsonl").unlink()
+        Path("highest.jsonl").write_text("".join(highest))
+        Path("dump.jsonl").write_text(self.run(f"dump --addr {ADDRS[0]}"))
+        self.run("backup --dir store --to backups")
+        node.kill()
 
 
 def without_spare_space(member: tarfile.TarInfo) -> tarfile.TarInfo:

@@ -7,7 +7,9 @@
 //! nodes' own schedule had made by then.
 //! `VERSION-lone` has one lone store, both `crashed` and then `closed`, with its `backups`.
 //! `0.2.0-pinned` has a closed `store` whose history has a gap behind a reader's pin.
-//! `archive_release.py` makes these three kinds.
+//! `0.5.0-imported` has a crashed `store` and its `backups`. Each of 400 prefixes had a key with
+//! another system's number, which `highest.jsonl` lists. Two in three were deleted, and half compacted.
+//! `archive_release.py` makes these four kinds.
 //! `0.3.0-busy` has a `store` that the release's library wrote on a simulated disk, which lost power.
 //! Its manifest has long lists of tables, and unsynced logs whose bytes are gone.
 //! `0.1.0-clients` has a lone store and its backup, whose requests have identities of the clients' own form.
@@ -19,7 +21,7 @@ mod pool;
 use std::fs::{self, File};
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use shardroot_backup::{Lease, Place};
 use tempfile::TempDir;
 
@@ -28,7 +30,7 @@ use crate::support::{Call, Node, Running, Signal, eventually, shardroot};
 /// The copies' names, which their directories hold.
 const ADDRS: [&str; 3] = ["127.0.1.77:7411", "127.0.1.77:7412", "127.0.1.77:7413"];
 const LAST: usize = 120;
-const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 
 /// Its files, and whether a retry of its requests can be told from another commit.
 struct Released(TempDir, bool);
@@ -253,6 +255,36 @@ fn a_lone_store_goes_on_with_its_data_receipts_ages_history_and_backups() {
         }
         shardroot(["verify"]).dir(&dir).run().success();
         assert_restores(&released);
+    }
+}
+
+#[test]
+fn an_append_passes_each_number_that_a_release_had_imported() {
+    let released = Released::unpack("0.5.0-imported");
+    let restore = shardroot(["restore", "--from"]).args([released.path("backups")]);
+    restore.dir(released.path("restored")).run().success();
+    for dir in ["store", "restored"].map(|it| released.path(it)) {
+        // That release may have kept nothing of a key that it deleted and then compacted away.
+        let all = released.lines("highest.jsonl").into_iter().enumerate();
+        let highest = Vec::from_iter(all.filter(|(n, _)| n % 3 == 0 || *n > 200).map(|it| it.1));
+        // The second time, this release has written the store.
+        for round in 0..2 {
+            let node = Node::start(&dir, &[]);
+            if round == 0 {
+                released.assert_dump(node.call(["dump"]));
+            }
+            node.call(["compact"]).run().success();
+            for it in highest.iter().skip(round).step_by(2) {
+                let op = json!({"op": "append", "shard": it["shard"], "prefix": it["prefix"], "value": ""});
+                let saved = node.call(["apply"]).input(json!({"ops": [op]}).to_string());
+                let key = saved.run().success().last()["appended"][0].clone();
+                assert!(
+                    key.as_str().unwrap() > it["key"].as_str().unwrap(),
+                    "{key} is not after {it}"
+                );
+            }
+        }
+        shardroot(["verify"]).dir(&dir).run().success();
     }
 }
 

@@ -4,6 +4,7 @@
 //! partition 1, and three letters of the `sender` waited for the `receiver`, whose node was down.
 //! A commit there had been saved, though its caller heard only *unknown*, with an `identity`.
 //! The `cursor` is from before all commits, and `encrypted` has backups from before the letters.
+//! From 0.5.0 on, the `mover` had imported and then `deleted` keys with numbers above the `seq`.
 
 use serde_json::{Value, json};
 use shardroot_client::{Client, Commit, Config, Group, Identity};
@@ -12,6 +13,7 @@ use super::{Released, take_turn};
 use crate::support::{Call, eventually, shardroot};
 
 const FIRST: &str = "127.0.1.77:7411";
+const POOLS: [&str; 2] = ["0.4.0-pool", "0.5.0-pool"];
 
 fn call(words: &str) -> Call {
     shardroot(words.split(' ')).args(["--addr", FIRST])
@@ -23,7 +25,11 @@ fn text(facts: &Value, name: &str) -> String {
 
 #[test]
 fn a_pool_goes_on_with_its_move_letters_cursor_and_unknown_commit() {
-    let (_turn, released) = (take_turn(), Released::unpack("0.4.0-pool"));
+    let _turn = take_turn();
+    POOLS.iter().for_each(|pool| assert_goes_on(&Released::unpack(pool)));
+}
+
+fn assert_goes_on(released: &Released) {
     let facts = &released.lines("facts.jsonl")[0];
     let [mover, receiver, cursor] = ["mover", "receiver", "cursor"].map(|it| text(facts, it));
     let serve = |n: u16| {
@@ -67,7 +73,10 @@ fn a_pool_goes_on_with_its_move_letters_cursor_and_unknown_commit() {
 
 #[test]
 fn a_pools_encrypted_backups_give_a_group_and_a_store() {
-    let released = Released::unpack("0.4.0-pool");
+    POOLS.iter().for_each(|pool| assert_decrypts(&Released::unpack(pool)));
+}
+
+fn assert_decrypts(released: &Released) {
     let with_key = |call: Call| call.args(["--backup-key"]).args([released.path("backup.key")]);
     let receiver = text(&released.lines("facts.jsonl")[0], "receiver");
     let dump =
