@@ -21,7 +21,7 @@ pub use crate::legacy::Versioned;
 const MAGIC: &[u8; 9] = b"shardroot";
 
 /// The version of the format that this release writes.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// The last format that changed a batch. Batches name this one, so that earlier peers can read them.
 const BATCH_VERSION: u32 = 3;

@@ -31,8 +31,13 @@ pub trait Versioned: DeserializeOwned {
     /// Its shape in format 2.
     type V2: DeserializeOwned + Upgrade<Self>;
 
-    /// Takes one in format 3, where most had the shape that they have now.
+    /// Takes one in format 3, where most had the shape that they had in format 4.
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        Self::take_v4(bytes)
+    }
+
+    /// Takes one in format 4, where most had the shape that they have now.
+    fn take_v4(bytes: &[u8]) -> Option<(Self, &[u8])> {
         take(bytes, std::convert::identity)
     }
 
@@ -42,6 +47,7 @@ pub trait Versioned: DeserializeOwned {
             1 => take(bytes, |old: Self::V1| old.upgrade().upgrade()),
             2 => take(bytes, Self::V2::upgrade),
             3 => Self::take_v3(bytes),
+            4 => Self::take_v4(bytes),
             VERSION => take(bytes, std::convert::identity),
             _ => None,
         }
@@ -57,7 +63,7 @@ fn take<T: DeserializeOwned, U>(bytes: &[u8], convert: fn(T) -> U) -> Option<(U,
     postcard::take_from_bytes(bytes).ok().map(|(it, rest)| (convert(it), rest))
 }
 
-const _: () = assert!(VERSION == 4, "`Versioned` must read the format that this one follows");
+const _: () = assert!(VERSION == 5, "`Versioned` must read the format that this one follows");
 
 /// The shape of something that a format did not store. No bytes decode as it.
 #[derive(serde::Deserialize)]

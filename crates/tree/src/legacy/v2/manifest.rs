@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::{Forgotten, Position};
 use crate::catalog::{self, Points};
 use crate::format::{self, manifest};
-use crate::legacy::{Absent, Upgrade, Versioned, take, v1};
+use crate::legacy::{Absent, Upgrade, Versioned, v1};
 use crate::{Info, Root, Seq, ShardId};
 
 /// A manifest.
@@ -33,7 +33,8 @@ impl Versioned for manifest::Manifest {
     type V2 = Manifest;
 
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        take(bytes, |it: Self| Self { overview: it.overview.without_doubtful_ages(), ..it })
+        let (it, rest) = Self::take_v4(bytes)?;
+        Some((Self { overview: it.overview.without_doubtful_ages(), ..it }, rest))
     }
 }
 
@@ -115,7 +116,7 @@ impl Versioned for catalog::Overview {
     type V2 = Overview;
 
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        take(bytes, Self::without_doubtful_ages)
+        Self::take_v4(bytes).map(|(it, rest)| (it.without_doubtful_ages(), rest))
     }
 }
 
