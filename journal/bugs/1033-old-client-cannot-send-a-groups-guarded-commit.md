@@ -12,3 +12,5 @@ Found by: the tester of the fixes of backups
 **Test.** `promise/old-client-cannot-send-a-groups-guarded-commit`, which needs the binary of 0.4.0, and its control hold.
 
 **Cost.** Such a commit's conflict is *unknown* until a later record has its number.
+
+**Since 1185,** no answer depends on `user-agent`, so this exemption and its tests are gone. Such clients are brought to 0.5.0 before the nodes leave that release.

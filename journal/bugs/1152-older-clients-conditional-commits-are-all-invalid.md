@@ -14,3 +14,5 @@ To lift the requirement alone would have made each conflict *unknown*.
 By hand, `apply` of each of the three releases got a conflict for a failed condition and a failed `add`. Their Python clients were not run.
 
 **Cost.** Such a commit writes one record if its batch has no other commit. A client that sends `born` pays nothing.
+
+**Since 1185,** no answer depends on `user-agent`, so this exemption and its tests are gone. Such clients are brought to 0.5.0 before the nodes leave that release.

@@ -1,6 +1,6 @@
 # 1185. After a lone node's rollback and growth, a commit whose letter arrived was called refused (the rest of 1124)
 
-Status: partly fixed
+Status: fixed
 Found by: the fixer of 1124
 
 **How it showed.** As 1124, but the group had replicas by the time of the retry, through a growth or a move. The identity was bare, an `Unknown`'s, or put together by hand, as for `apply`.
@@ -17,9 +17,12 @@ To doubt every bare identity would cost pools that never had a lone node.
 
 **Cost.** In a partition with such a past, an unsaved commit with letters and no `born` is *unknown* for good, where it was refused. A lone run's fence has 48 random bits, and any other 63. A move asks its source twice more, once under the seal. That was not timed.
 
-**What is left.** A commit with conditions or `skip_unchanged`, and no `born`, comes only by gRPC or from a client of 0.4.0. Its retry after a rollback has the same bytes, and meets the same disk, as a first attempt after a plain restart.
-To doubt it would deny those callers every conflict, which was bug 1152. Only its receivers could tell, and asking them was not built. Nor do the fences and lines that 0.4.0 drew show a lone node.
+**The rest.** A commit with conditions or `skip_unchanged`, and no `born`, came only by gRPC or from a client of 0.4.0, and was let through by its `user-agent`. Its retry after a rollback looked like a first attempt, so it could be called a conflict.
+It is now invalid from every caller, so it posts no letter. If 0.5.0 may have run it, the answer is *unknown* like any bare identity's. `Agent` and `asks_once` are gone.
 
-Known issue: if a lone node starts on an older copy of its directory, a commit whose letter arrived can be called a conflict or refused, if it has conditions and no `born`, or 0.4.0 ran it. Sent anew, the letter applies twice. Make identities with `identity()`.
+**`moved`.** The header also chose whether `moved` was *refused* or *unknown* on a stream (922). Clients of 0.5.0 follow a group only when refused, and cannot send a new field. They always name the tenure, so that field decides now.
+A gRPC caller that names it too is told *refused* where it was told *unknown*. The manual gave both answers the same next step.
 
-Expected to fail: wrong/conflict-with-no-born-hides-a-lone-nodes-letter
+**Test.** `retries::conditions_need_born_whatever_the_caller_calls_itself`, and `test_only_a_named_tenure_makes_a_streams_moved_a_refusal` in Python, each under several headers. Script in CI: wrong/conflict-with-no-born-hides-a-lone-nodes-letter
+
+**Cost.** Clients from before 0.5.0 lose those commits (1033, 1152). Each message of a stream allocates a byte for each commit.

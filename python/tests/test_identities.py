@@ -110,6 +110,21 @@ def test_a_retry_where_its_group_has_left_is_unknown(pool):
     assert unsaved.verdict == commit_pb2.VERDICT_UNKNOWN
 
 
+@pytest.mark.parametrize("agent", ["shardroot (pid 1) group-born", "a proxy"])
+def test_only_a_named_tenure_makes_a_streams_moved_a_refusal(pool, agent):
+    commits = [payment().commit, payment().commit]
+    commits[1].group.tenure = 1
+    move(pool, 1)
+    batch = commit_pb2.CommitBatch(commits=commits).SerializeToString()
+    with grpc.insecure_channel(pool[0], [*DIRECT, ("grpc.primary_user_agent", agent)]) as channel:
+        answers = channel.stream_stream("/shardroot.v1.Store/CommitStream")(iter([batch]))
+        unsaved = [it for got in answers for it in commit_pb2.OutcomeBatch.FromString(got).unsaved]
+    assert {it.position: (it.verdict, it.cause) for it in unsaved} == {
+        0: (commit_pb2.VERDICT_UNKNOWN, commit_pb2.CAUSE_MOVED),
+        1: (commit_pb2.VERDICT_REFUSED, commit_pb2.CAUSE_MOVED),
+    }
+
+
 def test_an_attempt_with_no_tenure_does_not_run_once_its_group_has_returned(pool, connect):
     def attempt(addr):
         node = node_pb2.NodeInfo.FromString(call(addr, "Locate", node_pb2.LocateRequest()))

@@ -111,9 +111,6 @@ pub struct Identity {
     pub may_have_posted: bool,
     /// Set by a node: see [`Commit::needs_born`]. Unless it is a retry, the commit is then invalid.
     pub lacks_born: bool,
-    /// Set by a node, if the sender may be from before `born`, and takes *unknown* for the end. Without
-    /// one, its number is recorded at the first attempt.
-    pub asks_once: bool,
     /// Set by a node, if the sender may write only some groups. Its numbers then count in this one alone.
     pub is_confined: bool,
     /// Set by the process that has the store, if the commit's keys may move. It does not travel.

@@ -152,8 +152,8 @@ impl Line {
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| invalid())?;
         let mut endpoint = Endpoint::from_shared(format!("http://{addr}"))
             .map_err(|_| invalid())?
-            // A node gives one process's connections one share. It asks for `group_born` only of
-            // clients that have that.
+            // A node gives one process's connections one share. One of 0.5.0 also reads from this
+            // whether to require `born`, and how to answer `moved`.
             .user_agent(format!("shardroot (pid {}) group-born", std::process::id()))
             .expect("it is plain text")
             .initial_stream_window_size(window)

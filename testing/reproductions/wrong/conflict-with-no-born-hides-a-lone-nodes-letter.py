@@ -2,6 +2,7 @@
 
 A gRPC commit has a condition, a letter and no `born`. The letter arrives, and the lone sender starts
 from an earlier snapshot, where the condition comes to fail. With `control` it only restarts.
+A node that calls the first attempt invalid must send no letter.
 """
 
 import shutil
@@ -34,7 +35,11 @@ def send():
 pool.children[1].send_signal(signal.SIGSTOP)
 shutil.copytree(pool.dirs[1], TMP / "snapshot")
 pool.children[1].send_signal(signal.SIGCONT)
-need(send() == "saved", "it was not saved")
+if (heard := send()) == "invalid":
+    run("dump", *pool.at, "--group", sender)  # That waits for its letters.
+    came = run("dump", *pool.at, "--group", receiver)[1:]
+    verdict(not came, f"it was invalid, and its receiver has {came}")
+need(heard == "saved", "it was not saved")
 need(within(20, lambda: run("dump", *pool.at, "--group", receiver)[1:]), "the letter did not come")
 pool.kill(1)
 if "control" not in sys.argv:

@@ -37,28 +37,6 @@ const HEADER_BYTES: u32 = 16 << 10;
 /// How long a connection beyond the limit has to show that it is a peer's.
 const GRACE: Duration = Duration::from_millis(250);
 
-/// What a caller's `user-agent` says of it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Agent {
-    Own,
-    /// The project's client of 0.4.0 or earlier, which cannot give `born` to a caller's identity in a group.
-    EarlierOwn,
-    Other,
-}
-
-impl Agent {
-    pub fn of(headers: &HeaderMap) -> Self {
-        match headers
-            .get(USER_AGENT)
-            .and_then(|it| it.to_str().ok()?.strip_prefix("shardroot (pid "))
-        {
-            Some(rest) if rest.contains("group-born") => Self::Own,
-            Some(_) => Self::EarlierOwn,
-            None => Self::Other,
-        }
-    }
-}
-
 #[derive(Clone)]
 pub(super) struct Caller {
     /// Its certificate's role. Without TLS there is nothing to check.

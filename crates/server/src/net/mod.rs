@@ -42,7 +42,6 @@ pub(crate) use who::Who;
 use crate::runtimes::{self, Roaming};
 use crate::service::Service;
 use crate::top::Asked;
-pub(crate) use caller::Agent;
 use caller::Caller;
 use gate::Gate;
 use greeting::Greeting;
@@ -190,10 +189,9 @@ impl Front {
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
                 let share = caller.share(&self.service.shares, request.headers());
-                let agent = Agent::of(request.headers());
                 let batches = counted(request, |it| Asked::CommitBatch(it));
                 let replies =
-                    self.service.commit_stream(batches, (caller.who.clone(), agent), share);
+                    self.service.commit_stream(batches, caller.who.clone(), share);
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);

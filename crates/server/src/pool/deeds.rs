@@ -182,8 +182,7 @@ impl Placer {
         let was_lone = || view.survey.took_from_lone || store.was_lone();
         id.revived == Identity::OF_LONE_NODE
             || match id.born {
-                // Clients of 0.4.0 can give no `born`, and would never hear of a conflict.
-                None | Some(Identity::FINDS_OUT) => !commit.needs_born() && was_lone(),
+                None | Some(Identity::FINDS_OUT) => was_lone(),
                 // A client has put that in the place of one that it could not send.
                 Some(0) => self.is_lone || was_lone(),
                 // The store knows a group's `born` that still holds.

@@ -22,7 +22,7 @@ use tonic::{Code, Response, Status};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
-use crate::net::{Agent, Carried, Label, Requests, Who};
+use crate::net::{Carried, Label, Requests, Who};
 use crate::pool::Posted;
 use crate::shares::{Pass, Share, Usher};
 
@@ -67,7 +67,7 @@ impl Recipient for Message {
         {
             *why = over_share("this group", PATIENCE);
         }
-        if self.follow.get((position - self.first) as usize).is_some_and(|it| it.load(Relaxed)) {
+        if self.follow[(position - self.first) as usize].load(Relaxed) {
             outcome = outcome.map_err(unknown_if_moved);
         }
         self.outbox.push(position, outcome);
@@ -101,7 +101,7 @@ impl Service {
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let mut commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
         who.commits(&commit);
-        mark_identity(&mut commit, who, Agent::Other);
+        mark_identity(&mut commit, who);
         let (label, mut hold_back) = (Label::default(), PATIENCE);
         let header = request.header.unwrap_or_default();
         check_meant(header.partition, &commit).map_err(|error| commit_status(&error))?;
@@ -162,12 +162,12 @@ impl Service {
         if follows { outcome.map_err(unknown_if_moved) } else { outcome }
     }
 
-    /// The project's own clients, of every release, follow a group only when they are *refused* as
-    /// moved, and never show that to their callers.
+    /// A commit that names its group's tenure asks about that tenure alone, so it is *refused* as moved
+    /// whatever became of it elsewhere. The project's clients follow a group only on that answer.
     pub fn commit_stream(
         self: &Arc<Self>,
         batches: Requests<Bytes>,
-        (who, agent): (Who, Agent),
+        who: Who,
         share: Share,
     ) -> Replies {
         let (outbox, replies) = Outbox::new(self.clone());
@@ -177,7 +177,7 @@ impl Service {
                 biased;
                 () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
                 () = service.stopping.cancelled() => Err(stopped()),
-                end = service.pump(batches, (&who, agent), &share, &outbox) => end,
+                end = service.pump(batches, &who, &share, &outbox) => end,
             };
             outbox.end(end.map_err(|status| service.redirect(status)));
         });
@@ -188,7 +188,7 @@ impl Service {
     async fn pump(
         self: &Arc<Self>,
         mut batches: Requests<Bytes>,
-        (who, agent): (&Who, Agent),
+        who: &Who,
         share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
@@ -221,17 +221,16 @@ impl Service {
                 outbox.expect(count),
                 self.deeds.placer(&store, self.replica.standing().is_lone()),
             );
-            let follow =
-                (0..if agent == Agent::Other { count } else { 0 }).map(|_| false.into()).collect();
+            let follow = (0..count).map(|_| false.into()).collect();
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let taken = batch.take((position - first) as usize, fence, commit);
                 let taken = taken.inspect(|()| who.commits(commit));
                 own.taken.posted.note(commit);
-                mark_identity(commit, &who, agent);
-                if let Some(follows) = own.follow.get((position - first) as usize) {
-                    follows.store(receipt_moves(commit), Relaxed);
+                mark_identity(commit, &who);
+                if receipt_moves(commit) && commit.group.as_ref().is_some_and(|it| it.tenure == 0) {
+                    own.follow[(position - first) as usize].store(true, Relaxed);
                 }
                 let taken = taken.map_err(invalid).and_then(|()| check_meant(meant, commit));
                 let taken = taken.and_then(|()| placer.place(commit, seen_seq));
@@ -275,11 +274,10 @@ fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
 }
 
 /// Adds what the store must know of an identity that came over the network.
-fn mark_identity(commit: &mut Commit, who: &Who, agent: Agent) {
-    let is_needed = commit.needs_born() && agent == Agent::Own;
+fn mark_identity(commit: &mut Commit, who: &Who) {
+    let is_needed = commit.needs_born();
     if let Some(id) = &mut commit.id {
         (id.lacks_born, id.is_confined) = (is_needed && id.born.is_none(), who.is_confined());
-        id.asks_once = agent != Agent::Own;
     }
 }
 

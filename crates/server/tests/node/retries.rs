@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use shardroot_client::{Cause, Commit, CommitError, Error};
-use shardroot_wire::pb;
+use shardroot_wire::pb::{self, store_client::StoreClient};
+use tonic::transport::Endpoint;
 
 use crate::proxy::Flow;
 use crate::support::{Rig, assert_numbered, assert_says, eventually, impatient, numbered, request};
@@ -219,20 +220,24 @@ async fn a_retry_that_reached_no_node_is_refused_only_where_it_was_aimed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_client_that_knows_no_born_gets_verdicts_that_last() {
-    let mut rig = Rig::start().await;
-    let claim = |number| {
-        let claim = Commit::new().when(0, "k", shardroot_client::Expect::Present);
-        claim.put(0, "k", "claimed").id("old", number)
-    };
-    let send =
-        async |rig: &Rig, number| format!("{:?}", rig.rpc().commit(request(claim(number))).await);
-    let told = send(&rig, 1).await;
-    assert!(told.contains("wants it present") && !told.contains("born"), "{told}");
-    rig.abort();
-    rig.resume().await;
-    rig.client().commit(Commit::new().put(0, "k", "new")).await.unwrap();
-    assert_says(send(&rig, 1).await, "has moved past");
-    send(&rig, 2).await;
-    assert_eq!(rig.store.head().seq, 2);
+async fn conditions_need_born_whatever_the_caller_calls_itself() {
+    let rig = Rig::start().await;
+    let claim = Commit::new().when(0, "k", shardroot_client::Expect::Absent).put(0, "k", "v");
+    let quiet = Commit { skip_unchanged: true, ..Commit::new().delete(0, "k") };
+    let failing = Commit::new().put(0, "n", "no number").add(0, "n", 1);
+    let records = rig.store.stats().records;
+    for agent in ["shardroot (pid 1) group-born", "shardroot (pid 1)", "a proxy"] {
+        let node = Endpoint::from_shared(format!("http://{}", rig.node().addr())).unwrap();
+        let mut node = StoreClient::new(node.user_agent(agent).unwrap().connect_lazy());
+        let cases = [(&claim, "needs `born`"), (&quiet, "needs `born`"), (&failing, "no record")];
+        for (commit, told) in cases {
+            let [single, streamed] =
+                ["single", "streamed"].map(|way| commit.clone().id(format!("{way} {agent}"), 1));
+            assert_says(node.commit(request(single)).await, told);
+            let batch = pb::CommitBatch { commits: vec![streamed.into()], ..Default::default() };
+            let mut answers = node.commit_stream(tokio_stream::iter([batch])).await.unwrap();
+            assert_says(answers.get_mut().message().await, told);
+        }
+    }
+    assert_eq!(rig.store.stats().records, records, "a first attempt that changed nothing wrote");
 }

@@ -35,6 +35,15 @@ pub(super) fn outcome(ledger: &mut Ledger, head: Head, reply: &Reply, verdict: V
     }
 }
 
+/// The answer to a commit that has a flaw and no receipt. An earlier attempt may have had none.
+pub(super) fn flawed(reply: &Reply) -> CommitError {
+    let error = CommitError::Invalid(reply.flaw.as_deref().unwrap_or_default().into());
+    match reply.id.as_ref().is_some_and(|id| id.may_have_posted) {
+        true => doubted(Err(error), POSTED),
+        false => error,
+    }
+}
+
 fn recall(ledger: &mut Ledger, reply: &Reply) -> Outcome {
     let id = reply.id.as_ref().expect("only an identity is retried");
     let outcome = ledger.outcome_of(id, reply.digest, reply.tenure);
@@ -52,10 +61,14 @@ fn proven(ledger: &Ledger, reply: &Reply, outcome: Outcome) -> Outcome {
         _ if reply.unborn().is_some_and(|id| !ledger.has_recorded(id)) => UNRECORDED,
         _ => return outcome,
     };
+    Err(doubted(outcome, doubt))
+}
+
+fn doubted(outcome: Outcome, doubt: &str) -> CommitError {
     let what = match outcome {
         Ok(_) => "unchanged".into(),
-        Err(Refused(cause, _)) => cause.to_string(),
+        Err(CommitError::Refused(cause, _)) => cause.to_string(),
         Err(error) => format!("{}: {error}", error.kind()),
     };
-    Err(Unknown(Cause::Forgotten, format!("this attempt applied nothing ({what}). {doubt}")))
+    CommitError::Unknown(Cause::Forgotten, format!("this attempt applied nothing ({what}). {doubt}"))
 }

@@ -13,7 +13,7 @@ use super::{Decided, Sequencer};
 use crate::event::Event;
 use crate::format::Digest;
 use crate::format::entry::LoggedOp;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Pipeline, outcome};
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
 use crate::pipeline::batching::BATCH;
 use crate::pipeline::encoded::{Asked, Encoded};
@@ -206,8 +206,8 @@ impl<'a> Round<'a> {
             Some(verdict) => verdict,
             // It uses up no number.
             None if pending.reply.flaw.is_some() => {
-                let why = pending.reply.flaw.take().unwrap_or_default();
-                pending.reply.send(Err(CommitError::Invalid(why.into())));
+                let error = outcome::flawed(&pending.reply);
+                pending.reply.send(Err(error));
                 return None;
             }
             None if id.is_some_and(|id| self.is_a_name_too_many(id)) => {
@@ -251,8 +251,7 @@ impl<'a> Round<'a> {
                 verdict
             }
         };
-        let asks_once = id.is_some_and(|id| id.asks_once);
-        if (is_repeat && matches!(verdict, Verdict::Retry)) || (asks_once && verdict.is_void()) {
+        if is_repeat && matches!(verdict, Verdict::Retry) {
             self.ask_for_record(&pending.reply);
         }
         // A client that sends on behind one that reads no key has not foreseen its failure, and the
