@@ -190,8 +190,7 @@ impl Front {
             "/shardroot.v1.Store/CommitStream" => {
                 let share = caller.share(&self.service.shares, request.headers());
                 let batches = counted(request, |it| Asked::CommitBatch(it));
-                let replies =
-                    self.service.commit_stream(batches, caller.who.clone(), share);
+                let replies = self.service.commit_stream(batches, caller.who.clone(), share);
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);

@@ -70,5 +70,8 @@ fn doubted(outcome: Outcome, doubt: &str) -> CommitError {
         Err(CommitError::Refused(cause, _)) => cause.to_string(),
         Err(error) => format!("{}: {error}", error.kind()),
     };
-    CommitError::Unknown(Cause::Forgotten, format!("this attempt applied nothing ({what}). {doubt}"))
+    CommitError::Unknown(
+        Cause::Forgotten,
+        format!("this attempt applied nothing ({what}). {doubt}"),
+    )
 }

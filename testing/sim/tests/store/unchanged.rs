@@ -220,6 +220,19 @@ fn without_born_a_repeat_on_a_quiet_store_is_decided_for_good_at_the_same_root()
     }
 }
 
+/// Bug 1280.
+#[test]
+#[should_panic(expected = "a commit that changed nothing has written")]
+fn without_born_the_repeat_of_a_failed_add_writes_nothing() {
+    let node = Node::new(roomy_options(4, 1 << 20));
+    node.store.commit(title()).unwrap();
+    let (records, failing) = (node.store.stats().records, Commit::new().add(1, "title", 1));
+    assert_unrecorded(node.store.commit(failing.clone().id("bob", 1)), "conflict");
+    assert_eq!(node.store.stats().records, records);
+    assert_eq!(node.store.commit(failing.id("bob", 1)).unwrap_err().kind(), "conflict");
+    assert!(node.store.stats().records == records, "a commit that changed nothing has written");
+}
+
 /// The store cannot tell this from a first attempt, which is why that was answered *unknown*.
 #[test]
 fn without_born_such_a_repeat_runs_once() {

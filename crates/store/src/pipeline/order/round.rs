@@ -13,13 +13,13 @@ use super::{Decided, Sequencer};
 use crate::event::Event;
 use crate::format::Digest;
 use crate::format::entry::LoggedOp;
-use crate::pipeline::{Pipeline, outcome};
 use crate::pipeline::admit::{OVERLOADED, Pending, Reply};
 use crate::pipeline::batching::BATCH;
 use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
+use crate::pipeline::{Pipeline, outcome};
 use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, DEEDS_SHARD, Identity, Result, ShardId, ledger};
 
