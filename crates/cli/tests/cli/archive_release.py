@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Makes a release's archives for `upgrade.rs`: archive_release.py PROGRAM VERSION KIND...
 
-The kinds are `partition` and `lone`, which send an earlier archive's requests, `pinned` and `imported`.
+The kinds are `partition` and `lone`, which send an earlier archive's requests,
+`pinned` and `imported`.
 """
 
 import json
