@@ -27,6 +27,8 @@ mod fetchers;
 mod follower;
 mod inquiry;
 mod leader;
+mod legacy;
+mod level4;
 pub mod life;
 mod log;
 mod membership;

@@ -14,22 +14,17 @@ use std::fmt;
 
 use raft::eraftpb::ConfState;
 use serde::{Deserialize, Serialize};
-use shardroot_store::Bytes;
 use shardroot_store::format::note;
+use shardroot_store::{Bytes, Level, Levels};
 
 use crate::log::Position;
+use crate::{legacy, level4};
 
 /// Names a node. It is not 0, and is never given to another node.
 pub type NodeId = u64;
 
 /// Voters in a healthy partition. With more, a vote cast before a restart could lose a commit.
 pub(crate) const VOTERS: usize = 3;
-
-/// Marks a membership as catalogued. A reservation begins with a node's id, which is never 0.
-const CATALOGUED: &[u8] = &[0];
-
-/// Comes before a membership's guards. No reservation begins so, and release 0.4.0 reads it as none.
-const GUARDED: &[u8] = &[1, 0, 2];
 
 /// A node of a partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,15 +70,14 @@ pub(crate) struct Membership {
     /// The epoch that the last forced recovery started, or 0. It is encoded where the store reads it.
     #[serde(skip)]
     pub epoch: u64,
+    /// They too are encoded where the store reads them. Below the highest floor, only the fields that
+    /// [release 0.5.0 has](level4::membership) are kept.
+    #[serde(skip)]
+    pub levels: Levels,
     /// The catalogue may have a list of its voters, so every later leader must keep that true, even
-    /// one that has not heard of any catalogue. If set, it is encoded after the rest.
-    #[serde(skip)]
+    /// one that has not heard of any catalogue.
     pub catalogued: bool,
-    /// If any is set, they are encoded next.
-    #[serde(skip)]
     pub guards: Guards,
-    /// If there is one, it is encoded last.
-    #[serde(skip)]
     pub reservation: Option<Reservation>,
 }
 
@@ -135,38 +129,38 @@ impl Seat {
 }
 
 impl Membership {
-    /// A new partition, on a store whose log ends at `seed_index`.
-    pub fn founding(members: Vec<Member>, seed_index: u64) -> Self {
+    /// A new partition in a cluster at `level`, on a store whose log ends at `seed_index`.
+    pub fn founding(members: Vec<Member>, seed_index: u64, level: Level) -> Self {
         let seats = members.into_iter().map(|member| Seat::new(member, true)).collect();
-        Self { seats, seed_index, forming: true, ..Self::default() }
+        Self { seats, seed_index, forming: true, ..Self::default() }.raised(Levels::at(level))
     }
 
     /// A partition of one, which has taken commits.
-    pub fn sole(member: Member) -> Self {
-        Self { seats: vec![Seat::new(member, true)], ..Self::default() }
+    pub fn sole(member: Member, levels: Levels) -> Self {
+        Self { seats: vec![Seat::new(member, true)], ..Self::default() }.raised(levels)
+    }
+
+    /// The same at `levels`. Whatever must change as a level rises does so here, in the same entry.
+    pub fn raised(self, levels: Levels) -> Self {
+        assert!(levels.floor >= self.levels.floor && levels.level >= self.levels.level);
+        assert!(levels.floor >= levels.level, "a level needs its floor");
+        Self { levels, ..self }
     }
 
     pub fn encode(&self) -> Bytes {
-        let bytes = postcard::to_stdvec(self).and_then(|mut bytes| {
-            bytes.extend(CATALOGUED.iter().filter(|_| self.catalogued));
-            if self.guards != Guards::default() {
-                bytes.extend(GUARDED);
-                bytes = postcard::to_extend(&self.guards, bytes)?;
-            }
-            self.reservation.iter().try_fold(bytes, |bytes, it| postcard::to_extend(it, bytes))
-        });
+        let bytes = match self.levels.may_have_old_peers() {
+            true => level4::membership::encode(self),
+            false => postcard::to_extend(self, note::begin_with(self.levels)),
+        };
         note::join(self.epoch, bytes.expect("a membership always serializes"))
     }
 
     pub fn decode(note: &[u8]) -> Option<Self> {
         let (epoch, rest) = note::split(note);
-        let (membership, rest) = postcard::take_from_bytes(rest).ok()?;
-        let (catalogued, rest) =
-            rest.strip_prefix(CATALOGUED).map_or((false, rest), |it| (true, it));
-        let guarded = rest.strip_prefix(GUARDED).map(postcard::take_from_bytes);
-        let (guards, rest) = guarded.unwrap_or(Ok((Guards::default(), rest))).ok()?;
-        let reservation = postcard::from_bytes(rest).ok();
-        let membership = Self { epoch, catalogued, guards, reservation, ..membership };
+        let membership = match note::split_levels(rest) {
+            Some((levels, rest)) => Self { epoch, levels, ..postcard::from_bytes(rest).ok()? },
+            None => Self { epoch, ..legacy::decode(rest)? },
+        };
         let sound = membership.seats.iter().any(|seat| seat.voter)
             && are_distinct(membership.seats.iter().map(Seat::id));
         sound.then_some(membership)

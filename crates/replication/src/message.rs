@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shardroot_store::{Bytes, Headroom, Info, Seq, ShardId};
+use shardroot_store::{Bytes, Headroom, Info, Level, Seq, ShardId};
 
 use crate::log::Position;
 use crate::node::lease::Tidings;
@@ -46,12 +46,21 @@ pub(crate) struct Envelope {
     pub term: u64,
     /// Whether the sender was trusted when it sent this.
     pub trusted: bool,
-    /// If there are any, they are encoded after the body.
+    /// This and the rest are encoded after the body.
     #[serde(skip)]
     pub tidings: Option<Tidings>,
-    /// It is encoded last.
     #[serde(skip)]
     pub stature: Option<Stature>,
+    /// In a hello, the highest level that the sender speaks. Release 0.5.0 ends before it.
+    #[serde(skip)]
+    pub speaks: Option<Level>,
+}
+
+impl Envelope {
+    /// The highest level that the sender of this hello speaks.
+    pub fn highest(&self) -> Level {
+        self.speaks.unwrap_or(Level::LOWEST)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -265,19 +274,22 @@ impl Message {
 
     pub(crate) fn encode(envelope: Envelope, body: &Body, batches: Vec<Bytes>) -> Self {
         let prefix = vec![VERSION, body.traffic() as u8];
-        let head =
-            postcard::to_extend(&(envelope, body, envelope.tidings, envelope.stature), prefix)
-                .expect("messages always serialize");
+        let whole = (envelope, body, envelope.tidings, envelope.stature);
+        let head = postcard::to_extend(&whole, prefix)
+            .and_then(|head| {
+                envelope.speaks.iter().try_fold(head, |head, it| postcard::to_extend(it, head))
+            })
+            .expect("messages always serialize");
         Self { head: head.into(), batches }
     }
 
     /// The error says what the sender is.
     pub(crate) fn decode(&self) -> Result<(Envelope, Body), String> {
         match &self.head[..] {
-            [VERSION, _, rest @ ..] => postcard::take_from_bytes::<(Envelope, Body)>(rest)
-                .map(|((envelope, body), rest)| {
-                    let (tidings, stature) = postcard::from_bytes(rest).unwrap_or_default();
-                    (Envelope { tidings, stature, ..envelope }, body)
+            [VERSION, _, rest @ ..] => postcard::take_from_bytes(rest)
+                .map(|((envelope, body, tidings, stature), rest)| {
+                    let speaks = postcard::from_bytes(rest).ok();
+                    (Envelope { tidings, stature, speaks, ..envelope }, body)
                 })
                 .map_err(|error| format!("a peer whose message cannot be read ({error})")),
             [version, ..] => Err(format!("a peer of protocol version {version}, not {VERSION}")),

@@ -8,6 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shardroot_store::Level;
+
 use crate::log::Position;
 use crate::message::{Envelope, Hello, Report};
 use crate::node::outgrown::Stature;
@@ -32,7 +34,9 @@ pub(crate) struct Peer {
     pub bar: Option<Position>,
     /// When it last refused its seat, as a blank node.
     pub unseated: Option<Duration>,
-    /// The last reading of its clock, if its release keeps to [leases](crate::node::lease).
+    /// What its present start can speak.
+    pub highest: Option<Level>,
+    /// The last reading of its clock, for [leases](crate::node::lease).
     pub clock: Option<Duration>,
 }
 
@@ -82,6 +86,7 @@ impl Peers {
             stature: None,
             bar: None,
             unseated: None,
+            highest: None,
             clock: None,
         })
     }
@@ -94,7 +99,7 @@ impl Peers {
             peer.incarnation = Some(envelope.from_incarnation);
             peer.challenge = random();
             (peer.trusted, peer.bar, peer.fetched, peer.unseated) = (false, None, None, None);
-            peer.clock = None;
+            (peer.highest, peer.clock) = (Some(envelope.highest()), None);
             Met::New
         } else {
             return Met::Unproven;

@@ -1,11 +1,11 @@
 //! What outlives one opening of a replica, and not its process.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_store::{Error, Result};
+use shardroot_store::{Error, Level, Result};
 
 use crate::log::Position;
 
@@ -19,6 +19,10 @@ const LASTING: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug)]
 pub struct Process {
     name: u64,
+    /// What it tells its peers that it can speak.
+    pub(crate) highest: Level,
+    /// Its cluster's level, as far as it knows.
+    level: Arc<AtomicU32>,
     is_sole: Arc<AtomicBool>,
     catalogue: Arc<AtomicU64>,
     era: Arc<AtomicU64>,
@@ -31,10 +35,28 @@ pub struct Process {
 }
 
 impl Process {
-    /// A process that has just begun, with a `random` name.
-    pub fn new(random: u64) -> Self {
-        let (is_sole, catalogue, era, lease, left, unreadable_since) = Default::default();
-        Self { name: name_in(random), is_sole, catalogue, era, lease, left, unreadable_since }
+    /// A process that has just begun, with a `random` name, in a cluster that has reached `level`.
+    pub fn new(random: u64, level: Level) -> Self {
+        Self {
+            name: name_in(random),
+            highest: Level::HIGHEST,
+            level: Arc::new(level.number().into()),
+            is_sole: Arc::default(),
+            catalogue: Arc::default(),
+            era: Arc::default(),
+            lease: Arc::default(),
+            left: Arc::default(),
+            unreadable_since: Arc::default(),
+        }
+    }
+
+    /// Tells its replica that the cluster has reached `level`.
+    pub fn note_level(&self, level: Level) {
+        self.level.fetch_max(level.number(), Ordering::Relaxed);
+    }
+
+    pub(crate) fn level(&self) -> Level {
+        Level::nearest(self.level.load(Ordering::Relaxed))
     }
 
     /// A new incarnation.

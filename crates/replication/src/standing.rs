@@ -44,6 +44,7 @@ impl Standing<'_> {
             changing: self.leader.is_some() && !self.node.are_members_settled(),
             unlisted: self.inquiry.unlisted(self.node),
             awaits_copy: self.node.members.guards.awaits_copy,
+            levels: self.node.members.levels,
             membership_index: self.node.members.index(),
             last_index: self.node.raft.raft_log.last_index(),
             last_term: self.node.last().term,

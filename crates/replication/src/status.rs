@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use shardroot_store::Head;
+use shardroot_store::{Head, Levels};
 
 use crate::Member;
 
@@ -32,6 +32,8 @@ pub struct Status {
     pub unlisted: Option<String>,
     /// A forced recovery has left one voter, so callers' commits must wait for a second.
     pub awaits_copy: bool,
+    /// Those of the last membership in its log. Its store has the saved ones.
+    pub levels: Levels,
     /// The index of the entry that names the members. It rises with each change.
     pub membership_index: u64,
     /// The last entry in its log.

@@ -23,7 +23,7 @@ use crate::log::{Marks, Segments, ShardLogs, Writer};
 use crate::space::SpaceGuard;
 use crate::stats::Counters;
 use crate::tree::{Expiry, Forest, TableSet, Tree};
-use crate::{Error, Event, Head, Options, Result, Seq, ShardId};
+use crate::{Error, Event, Head, Levels, Options, Result, Seq, ShardId};
 
 pub(crate) type Events = Box<dyn Fn(Event) + Send + Sync>;
 
@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub info: Info,
     /// The epoch of the saved log. It rises before anything of a new one can be read.
     pub epoch: AtomicU64,
+    /// Those of the saved log, or what a lone store was told.
+    pub levels: AtomicCell<Levels>,
     pub files: Arc<Files>,
     pub segments: Arc<Segments>,
     /// The first record that history has.

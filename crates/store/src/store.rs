@@ -6,6 +6,7 @@ mod delivery;
 mod erasure;
 mod faults;
 mod handover;
+mod levels;
 mod own_reads;
 mod retention;
 mod stats;

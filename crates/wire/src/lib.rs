@@ -16,7 +16,7 @@ pub mod read_stream;
 mod status;
 mod tls;
 
-use shardroot_types::{Bytes, Head, Root, limits};
+use shardroot_types::{Bytes, Head, Level, Levels, Root, limits};
 use tonic::Status;
 
 pub use codec::decode;
@@ -110,6 +110,25 @@ impl pb::Host {
     /// Its zone, if it was given one. Any other has its address there, and so shares no zone.
     pub fn given_zone(&self) -> Option<&str> {
         (self.zone != self.addr).then_some(&self.zone)
+    }
+}
+
+impl pb::ClusterMap {
+    /// What every node of the cluster is known to speak.
+    pub fn level(&self) -> Level {
+        Level::nearest(self.level)
+    }
+}
+
+impl pb::Description {
+    /// Those that its store has saved. With no store open, they are the lowest.
+    pub fn levels(&self) -> Levels {
+        Levels { floor: Level::nearest(self.floor), level: Level::nearest(self.level) }
+    }
+
+    /// Whether the node runs an earlier release than this one.
+    pub fn is_old(&self) -> bool {
+        Level::nearest(self.highest_level) < Level::HIGHEST
     }
 }
 

@@ -113,6 +113,9 @@ async fn meet_once(
             Ok(node) if node.addr != machine.addr => {
                 format!("it calls itself {}: use that, or change its --advertise", node.addr)
             }
+            Ok(node) if node.seat.is_none() && node.is_old() => {
+                format!("it runs release {}: upgrade it before it joins", node.release)
+            }
             // An earlier command may have left it making its store.
             Ok(node) if !node.unreadable.is_empty() && started.elapsed() < within.min(ASKING) => {
                 tokio::time::sleep(Duration::from_millis(100)).await;

@@ -117,7 +117,7 @@ impl Seeds {
                 copy.cluster == map.cluster,
                 "{first} and {addr} are in two clusters: give --addr the nodes of one"
             );
-            map::merge(&mut map, copy.placements);
+            map::learn(&mut map, copy);
         }
         Ok((fleet, map))
     }
@@ -187,7 +187,7 @@ impl Fleet {
     pub async fn learn_from(&self, addrs: impl Iterator<Item = &str>, map: &mut ClusterMap) {
         let mut copies = join_all(addrs.map(|addr| self.map_of(addr))).await;
         copies.retain(|copy| copy.as_ref().is_ok_and(|copy| copy.cluster == map.cluster));
-        map::merge(map, copies.into_iter().flatten().flat_map(|copy| copy.placements));
+        copies.into_iter().flatten().for_each(|copy| map::learn(map, copy));
     }
 
     /// Asks a partition's nodes how they are. If it has a leader, that one says who they are.

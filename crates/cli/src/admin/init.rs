@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_server::cluster::map::CATALOGUE;
+use shardroot_store::Level;
 use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
 
 use super::catalogue;
@@ -115,6 +116,7 @@ pub fn plan(topology: &Topology) -> ClusterMap {
     ClusterMap {
         cluster: Some(ClusterId { name: topology.cluster.clone(), nonce: create::draw() }),
         placements: numbered.map(|(number, machines)| create::plan(number, 0, machines)).collect(),
+        level: Level::HIGHEST.number(),
     }
 }
 

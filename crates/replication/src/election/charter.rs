@@ -37,7 +37,8 @@ pub(crate) fn founding(node: &Node, members: &[Member]) -> Result<Charter, Refus
             )));
         }
     }
-    let founding = Membership::founding(members.to_vec(), node.last().index);
+    let founding =
+        Membership::founding(members.to_vec(), node.last().index, node.config.process.level());
     let membership = Membership { catalogued: node.has_catalogue(), ..founding };
     Ok(Charter { membership, term: node.raft.term })
 }

@@ -5,6 +5,7 @@ mod changes;
 mod disk_watch;
 mod followers;
 mod handover;
+mod levels;
 mod requests;
 mod rounds;
 
@@ -217,7 +218,7 @@ impl Leader {
         }
         // An empty disk may vote in a partition that is forming, so that must end before any commit.
         if forming || guards.awaits_leases {
-            let leased = guards.leased || (catalogued && node.can_keep_leases());
+            let leased = guards.leased || catalogued;
             let awaits_copy = guards.awaits_copy && !self.is_one_copy_enough;
             let guards = Guards { leased, awaits_leases: false, awaits_copy, ..guards };
             let formed = Membership { forming: false, guards, ..node.members.clone() };
@@ -269,7 +270,7 @@ impl Leader {
         }
         let Membership { catalogued, guards, .. } = *node.members;
         let leased =
-            guards.leased || (node.can_keep_leases() && node.now < node.config.process.lease());
+            guards.leased || (node.has_catalogue() && node.now < node.config.process.lease());
         let awaits_listing = guards.awaits_listing && !inquiry.are_removals_listed(node);
         let awaits_copy = guards.awaits_copy && !self.is_one_copy_enough;
         let guards = Guards { leased, awaits_listing, awaits_copy, ..guards };
@@ -277,6 +278,10 @@ impl Leader {
         if is_news && !node.members.is_joint() {
             let catalogued = Membership { catalogued: true, guards, ..node.members.clone() };
             return self.changes.propose(node, &catalogued);
+        }
+        let levels = levels::due(node, &self.followers);
+        if levels != node.members.levels && !node.members.is_joint() {
+            return self.changes.propose(node, &node.members.clone().raised(levels));
         }
         let next = match self.changes.prepare(node, &self.followers) {
             Next::Proposal(next) => Some(next),

@@ -23,7 +23,7 @@ const LEASE: Duration = Duration::from_secs(70);
 /// differ in rate by a tenth.
 pub const LEASE_WAIT: Duration = Duration::from_secs(77);
 
-/// What a node says of the lease. It follows a message, where release 0.4.0 does not look.
+/// What a node says of the lease.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Tidings {
     clock: Duration,
@@ -48,12 +48,6 @@ impl Node {
     /// No recovery had begun its wait at the time `asked`.
     pub fn renew_lease(&self, asked: Duration) {
         self.config.process.extend_lease(asked + LEASE);
-    }
-
-    /// Whether there is a catalogue, and every member is known to run a release that keeps to leases.
-    pub fn can_keep_leases(&self) -> bool {
-        let keeps = |id| id == self.me() || self.peers.get(id).is_some_and(|it| it.clock.is_some());
-        self.has_catalogue() && self.members.seats.iter().all(|seat| keeps(seat.id()))
     }
 
     pub(super) fn tidings_for(&self, to: NodeId) -> Tidings {

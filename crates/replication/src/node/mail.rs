@@ -9,7 +9,11 @@ use crate::driver::News;
 use crate::log::Position;
 use crate::message::{Body, EntryHead, Envelope, Hello, Report, Round};
 use crate::peers::Met;
-use crate::{Message, NodeId, Output};
+use crate::{Member, Message, NodeId, Output};
+
+fn too_old(member: &Member) -> String {
+    format!("{member}, which runs an earlier release than its partition: upgrade it")
+}
 
 impl Node {
     /// Takes note of a hello, unless it is a stranger's.
@@ -25,6 +29,10 @@ impl Node {
             self.peers.refuse(stranger, self.now);
             return None;
         }
+        if envelope.highest() < self.members.levels.floor {
+            self.peers.refuse(too_old(&hello.member), self.now);
+            return None;
+        }
         let met = self.peers.meet(envelope, hello, &*self.env.random);
         if self.peers.hear(envelope, self.now) {
             self.hear_tidings(envelope);
@@ -32,6 +40,12 @@ impl Node {
             self.removed_in = self.removed_in.max(removed_in);
         }
         Some(met)
+    }
+
+    /// Whether the start of `id` that is known is below the floor, which has risen since it was met.
+    pub fn is_too_old(&self, id: NodeId) -> bool {
+        let highest = self.peers.get(id).and_then(|peer| peer.highest);
+        highest.is_some_and(|highest| highest < self.members.levels.floor)
     }
 
     /// Sends a hello, at most about once a heartbeat.
@@ -74,6 +88,9 @@ impl Node {
     fn send_with(&mut self, to: NodeId, term: u64, body: Body, batches: Vec<Bytes>) {
         let Some(peer) = self.peers.get(to) else { return };
         let is_hello = matches!(body, Body::Hello(_));
+        if !is_hello && self.is_too_old(to) {
+            return;
+        }
         let Some(to_incarnation) = peer.incarnation.or(is_hello.then_some(0)) else { return };
         // A bad disk must not hold up an election that needs every voter. Its vote may be forgotten,
         // so it counts only there, where the others' disks record the term.
@@ -92,6 +109,7 @@ impl Node {
             trusted,
             tidings,
             stature,
+            speaks: is_hello.then_some(self.config.process.highest),
         };
         let address = peer.member.address.clone();
         let message = Message::encode(envelope, &body, batches);

@@ -11,7 +11,7 @@ use super::Node;
 use crate::NodeId;
 use crate::peers::Peer;
 
-/// How many vote, by a node's log. It follows a hello, where release 0.4.0 does not look.
+/// How many vote, by a node's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stature {
     /// That of its membership. An image can bring its store a recovery's epoch before that entry.

@@ -26,13 +26,14 @@ impl Replica {
     /// Records in a lone `store` that `me` is to lead it, and `new` are to copy it. It blocks for
     /// a checkpoint, and commits go on.
     pub fn enrol(store: &Store, me: Member, new: &[Member]) -> Result<()> {
-        let membership = Membership::sole(me).growing(new).map_err(Error::Invalid)?;
+        let membership =
+            Membership::sole(me, store.levels()).growing(new).map_err(Error::Invalid)?;
         store.mark_replicated(membership.encode())
     }
 
     /// Takes the place of an enrolment that failed, which a later checkpoint could still record.
     pub fn enrol_alone(store: &Store, me: Member) -> Result<()> {
-        store.mark_replicated(Membership::sole(me).encode())
+        store.mark_replicated(Membership::sole(me, store.levels()).encode())
     }
 
     /// As [`open`](Self::open), with an enrolled store that is still open. After an error that

@@ -23,6 +23,7 @@ impl Replica {
             return self.receive_hello(&envelope, &hello);
         }
         if envelope.to_incarnation != self.node.incarnation
+            || self.node.is_too_old(envelope.from)
             || !self.node.peers.hear(&envelope, self.node.now)
         {
             return self.node.greet(envelope.from);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shardroot_groups::letters_gone;
 use shardroot_replication::{self as replication, MemberStatus, Refusal};
-use shardroot_store::{DiskHealth, Options, Store};
+use shardroot_store::{DiskHealth, Level, Options, Store};
 use shardroot_wire::pb::cluster_server::Cluster;
 use shardroot_wire::pb::{self, ClusterMap, Description, Done, Seat};
 use shardroot_wire::{Malformed, status_of};
@@ -232,7 +232,11 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     let kept_in_era = status.as_ref().map_or(0, |it| it.kept_in_era);
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
+    let levels = store.as_ref().map(Store::levels).unwrap_or_default();
     Description {
+        highest_level: Level::HIGHEST.number(),
+        floor: levels.floor.number(),
+        level: levels.level.number(),
         cluster: cluster.unwrap_or_default(),
         addr: shared.addr().into(),
         seat,

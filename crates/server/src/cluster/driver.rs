@@ -228,7 +228,8 @@ impl Driver {
     }
 
     fn show(&mut self, status: Status) {
-        let Status { role, term, leader, waiting, stall, members, awaits_copy, .. } = status;
+        let Status { role, term, leader, waiting, stall, members, awaits_copy, levels, .. } =
+            status;
         let leader = leader.map(|leader| leader.address);
         tracing::info!(%role, term, leader, members = members.len(), waiting, stall);
         let is_sole_voter = members.iter().filter(|member| member.voter).count() == 1;
@@ -256,6 +257,7 @@ impl Driver {
             leads: (standing.role == pb::Role::Leader).then_some(hosts),
             standing,
             awaits_copy,
+            levels,
             store: (!self.replica.is_stand_in()).then(|| self.replica.store().clone()),
             inbox: Some(self.inbox.clone()),
         });

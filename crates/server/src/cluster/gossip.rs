@@ -17,7 +17,6 @@ use tonic::Status;
 use tonic::transport::Channel;
 
 use super::{Shared, blocking, catalogue, lone, map, seat};
-use crate::Standing;
 
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
@@ -82,7 +81,7 @@ pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Resu
 /// The map of the node at `addr`, if it soon gives it. This writes nothing.
 pub async fn map_of(shared: &Shared, seat: &Seat, addr: &str) -> Option<ClusterMap> {
     let client = PeerClient::new(shared.dial(addr).ok()?);
-    timeout(WITNESS_TIMEOUT, call(&client, seat, 0, Vec::new())).await.ok()?.ok()?
+    timeout(WITNESS_TIMEOUT, call(&client, seat, 0, <_>::default())).await.ok()?.ok()?
 }
 
 /// Runs `calls`, a few at a time, until `enough` of them have succeeded, or all have ended.
@@ -215,18 +214,6 @@ fn correction(
     })
 }
 
-/// A leader of release 0.4.0 writes no era, so all that it wrote would rank below what an earlier leader
-/// of its own era did. Its followers, which have the same members, know the era.
-fn supply_era(placement: &mut Placement, own: &Standing) {
-    if own.role == pb::Role::Follower
-        && (placement.partition, placement.generation) == (own.partition, own.generation)
-        && placement.era == 0
-        && placement.hosts.iter().map(|host| &host.addr).eq(own.members.iter())
-    {
-        placement.era = era(own.term);
-    }
-}
-
 /// Waits until a node of partition 0 knows that the new partition of `host` alone exists. If that
 /// saved commits first, and lost its disk, a rerun of its command would find only the plan.
 pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
@@ -240,7 +227,9 @@ pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
             shared.show_closed("it is new, and waits to tell a node of partition 0 so".into());
             sleep(WITNESS_TIMEOUT / 4).await;
         }
-        let news = &Vec::from_iter(correction(seat, 0, vec![host.clone()], Some(plan.clone())));
+        let placements =
+            Vec::from_iter(correction(seat, 0, vec![host.clone()], Some(plan.clone())));
+        let news = &ClusterMap { placements, level: map.level, ..ClusterMap::default() };
         // It counts once it comes back, as it does from a node that could not write it.
         let tell = async |addr: &str| {
             call(&PeerClient::new(shared.dial(addr)?), seat, 0, news.clone()).await.ok();
@@ -295,7 +284,8 @@ async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {
         others.extend(map::live(&map).take(1).flat_map(|first| first.hosts.clone()));
     }
     others.retain(|it| it.id != seat.id);
-    let news = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };
+    let news =
+        ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement], ..<_>::default() };
     if let Err(status) = shared.absorb_map(news).await {
         tracing::warn!("cannot record the partition's nodes: {}", status.message());
     }
@@ -313,24 +303,25 @@ async fn exchange_or_log(shared: &Arc<Shared>, seat: &Seat, addr: &str) {
 pub async fn exchange(shared: &Arc<Shared>, seat: &Seat, addr: &str) -> Result<(), Status> {
     let client = PeerClient::new(shared.dial(addr)?);
     let digest = *shared.map.digest.borrow();
-    let Some(theirs) = call(&client, seat, digest, Vec::new()).await? else { return Ok(()) };
+    let Some(theirs) = call(&client, seat, digest, <_>::default()).await? else { return Ok(()) };
     let their_digest = map::digest(&theirs);
     let merged = shared.absorb_map(ClusterMap { cluster: seat.cluster.clone(), ..theirs }).await?;
     if map::digest(&merged) != their_digest {
-        call(&client, seat, map::digest(&merged), merged.placements).await?;
+        call(&client, seat, map::digest(&merged), merged).await?;
     }
     Ok(())
 }
 
-/// Gives a node `placements`, and brings back its map unless that has `digest`.
+/// Gives a node news, and brings back its map unless that has `digest`.
 async fn call(
     client: &PeerClient<Channel>,
     seat: &Seat,
     digest: u64,
-    placements: Vec<Placement>,
+    ClusterMap { placements, level, .. }: ClusterMap,
 ) -> Result<Option<ClusterMap>, Status> {
     let cluster = seat.cluster.clone();
-    let request = pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements };
+    let request =
+        pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements, level };
     let response = timeout(CALL_TIMEOUT, client.clone().gossip(request)).await;
     let response = response.map_err(|_| Status::unavailable("it did not answer"))?;
     Ok(response?.into_inner().map)
@@ -339,12 +330,12 @@ async fn call(
 /// The other side of [`exchange`].
 pub async fn answer(
     shared: &Arc<Shared>,
-    pb::GossipRequest { version, cluster, digest, placements }: pb::GossipRequest,
+    pb::GossipRequest { version, cluster, digest, placements, level }: pb::GossipRequest,
 ) -> Result<pb::GossipResponse, Status> {
     check_version(version)?;
     seat::check_cluster(shared.seat()?, cluster.as_ref())?;
     if !placements.is_empty() {
-        shared.absorb_map(ClusterMap { cluster, placements }).await?;
+        shared.absorb_map(ClusterMap { cluster, placements, level }).await?;
     }
     let differs = *shared.map.digest.borrow() != digest;
     Ok(pb::GossipResponse { map: if differs { Some(shared.load_map().await) } else { None } })
@@ -364,10 +355,11 @@ impl Shared {
         waits
     }
 
-    /// Tells the replica of any catalogue, and of any forced recovery, that the map shows.
+    /// Tells the replica of the level, of any catalogue and of any forced recovery that the map shows.
     pub(super) fn brief_replica(&self) {
         let map = self.map.load();
         let Some(seat) = self.seat.get().filter(|seat| seat.cluster == map.cluster) else { return };
+        self.process.note_level(map.level());
         if let Some(catalogue) = catalogue::find(&map, seat) {
             self.process.note_catalogue(catalogue.generation);
         }
@@ -384,10 +376,8 @@ impl Shared {
 
     pub(super) async fn absorb_map(
         self: &Arc<Self>,
-        mut map: ClusterMap,
+        map: ClusterMap,
     ) -> Result<ClusterMap, Status> {
-        let standing = self.view.borrow().standing.clone();
-        map.placements.iter_mut().for_each(|placement| supply_era(placement, &standing));
         let shared = self.clone();
         let merged = blocking(move || take_in(&shared.map, map, shared.seat.get())).await;
         self.brief_replica();
@@ -408,7 +398,7 @@ mod tests {
 
     use super::super::{Member, Settings};
     use super::*;
-    use crate::{Config, Listener, Replica};
+    use crate::{Config, Listener, Replica, Standing};
 
     type Answers<T> = Result<Response<BoxStream<'static, Result<T, Status>>>, Status>;
 
@@ -445,7 +435,7 @@ mod tests {
             let Seat { id, addr, cluster, .. } = self.0.clone();
             let hosts = Vec::from_iter(is_written.then(|| pb::Host { id, addr, ..<_>::default() }));
             let placement = Placement { version: 1 + hosts.len() as u64, hosts, ..<_>::default() };
-            let map = Some(ClusterMap { cluster, placements: vec![placement] });
+            let map = Some(ClusterMap { cluster, placements: vec![placement], ..<_>::default() });
             Ok(Response::new(pb::GossipResponse { map }))
         }
     }
@@ -531,7 +521,11 @@ mod tests {
 
     #[test]
     fn the_era_of_an_abandoned_recovery_is_over() {
-        let map = ClusterMap { cluster: None, placements: vec![merged(rivals([1, 2, 3], 1))] };
+        let map = ClusterMap {
+            cluster: None,
+            placements: vec![merged(rivals([1, 2, 3], 1))],
+            ..<_>::default()
+        };
         let callers = [(0, 7), (0, 0), (0, 8), (1, 7)];
         assert_eq!(callers.map(|it| map::is_over(&map, 0, it)), [true, false, false, false]);
     }
@@ -550,7 +544,11 @@ mod tests {
         let disputed = merged([recovery.clone(), other.clone()]);
         assert_eq!(disputed, merged([other.clone(), recovery.clone()]));
         assert_eq!(disputed, merged([recovery.clone(), disputed.clone()]));
-        let map = |it: &Placement| ClusterMap { cluster: None, placements: vec![it.clone()] };
+        let map = |it: &Placement| ClusterMap {
+            cluster: None,
+            placements: vec![it.clone()],
+            ..<_>::default()
+        };
         assert!([5, 7].iter().all(|&era| map::is_over(&map(&disputed), 0, (0, era))));
         assert_ne!(map::digest(&map(&disputed)), map::digest(&map(&recovery)));
         for (id, side) in [(1, &recovery), (2, &other)] {
@@ -570,25 +568,6 @@ mod tests {
             let later = correction(&seat, 7, hosts(ids), Some(held)).unwrap();
             assert_eq!(merged([later.clone(), other.clone()]), later);
         }
-    }
-
-    #[tokio::test]
-    async fn a_follower_takes_a_placement_with_no_era_only_if_that_names_its_members() {
-        let dir = tempfile::tempdir().unwrap();
-        let settings = Settings { cluster: None, advertise: "1".into(), tls: None, fetch_rate: 1 };
-        let env = shardroot_store::env::Env::os(dir.path());
-        let shared = Member::open(env, Default::default(), settings).unwrap().0;
-        shared.view.send_modify(|view| {
-            (view.standing.role, view.standing.term) = (pb::Role::Follower, u64::MAX);
-            view.standing.members = hosts([1, 4, 6]).into_iter().map(|it| it.addr).collect();
-        });
-        for (era, version, ids) in
-            [(era(u64::MAX), 1, [1, 4, 5]), (0, 2, [1, 4, 6]), (0, 3, [1, 2, 3])]
-        {
-            let placements = vec![Placement { era, version, hosts: hosts(ids), ..<_>::default() }];
-            shared.absorb_map(ClusterMap { cluster: None, placements }).await.unwrap();
-        }
-        assert_eq!(shared.map.load().placements[0].hosts, hosts([1, 4, 6]));
     }
 
     #[test]
@@ -613,8 +592,12 @@ mod tests {
         let hear = |partition| {
             let new =
                 Placement { partition, version: 1, unwitnessed: true, ..Placement::default() };
-            take_in(&file, ClusterMap { cluster: None, placements: vec![new] }, Some(&seat))
-                .unwrap()
+            take_in(
+                &file,
+                ClusterMap { cluster: None, placements: vec![new], ..<_>::default() },
+                Some(&seat),
+            )
+            .unwrap()
         };
         hear(0);
         assert!(hear(1).placements.iter().map(|it| it.unwitnessed).eq([true, false]));

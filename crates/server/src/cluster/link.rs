@@ -22,7 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tonic::{Code, Status, Streaming};
 
-use super::Shared;
+use super::{Shared, hello};
 
 /// The most bytes queued on one link: entries, and everything else.
 const BULK_BYTES: usize = 128 << 20;
@@ -91,7 +91,8 @@ impl Links {
             return;
         }
         if self.dialled.get(&(to, traffic)).is_none_or(|link| link.task.is_finished()) {
-            let hello = Hello { vouches: vouches(), ..super::hello(&self.seat, to, &addr) };
+            let floor = self.shared.view.borrow().levels.floor;
+            let hello = Hello { vouches: vouches(), ..hello::to(&self.seat, to, &addr, floor) };
             let link = Dialled::open(self.shared.clone(), addr, hello, traffic == Traffic::Entries);
             self.dialled.insert((to, traffic), link);
         }

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use shardroot_replication::{Replica, Request};
-use shardroot_store::{Head, Result, Store};
+use shardroot_store::{Head, Level, Result, Store};
 use shardroot_wire::pb::{self, ClusterMap, Placement, Role, Seat};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
@@ -38,7 +38,9 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
             cleared.map_err(|why| shared.give_up(why))?;
             seat::settle_in(shared, seat).await;
             // It was made before the seat was taken.
-            blocking(move || Store::open_in(env, options)).await?
+            let store = blocking(move || Store::open_in(env, options)).await?;
+            store.set_lone_level(shared.map.load().level());
+            store
         }
     };
     let leader = Some(seat.addr.as_str().into());
@@ -169,7 +171,8 @@ fn unenrolled_store(shared: &Shared) -> Option<Store> {
 async fn found_cluster(shared: &Arc<Shared>, seat: Seat) -> Result<(), Status> {
     seat::check_sound(&seat)?;
     let placement = Placement { version: 1, hosts: vec![host_of(&seat)], ..Placement::default() };
-    let map = ClusterMap { cluster: seat.cluster.clone(), placements: vec![placement] };
+    let (cluster, level) = (seat.cluster.clone(), Level::HIGHEST.number());
+    let map = ClusterMap { cluster, placements: vec![placement], level };
     shared.absorb_map(map).await?;
     shared.record_seat(seat).await
 }

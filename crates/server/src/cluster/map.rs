@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shardroot_store::Level;
 use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 use tokio::sync::watch;
@@ -49,6 +50,15 @@ pub fn witnesses(map: &ClusterMap, partition: u32) -> impl Iterator<Item = &Plac
 /// What stays of a partition that held no group after `last`, so that its number is never used again.
 pub fn retired(partition: u32, generation: u64, last: u64) -> Placement {
     Placement { partition, generation, version: 1, retired: Some(last), ..Placement::default() }
+}
+
+/// Adds to `map` all that is news in `other`, which is a copy of the same cluster's.
+pub fn learn(map: &mut ClusterMap, other: ClusterMap) {
+    // The lowest level is left out, as release 0.5.0 does.
+    if other.level() > map.level() {
+        map.level = other.level().number();
+    }
+    merge(map, other.placements);
 }
 
 /// Adds to `map` each of `others` that is later than what it has.
@@ -163,7 +173,6 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for placement in &map.placements {
         let (generation, era, version, is_settled, mut rest) = rank(placement);
-        // Without these four, it is the digest that release 0.4.0 makes.
         rest.extend((era > 0).then_some(era));
         rest.extend((!is_settled).then_some(0));
         rest.extend(&placement.abandoned);
@@ -171,6 +180,9 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
         for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
         }
+    }
+    if map.level() > Level::FOUR {
+        hasher.update(&map.level.to_le_bytes());
     }
     u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
@@ -235,7 +247,7 @@ impl MapFile {
             // The spare has the news if only the second write failed.
             (Ok(Some(map)), Ok(Some(spare))) if map.cluster == spare.cluster => {
                 let (is_whole, mut map) = (map == spare, without_runaways(map));
-                merge(&mut map, without_runaways(spare).placements);
+                learn(&mut map, without_runaways(spare));
                 (map, is_whole)
             }
             (Ok(Some(map)), _) => (map, false),
@@ -267,9 +279,9 @@ impl MapFile {
         let (mut is_behind, other) = (self.is_behind.lock(), without_runaways(other));
         let mut map = self.load();
         if map.cluster != other.cluster {
-            map = ClusterMap { cluster: other.cluster, placements: Vec::new() };
+            map = ClusterMap { cluster: other.cluster.clone(), ..ClusterMap::default() };
         }
-        merge(&mut map, other.placements);
+        learn(&mut map, other);
         if map != *self.held.lock() {
             *is_behind = true;
             self.held.lock().clone_from(&map);

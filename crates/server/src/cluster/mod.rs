@@ -9,9 +9,10 @@
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
 //! | `lone` | Serves the only copy, until it grows to three |
 //! | `driver`, `sync_watch` | Feeds the replica its inputs, and carries out its outputs |
-//! | `link`, `peer`, `metered` | Connections to and from other nodes |
+//! | `hello`, `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip` | Where every partition lives |
+//! | `level` | When an upgrade has reached them all |
 //! | `catalogue`, `lone_listing` | Who may vote in each |
 //! | `control`, `relay`, `claims` | The operator's requests |
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
@@ -24,6 +25,8 @@ mod driver;
 pub(crate) mod files;
 mod founding;
 mod gossip;
+mod hello;
+mod level;
 mod life;
 mod link;
 mod lone;
@@ -44,14 +47,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use shardroot_replication::{NodeId, Process};
+use shardroot_replication::Process;
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
-use shardroot_store::{Error, Head, Options, Result, ShardId, Store, watermark};
+use shardroot_store::{Error, Head, Level, Levels, Options, Result, ShardId, Store, watermark};
 use shardroot_wire::Tls;
 use shardroot_wire::pb::cluster_server::ClusterServer;
 use shardroot_wire::pb::peer_server::PeerServer;
-use shardroot_wire::pb::{self, Hello, Role, Seat};
+use shardroot_wire::pb::{self, Role, Seat};
 use tokio::sync::{Mutex, RwLock, SetOnce, watch};
 use tonic::Status;
 use tonic::service::RoutesBuilder;
@@ -141,6 +144,8 @@ struct View {
     leads: Option<Vec<pb::Host>>,
     /// See [`shardroot_replication::Status::awaits_copy`].
     awaits_copy: bool,
+    /// See [`shardroot_replication::Status::levels`]. They say which peers are heard.
+    levels: Levels,
 }
 
 impl Member {
@@ -158,7 +163,7 @@ impl Member {
             outgrown: SetOnce::new(),
             left_over: SetOnce::new(),
             witnessed: SetOnce::new(),
-            process: Process::new((env.random)()),
+            process: Process::new((env.random)(), Level::LOWEST),
             restoring: restore::Restoring::default(),
             claims: claims::Claims::default(),
             map: MapFile::open(env.disk.clone())?,
@@ -414,14 +419,6 @@ impl Shared {
             done = work => Some(done),
         }
     }
-}
-
-/// What the node in `seat` says to open a stream to a peer.
-fn hello(seat: &Seat, id: NodeId, addr: &str) -> Hello {
-    let Seat { cluster, partition, generation, store, origin, .. } = seat.clone();
-    let addr = addr.into();
-    let to = Seat { cluster, partition, generation, store, origin, id, addr, ..Seat::default() };
-    Hello { version: seat::PEER_VERSION, from: seat.addr.clone(), to: Some(to), vouches: false }
 }
 
 /// Runs `work` on a thread that may wait for the disk.

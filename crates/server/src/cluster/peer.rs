@@ -5,11 +5,12 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use shardroot_replication::Input;
+use shardroot_store::Level;
 use shardroot_wire::pb::peer_server::Peer;
 use shardroot_wire::pb::{self, Chunk, Envelope, FetchRequest};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{Shared, catalogue, gossip, link, seat, source};
+use super::{Shared, catalogue, gossip, hello, link, seat, source};
 
 type Answers<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -35,14 +36,13 @@ impl Peer for Service {
         let mut envelopes = request.into_inner();
         let hello = envelopes.message().await?.and_then(|it| it.hello);
         let vouches = hello.as_ref().is_some_and(|hello| hello.vouches);
-        if let Some(other) = hello.as_ref().filter(|hello| hello.version != seat::PEER_VERSION)
+        let floor = self.0.view.borrow().levels.floor;
+        if let Some(Err(stranger)) = hello.as_ref().map(|it| hello::check_release(it, floor))
             && let Ok(inbox) = self.0.inbox()
         {
-            let stranger =
-                format!("{}, which runs another release: {}", other.from, seat::ONE_RELEASE);
             inbox.post(Input::Stranger(stranger));
         }
-        let (from, seat) = seat::parse(hello)?;
+        let (from, seat) = hello::parse(hello, floor)?;
         self.0.join(&from, seat, vouches).await?;
         Ok(self.while_running(link::accept(self.0.clone(), from, envelopes).map(Ok).boxed()))
     }
@@ -53,7 +53,14 @@ impl Peer for Service {
     ) -> Result<Response<Answers<Chunk>>, Status> {
         let mut requests = request.into_inner();
         let opening = requests.message().await?.unwrap_or_default();
-        seat::check(self.0.seat()?, &seat::parse(opening.hello.clone())?.1)?;
+        let (from, meant) = hello::parse(opening.hello.clone(), Level::LOWEST)?;
+        seat::check(self.0.seat()?, &meant)?;
+        if opening.hello.as_ref().is_some_and(|it| Level::nearest(it.highest) < Level::HIGHEST) {
+            return Err(Status::failed_precondition(format!(
+                "its files are in a later format, so {from} needs a peer of its own release, or \
+                 must be upgraded"
+            )));
+        }
         let chunks = source::serve(&self.0, &opening, requests).await?;
         Ok(self.while_running(chunks.boxed()))
     }

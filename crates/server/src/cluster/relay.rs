@@ -30,7 +30,8 @@ pub async fn describe(shared: &Arc<Shared>, partitions: &[u32]) -> Result<Descri
     Ok(calls.filter_map(std::future::ready).map(Ok).boxed())
 }
 
-async fn ask(shared: Arc<Shared>, addr: String) -> Option<Description> {
+/// The description of the node at `addr`, if it soon gives it.
+pub async fn ask(shared: Arc<Shared>, addr: String) -> Option<Description> {
     let mut node = ClusterClient::new(shared.dial(&addr).ok()?);
     let answer = timeout(PATIENCE, node.describe(DescribeRequest::default())).await.ok()?;
     Some(answer.ok()?.into_inner()).filter(|description| description.addr == addr)

@@ -15,7 +15,7 @@ use shardroot_replication::CLUSTER_NAME_BYTES;
 use shardroot_store::disk::{Disk, Files, Mode, OsDisk};
 use shardroot_store::format::{Dir, Founder, Label, Name};
 use shardroot_store::{Error, Info, Result, limits};
-use shardroot_wire::pb::{self, ClusterId, Hello, Seat, StoreId};
+use shardroot_wire::pb::{self, ClusterId, Seat, StoreId};
 use shardroot_wire::{Malformed, status_of};
 use tonic::Status;
 
@@ -260,23 +260,6 @@ fn supersedes(seat: &Seat, other: &Seat) -> bool {
         && seat.generation > other.generation
 }
 
-/// What the nodes of one partition speak among themselves. It covers the format of batches and
-/// images. Clients, and the nodes of other partitions, do not depend on it.
-pub(super) const PEER_VERSION: u32 = 4;
-pub(super) const ONE_RELEASE: &str = "restart all of the partition's nodes on one release";
-
-/// The caller's address and the seat that it expects, if it speaks our version.
-pub(super) fn parse(hello: Option<Hello>) -> Result<(String, Seat), Status> {
-    let Hello { version, from, to, .. } = hello.ok_or(Malformed("a stream starts with a hello"))?;
-    if version != PEER_VERSION {
-        return Err(Status::failed_precondition(format!(
-            "peer protocol version {version} does not match this release's {PEER_VERSION}: \
-             {ONE_RELEASE}"
-        )));
-    }
-    Ok((from, to.ok_or(Malformed("a hello names a seat"))?))
-}
-
 impl Shared {
     /// This node's seat, or the refusal of a blank node.
     pub(super) fn seat(&self) -> Result<&Seat, Status> {
@@ -465,15 +448,5 @@ mod tests {
             std::os::unix::fs::symlink(folder, dir.path().join(folder)).unwrap();
             founding::has_own_store(&env).unwrap_err();
         }
-    }
-
-    #[test]
-    fn a_peer_of_an_earlier_release_is_refused() {
-        let hello =
-            |version| Some(Hello { version, to: Some(Seat::default()), ..Hello::default() });
-        for earlier in 1..=3 {
-            assert!(parse(hello(earlier)).unwrap_err().message().contains("on one release"));
-        }
-        parse(hello(PEER_VERSION)).unwrap();
     }
 }

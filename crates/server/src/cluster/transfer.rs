@@ -7,14 +7,14 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use shardroot_replication::Member;
 use shardroot_replication::life::{self, Opening};
-use shardroot_store::Bytes;
+use shardroot_store::{Bytes, Level};
 use shardroot_wire::dial_peer_for_bulk;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Chunk, FetchRequest, Seat};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{PEER_MESSAGE_BYTES, Shared};
+use super::{PEER_MESSAGE_BYTES, Shared, hello};
 
 /// A source is dead once none of its connections has brought a byte for this many seconds.
 const SILENT_SECONDS: u32 = 4;
@@ -33,7 +33,8 @@ impl Line {
         peer: &Member,
         Opening { only_if_serving, pin, mended, term }: Opening,
     ) -> Result<(Self, Bytes), Status> {
-        let hello = Some(super::hello(seat, peer.id, &peer.address));
+        // It can read the files of either release.
+        let hello = Some(hello::to(seat, peer.id, &peer.address, Level::LOWEST));
         let opening = FetchRequest { hello, only_if_serving, pin, mended, term, ..<_>::default() };
         let (asks, mut asked) = mpsc::unbounded_channel();
         let outgoing =

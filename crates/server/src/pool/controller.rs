@@ -181,7 +181,7 @@ impl Machines for Links {
         let map = self.0.replica.cluster_map();
         let Some(old) = map::placement(&map, partition) else { return Ok(()) };
         let placements = vec![map::retired(partition, old.generation + 1, last)];
-        let news = pb::ClusterMap { cluster: map.cluster.clone(), placements };
+        let news = pb::ClusterMap { cluster: map.cluster.clone(), placements, ..<_>::default() };
         // Its own nodes stop when they hear, so they come last. Gossip reaches any that is missed.
         for is_own in [false, true] {
             let placements =

@@ -114,7 +114,7 @@ impl Replica for Catalogue {
     }
 
     fn cluster_map(&self) -> pb::ClusterMap {
-        pb::ClusterMap { cluster: None, placements: vec![Default::default()] }
+        pb::ClusterMap { cluster: None, placements: vec![Default::default()], ..<_>::default() }
     }
 }
 

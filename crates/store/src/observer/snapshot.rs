@@ -22,7 +22,7 @@ use crate::layout::Layout;
 use crate::log::{Reader, history_segments};
 use crate::roots::HashTree;
 use crate::{
-    Error, Head, Item, KeyAges, Page, Read, Reads, Result, Scan, ShardId, Versioned, table,
+    Error, Head, Item, KeyAges, Levels, Page, Read, Reads, Result, Scan, ShardId, Versioned, table,
     watermark,
 };
 
@@ -162,6 +162,11 @@ impl Snapshot {
     /// Which store it is of.
     pub fn info(&self) -> Info {
         self.catalog().overview.info
+    }
+
+    /// The levels that its partition had saved by this root. A lone store's are the highest.
+    pub fn levels(&self) -> Levels {
+        self.catalog().overview.levels()
     }
 
     /// Every shard's root and files, and the clients' receipts, at exactly [`head`](Self::head).

@@ -44,7 +44,7 @@ impl Opening {
         let Self { env, options, events, descriptors, files, writer_lock, space, started } = self;
         let random = (env.random)();
         let Layout { manifest, checkpointed, catalog, .. } = layout;
-        let info = tail.saved.overview.info;
+        let (info, levels) = (tail.saved.overview.info, tail.saved.overview.levels());
         let ledger = Ledger::new(catalog, last.head.seq, recovery.replayed_bytes, started);
         let governor = Governor::new(options.memory, env.scheduler.cores(), started);
         let descriptors = descriptors.for_shards(info.shards);
@@ -67,6 +67,7 @@ impl Opening {
         let shared = Arc::new(Shared {
             info,
             epoch: AtomicU64::new(info.epoch),
+            levels: levels.into(),
             segments,
             first_index: AtomicU64::new(first_index),
             logs,

@@ -110,6 +110,9 @@ impl Pipeline {
             if record.summary.commits > 0 {
                 self.shared.lines.write().advance(ledger.saved().head, record.summary.line);
             }
+            if let Some(note) = &record.note {
+                self.shared.levels.store(crate::format::note::levels(note));
+            }
             ledger.save(record, now);
         }
         if count > 0 {

@@ -22,6 +22,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardroot_types::Levels;
 
 pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
@@ -94,6 +95,12 @@ pub struct Overview {
 }
 
 impl Overview {
+    /// Its partition's levels. A lone store has no peer to wait for.
+    pub fn levels(&self) -> Levels {
+        let noted = self.note.as_ref().map(|(_, note)| crate::format::note::levels(note));
+        if self.replicated { noted.unwrap_or(Levels::LOWEST) } else { Levels::HIGHEST }
+    }
+
     /// The last root that is known to have been returned.
     pub fn returned(&self) -> Head {
         self.last_returned.unwrap_or(self.position.head)

@@ -92,6 +92,7 @@ async fn new_cluster(fleet: &Fleet, args: &Args) -> Result<ClusterMap> {
     Ok(ClusterMap {
         cluster: Some(ClusterId { name: node.cluster, nonce: create::draw() }),
         placements: vec![create::plan(0, 0, &[lone])],
+        ..ClusterMap::default()
     })
 }
 

@@ -63,6 +63,7 @@ fn a_node_records_no_seat_for_a_creation_that_it_cannot_carry_out() {
         let map = ClusterMap {
             cluster: Some(pb::ClusterId { name: "test".into(), nonce: 1 }),
             placements: vec![pb::Placement { hosts, ..Default::default() }],
+            ..ClusterMap::default()
         };
         let expected = Some(Expected { seed, ..Expected::default() });
         let request = CreateRequest { map: Some(map), expected, ..Default::default() };
