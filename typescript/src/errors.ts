@@ -19,6 +19,9 @@ export class TooOld extends ShardrootError {}
 /** No node answered a read in time. Try again. */
 export class Unavailable extends ShardrootError {}
 
+/** A read was turned away, since the client or its node has too many. Slow down. */
+export class Overloaded extends Unavailable {}
+
 /** A condition failed, and nothing was applied. */
 export class Conflict extends ShardrootError {}
 
@@ -43,7 +46,15 @@ export class Unknown extends ShardrootError {
   }
 }
 
-const PLAIN = { Invalid, Denied, TooOld, Unavailable, Conflict, Failed: ShardrootError };
+const PLAIN = {
+  Invalid,
+  Denied,
+  TooOld,
+  Unavailable,
+  Overloaded,
+  Conflict,
+  Failed: ShardrootError,
+};
 
 /** As `native/src/answers.rs` makes it. */
 export type Failure = { message: string } & (

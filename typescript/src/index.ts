@@ -10,6 +10,7 @@ export {
   Conflict,
   Denied,
   Invalid,
+  Overloaded,
   Refused,
   ShardrootError,
   TooOld,

@@ -5,6 +5,8 @@ use std::error::Error as _;
 use shardroot_wire::Malformed;
 use tonic::{Code, Status};
 
+use crate::lane::TOO_FAST;
+
 /// The result of anything but a commit.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -23,6 +25,9 @@ pub enum Error {
     /// No node could answer in time. Try again.
     #[error("{0}")]
     Unavailable(String),
+    /// A read was turned away, since the client or its node has too many. Slow down, and try again.
+    #[error("{0}")]
+    Overloaded(String),
     /// The store is damaged, rolled back or replaced, or speaks another protocol. It needs an
     /// operator.
     #[error("{0}")]
@@ -32,6 +37,10 @@ pub enum Error {
 impl Error {
     pub(crate) fn stopped() -> Self {
         Error::Unavailable("the client's runtime has stopped".into())
+    }
+
+    pub(crate) fn too_fast() -> Self {
+        Error::Overloaded(format!("overloaded: {TOO_FAST}"))
     }
 
     /// A partition is retired only once all of its groups have moved.

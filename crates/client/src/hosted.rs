@@ -38,6 +38,8 @@ pub enum Fault {
     TooOld(String),
     /// No node answered a read in time.
     Unavailable(String),
+    /// A read was turned away for all of that time.
+    Overloaded(String),
     /// What it reads is damaged.
     Failed(String),
     /// A condition failed.
@@ -171,7 +173,7 @@ impl Hosted {
         let (client, began) = (self.client().clone(), Instant::now());
         let attempts = async move {
             let (mut result, mut pause) = (read(client.clone()).await, Backoff::default());
-            while let Err(Error::Unavailable(_)) = result
+            while let Err(Error::Unavailable(_) | Error::Overloaded(_)) = result
                 && let Some(left) = client.route().fleet.config.timeout.checked_sub(began.elapsed())
             {
                 let (pause, again) = (pause.wait(), read(client.clone()));
@@ -259,6 +261,7 @@ impl From<Error> for Fault {
             Error::Denied(why) => Self::Denied(why),
             Error::TooOld(why) => Self::TooOld(why),
             Error::Unavailable(why) => Self::Unavailable(why),
+            Error::Overloaded(why) => Self::Overloaded(why),
             Error::Failed(why) => Self::Failed(why),
         }
     }

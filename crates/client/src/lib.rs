@@ -69,7 +69,8 @@ pub struct Config {
     // 65-69 to 54-55 µs a commit. Off, because each read then waits for a round trip to the leader.
     // Turn it on when reads fill the leader's cores: journal/reads-beside-commits.md.
     pub follower_reads: bool,
-    /// How many bytes of unanswered commits to hold for a partition, and separately of reads.
+    /// How many bytes of unanswered commits to hold for a partition, and separately of reads. As
+    /// much again may wait for each range of groups that no partition serves.
     pub queue_bytes: usize,
 }
 

@@ -97,7 +97,7 @@ impl Lane<Queries> {
     ) {
         if !self.has_room() {
             let why = "overloaded: the client's queue of reads is full; wait for some answers";
-            return done(Err(Error::Unavailable(why.into())));
+            return done(Err(Error::Overloaded(why.into())));
         }
         let (done, queued) = (Box::new(done), Instant::now());
         self.push(
@@ -226,7 +226,10 @@ impl Traffic for Queries {
                     readers.spread.note(self.replica, slot.request.queued.elapsed());
                 }
                 reached = reached.max(Some(slot.request.queued));
-                (slot.request.done)(reads.map_err(Error::from));
+                (slot.request.done)(reads.map_err(|status| match status.code() {
+                    Code::ResourceExhausted => Error::Overloaded(status.message().into()),
+                    _ => status.into(),
+                }));
             }
         }
         if let Some((readers, queued)) = readers.zip(reached) {

@@ -68,6 +68,7 @@ pub fn error(py: Python, fault: Fault) -> PyErr {
         Fault::Denied(why) => new!(py, Denied(why)),
         Fault::TooOld(why) => new!(py, TooOld(why)),
         Fault::Unavailable(why) => new!(py, Unavailable(why)),
+        Fault::Overloaded(why) => new!(py, Overloaded(why)),
         Fault::Failed(why) => new!(py, Error(why)),
         Fault::Conflict(why) => new!(py, Conflict(why)),
         Fault::Refused(cause, why) => {

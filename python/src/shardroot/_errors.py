@@ -27,6 +27,10 @@ class Unavailable(Error):
     """No node answered a read in time. Try again."""
 
 
+class Overloaded(Unavailable):
+    """A read was turned away, since the client or its node has too many. Slow down."""
+
+
 class Conflict(Error):
     """A condition failed, and nothing was applied."""
 

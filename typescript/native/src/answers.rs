@@ -254,6 +254,7 @@ impl From<Fault> for Failure {
             Fault::Denied(why) => plain("Denied", why),
             Fault::TooOld(why) => plain("TooOld", why),
             Fault::Unavailable(why) => plain("Unavailable", why),
+            Fault::Overloaded(why) => plain("Overloaded", why),
             Fault::Failed(why) => plain("Failed", why),
             Fault::Conflict(why) => plain("Conflict", why),
             Fault::Closed => plain("Failed", "the client is closed".into()),

@@ -7,6 +7,7 @@ mod router;
 mod routes;
 mod rules;
 mod seeker;
+mod waiting;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};

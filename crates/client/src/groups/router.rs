@@ -12,8 +12,9 @@ use tokio::time::Instant;
 
 use super::Location;
 use super::restraint::{OVER_SHARE, Restraint};
-use super::routes::{Fate, Out, Routes, Ticket, WayId};
+use super::routes::{Fate, Out, Routes};
 use super::seeker::{self, Knowledge};
+use super::waiting::{Ticket, WayId};
 use crate::commits::{Caller, Prepared, Unsaved, is_lane_name};
 use crate::identity::{Home, finding_out};
 use crate::lane::{TOO_FAST, stranded};
@@ -50,8 +51,6 @@ pub(super) struct State {
     pub routes: Routes<Request>,
     pub knowledge: Knowledge,
     pub is_seeking: bool,
-    /// What has been added to the waiting requests since there were none.
-    held_bytes: usize,
     restraint: Restraint,
     /// By partition. Whoever has taken them is sending, and the others leave that to it.
     clients: Option<HashMap<u32, Client>>,
@@ -59,10 +58,9 @@ pub(super) struct State {
 
 impl Router {
     pub fn new(client: Client, is_loader: Arc<AtomicBool>) -> Arc<Self> {
-        let (knowledge, is_seeking, held_bytes, restraint) = Default::default();
+        let (knowledge, is_seeking, restraint) = Default::default();
         let (routes, clients) = (Routes::new(), Some(HashMap::new()));
-        let state =
-            Mutex::new(State { routes, knowledge, is_seeking, held_bytes, restraint, clients });
+        let state = Mutex::new(State { routes, knowledge, is_seeking, restraint, clients });
         Arc::new(Self { client, is_loader, state })
     }
 
@@ -127,23 +125,17 @@ impl Router {
         | Job::Read { query: Query { cost: bytes, .. }, .. }) = job;
         let (is_commit, submitted) = (matches!(job, Job::Commit { .. }), Instant::now());
         let mut state = self.state.lock();
-        let waiting = state.routes.held.len();
-        state.held_bytes *= usize::from(waiting > 0);
-        if state.held_bytes > self.client.route().fleet.config.queue_bytes
-            && !state.routes.has_way(position)
-        {
+        if state.routes.bytes_waiting_at(position) > self.client.route().fleet.config.queue_bytes {
             drop(state);
-            return job
-                .fail(Cause::Overloaded, Error::Unavailable(format!("overloaded: {TOO_FAST}")));
+            return job.fail(Cause::Overloaded, Error::too_fast());
         }
         // A caller's own identity may be a retry, which only a node can answer.
         if is_commit && name.is_none() && state.restraint.holds(position, submitted) {
             drop(state);
-            return job.fail(Cause::Overloaded, Error::Unavailable(OVER_SHARE.into()));
+            return job.fail(Cause::Overloaded, Error::Overloaded(OVER_SHARE.into()));
         }
-        let request = Request { job, submitted };
-        state.routes.submit(Ticket { request, position, name, is_commit, order: 0 });
-        state.held_bytes += (state.routes.held.len() - waiting) * (bytes + OVERHEAD);
+        let (request, bytes) = (Request { job, submitted }, bytes + OVERHEAD);
+        state.routes.submit(Ticket { request, position, name, is_commit, bytes, order: 0 });
         self.flush(state);
     }
 
@@ -191,7 +183,7 @@ impl Router {
 
     /// Sends what is due, in order and outside the lock, since a lane may answer at once.
     pub fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        if !state.routes.held.is_empty() && !std::mem::replace(&mut state.is_seeking, true) {
+        if !state.routes.waiting.is_empty() && !std::mem::replace(&mut state.is_seeking, true) {
             let seeking = seeker::seek(self.clone());
             MutexGuard::unlocked(&mut state, || {
                 drop(self.client.route().fleet.runtime.spawn(seeking))
@@ -238,6 +230,7 @@ impl Router {
                     if answers.as_ref().is_err_and(|it| it.is_moved() || *it == stranded()) {
                         return router.settle(way, false, Fate::Moved(ticket));
                     }
+                    // An overload says nothing of where the range is, and must not hold up its commits.
                     if let Err(Error::Unavailable(_)) = answers {
                         router.settle(way, false, Fate::Unanswered(None));
                     }
@@ -350,4 +343,54 @@ fn unpin(id: &mut Identity) -> Option<(u32, Seq)> {
     let (length, way) = (name.len(), (partition.parse().ok()?, tenure.parse().ok()?));
     id.client.truncate(length);
     Some(way)
+}
+
+#[cfg(test)]
+mod tests {
+    use shardroot_groups::Positions;
+
+    use super::super::routes::Way;
+    use super::*;
+    use crate::Config;
+
+    /// Its one way is to the group `served`. Nothing leaves, since no test yields to its runtime.
+    fn router() -> Arc<Router> {
+        let config = Config { queue_bytes: 2000, ..Config::default() };
+        let router = Router::new(Client::new(["127.0.0.1:1"], config).unwrap(), Arc::default());
+        let at = Position::of(b"served").0;
+        let positions = Positions::from_iter(Some(at..at + 1));
+        router.state.lock().routes.learn([Way { partition: 0, tenure: 1, positions }]);
+        router
+    }
+
+    fn read_until_shed(router: &Arc<Router>, group: &'static str) -> Error {
+        let (done, failures) = std::sync::mpsc::channel();
+        let read = |_| {
+            let done = done.clone();
+            let done = Box::new(move |it: Result<_>, _| drop(done.send(it.unwrap_err())));
+            router.read(Group::new(group), Vec::new(), done);
+            failures.try_recv().ok()
+        };
+        (0..100).find_map(read).expect("its queue has a bound")
+    }
+
+    #[tokio::test]
+    async fn a_shed_read_keeps_no_commit_back() {
+        let router = router();
+        let shed = read_until_shed(&router, "served");
+        let commit = Commit::new().put(0, "k", "v").in_group(Group::new("served"));
+        router.commit(commit, None, Box::new(|_, _| ()));
+        assert!(router.state.lock().routes.waiting.is_empty());
+        assert!(matches!(shed, Error::Overloaded(_)), "{shed:?}");
+    }
+
+    #[tokio::test]
+    async fn one_ranges_full_queue_takes_no_room_from_another() {
+        let router = router();
+        assert!(matches!(read_until_shed(&router, "lost"), Error::Overloaded(_)));
+        let way = router.state.lock().routes.range_of(Position::of(b"served"));
+        router.settle(way, false, Fate::Unanswered(None));
+        read_until_shed(&router, "served");
+        assert!(router.state.lock().routes.bytes_waiting_at(Position::of(b"served")) > 2000);
+    }
 }

@@ -7,13 +7,16 @@
 //! - Nothing goes on a way while an older one to any of its positions has a commit undecided.
 //! - Requests that wait leave in order, on each way and under each of the caller's own names.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use rangemap::RangeMap;
 use shardroot_groups::{Position, Positions};
-use shardroot_types::{Bytes, Seq};
+use shardroot_types::Seq;
 
-pub(super) type WayId = u64;
+use super::waiting::{Ticket, Waiting, WayId};
+
+/// The range of the positions that have never had a way.
+const UNKNOWN: WayId = 0;
 
 /// A range, as its partition described it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,17 +24,6 @@ pub(super) struct Way {
     pub partition: u32,
     pub tenure: Seq,
     pub positions: Positions,
-}
-
-/// A request, and what its order depends on.
-pub(super) struct Ticket<T> {
-    pub request: T,
-    pub position: Position,
-    /// The caller's own name for a commit, whose numbers must rise.
-    pub name: Option<Bytes>,
-    pub is_commit: bool,
-    /// Its place among all. [`Routes::submit`] gives it.
-    pub order: u64,
 }
 
 /// What became of a request on its way.
@@ -54,21 +46,21 @@ pub(super) enum Out<T> {
 }
 
 pub(super) struct Routes<T> {
-    /// The ways that have not been retired.
-    current: RangeMap<u64, WayId>,
+    /// The last way of each position. Its requests wait under that, also once the way has ended.
+    ranges: RangeMap<u64, WayId>,
+    /// The ways that are current, or have a commit undecided.
     ways: HashMap<WayId, Traffic<T>>,
-    /// By order.
-    pub held: BTreeMap<u64, Ticket<T>>,
-    held_names: HashSet<Bytes>,
+    /// Those of them that take nothing more.
+    retired: HashSet<WayId>,
+    pub waiting: Waiting<T>,
     pub out: VecDeque<Out<T>>,
     count: u64,
 }
 
 struct Traffic<T> {
     way: Way,
-    is_retired: bool,
-    /// No request waits for it, so a new one may go at once.
-    is_open: bool,
+    /// No retired way to any of its positions has a commit undecided.
+    is_clear: bool,
     undecided: usize,
     last_run: u64,
     superseded: Vec<Ticket<T>>,
@@ -76,193 +68,190 @@ struct Traffic<T> {
 
 impl<T> Routes<T> {
     pub fn new() -> Self {
-        let (current, ways, held, held_names, out, count) = Default::default();
-        Self { current, ways, held, held_names, out, count }
+        let ranges = RangeMap::from_iter([(Positions::all().hull(), UNKNOWN)]);
+        let (ways, retired, out, count) = Default::default();
+        Self { ranges, ways, retired, waiting: Waiting::new(), out, count }
     }
 
     pub fn submit(&mut self, mut ticket: Ticket<T>) {
         self.count += 1;
         ticket.order = self.count;
-        self.dispatch(ticket);
+        let range = self.range_of(ticket.position);
+        match self.waiting.oldest_in(range).is_none() && self.may_leave(&ticket, range) {
+            true => self.send(ticket, range),
+            false => self.waiting.add(ticket, range),
+        }
     }
 
-    pub fn has_way(&self, position: Position) -> bool {
-        self.current.contains_key(&position.0)
+    /// What the requests hold that wait in the range of `position`.
+    pub fn bytes_waiting_at(&self, position: Position) -> usize {
+        if self.waiting.is_empty() { 0 } else { self.waiting.bytes_in(self.range_of(position)) }
+    }
+
+    /// Each range in which requests wait with no way, with each of the `hints` that those have.
+    pub fn wayless(&self, hints: &RangeMap<u64, u32>) -> HashSet<(WayId, Option<u32>)> {
+        let (mut found, mut rest) = (HashSet::new(), Positions::all().hull());
+        while let Some((position, _)) = self.waiting.within(rest.clone()).next() {
+            let (interval, &range) = self.ranges.get_key_value(&position).expect("all have one");
+            let (hint, until) = match hints.overlapping(position..rest.end).next() {
+                Some((next, _)) if next.start > position => (None, next.start),
+                Some((own, &hint)) => (Some(hint), own.end),
+                None => (None, rest.end),
+            };
+            found.extend(self.current(range).is_none().then_some((range, hint)));
+            rest.start = interval.end.min(until);
+        }
+        found
     }
 
     /// Takes in the ways that a partition has named.
     pub fn learn(&mut self, ways: impl IntoIterator<Item = Way>) {
+        let mut changed = Vec::new();
         for way in ways {
-            let known = way.positions.intervals().flat_map(|it| self.current.overlapping(it));
-            let known = Vec::from_iter(known.map(|(_, id)| *id));
+            let known = self.current_in(&way.positions);
             if known.first().is_some_and(|id| self.ways[id].way == way) {
                 continue;
             }
-            known.into_iter().for_each(|id| self.retire(id));
+            known.into_iter().for_each(|id| self.retire(id, &mut changed));
             self.count += 1;
-            self.current.extend(way.positions.intervals().map(|interval| (interval, self.count)));
-            let (is_retired, is_open, undecided, last_run, superseded) = Default::default();
-            let traffic = Traffic { way, is_retired, is_open, undecided, last_run, superseded };
-            self.ways.insert(self.count, traffic);
+            let id = self.count;
+            self.ranges.extend(way.positions.intervals().map(|interval| (interval, id)));
+            for order in self.orders_in(&way.positions) {
+                let (ticket, _) = self.waiting.take(order);
+                self.waiting.add(ticket, id);
+            }
+            let is_clear = self.is_clear(&way.positions);
+            let (undecided, last_run, superseded) = Default::default();
+            self.ways.insert(id, Traffic { way, is_clear, undecided, last_run, superseded });
+            changed.push(id);
         }
-        self.release();
+        self.release(changed);
     }
 
     /// Notes how a request ended on `way`. Every commit must be told of, once.
     pub fn settle(&mut self, id: WayId, was_commit: bool, fate: Fate<T>) {
         let retires = !matches!(fate, Fate::Ran(_) | Fate::Refused);
-        let mut traffic = self.ways.get_mut(&id);
-        match (fate, &mut traffic) {
+        let (mut changed, mut traffic) = (Vec::new(), self.ways.get_mut(&id));
+        traffic.iter_mut().for_each(|it| it.undecided -= usize::from(was_commit));
+        match (fate, traffic) {
             (Fate::Ran(order) | Fate::Unanswered(Some(order)), Some(it)) => {
                 it.last_run = it.last_run.max(order)
             }
             (Fate::Superseded(ticket), Some(it)) => it.superseded.push(ticket),
-            (Fate::Moved(ticket) | Fate::Superseded(ticket), _) => {
-                self.held_names.extend(ticket.name.clone());
-                self.held.insert(ticket.order, ticket);
-            }
+            (Fate::Moved(ticket) | Fate::Superseded(ticket), _) => self.hold(ticket, &mut changed),
             _ => {}
         }
-        let was_retired = traffic.is_none_or(|it| {
-            it.undecided -= usize::from(was_commit);
-            it.is_retired
-        });
-        if retires || was_retired {
-            self.retire(id);
-            // Only the end of the way, or a read that has outlasted it, frees anything.
-            if !self.ways.contains_key(&id) && (was_commit || was_retired) {
-                self.release();
-            }
+        if retires || self.retired.contains(&id) {
+            self.retire(id, &mut changed);
         }
+        self.release(changed);
     }
 
-    /// Removes the waiting requests that `test` holds of.
-    pub fn give_up(&mut self, mut test: impl FnMut(&Ticket<T>) -> bool) -> Vec<Ticket<T>> {
-        let gone = Vec::from_iter(self.held.extract_if(.., |_, it| test(it)).map(|it| it.1));
-        if !gone.is_empty() {
-            self.release();
+    /// Removes the oldest requests that wait, for as long as `test` holds of them.
+    pub fn give_up_while(&mut self, test: impl Fn(&Ticket<T>) -> bool) -> Vec<Ticket<T>> {
+        let (mut gone, mut changed) = (Vec::new(), Vec::new());
+        while let Some(order) = self.waiting.oldest().filter(|it| test(it)).map(|it| it.order) {
+            gone.push(self.take(order, &mut changed));
         }
+        self.release(changed);
+        gone
+    }
+
+    /// Removes the requests that wait at `positions`.
+    pub fn give_up_at(&mut self, positions: &Positions) -> Vec<Ticket<T>> {
+        let (orders, mut changed) = (self.orders_in(positions), Vec::new());
+        let gone = Vec::from_iter(orders.into_iter().map(|order| self.take(order, &mut changed)));
+        self.release(changed);
         gone
     }
 
     /// Sends nothing more on a way, and forgets it once all its commits are decided.
-    pub fn retire(&mut self, id: WayId) {
-        let Some(traffic) = self.ways.get_mut(&id) else { return };
-        if !std::mem::replace(&mut traffic.is_retired, true) {
-            traffic.way.positions.intervals().for_each(|interval| self.current.remove(interval));
-        }
+    fn retire(&mut self, id: WayId, changed: &mut Vec<WayId>) {
+        let Some(traffic) = self.ways.get(&id) else { return };
         if traffic.undecided > 0 {
+            self.retired.insert(id);
             return;
         }
-        let Traffic { superseded, last_run, .. } = self.ways.remove(&id).expect("it was found");
+        self.retired.remove(&id);
+        let Traffic { way, superseded, last_run, .. } =
+            self.ways.remove(&id).expect("it was found");
         for ticket in superseded {
             match ticket.order < last_run {
                 true => self.out.push_back(Out::Passed(ticket)),
-                false => drop(self.held.insert(ticket.order, ticket)),
+                false => self.hold(ticket, changed),
+            }
+        }
+        for heir in self.current_in(&way.positions) {
+            let is_clear = self.is_clear(&self.ways[&heir].way.positions);
+            self.ways.get_mut(&heir).expect("it is current").is_clear = is_clear;
+            changed.push(heir);
+        }
+    }
+
+    /// Sends what may now leave the `changed` ranges, and what waited for that under the same name.
+    fn release(&mut self, mut changed: Vec<WayId>) {
+        while let Some(range) = changed.pop() {
+            while let Some(next) = self.waiting.oldest_in(range)
+                && self.may_leave(next, range)
+            {
+                let ticket = self.take(next.order, &mut changed);
+                self.send(ticket, range);
             }
         }
     }
 
-    /// Opens each way that nothing older stands before, and offers all that waits again.
-    fn release(&mut self) {
-        let retired = self.ways.values().filter(|it| it.is_retired);
-        let undecided = Positions::from_iter(retired.map(|it| &it.way.positions));
-        for traffic in self.ways.values_mut() {
-            traffic.is_open = !traffic.way.positions.overlaps(&undecided);
-        }
-        self.held_names.clear();
-        std::mem::take(&mut self.held).into_values().for_each(|ticket| self.dispatch(ticket));
+    /// Whether nothing keeps `ticket` back, but for older requests in its own `range`.
+    fn may_leave(&self, ticket: &Ticket<T>, range: WayId) -> bool {
+        let lowest = ticket.name.as_ref().and_then(|name| self.waiting.oldest_named(name));
+        self.current(range).is_some_and(|it| it.is_clear)
+            && lowest.is_none_or(|(order, _)| ticket.order <= order)
     }
 
-    fn dispatch(&mut self, ticket: Ticket<T>) {
-        if let Some(&id) = self.current.get(&ticket.position.0) {
-            let traffic = self.ways.get_mut(&id).expect("a current way is kept");
-            traffic.is_open &= ticket.name.as_ref().is_none_or(|it| !self.held_names.contains(it));
-            if traffic.is_open {
-                traffic.undecided += usize::from(ticket.is_commit);
-                let route = (traffic.way.partition, traffic.way.tenure);
-                return self.out.push_back(Out::Send(ticket, id, route));
-            }
-        }
-        self.held_names.extend(ticket.name.clone());
-        self.held.insert(ticket.order, ticket);
+    fn send(&mut self, ticket: Ticket<T>, id: WayId) {
+        let traffic = self.ways.get_mut(&id).expect("a current way is kept");
+        traffic.undecided += usize::from(ticket.is_commit);
+        self.out.push_back(Out::Send(ticket, id, (traffic.way.partition, traffic.way.tenure)));
+    }
+
+    fn hold(&mut self, ticket: Ticket<T>, changed: &mut Vec<WayId>) {
+        let range = self.range_of(ticket.position);
+        self.waiting.add(ticket, range);
+        changed.push(range);
+    }
+
+    /// Ends a request's wait, and notes the ranges in which the next may have waited for it.
+    fn take(&mut self, order: u64, changed: &mut Vec<WayId>) -> Ticket<T> {
+        let (ticket, range) = self.waiting.take(order);
+        let namesake = ticket.name.as_ref().and_then(|name| self.waiting.oldest_named(name));
+        changed.extend([range].into_iter().chain(namesake.map(|it| it.1)));
+        ticket
+    }
+
+    pub fn range_of(&self, position: Position) -> WayId {
+        *self.ranges.get(&position.0).expect("every position has a range")
+    }
+
+    fn current(&self, range: WayId) -> Option<&Traffic<T>> {
+        self.ways.get(&range).filter(|_| !self.retired.contains(&range))
+    }
+
+    fn current_in(&self, positions: &Positions) -> Vec<WayId> {
+        let ranges = positions.intervals().flat_map(|it| self.ranges.overlapping(it));
+        ranges.map(|(_, &id)| id).filter(|&id| self.current(id).is_some()).collect()
+    }
+
+    fn is_clear(&self, positions: &Positions) -> bool {
+        !self.retired.iter().any(|id| self.ways[id].way.positions.overlaps(positions))
+    }
+
+    /// The orders of the requests that wait at `positions`, oldest first.
+    fn orders_in(&self, positions: &Positions) -> Vec<u64> {
+        let waiting = positions.intervals().flat_map(|it| self.waiting.within(it));
+        let mut orders = Vec::from_iter(waiting.map(|(_, order)| order));
+        orders.sort_unstable();
+        orders
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn way(tenure: Seq, interval: std::ops::Range<u64>) -> Way {
-        Way { partition: 0, tenure, positions: Positions::from_iter([interval]) }
-    }
-
-    fn commit(routes: &mut Routes<char>, request: char, position: u64, name: Option<&'static str>) {
-        let (position, name) = (Position(position), name.map(Bytes::from));
-        routes.submit(Ticket { request, position, name, is_commit: true, order: 0 });
-    }
-
-    /// What went out, as `a1` for request `a` under tenure 1, and `a!` if it was passed.
-    fn sent(routes: &mut Routes<char>, expected: &str) -> VecDeque<(Ticket<char>, WayId)> {
-        let (words, tickets): (Vec<_>, _) = (routes.out.drain(..))
-            .map(|out| match out {
-                Out::Send(it, id, (_, tenure)) => (format!("{}{tenure}", it.request), (it, id)),
-                Out::Passed(it) => (format!("{}!", it.request), (it, 0)),
-            })
-            .unzip();
-        assert_eq!(words.join(" "), expected);
-        tickets
-    }
-
-    #[test]
-    fn nothing_takes_a_new_way_until_the_old_has_decided_all_and_then_all_go_in_order() {
-        let mut routes = Routes::new();
-        routes.learn([way(1, 0..10), way(2, 10..20)]);
-        "abc".chars().for_each(|it| commit(&mut routes, it, 5, None));
-        let mut old = sent(&mut routes, "a1 b1 c1");
-        routes.learn([way(3, 0..10)]);
-        commit(&mut routes, 'd', 5, None);
-        commit(&mut routes, 'e', 15, None);
-        for _ in 0..2 {
-            let (ticket, id) = old.pop_back().unwrap();
-            routes.settle(id, true, Fate::Moved(ticket));
-        }
-        sent(&mut routes, "e2");
-        routes.settle(old[0].1, true, Fate::Ran(old[0].0.order));
-        sent(&mut routes, "b3 c3 d3");
-    }
-
-    #[test]
-    fn a_callers_own_number_waits_for_its_lower_one_in_another_range() {
-        let mut routes = Routes::new();
-        routes.learn([way(1, 0..10)]);
-        commit(&mut routes, 'a', 15, Some("api"));
-        commit(&mut routes, 'b', 5, Some("other"));
-        commit(&mut routes, 'c', 5, Some("api"));
-        commit(&mut routes, 'd', 5, None);
-        sent(&mut routes, "b1");
-        routes.learn([way(2, 10..20)]);
-        sent(&mut routes, "a2 c1 d1");
-    }
-
-    #[test]
-    fn a_superseded_commit_goes_again_unless_a_later_one_may_have_run() {
-        let fates: [(fn(_) -> _, _); 4] = [
-            (Fate::Ran, "a! c2"),
-            (|order| Fate::Unanswered(Some(order)), "a! c2"),
-            (|_| Fate::Unanswered(None), "a2 c2"),
-            (|_| Fate::Refused, "a2 c2"),
-        ];
-        for (of_b, expected) in fates {
-            let mut routes = Routes::new();
-            routes.learn([way(1, 0..10)]);
-            "abc".chars().for_each(|it| commit(&mut routes, it, 5, None));
-            for (it, id) in sent(&mut routes, "a1 b1 c1") {
-                let fate = if it.request == 'b' { of_b(it.order) } else { Fate::Superseded(it) };
-                routes.settle(id, true, fate);
-            }
-            routes.learn([way(2, 0..10)]);
-            sent(&mut routes, expected);
-        }
-    }
-}
+mod tests;

@@ -12,13 +12,14 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rangemap::RangeMap;
-use shardroot_groups::{Position, Positions};
+use shardroot_groups::Positions;
 use shardroot_wire::pb::groups_client::GroupsClient;
 use shardroot_wire::pb::{self, RangeState};
 use tokio::time::{Instant, sleep};
 
-use super::router::Router;
+use super::router::{Request, Router, State};
 use super::routes::Way;
+use super::waiting::{Ticket, WayId};
 use crate::fleet::ask;
 use crate::known::Known;
 use crate::{Cause, Client, Error, Result, Seq};
@@ -67,8 +68,8 @@ enum Heard {
 struct Seeker {
     router: Arc<Router>,
     has_ended: bool,
-    /// When each position was first found to have no way.
-    since: HashMap<Position, Instant>,
+    /// When each range was first found to have requests and no way.
+    since: HashMap<WayId, Instant>,
     /// When each last answered, or `None` while it is being asked.
     answered: HashMap<Source, Option<Instant>>,
 }
@@ -122,33 +123,35 @@ impl Seeker {
     /// Whom to ask, and how often. `None` once no request waits.
     fn wanted(&mut self) -> Option<BTreeMap<Source, Duration>> {
         let (now, timeout) = (Instant::now(), self.router.client.route().fleet.config.timeout);
-        self.fail(|_, knowledge, submitted| {
-            (now.duration_since(submitted) >= timeout).then(|| {
-                let silent = knowledge.silent_since(submitted);
-                Error::Unavailable(format!(
-                    "no partition served this group in {timeout:?}{silent}{}: see `shardroot ranges`",
-                    knowledge.trouble
-                ))
-            })
+        self.fail(|State { routes, knowledge, .. }| {
+            let late =
+                routes.give_up_while(|it| now.duration_since(it.request.submitted) >= timeout);
+            let Some(last) = late.last() else { return Vec::new() };
+            let error = Error::Unavailable(format!(
+                "no partition served this group in {timeout:?}{}{}: see `shardroot ranges`",
+                knowledge.silent_since(last.request.submitted),
+                knowledge.trouble
+            ));
+            vec![(late, error)]
         });
         let mut state = self.router.state.lock();
-        if state.routes.held.is_empty() {
+        if state.routes.waiting.is_empty() {
             (state.is_seeking, self.has_ended) = (false, true);
             return None;
         }
-        let (routes, known) = (&state.routes, &state.knowledge);
-        let wayless = routes.held.values().map(|it| it.position).filter(|it| !routes.has_way(*it));
-        self.since = wayless.map(|it| (it, self.since.get(&it).copied().unwrap_or(now))).collect();
+        let known = &state.knowledge;
+        let wayless = state.routes.wayless(&known.hints);
+        let since = |range| self.since.get(&range).copied().unwrap_or(now);
+        self.since = wayless.iter().map(|&(range, _)| (range, since(range))).collect();
         let (mut wanted, mut lost_for) = (BTreeMap::new(), None);
         let mut want = |source, pause: Duration| {
             let least = wanted.entry(source).or_insert(pause);
             *least = pause.min(*least);
         };
-        for (position, since) in &self.since {
-            let waited = now - *since;
-            let hint = known.hints.get(&position.0);
+        for (range, hint) in wayless {
+            let waited = now - self.since[&range];
             match hint {
-                Some(&it) => {
+                Some(it) => {
                     want(Source::Partition(it), (waited / POLL_SHARE).clamp(POLL[0], POLL[1]))
                 }
                 None => want(Source::Hints, 4 * PATIENCE),
@@ -209,37 +212,27 @@ impl Seeker {
             }
         }
         drop(state);
-        self.fail(|position, known, _| {
-            let has_no_pool = known
-                .partitions
-                .as_ref()
-                .is_some_and(|all| all.iter().all(|it| known.plain.contains(it)));
-            match &failure {
-                Some((positions, error)) if positions.contains(position) => Some(error.clone()),
-                _ if has_no_pool => Some(Error::Invalid(NO_POOL.into())),
-                _ => {
-                    known.rolled_back.contains(position).then(|| Error::Failed(ROLLED_BACK.into()))
-                }
-            }
+        self.fail(|State { routes, knowledge: known, .. }| {
+            // The map is forgotten with that, since a pool may be added later.
+            let plain =
+                known.partitions.take_if(|all| all.iter().all(|it| known.plain.contains(it)));
+            let no_pool = plain.map(|_| (Positions::all(), Error::Invalid(NO_POOL.into())));
+            let rolled_back = (known.rolled_back.clone(), Error::Failed(ROLLED_BACK.into()));
+            let failures = failure.into_iter().chain(no_pool).chain([rolled_back]);
+            failures.map(|(positions, error)| (routes.give_up_at(&positions), error)).collect()
         });
-        // A pool may be added later.
-        let known = &mut self.router.state.lock().knowledge;
-        known.partitions.take_if(|all| all.iter().all(|it| known.plain.contains(it)));
     }
 
-    /// Ends each waiting request that `why` has an error for, and sends what is due.
-    fn fail(&self, why: impl Fn(Position, &Knowledge, Instant) -> Option<Error>) {
-        let mut guard = self.router.state.lock();
-        let (state, mut errors) = (&mut *guard, Vec::new());
-        let failed = state.routes.give_up(|ticket| {
-            let error = why(ticket.position, &state.knowledge, ticket.request.submitted);
-            error.map(|error| errors.push(error)).is_some()
-        });
-        self.router.flush(guard);
-        failed
-            .into_iter()
-            .zip(errors)
-            .for_each(|(it, error)| it.request.job.fail(Cause::Unreachable, error));
+    /// Ends the requests that `give_up` takes, each lot with its error, and sends what is due.
+    fn fail(&self, give_up: impl FnOnce(&mut State) -> Vec<(Vec<Ticket<Request>>, Error)>) {
+        let mut state = self.router.state.lock();
+        let failed = give_up(&mut state);
+        self.router.flush(state);
+        for (tickets, error) in failed {
+            tickets
+                .into_iter()
+                .for_each(|it| it.request.job.fail(Cause::Unreachable, error.clone()));
+        }
     }
 }
 
@@ -252,7 +245,7 @@ impl Drop for Seeker {
     fn drop(&mut self) {
         if !self.has_ended {
             let mut state = self.router.state.lock();
-            let failed = state.routes.give_up(|_| true);
+            let failed = state.routes.give_up_while(|_| true);
             state.is_seeking = false;
             drop(state);
             failed.into_iter().for_each(|it| it.request.job.fail(Cause::Closed, Error::stopped()));

@@ -1,0 +1,199 @@
+use shardroot_types::Bytes;
+
+use super::*;
+
+fn way(tenure: Seq, interval: std::ops::Range<u64>) -> Way {
+    Way { partition: 0, tenure, positions: Positions::from_iter([interval]) }
+}
+
+fn commit(routes: &mut Routes<char>, request: char, position: u64, name: Option<&'static str>) {
+    let (position, name) = (Position(position), name.map(Bytes::from));
+    routes.submit(Ticket { request, position, name, is_commit: true, bytes: 1, order: 0 });
+}
+
+/// What went out, as `a1` for request `a` under tenure 1, and `a!` if it was passed.
+fn sent(routes: &mut Routes<char>, expected: &str) -> VecDeque<(Ticket<char>, WayId)> {
+    let (words, tickets): (Vec<_>, _) = (routes.out.drain(..))
+        .map(|out| match out {
+            Out::Send(it, id, (_, tenure)) => (format!("{}{tenure}", it.request), (it, id)),
+            Out::Passed(it) => (format!("{}!", it.request), (it, 0)),
+        })
+        .unzip();
+    assert_eq!(words.join(" "), expected);
+    tickets
+}
+
+#[test]
+fn nothing_takes_a_new_way_until_the_old_has_decided_all_and_then_all_go_in_order() {
+    let mut routes = Routes::new();
+    routes.learn([way(1, 0..10), way(2, 10..20)]);
+    "abc".chars().for_each(|it| commit(&mut routes, it, 5, None));
+    let mut old = sent(&mut routes, "a1 b1 c1");
+    routes.learn([way(3, 0..10)]);
+    commit(&mut routes, 'd', 5, None);
+    commit(&mut routes, 'e', 15, None);
+    for _ in 0..2 {
+        let (ticket, id) = old.pop_back().unwrap();
+        routes.settle(id, true, Fate::Moved(ticket));
+    }
+    sent(&mut routes, "e2");
+    routes.settle(old[0].1, true, Fate::Ran(old[0].0.order));
+    sent(&mut routes, "b3 c3 d3");
+}
+
+#[test]
+fn a_callers_own_number_waits_for_its_lower_one_in_another_range() {
+    let mut routes = Routes::new();
+    routes.learn([way(1, 0..10)]);
+    commit(&mut routes, 'a', 15, Some("api"));
+    commit(&mut routes, 'b', 5, Some("other"));
+    commit(&mut routes, 'c', 5, Some("api"));
+    commit(&mut routes, 'd', 5, None);
+    sent(&mut routes, "b1");
+    routes.learn([way(2, 10..20)]);
+    sent(&mut routes, "a2 c1 d1");
+}
+
+#[test]
+fn a_superseded_commit_goes_again_unless_a_later_one_may_have_run() {
+    let fates: [(fn(_) -> _, _); 4] = [
+        (Fate::Ran, "a! c2"),
+        (|order| Fate::Unanswered(Some(order)), "a! c2"),
+        (|_| Fate::Unanswered(None), "a2 c2"),
+        (|_| Fate::Refused, "a2 c2"),
+    ];
+    for (of_b, expected) in fates {
+        let mut routes = Routes::new();
+        routes.learn([way(1, 0..10)]);
+        "abc".chars().for_each(|it| commit(&mut routes, it, 5, None));
+        for (it, id) in sent(&mut routes, "a1 b1 c1") {
+            let fate = if it.request == 'b' { of_b(it.order) } else { Fate::Superseded(it) };
+            routes.settle(id, true, fate);
+        }
+        routes.learn([way(2, 0..10)]);
+        sent(&mut routes, expected);
+    }
+}
+
+#[test]
+fn a_dead_ranges_requests_are_not_handled_again_while_others_go_on() {
+    const READS: usize = 1000;
+    let mut routes = Routes::new();
+    routes.learn([way(1, 0..10), way(2, 10..20)]);
+    for _ in 0..READS {
+        let position = Position(5);
+        routes.submit(Ticket {
+            request: 'r',
+            position,
+            name: None,
+            is_commit: false,
+            bytes: 1,
+            order: 0,
+        });
+    }
+    for (ticket, id) in sent(&mut routes, &["r1"; READS].join(" ")) {
+        routes.settle(id, false, Fate::Moved(ticket));
+        routes.learn([way(2, 10..20)]);
+        commit(&mut routes, 'c', 15, None);
+        let (ticket, id) = sent(&mut routes, "c2").remove(0).unwrap();
+        routes.settle(id, true, Fate::Ran(ticket.order));
+    }
+    assert_eq!(routes.waiting.joins, READS);
+    assert_eq!([5, 15].map(|it| routes.bytes_waiting_at(Position(it))), [READS, 0]);
+    routes.learn([way(3, 0..10)]);
+    sent(&mut routes, &["r3"; READS].join(" "));
+}
+
+#[test]
+fn requests_with_no_way_are_named_once_for_each_range_and_hint() {
+    let mut routes = Routes::new();
+    routes.learn([way(1, 10..20), way(2, 20..30)]);
+    commit(&mut routes, 'a', 25, None);
+    let (ticket, lost) = sent(&mut routes, "a2").remove(0).unwrap();
+    routes.settle(lost, true, Fate::Moved(ticket));
+    commit(&mut routes, 'b', 1, Some("api"));
+    // This one has a way, and waits only for its name.
+    commit(&mut routes, 'c', 15, Some("api"));
+    [2, 7, 21, 29].into_iter().for_each(|position| commit(&mut routes, 'd', position, None));
+    let hints = RangeMap::from_iter([(5..22, 8), (28..40, 9)]);
+    let expected =
+        [(UNKNOWN, None), (UNKNOWN, Some(8)), (lost, Some(8)), (lost, None), (lost, Some(9))];
+    assert_eq!(routes.wayless(&hints), HashSet::from(expected));
+}
+
+/// Ranges split, join and move, and requests are turned back, answered and given up at random.
+#[test]
+fn every_request_leaves_in_order_and_none_is_left_waiting() {
+    for seed in 0..500 {
+        let (mut random, mut routes) = (fastrand::Rng::with_seed(seed), Routes::new());
+        let (mut flying, mut ended) = (Vec::<(Ticket<()>, WayId)>::new(), 0);
+        // What waits by the test's own account: order, position and name.
+        let mut waiting = Vec::<(u64, Position, Option<Bytes>)>::new();
+        let mut made = 0;
+        for step in 0.. {
+            let is_ending = step >= 300;
+            let start = random.u64(0..8);
+            let interval = start..random.u64(start + 1..=8);
+            let gone = match if is_ending { step % 2 * 3 } else { random.u8(0..9).into() } {
+                0 => {
+                    routes.learn([if is_ending { way(1000, 0..8) } else { way(step, interval) }]);
+                    Vec::new()
+                }
+                1 if random.u8(0..4) == 0 => routes.give_up_at(&Positions::from_iter([interval])),
+                2 if random.u8(0..4) == 0 => routes.give_up_while(|it| it.order % 3 > 0),
+                3..6 if !flying.is_empty() => {
+                    let (ticket, id) = flying.remove(random.usize(..flying.len()));
+                    let (is_commit, order) = (ticket.is_commit, ticket.order);
+                    if !is_ending && random.bool() {
+                        waiting.push((order, ticket.position, ticket.name.clone()));
+                        routes.settle(id, is_commit, Fate::Moved(ticket));
+                    } else {
+                        ended += 1;
+                        routes.settle(id, is_commit, Fate::Ran(order));
+                    }
+                    Vec::new()
+                }
+                6.. => {
+                    let name =
+                        random.choice([None, None, Some("a"), Some("b")]).unwrap().map(Bytes::from);
+                    let (position, is_commit) = (Position(start), name.is_some() || random.bool());
+                    waiting.push((routes.count + 1, position, name.clone()));
+                    made += 1;
+                    routes.submit(Ticket {
+                        request: (),
+                        position,
+                        name,
+                        is_commit,
+                        bytes: 1,
+                        order: 0,
+                    });
+                    Vec::new()
+                }
+                _ => Vec::new(),
+            };
+            ended += gone.len();
+            waiting.retain(|it| gone.iter().all(|ticket| ticket.order != it.0));
+            while let Some(out) = routes.out.pop_front() {
+                let Out::Send(ticket, id, _) = out else { panic!("none was superseded") };
+                let positions = &routes.ways[&id].way.positions;
+                assert!(positions.contains(ticket.position), "seed {seed}");
+                let precedes = |(order, position, name): &(u64, Position, Option<Bytes>)| {
+                    *order < ticket.order
+                        && (positions.contains(*position) || name.is_some() && *name == ticket.name)
+                };
+                assert!(!waiting.iter().any(precedes), "seed {seed}: it passed one that waits");
+                let is_undecided = |(it, way): &(Ticket<()>, WayId)| {
+                    it.is_commit && *way != id && positions.contains(it.position)
+                };
+                assert!(!flying.iter().any(is_undecided), "seed {seed}: an older way is undecided");
+                waiting.retain(|it| it.0 != ticket.order);
+                flying.push((ticket, id));
+            }
+            if step > 302 && flying.is_empty() {
+                break;
+            }
+        }
+        assert!(routes.waiting.is_empty() && waiting.is_empty(), "seed {seed}");
+        assert_eq!(ended, made, "seed {seed}");
+    }
+}

@@ -1,0 +1,117 @@
+//! The requests that wait for a [way](super::routes), in one queue for each range.
+//!
+//! A dead partition can leave a hundred thousand waiting, and all requests share the router's lock.
+//! So nothing here looks at a request that it does not take or move.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use shardroot_groups::Position;
+use shardroot_types::Bytes;
+
+/// Names a way, and after its end the range that it had.
+pub(super) type WayId = u64;
+
+/// A request, and what its order depends on.
+pub(super) struct Ticket<T> {
+    pub request: T,
+    pub position: Position,
+    /// The caller's own name for a commit, whose numbers must rise.
+    pub name: Option<Bytes>,
+    pub is_commit: bool,
+    /// What it holds while it waits.
+    pub bytes: usize,
+    /// Its place among all. [`Routes::submit`](super::routes::Routes::submit) gives it.
+    pub order: u64,
+}
+
+/// Each request is in every index, but for those with no name. No queue or name is kept empty.
+pub(super) struct Waiting<T> {
+    by_order: BTreeMap<u64, (Ticket<T>, WayId)>,
+    by_position: BTreeSet<(u64, u64)>,
+    by_name: HashMap<Bytes, BTreeSet<u64>>,
+    queues: HashMap<WayId, Queue>,
+    /// How many times a request has joined a queue.
+    #[cfg(test)]
+    pub joins: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    orders: BTreeSet<u64>,
+    bytes: usize,
+}
+
+impl<T> Waiting<T> {
+    pub fn new() -> Self {
+        let (by_order, by_position, by_name, queues) = Default::default();
+        Self {
+            by_order,
+            by_position,
+            by_name,
+            queues,
+            #[cfg(test)]
+            joins: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_order.is_empty()
+    }
+
+    pub fn bytes_in(&self, range: WayId) -> usize {
+        self.queues.get(&range).map_or(0, |it| it.bytes)
+    }
+
+    pub fn oldest(&self) -> Option<&Ticket<T>> {
+        self.by_order.values().next().map(|it| &it.0)
+    }
+
+    pub fn oldest_in(&self, range: WayId) -> Option<&Ticket<T>> {
+        Some(&self.by_order[self.queues.get(&range)?.orders.first()?].0)
+    }
+
+    /// The order of the oldest request under `name`, and its range.
+    pub fn oldest_named(&self, name: &Bytes) -> Option<(u64, WayId)> {
+        let order = *self.by_name.get(name)?.first()?;
+        Some((order, self.by_order[&order].1))
+    }
+
+    /// The positions and orders of those that wait in `interval`, by position.
+    pub fn within(&self, interval: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        self.by_position.range((interval.start, 0)..(interval.end, 0)).copied()
+    }
+
+    pub fn add(&mut self, ticket: Ticket<T>, range: WayId) {
+        let (order, queue) = (ticket.order, self.queues.entry(range).or_default());
+        queue.orders.insert(order);
+        queue.bytes += ticket.bytes;
+        self.by_position.insert((ticket.position.0, order));
+        if let Some(name) = &ticket.name {
+            self.by_name.entry(name.clone()).or_default().insert(order);
+        }
+        assert!(self.by_order.insert(order, (ticket, range)).is_none(), "a request waits once");
+        #[cfg(test)]
+        (self.joins += 1);
+    }
+
+    /// Gives the request of that `order`, and the range in which it waited.
+    pub fn take(&mut self, order: u64) -> (Ticket<T>, WayId) {
+        let (ticket, range) = self.by_order.remove(&order).expect("it waits");
+        self.by_position.remove(&(ticket.position.0, order));
+        let queue = self.queues.get_mut(&range).expect("it is in a queue");
+        queue.orders.remove(&order);
+        queue.bytes -= ticket.bytes;
+        if queue.orders.is_empty() {
+            self.queues.remove(&range);
+        }
+        if let Some(name) = &ticket.name {
+            let orders = self.by_name.get_mut(name).expect("its name is kept");
+            orders.remove(&order);
+            if orders.is_empty() {
+                self.by_name.remove(name);
+            }
+        }
+        (ticket, range)
+    }
+}
