@@ -23,6 +23,15 @@ fn assert_needs_consent(mount: &Mount, cause: &str) {
 }
 
 #[test]
+fn memory_takes_commits_only_with_consent_or_in_the_temporary_folder() {
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let put = |tmp: &Path| put(dir.path().join("store")).env("TMPDIR", tmp.to_str().unwrap());
+    put("/tmp".as_ref()).run().fails_with("is in memory");
+    put("/tmp".as_ref()).args(["--accept-power-loss"]).run().success();
+    assert_eq!(put(dir.path()).run().success().last()["seq"], 2);
+}
+
+#[test]
 fn each_takes_commits_only_with_consent_and_can_always_be_read() {
     for (mkfs, options, cause) in [
         (&["mkfs.ext4", "-O", "^has_journal"][..], "defaults", "no journal"),

@@ -57,6 +57,7 @@ impl FileSystem {
             OVERLAY => {
                 Self { has_journal: None, ..Self::beneath(dir, &options).unwrap_or_default() }
             }
+            TMPFS | RAMFS => Self { hazards: vec![Hazard::InMemory], ..Self::default() },
             _ => Self::default(),
         };
         found.hazards.extend(options.split(',').filter_map(hazard_of));
@@ -125,18 +126,9 @@ impl FileSystem {
     }
 
     pub fn unmet_assumptions(&self) -> Vec<String> {
-        let all = [
-            (
-                matches!(self.kind, TMPFS | RAMFS),
-                "the file system is in memory, so nothing survives a reboot",
-            ),
-            (
-                self.kind == FUSE,
-                "the file system is FUSE, which may be remote and may ignore syncs",
-            ),
-        ];
-        let others = all.into_iter().filter(|(is_unmet, _)| *is_unmet).map(|(_, what)| what.into());
-        self.hazards.iter().map(Hazard::to_string).chain(others).collect()
+        let fuse = "the file system is FUSE, which may be remote and may ignore syncs";
+        let fuse = (self.kind == FUSE).then(|| fuse.into());
+        self.hazards.iter().map(Hazard::to_string).chain(fuse).collect()
     }
 }
 

@@ -40,6 +40,7 @@ pub(super) enum Hazard {
     FastCommit,
     NoBarrier,
     Volatile,
+    InMemory,
 }
 
 impl Hazard {
@@ -48,6 +49,7 @@ impl Hazard {
             Self::NoJournal => "run `tune2fs -O has_journal` and mount it again, without noload",
             Self::FastCommit => "unmount it and run `tune2fs -O ^fast_commit`",
             Self::NoBarrier | Self::Volatile => "mount it without that option",
+            Self::InMemory => "mount a disk there",
         }
     }
 
@@ -72,6 +74,7 @@ impl fmt::Display for Hazard {
                 "the file system is mounted with nobarrier, so a sync does not flush the drive's cache"
             }
             Self::Volatile => "the overlay is mounted with volatile, so a sync does nothing",
+            Self::InMemory => "the file system is in memory, so nothing survives a reboot",
         })
     }
 }
@@ -86,22 +89,27 @@ pub fn check_outlives_power_loss(dir: &Path) -> io::Result<()> {
 pub(super) fn vet(dir: &Path) -> io::Result<Option<Doubt>> {
     let dir = std::path::absolute(dir)?;
     let nearest = dir.ancestors().find(|it| it.is_dir()).unwrap_or(&dir);
-    if is_power_loss_accepted() || is_temporary(nearest) {
+    if is_power_loss_accepted() {
         return Ok(None);
     }
     let dir = open(nearest, OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
     let file_system = FileSystem::of(dir.as_fd())?;
+    if is_temporary(nearest, &file_system) {
+        return Ok(None);
+    }
     Hazard::refuse(&file_system.hazards)?;
     Ok(file_system.may_hide_fast_commit.then(|| Doubt { dir, found: OnceLock::new() }))
 }
 
-/// A volume that is mounted under the temporary folder is not temporary.
-fn is_temporary(dir: &Path) -> bool {
+/// A disk that is mounted under the temporary folder is not temporary, though memory is.
+fn is_temporary(dir: &Path, file_system: &FileSystem) -> bool {
     let locate = |path: &Path| Some((path.canonicalize().ok()?, path.metadata().ok()?.dev()));
     let Some((dir, device)) = locate(dir) else { return false };
     let mut folders = [env::temp_dir(), "/tmp".into()].into_iter().filter_map(|it| locate(&it));
-    folders
-        .any(|(folder, own)| folder.parent().is_some() && dir.starts_with(folder) && device == own)
+    let is_memory = file_system.hazards.contains(&Hazard::InMemory);
+    folders.any(|(folder, own)| {
+        folder.parent().is_some() && dir.starts_with(folder) && (is_memory || device == own)
+    })
 }
 
 /// Before Linux 6.18, ext4 shows `fast_commit` only once the mount has synced a changed file. An
@@ -138,6 +146,7 @@ mod tests {
     fn only_what_really_lies_in_the_temporary_folder_is_temporary() {
         let dir = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink("/etc", dir.path().join("link")).unwrap();
+        let is_temporary = |dir: &Path| is_temporary(dir, &FileSystem::default());
         assert!(is_temporary(dir.path()));
         assert!(!is_temporary(&dir.path().join("link")));
         assert!(!is_temporary("/tmp/../etc".as_ref()));
