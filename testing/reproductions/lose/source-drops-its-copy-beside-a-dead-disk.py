@@ -32,7 +32,8 @@ def has_copy():
 
 
 def is_reported():
-    return any(it["problems"] for it in parse(call("cluster", "status", *at).stdout))
+    status = call("cluster", "status", "--backups-by-hand", *at)
+    return any(it["problems"] for it in parse(status.stdout))
 
 
 run("cluster", "move", *group, "--to", 1)

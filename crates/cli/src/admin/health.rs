@@ -78,6 +78,20 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
     found.into_iter().map(problem).collect()
 }
 
+/// A partition that the loss of one disk would end.
+pub fn lack_of_backups(placement: &Placement, reports: &[Report]) -> Option<Problem> {
+    let [Report { answer: Ok(node), .. }] = reports else { return None };
+    (!node.is_backed_up && placement.partition != CATALOGUE).then(|| Problem {
+        severity: Severity::Warning,
+        partition: Number(placement.partition),
+        message: format!(
+            "{} has its only copy, and makes no backups: start it with --backup-to, or run \
+             `cluster add-replicas`. If you back it up by hand, give --backups-by-hand here",
+            node.addr
+        ),
+    })
+}
+
 /// Why the leader does not count on a node that says it is well.
 fn doubt(member: &HostStatus) -> Option<&'static str> {
     match member {
@@ -165,6 +179,15 @@ mod tests {
         let found = problems(&Placement::default(), &reports);
         let messages = Vec::from_iter(found.iter().map(|it| &it.message));
         assert_eq!(messages, ["a has trouble with backups: why"]);
+    }
+
+    #[test]
+    fn an_only_copy_needs_backups() {
+        let lacks = |reports: &[Report]| lack_of_backups(&Placement::default(), reports).is_some();
+        let mut reports = [node("a", Role::Leader, "x", 500), node("b", Role::Follower, "x", 500)];
+        assert!(lacks(&reports[..1]) && !lacks(&reports));
+        reports[0].answer.as_mut().unwrap().is_backed_up = true;
+        assert!(!lacks(&reports[..1]));
     }
 
     #[test]

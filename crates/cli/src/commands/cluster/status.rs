@@ -25,6 +25,9 @@ pub struct Args {
     /// Fail if there is any problem worse than a warning
     #[arg(long)]
     check: bool,
+    /// Do not warn of partitions that have one copy and no scheduled backups
+    #[arg(long)]
+    backups_by_hand: bool,
     #[command(flatten)]
     seeds: Seeds,
 }
@@ -75,16 +78,16 @@ struct Node {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let status = crate::runtime::block_on(gather(&args.seeds, args.partition))?;
+    let status = crate::runtime::block_on(gather(&args))?;
     out.line_as(&status, || status.text(args.all))?;
     ensure!(status.healthy || !args.check, "the cluster has problems");
     Ok(())
 }
 
-async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
-    let (fleet, mut map) = seeds.connect_within(census::PATIENCE).await?;
+async fn gather(args: &Args) -> Result<Status> {
+    let (fleet, mut map) = args.seeds.connect_within(census::PATIENCE).await?;
     map.placements.retain(|placement| placement.retired.is_none());
-    if let Some(only) = only {
+    if let Some(only) = args.partition {
         map.placements.retain(|placement| placement.partition == only);
         ensure!(
             !map.placements.is_empty(),
@@ -98,6 +101,8 @@ async fn gather(seeds: &Seeds, only: Option<u32>) -> Result<Status> {
         (Vec::from_iter(overview.iter().flat_map(controller::problems)), Vec::new());
     for (placement, reports) in map.placements.iter().zip(surveys?) {
         problems.extend(health::problems(placement, &reports));
+        problems
+            .extend(health::lack_of_backups(placement, &reports).filter(|_| !args.backups_by_hand));
         let nodes = reports.into_iter().map(Node::from).collect();
         partitions.push(Partition { partition: placement.partition, nodes });
     }
