@@ -119,6 +119,8 @@ impl Listener {
         let service = Service::new(replica, self.tls, self.memory);
         let (connections, cut) = (TaskTracker::new(), CancellationToken::new());
         let front = net::Front::new(&service, cut.clone());
+        let own_calls = service.peers.settle(&service.replica);
+        connections.spawn(front.clone().accept_own(own_calls, self.port.addr, connections.clone()));
         connections.spawn(front.accept(
             self.port.socket,
             self.max_connections,

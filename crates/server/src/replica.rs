@@ -6,7 +6,7 @@ use shardroot_store::{Error, Store};
 use shardroot_wire::pb;
 use tonic::service::RoutesBuilder;
 
-use crate::hang;
+use crate::{Peers, hang};
 
 /// A node's copy of the store, and its place in a partition.
 #[tonic::async_trait]
@@ -65,6 +65,11 @@ pub trait Replica: Send + Sync + 'static {
 
     /// Takes what is now wrong with its scheduled backups, if anything, to tell operators.
     fn note_backup_fault(&self, _fault: Option<String>) {}
+
+    /// Its connections to other nodes, if it makes calls of its own. The node's service shares them.
+    fn peers(&self) -> Option<Peers> {
+        None
+    }
 
     /// Adds services to the node's port. One named `Peer` needs the peer role, and any other admin.
     fn add_services(&self, _routes: &mut RoutesBuilder) {}

@@ -10,10 +10,12 @@ mod dial;
 mod encoded;
 mod feed;
 mod history;
+mod names;
 mod query_stream;
 mod read;
 pub mod read_stream;
 mod status;
+mod target;
 mod tls;
 
 use shardroot_types::{Bytes, Head, Level, Levels, Root, limits};
@@ -23,15 +25,16 @@ pub use codec::decode;
 pub use commit::is_undecided;
 pub use commit_batch::{ReceivedBatch, Sender};
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
-pub use dial::{
-    CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, Line, PEER_FRAME_BYTES, PEER_STREAM_WINDOW,
-    PING_TIMEOUT, STREAM_WINDOW, dial, dial_peer, dial_peer_for_bulk, dial_peer_untimed,
-    dial_untimed,
-};
+pub use dial::{Line, dial, dial_untimed};
 pub use feed::{parse_positions, parse_site};
 pub use history::parse_cursor;
+pub use names::Names;
 pub use query_stream::{EncodedQuery, QueryBatch, query_stream};
 pub use status::{commit_status, status_of, trailers};
+pub use target::{
+    BULK_PING_TIMEOUT, CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES,
+    PEER_STREAM_WINDOW, PING_AFTER, PING_TIMEOUT, STREAM_WINDOW, Target, pinging,
+};
 pub use tls::{Grants, Right, Tls, TlsFiles, Trusted};
 
 /// The messages and services of package `shardroot.v1`.

@@ -15,7 +15,6 @@ use shardroot_store::{Commit, Expect};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Seat, VotersRequest};
 use shardroot_wire::{Malformed, status_of};
-use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use super::control::refusal_status;
@@ -44,30 +43,25 @@ pub async fn ask(
     let offer = Some(pb::Voters { generation: seat.generation, list, challenge: 0 });
     let request =
         VotersRequest { cluster: seat.cluster.clone(), partition: seat.partition, offer, proof };
-    let call = async |addr: &str| {
-        let mut node = PeerClient::new(shared.dial(addr)?);
-        let exchange = async {
-            let mut request = request.clone();
-            loop {
-                let answer = node.exchange_voters(request.clone()).await?.into_inner();
-                if answer.challenge == 0 {
-                    return list_in(&answer);
-                }
-                shared.inbox()?.request(Request::ProveLead(term)).await.map_err(refusal_status)?;
-                request.proof = Some(answer.challenge);
+    let exchange = |channel| async {
+        let (mut node, mut request) = (PeerClient::new(channel), request.clone());
+        loop {
+            let answer = node.exchange_voters(request.clone()).await?;
+            let challenge = answer.get_ref().challenge;
+            if challenge == 0 {
+                return Ok(answer);
             }
-        };
-        timeout(CALL_TIMEOUT, exchange)
-            .await
-            .map_err(|_| Status::unavailable("it did not answer"))?
+            shared.inbox()?.request(Request::ProveLead(term)).await.map_err(refusal_status)?;
+            request.proof = Some(challenge);
+        }
     };
     let mut calls = FuturesUnordered::new();
     for host in find(map, seat).map_or(&[][..], |catalogue| &catalogue.hosts) {
-        calls.push(call(&host.addr));
+        calls.push(shared.peers.call(&host.addr, CALL_TIMEOUT, exchange));
     }
     let mut why = "see `cluster status`".to_owned();
     while let Some(answer) = calls.next().await {
-        match answer {
+        match answer.and_then(|voters| list_in(&voters)) {
             Ok(list) => return list.map_or(Listing::Unlisted, Listing::Listed),
             Err(status) if status.code() == Code::FailedPrecondition => {
                 why = status.message().into()

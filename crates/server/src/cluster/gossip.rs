@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shardroot_replication::era;
 use shardroot_wire::pb::peer_client::PeerClient;
@@ -14,7 +15,6 @@ use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
-use tonic::transport::Channel;
 
 use super::{Shared, blocking, catalogue, lone, map, seat};
 
@@ -42,6 +42,7 @@ pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
     let hosts = others.filter(|it| it.partition != seat.partition).flat_map(|it| it.hosts);
     let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
     addrs.sort_by_cached_key(|_| (shared.env.random)());
+    join_all(addrs.iter().take(WITNESSES).map(|addr| shared.peers.look_up(addr))).await;
     let calls = addrs.iter().map(|addr| exchange(shared, seat, addr));
     timeout(WITNESS_TIMEOUT, successes(calls, WITNESSES - 1)).await.ok();
     check_generation(seat, map::placement(&shared.load_map().await, seat.partition))
@@ -80,8 +81,8 @@ pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Resu
 
 /// The map of the node at `addr`, if it soon gives it. This writes nothing.
 pub async fn map_of(shared: &Shared, seat: &Seat, addr: &str) -> Option<ClusterMap> {
-    let client = PeerClient::new(shared.dial(addr).ok()?);
-    timeout(WITNESS_TIMEOUT, call(&client, seat, 0, <_>::default())).await.ok()?.ok()?
+    shared.peers.look_up(addr).await;
+    timeout(WITNESS_TIMEOUT, call(shared, addr, seat, 0, <_>::default())).await.ok()?.ok()?
 }
 
 /// Runs `calls`, a few at a time, until `enough` of them have succeeded, or all have ended.
@@ -232,7 +233,7 @@ pub async fn make_known(shared: &Arc<Shared>, seat: &Seat, host: pb::Host) {
         let news = &ClusterMap { placements, level: map.level, ..ClusterMap::default() };
         // It counts once it comes back, as it does from a node that could not write it.
         let tell = async |addr: &str| {
-            call(&PeerClient::new(shared.dial(addr)?), seat, 0, news.clone()).await.ok();
+            call(shared, addr, seat, 0, news.clone()).await.ok();
             exchange(shared, seat, addr).await
         };
         successes(first.hosts.iter().map(|host| tell(&host.addr)), 1).await;
@@ -290,7 +291,7 @@ async fn announce(shared: &Arc<Shared>, seat: &Seat, placement: Placement) {
         tracing::warn!("cannot record the partition's nodes: {}", status.message());
     }
     let calls = others.iter().map(|host| exchange_or_log(shared, seat, &host.addr));
-    futures_util::future::join_all(calls).await;
+    join_all(calls).await;
 }
 
 async fn exchange_or_log(shared: &Arc<Shared>, seat: &Seat, addr: &str) {
@@ -301,20 +302,22 @@ async fn exchange_or_log(shared: &Arc<Shared>, seat: &Seat, addr: &str) {
 
 /// Leaves this node and the one at `addr` with the merge of their maps.
 pub async fn exchange(shared: &Arc<Shared>, seat: &Seat, addr: &str) -> Result<(), Status> {
-    let client = PeerClient::new(shared.dial(addr)?);
     let digest = *shared.map.digest.borrow();
-    let Some(theirs) = call(&client, seat, digest, <_>::default()).await? else { return Ok(()) };
+    let Some(theirs) = call(shared, addr, seat, digest, <_>::default()).await? else {
+        return Ok(());
+    };
     let their_digest = map::digest(&theirs);
     let merged = shared.absorb_map(ClusterMap { cluster: seat.cluster.clone(), ..theirs }).await?;
     if map::digest(&merged) != their_digest {
-        call(&client, seat, map::digest(&merged), merged).await?;
+        call(shared, addr, seat, map::digest(&merged), merged).await?;
     }
     Ok(())
 }
 
 /// Gives a node news, and brings back its map unless that has `digest`.
 async fn call(
-    client: &PeerClient<Channel>,
+    shared: &Shared,
+    addr: &str,
     seat: &Seat,
     digest: u64,
     ClusterMap { placements, level, .. }: ClusterMap,
@@ -322,9 +325,8 @@ async fn call(
     let cluster = seat.cluster.clone();
     let request =
         pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements, level };
-    let response = timeout(CALL_TIMEOUT, client.clone().gossip(request)).await;
-    let response = response.map_err(|_| Status::unavailable("it did not answer"))?;
-    Ok(response?.into_inner().map)
+    let call = |channel| async { PeerClient::new(channel).gossip(request).await };
+    Ok(shared.peers.call(addr, CALL_TIMEOUT, call).await?.map)
 }
 
 /// The other side of [`exchange`].
@@ -404,7 +406,7 @@ mod tests {
 
     /// A leader that writes a new member into its map only after that has fetched it.
     #[derive(Clone)]
-    struct Late(Seat, Arc<AtomicUsize>);
+    struct Late(Seat, Arc<AtomicUsize>, String);
 
     #[tonic::async_trait]
     impl Peer for Late {
@@ -447,7 +449,7 @@ mod tests {
         }
 
         fn standing(&self) -> Standing {
-            Standing::default()
+            Standing { addr: self.2.as_str().into(), ..Standing::default() }
         }
 
         async fn read_barrier(&self) -> Result<(), String> {
@@ -470,7 +472,8 @@ mod tests {
         let seat = Seat { cluster, addr, id: 1, ..Seat::default() };
         let config = Config { listen: "127.0.0.1:0".parse().unwrap(), ..Config::default() };
         let listener = Listener::bind(config).await.unwrap();
-        let leader = listener.serve(Arc::new(Late(seat.clone(), Arc::default())));
+        let late = Late(seat.clone(), Arc::default(), listener.addr().to_string());
+        let leader = listener.serve(Arc::new(late));
 
         shared.join(&leader.addr().to_string(), seat.clone(), true).await.unwrap();
         assert!(map::host(&shared.load_map().await, &seat).is_some());

@@ -4,8 +4,6 @@
 //! even in a socket's buffer. An answer goes back on the link that brought what it answers, where it
 //! carries TCP's acknowledgement too. Replication allows for lost messages, so nothing here waits or
 //! retries: a message that meets a full queue or a broken connection is dropped.
-//!
-//! Only the heartbeats' link has pings. On a slow network, one would time out behind the entries.
 
 mod uncopied;
 
@@ -17,12 +15,12 @@ use std::time::Duration;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use shardroot_replication::{Input, Message, NodeId, Traffic};
 use shardroot_wire::pb::{Envelope, Hello, Seat};
-use shardroot_wire::{dial_peer, dial_peer_untimed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tonic::{Code, Status, Streaming};
 
 use super::{Shared, hello};
+use crate::peers::Purpose;
 
 /// The most bytes queued on one link: entries, and everything else.
 const BULK_BYTES: usize = 128 << 20;
@@ -118,8 +116,8 @@ impl Dialled {
         let envelopes = stream::iter([opening]).chain(queued);
         let task = tokio::spawn(async move {
             let carried = async {
-                let dial = if is_bulk { dial_peer_untimed } else { dial_peer };
-                let channel = dial(&addr, shared.settings.tls.as_ref())?;
+                let purpose = if is_bulk { Purpose::Entries } else { Purpose::Heartbeats };
+                let channel = shared.peers.open(&addr, purpose).await?;
                 let answers = uncopied::link(channel, envelopes).await?;
                 deliver(&shared, answers.into_inner(), None).await
             };

@@ -58,9 +58,8 @@ use shardroot_wire::pb::{self, Role, Seat};
 use tokio::sync::{Mutex, RwLock, SetOnce, watch};
 use tonic::Status;
 use tonic::service::RoutesBuilder;
-use tonic::transport::Channel;
 
-use crate::{Replica, Standing};
+use crate::{Peers, Replica, Standing};
 use driver::Inbox;
 use map::MapFile;
 use metered::Metered;
@@ -90,6 +89,7 @@ pub struct Member(Arc<Shared>);
 /// What all of a member's tasks share.
 struct Shared {
     settings: Settings,
+    peers: Peers,
     env: Env,
     options: Options,
     process: Process,
@@ -174,6 +174,7 @@ impl Member {
             pins: source::Pins::default(),
             stopping: SetOnce::new(),
             closed: SetOnce::new(),
+            peers: Peers::new(settings.tls.clone()),
             settings,
             env,
             options: Options { create: false, ..options },
@@ -308,6 +309,10 @@ impl Replica for Member {
         if is_in_cluster { self.0.map.load() } else { Default::default() }
     }
 
+    fn peers(&self) -> Option<Peers> {
+        Some(self.0.peers.clone())
+    }
+
     fn add_services(&self, routes: &mut RoutesBuilder) {
         let peer = PeerServer::new(peer::Service(self.0.clone()));
         let peer = peer.max_decoding_message_size(PEER_MESSAGE_BYTES);
@@ -343,10 +348,6 @@ impl Shared {
 
     fn dir(&self) -> &Path {
         self.env.disk.location()
-    }
-
-    fn dial(&self, addr: &str) -> Result<Channel, Status> {
-        Ok(shardroot_wire::dial_peer(addr, self.settings.tls.as_ref())?)
     }
 
     /// A random time up to `most`, which keeps nodes that start together out of step.

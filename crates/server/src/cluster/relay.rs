@@ -8,7 +8,6 @@ use futures_util::stream::{BoxStream, FuturesUnordered};
 use shardroot_wire::Malformed;
 use shardroot_wire::pb::cluster_client::ClusterClient;
 use shardroot_wire::pb::{DescribeRequest, Description};
-use tokio::time::timeout;
 use tonic::Status;
 
 use super::Shared;
@@ -32,7 +31,7 @@ pub async fn describe(shared: &Arc<Shared>, partitions: &[u32]) -> Result<Descri
 
 /// The description of the node at `addr`, if it soon gives it.
 pub async fn ask(shared: Arc<Shared>, addr: String) -> Option<Description> {
-    let mut node = ClusterClient::new(shared.dial(&addr).ok()?);
-    let answer = timeout(PATIENCE, node.describe(DescribeRequest::default())).await.ok()?;
-    Some(answer.ok()?.into_inner()).filter(|description| description.addr == addr)
+    let call =
+        |channel| async { ClusterClient::new(channel).describe(DescribeRequest::default()).await };
+    shared.peers.call(&addr, PATIENCE, call).await.ok()
 }

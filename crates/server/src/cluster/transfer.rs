@@ -8,13 +8,13 @@ use futures_util::{StreamExt, stream};
 use shardroot_replication::Member;
 use shardroot_replication::life::{self, Opening};
 use shardroot_store::{Bytes, Level};
-use shardroot_wire::dial_peer_for_bulk;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{Chunk, FetchRequest, Seat};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
 use super::{PEER_MESSAGE_BYTES, Shared, hello};
+use crate::peers::Purpose;
 
 /// A source is dead once none of its connections has brought a byte for this many seconds.
 const SILENT_SECONDS: u32 = 4;
@@ -40,8 +40,7 @@ impl Line {
         let outgoing =
             stream::iter([opening]).chain(stream::poll_fn(move |it| asked.poll_recv(it)));
         let fetched = shared.fetched.clone();
-        let channel =
-            dial_peer_for_bulk(&peer.address, shared.settings.tls.as_ref(), fetched.clone())?;
+        let channel = shared.peers.open(&peer.address, Purpose::Image(fetched.clone())).await?;
         let mut client = PeerClient::new(channel).max_decoding_message_size(PEER_MESSAGE_BYTES);
         let chunks = unless_silent(&fetched, client.fetch(outgoing)).await?.into_inner();
         let mut line = Self { fetched, asks, chunks };

@@ -1,6 +1,7 @@
 //! The terms of one connection.
 
 use std::hash::Hash;
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -66,6 +67,27 @@ pub(super) fn deny(who: &Who, metrics: &Metrics, request: &str, why: String) -> 
 }
 
 impl Caller {
+    /// One that may make any call, and found so many connections `open`.
+    pub fn new(from: SocketAddr, open: usize) -> Self {
+        Self {
+            access: None,
+            grants: None,
+            who: Who::new(from, &[]),
+            share: OnceLock::new(),
+            open,
+            spare: None,
+            holders: Holders::default(),
+            roaming: Arc::new(Roaming::new(open)),
+        }
+    }
+
+    /// Lets a node's connection stay beyond the limit, though its first call only asks who this is.
+    pub fn note(&self, greeting: &Greeting) {
+        if greeting.is_a_peers() && self.access.is_none_or(|role| role == Access::Peer) {
+            self.spare.as_ref().inspect(|is_peer| is_peer.store(true, Relaxed));
+        }
+    }
+
     /// Whether it may make the call at `path`, and what must then check its messages.
     pub fn admit(&self, path: &str, metrics: &Metrics) -> Result<Option<Gate>, Status> {
         let allowed = match &self.grants {

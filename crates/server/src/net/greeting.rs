@@ -36,7 +36,7 @@ impl Greeting {
         Ok(greeting)
     }
 
-    /// Whether it came from [`shardroot_wire::dial_peer`]. Anyone can say so: it grants no access.
+    /// Whether it came from a node's [`Peers`](crate::Peers). Anyone can say so: it grants no access.
     pub fn is_a_peers(&self) -> bool {
         let mut settings = self.0[PREFACE.len() + FRAME_HEADER..].chunks_exact(SETTING);
         settings

@@ -25,10 +25,10 @@ use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
 use hyper::Request;
 use hyper::body::Bytes;
 use shardroot_wire::Grants;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tonic::{Status, body::Body, service::Routes};
@@ -39,7 +39,7 @@ pub(crate) use outgoing::{Carried, Label};
 pub(crate) use streams::{Framed, Requests, frame};
 pub(crate) use who::Who;
 
-use crate::runtimes::{self, Roaming};
+use crate::runtimes;
 use crate::service::Service;
 use crate::top::Asked;
 use caller::Caller;
@@ -93,16 +93,8 @@ impl Front {
             metrics.connections.inc();
             let front = self.clone();
             tasks.spawn(async move {
-                let caller = Caller {
-                    access: None,
-                    grants: None,
-                    share: Default::default(),
-                    who: Who::new(from, &[]),
-                    open,
-                    spare: (open >= limit).then(Arc::default),
-                    holders: Default::default(),
-                    roaming: Arc::new(Roaming::new(open)),
-                };
+                let spare = (open >= limit).then(Arc::default);
+                let caller = Caller { spare, ..Caller::new(from, open) };
                 let connection = Box::pin(front.clone().greet(socket, from, caller.clone()));
                 let end = tokio::select! {
                     end = caller.roaming.run(front.relief.as_ref(), connection) => end,
@@ -114,6 +106,22 @@ impl Front {
                 }
                 front.service.metrics.connections.dec();
             });
+        }
+    }
+
+    /// Serves the connections that the node at `addr` makes to itself, until it stops.
+    pub async fn accept_own(
+        self: Arc<Self>,
+        mut streams: mpsc::UnboundedReceiver<DuplexStream>,
+        addr: SocketAddr,
+        tasks: TaskTracker,
+    ) {
+        while let Some(Some(stream)) =
+            self.service.stopping.run_until_cancelled(streams.recv()).await
+        {
+            let front = self.clone();
+            let served = async move { front.converse(stream, Caller::new(addr, 0)).await };
+            tasks.spawn(self.cut.clone().run_until_cancelled_owned(served));
         }
     }
 
@@ -152,6 +160,7 @@ impl Front {
             return Ok(());
         };
         let greeting = greeting??;
+        caller.note(&greeting);
         let (settings, heard) = (caller.settings(&greeting, self.service.memory), Heard::default());
         let outgoing = Outgoing::default();
         let tracked = outgoing.track(greeting.put_back(&mut stream, &heard));

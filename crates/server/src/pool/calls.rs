@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -9,10 +10,10 @@ use shardroot_groups::fleet::{Ask, Call, Reply};
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Host, Result, keys};
 use shardroot_store::observer::Origin;
-use shardroot_store::{DiskHealth, Op, Seq, ShardId, Store};
+use shardroot_store::{DiskHealth, Info, Op, Seq, ShardId, Store};
 use shardroot_wire::pb::{self, cluster_client::ClusterClient, store_client::StoreClient};
-use tokio::time::timeout;
 use tonic::Status;
+use tonic::transport::Channel;
 
 use crate::service::{Service, blocking};
 
@@ -97,19 +98,39 @@ impl Service {
             return 0;
         };
         let seq_at = |addr: String| async move {
-            let channel = self.channel_to(&addr).ok().ok_or(())?;
-            let mut node = ClusterClient::new(channel.clone());
-            let described = node.describe(pb::DescribeRequest::default()).await.map_err(drop)?;
-            may_keep(described.get_ref(), served).then_some(()).ok_or(())?;
-            let mut node = StoreClient::new(channel);
-            let found = node.locate(pb::LocateRequest::default()).await.map_err(drop)?.into_inner();
-            let is_ours =
-                (&found.store_id, found.epoch) == (&format!("{:032x}", info.id), info.epoch);
-            found.head.filter(|_| is_ours).map(|head| head.seq).ok_or(())
+            let head = self.sound_head(&addr, info, served).await;
+            head.map_err(|why| format!("{addr}: {}", why.message()))
         };
-        let heads = try_join_all(Vec::from(&*members).into_iter().map(seq_at));
-        let Ok(Ok(heads)) = timeout(REPLICA_TIMEOUT, heads).await else { return 0 };
-        heads.into_iter().fold(self.backed_up(store), Seq::min)
+        let heads = try_join_all(Vec::from(&*members).into_iter().map(seq_at)).await;
+        if self.pooling.is_unsecured.swap(heads.is_err(), Relaxed) != heads.is_err() {
+            match &heads {
+                Ok(_) => tracing::info!("every replica answers again, so what waited goes on"),
+                Err(why) => tracing::warn!(
+                    "moved ranges and delivered letters are kept until every replica answers: {why}"
+                ),
+            }
+        }
+        heads.map_or(0, |heads| heads.into_iter().fold(self.backed_up(store), Seq::min))
+    }
+
+    /// The last `seq` of the member at `addr`, if it has the store of `info` and can keep `served`.
+    async fn sound_head(
+        &self,
+        addr: &str,
+        info: Info,
+        served: &BTreeSet<ShardId>,
+    ) -> Result<Seq, Status> {
+        let ask = |channel: Channel| async {
+            let mut node = ClusterClient::new(channel.clone());
+            if !may_keep(node.describe(pb::DescribeRequest::default()).await?.get_ref(), served) {
+                return Err(Status::unavailable("its disk has a fault, or it has damage"));
+            }
+            StoreClient::new(channel).locate(pb::LocateRequest::default()).await
+        };
+        let found = self.peers.call(addr, REPLICA_TIMEOUT, ask).await?;
+        let is_ours = (&found.store_id, found.epoch) == (&format!("{:032x}", info.id), info.epoch);
+        let head = found.head.filter(|_| is_ours).map(|head| head.seq);
+        head.ok_or_else(|| Status::unavailable("it does not have this store open"))
     }
 
     /// A `seq` that is in a scheduled backup, or the highest if there are none.

@@ -124,10 +124,8 @@ impl Links {
         addr: &str,
         call: impl FnOnce(ClusterClient<Channel>) -> F,
     ) -> Result<T> {
-        let failed = |why: &str| Fault::Unavailable(format!("{addr}: {why}"));
-        let node = ClusterClient::new(self.0.channel_to(addr).map_err(|it| failed(it.message()))?);
-        let answer = timeout(PATIENCE, call(node)).await.map_err(|_| failed("no answer"))?;
-        answer.map(Response::into_inner).map_err(|status| failed(status.message()))
+        let answer = self.0.peers.call(addr, PATIENCE, |channel| call(ClusterClient::new(channel)));
+        answer.await.map_err(|status| Fault::Unavailable(format!("{addr}: {}", status.message())))
     }
 
     async fn share(&self, addr: &str, map: pb::ClusterMap) -> Result<()> {
@@ -145,7 +143,7 @@ impl Machines for Links {
     async fn probe(&self, addr: &str) -> Option<Probed> {
         let request = pb::DescribeRequest::default();
         let answer = self.ask_node(addr, |mut node| async move { node.describe(request).await });
-        let found = answer.await.ok().filter(|found| found.addr == addr)?;
+        let found = answer.await.ok()?;
         let is_ours = match &found.seat {
             Some(seat) => seat.cluster.as_ref()?.nonce == self.0.standing().cluster,
             None => {

@@ -13,9 +13,8 @@ use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
 use shardroot_replication::era;
 use shardroot_store::observer::Origin;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
-use shardroot_wire::{dial_peer, trailers};
+use shardroot_wire::trailers;
 use tokio::time::timeout;
-use tonic::transport::Channel;
 use tonic::{Code, Status};
 
 use crate::cluster::map;
@@ -24,13 +23,8 @@ use crate::service::Service;
 /// After this long a node counts as hung, and the next is asked.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The ways to other nodes. None is dialled until it is called.
-#[derive(Default)]
-pub(super) struct Lines {
-    channels: Mutex<HashMap<String, Channel>>,
-    /// By partition, who answered last.
-    leaders: Mutex<HashMap<u32, String>>,
-}
+/// By partition, who answered last.
+pub(super) type Leaders = Mutex<HashMap<u32, String>>;
 
 pub(super) struct Links(pub Arc<Service>);
 
@@ -69,14 +63,6 @@ impl Service {
         };
         Err(Status::failed_precondition(why))
     }
-
-    pub(super) fn channel_to(&self, addr: &str) -> Result<Channel, Status> {
-        let mut channels = self.pooling.lines.channels.lock();
-        if !channels.contains_key(addr) {
-            channels.insert(addr.into(), dial_peer(addr, self.tls.as_ref())?);
-        }
-        Ok(channels[addr].clone())
-    }
 }
 
 impl Links {
@@ -85,9 +71,10 @@ impl Links {
         addr: &str,
         request: pb::PoolCall,
     ) -> Result<Result<(Origin, Reply)>, Status> {
-        let mut node =
-            PoolClient::new(self.0.channel_to(addr)?).max_decoding_message_size(usize::MAX);
-        let reply = node.call(request).await?.into_inner().reply;
+        let call = |channel| async {
+            PoolClient::new(channel).max_decoding_message_size(usize::MAX).call(request).await
+        };
+        let reply = self.0.peers.call(addr, CALL_TIMEOUT, call).await?.reply;
         records::decode(&reply).map_err(shardroot_wire::status_of)
     }
 }
@@ -113,7 +100,7 @@ impl Fleet for Links {
         if placement.retired.is_some() {
             return Err(Fault::Plain(partition));
         }
-        let (generation, leaders) = (placement.generation, &service.pooling.lines.leaders);
+        let (generation, leaders) = (placement.generation, &service.pooling.leaders);
         let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });
         let caller = Some(pb::PoolCaller {
             partition: standing.partition,
@@ -132,8 +119,7 @@ impl Fleet for Links {
         while !rest.is_empty() {
             let addr = rest
                 .remove(rest.iter().position(|it| Some(*it) == likeliest.as_deref()).unwrap_or(0));
-            let answer = timeout(CALL_TIMEOUT, self.ask(addr, request.clone())).await;
-            match answer.unwrap_or_else(|_| Err(Status::unavailable("no answer"))) {
+            match self.ask(addr, request.clone()).await {
                 Ok(answer) => {
                     leaders.lock().insert(partition, addr.into());
                     return answer;

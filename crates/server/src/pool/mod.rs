@@ -36,6 +36,7 @@ mod shares;
 mod steering;
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 
 use shardroot_groups::Host;
 use tokio::sync::{SetOnce, watch};
@@ -54,12 +55,14 @@ pub(crate) struct Pooling {
     desk: controller::Desk,
     due: std::sync::Arc<post::Due>,
     expiry: std::sync::Arc<expiry::News>,
-    lines: links::Lines,
+    leaders: links::Leaders,
     hints: queries::Hints,
     /// Whether it has a schedule of backups.
     is_backed_up: OnceLock<bool>,
     /// Told when this node has changed a copy's state.
     news: watch::Sender<()>,
+    /// Whether a replica failed the last question of how far it has come.
+    is_unsecured: AtomicBool,
     has_led_alone: OnceLock<()>,
     /// Set once this node has no deed that its disk's age could have brought back.
     vouched: SetOnce<()>,

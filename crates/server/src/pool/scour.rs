@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use tonic::Status;
 
 use super::keeper::{led, note};
+use crate::peers::NO_LIMIT;
 use crate::service::Service;
 
 /// How often it looks for new drops, and tries the replicas that it has missed.
@@ -66,10 +67,11 @@ async fn round(
 }
 
 async fn compact(service: &Service, addr: &str, site: Site, copy: Copy) -> Result<(), Status> {
-    let mut node = StoreClient::new(service.channel_to(addr)?);
     for shard in copy.all_shards().map(Some) {
         let header = Some(pb::Header { partition: Some(site.partition), ..<_>::default() });
-        node.compact(pb::CompactRequest { header, shard, ..<_>::default() }).await?;
+        let request = pb::CompactRequest { header, shard, ..<_>::default() };
+        let call = |channel| async { StoreClient::new(channel).compact(request).await };
+        service.peers.call(addr, NO_LIMIT, call).await?;
     }
     Ok(())
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use shardroot_groups::control::{Node, Overview, Roster, Settings, Spare};
 use shardroot_groups::records::Move;
-use shardroot_wire::Malformed;
 use shardroot_wire::pb::{self, controller_server::Controller};
+use shardroot_wire::{Malformed, Target};
 use tokio::time::timeout;
 use tonic::{Request, Response, Result, Status};
 
@@ -65,7 +65,7 @@ impl Controller for Steering {
     ) -> Result<Response<pb::Done>> {
         Who::log(&request);
         let pb::SparesRequest { add, remove } = request.into_inner();
-        add.iter().try_for_each(|host| self.0.channel_to(&host.addr).map(drop))?;
+        add.iter().try_for_each(|host| Target::parse(&host.addr).map(drop))?;
         let change = |Roster { spares, .. }: &mut Roster| {
             spares.retain(|addr, _| !remove.contains(addr));
             for pb::Host { addr, zone, .. } in add {

@@ -35,10 +35,10 @@ use tonic::Status;
 use tonic::service::{Routes, RoutesBuilder};
 use tonic_health::pb::health_server::HealthServer;
 
-use crate::Replica;
 use crate::monitor::Metrics;
 use crate::shares::Shares;
 use crate::top::Top;
+use crate::{Peers, Replica};
 pub(crate) use admit::reached;
 use history::History;
 pub(crate) use history::SharedSnapshot;
@@ -53,6 +53,7 @@ type Sender<T> = mpsc::Sender<Result<T, Status>>;
 /// What all of a node's calls share.
 pub(crate) struct Service {
     pub replica: Arc<dyn Replica>,
+    pub peers: Peers,
     pub tls: Option<Tls>,
     /// The store's budget.
     pub memory: u64,
@@ -78,6 +79,7 @@ impl Service {
     pub fn new(replica: Arc<dyn Replica>, tls: Option<Tls>, memory: u64) -> Arc<Self> {
         let metrics = Metrics::default();
         Arc::new(Self {
+            peers: replica.peers().unwrap_or_else(|| Peers::new(tls.clone())),
             replica,
             tls: tls.map(Tls::for_node),
             memory,

@@ -3,7 +3,7 @@
 //! The node does this itself, so it works for every client. The other copy goes through its own
 //! read barrier, so its answer holds all that was saved before the call.
 
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,7 @@ use super::parcel::Parcel;
 use super::{Sender, Service};
 use crate::Standing;
 use crate::net::frame;
+use crate::peers::{NO_LIMIT, Purpose};
 
 /// The most calls that wait for other copies at once. An answer can be 32 MiB.
 const RELAYS: usize = 8;
@@ -33,9 +34,8 @@ const HISTORY_WAIT: Duration = Duration::from_secs(15);
 
 pub(super) type Copy = StoreClient<Channel>;
 
-/// The ways to the partition's other nodes. None is dialled until there is damage.
+/// What the calls to the partition's other nodes share.
 pub(super) struct Relay {
-    channels: Mutex<HashMap<String, Channel>>,
     turns: Semaphore,
     /// When each copy was first and last asked for history in vain, since it last answered.
     away: Mutex<HashMap<String, Range<Instant>>>,
@@ -43,7 +43,7 @@ pub(super) struct Relay {
 
 impl Relay {
     pub fn new() -> Self {
-        Self { channels: Mutex::default(), turns: Semaphore::new(RELAYS), away: Mutex::default() }
+        Self { turns: Semaphore::new(RELAYS), away: Mutex::default() }
     }
 
     /// Notes that `addr` did not answer when it was `asked`, and says whether it may soon be back.
@@ -87,7 +87,11 @@ impl Service {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        self.ask_all(self.other_copies()?, store, damage, |it, header| ask(copy(it), header)).await
+        let ask = &ask;
+        let shared = |addr: String, header| async move {
+            self.peers.call(&addr, NO_LIMIT, |it| ask(copy(it), header)).await
+        };
+        self.ask_all(store, damage, shared).await
     }
 
     /// The same on connections of its own, since a few unread streams would block a shared one.
@@ -113,26 +117,24 @@ impl Service {
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
-        let dial =
-            |addr: String| shardroot_wire::dial(&addr, self.tls.as_ref()).map(|it| (addr, it));
-        let channels = self.others().into_iter().map(dial).collect::<Result<_, _>>()?;
-        self.ask_all(channels, store, lack, ask).await
+        let ask = &ask;
+        let apart = |addr: String, header| async move {
+            let channel = self.peers.open(&addr, Purpose::Relayed).await?;
+            ask(channel, header).await.map(Response::into_inner)
+        };
+        self.ask_all(store, lack, apart).await
     }
 
-    async fn ask_all<T, F>(
+    async fn ask_all<T, F: Future<Output = Result<T, Status>>>(
         &self,
-        channels: Vec<(String, Channel)>,
         store: &Store,
         damage: Status,
-        ask: impl Fn(Channel, Option<pb::Header>) -> F,
-    ) -> Result<T, Status>
-    where
-        F: Future<Output = Result<Response<T>, Status>>,
-    {
+        ask: impl Fn(String, Option<pb::Header>) -> F,
+    ) -> Result<T, Status> {
         let _turn = self.relay.turns.acquire().await;
         let header = Some(self.relayed_header(store));
-        let call = |(addr, channel)| ask(channel, header.clone()).map(|it| (addr, it));
-        let mut calls: FuturesUnordered<_> = channels.into_iter().map(call).collect();
+        let call = |addr: String| ask(addr.clone(), header.clone()).map(|it| (addr, it));
+        let mut calls: FuturesUnordered<_> = self.others().into_iter().map(call).collect();
         let (mut failures, asked) = (Vec::new(), Instant::now());
         while let Some((addr, answer)) = calls.next().await {
             if answer.as_ref().err().is_none_or(is_lack) {
@@ -141,7 +143,7 @@ impl Service {
             match answer {
                 Ok(answer) => {
                     self.metrics.relayed_reads.inc();
-                    return Ok(answer.into_inner());
+                    return Ok(answer);
                 }
                 Err(status) if is_lack(&status) => {}
                 Err(status) => failures.push((addr, status)),
@@ -173,18 +175,6 @@ impl Service {
     fn others(&self) -> Vec<String> {
         let Standing { members, addr, .. } = self.replica.standing();
         members.iter().filter(|&member| **member != *addr).cloned().collect()
-    }
-
-    fn other_copies(&self) -> Result<Vec<(String, Channel)>, Status> {
-        let (others, mut channels) = (self.others(), self.relay.channels.lock());
-        channels.retain(|addr, _| others.contains(addr));
-        for addr in others {
-            if let Entry::Vacant(place) = channels.entry(addr) {
-                let channel = shardroot_wire::dial_peer(place.key(), self.tls.as_ref())?;
-                place.insert(channel);
-            }
-        }
-        Ok(Vec::from_iter(channels.clone()))
     }
 }
 

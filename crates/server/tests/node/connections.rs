@@ -63,7 +63,11 @@ async fn a_peer_that_connects_beside_a_crowd_gets_a_full_window_without_tls() {
     let addr = node.addr().to_string();
     let _crowd = join_all((0..100).map(|_| TcpStream::connect(&addr))).await;
     assert!(window(&addr, shardroot_wire::dial).await < 64 << 10);
-    assert_eq!(window(&addr, shardroot_wire::dial_peer).await, STREAM_WINDOW);
+    let as_peer = |addr: &str, _: Option<&Tls>| {
+        let endpoint = shardroot_wire::Target::parse(addr)?.endpoint();
+        Ok(endpoint.initial_stream_window_size(shardroot_wire::PEER_STREAM_WINDOW).connect_lazy())
+    };
+    assert_eq!(window(&addr, as_peer).await, STREAM_WINDOW);
 }
 
 #[tokio::test]

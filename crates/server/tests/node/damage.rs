@@ -220,7 +220,7 @@ async fn a_feed_waits_for_a_while_for_the_only_copy_that_has_its_history() {
         back.is_some()
     })
     .await;
-    let standing = Standing { role: Role::Follower, ..Standing::default() };
+    let standing = Standing { role: Role::Follower, addr: away.into(), ..Standing::default() };
     let node = back.unwrap().serve(Arc::new(Fixed(copies.stores[2].clone(), standing)));
     feed.next().await.unwrap();
     drop(feed);

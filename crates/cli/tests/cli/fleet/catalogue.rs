@@ -272,7 +272,7 @@ fn the_catalogue_takes_a_first_list_only_from_one_that_has_led_since_it_asked() 
         let request = pb::VotersRequest { cluster, partition, offer, proof };
         let ask = |machine| {
             shardroot_server::runtime().unwrap().block_on(async {
-                let channel = shardroot_wire::dial_peer(&rig.addr(machine), None).unwrap();
+                let channel = shardroot_wire::dial(&rig.addr(machine), None).unwrap();
                 pb::peer_client::PeerClient::new(channel)
                     .exchange_voters(request.clone())
                     .await
