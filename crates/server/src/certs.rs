@@ -197,6 +197,8 @@ fn params(name: &str, hosts: &[String], life: Duration) -> io::Result<Certificat
         let message = format!("\"{bad}\" is not a host name or an IP address: leave out any port");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
+    // A handshake drops a name's final dot, and matches no certificate that has one.
+    let hosts = Vec::from_iter(hosts.iter().map(|host| host.trim_end_matches('.').to_owned()));
     let mut params = CertificateParams::new(hosts).map_err(io::Error::other)?;
     params.distinguished_name.push(DnType::CommonName, name);
     // Backdated, for machines whose clocks are behind.
@@ -224,4 +226,10 @@ fn save(path: &Path, pem: &str, mode: u32) -> io::Result<()> {
 
 fn blame(path: &Path, error: impl fmt::Display) -> io::Error {
     io::Error::other(format!("{}: {error}", path.display()))
+}
+
+#[test]
+fn a_name_is_certified_without_its_final_dot() {
+    let names = |host: &str| params("node", &[host.into()], LIFE).unwrap().subject_alt_names;
+    assert_eq!(names("db.example."), names("db.example"));
 }

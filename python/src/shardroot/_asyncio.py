@@ -70,7 +70,7 @@ class AsyncClient(Handle):
         """See `Client.partitions`."""
         return await self._run(Core.partitions)
 
-    async def watch(
+    def watch(
         self,
         after: int | str,
         shards: Sequence[int] | None = None,
@@ -78,10 +78,9 @@ class AsyncClient(Handle):
     ) -> AsyncGenerator[Changes, None]:
         """See `Client.watch`."""
         feed = _feed.of_shards(after, shards, prefixes)
-        while True:
-            yield feed.note(await self._run(feed.next))
+        return _feed.AsyncBatches(feed, lambda: self._run(feed.next))
 
-    async def follow(
+    def follow(
         self,
         after: str | None = None,
         *,
@@ -90,8 +89,7 @@ class AsyncClient(Handle):
     ) -> AsyncGenerator[Events, None]:
         """See `Client.follow`."""
         feed = _feed.of_groups(after, lanes, snapshot)
-        while True:
-            yield feed.note(await self._run(feed.next))
+        return _feed.AsyncBatches(feed, lambda: self._run(feed.next))
 
     async def close(self) -> None:
         """See `Client.close`."""

@@ -1,7 +1,7 @@
 """The change feed."""
 
-from collections.abc import Callable, Sequence
-from typing import Generic, TypeVar
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from typing import Any, Generic, NoReturn, TypeVar
 
 from shardroot._errors import Invalid
 from shardroot._native import Core, Feed, Pending
@@ -29,6 +29,38 @@ class Following(Generic[Batch]):
     def note(self, batch: Batch) -> Batch:
         self._cursor = batch.cursor
         return batch
+
+    def hang_up(self) -> None:
+        """Drops any batch that is on its way. The next follows the last that was noted."""
+        self._open = None
+
+
+class AsyncBatches(AsyncGenerator[Batch, None]):
+    """A feed that outlives a cancelled wait, which would end a real generator in silence."""
+
+    def __init__(self, feed: Following[Batch], fetch: Callable[[], Awaitable[Batch]]) -> None:
+        self._feed: Following[Batch] = feed
+        self._fetch: Callable[[], Awaitable[Batch]] = fetch
+        self._is_closed = self._is_waiting = False
+
+    async def asend(self, value: None) -> Batch:
+        if self._is_closed:
+            raise StopAsyncIteration
+        if self._is_waiting:
+            raise RuntimeError("another task is already waiting for this feed")
+        self._is_waiting = True
+        try:
+            return self._feed.note(await self._fetch())
+        except BaseException:
+            self._feed.hang_up()
+            raise
+        finally:
+            self._is_waiting = False
+
+    async def athrow(self, typ: Any, val: Any = None, tb: Any = None) -> NoReturn:
+        self._is_closed = True
+        self._feed.hang_up()
+        raise val or typ
 
 
 def of_shards(
