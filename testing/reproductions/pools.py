@@ -26,9 +26,14 @@ class Pool:
     """Blank nodes until `form` or a restore. The catalogue's three come last."""
 
     def __init__(
-        self, *flags: object, partitions: int = 2, replicas: int = 1, name: str = "pool"
+        self,
+        *flags: object,
+        partitions: int = 2,
+        replicas: int = 1,
+        name: str = "pool",
+        stderr: int = subprocess.DEVNULL,
     ) -> None:
-        self.name, self.flags, self.replicas = name, flags, replicas
+        self.name, self.flags, self.replicas, self.stderr = name, flags, replicas, stderr
         self.addrs = free_addrs(partitions * replicas + 3)
         self.dirs = [TMP / f"{name}-{addr.split(':')[1]}" for addr in self.addrs]
         self.at = ("--addr", ",".join(self.addrs[:-3]))
@@ -45,7 +50,8 @@ class Pool:
     def start(self, *nodes: int) -> None:
         for n in nodes:
             where = ("--cluster", self.name, "--dir", self.dirs[n], "--listen", self.addrs[n])
-            self.children[n] = spawn("serve", *where, "--memory", "32MiB", *self.flags)
+            flags = (*where, "--memory", "32MiB", *self.flags)
+            self.children[n] = spawn("serve", *flags, stderr=self.stderr)
 
     def kill(self, *nodes: int) -> None:
         """All of them, if none is named."""

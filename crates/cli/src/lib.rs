@@ -15,6 +15,7 @@ pub mod progress;
 pub mod remote;
 pub mod runtime;
 mod scratch;
+mod task;
 mod text;
 mod writer;
 

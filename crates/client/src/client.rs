@@ -88,6 +88,13 @@ impl Client {
         Self::open(self.route().fleet.inherit(config, Handle::current()), Arc::default(), partition)
     }
 
+    /// Makes this client a run of `task`, which may be any bytes. No commit that an earlier run has left
+    /// on its way, as when it was killed, then applies behind a commit of this one in the same
+    /// partition. Runs that are alive go on. Call it before the first commit: later calls do nothing.
+    pub fn take_over(&self, task: &[u8]) {
+        self.route().fleet.task.get_or_init(|| crate::Position::of(task).0);
+    }
+
     /// Saves `commit`. It is queued by this call, whether or not the future is awaited, and applies
     /// at most once and after the commits queued before it, through any failover.
     ///

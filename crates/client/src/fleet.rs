@@ -1,7 +1,7 @@
 //! What all partitions share: the first addresses, the connections, and what is known.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
@@ -33,6 +33,8 @@ pub(crate) struct Fleet {
     pub known: Arc<Known>,
     pub unnamed: Arc<Unnamed>,
     pub feed_lines: FeedLines,
+    /// See [`Client::take_over`](crate::Client::take_over).
+    pub task: OnceLock<u64>,
     connections: Mutex<HashMap<String, Line>>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
@@ -72,7 +74,7 @@ impl Fleet {
         runtime: Handle,
         (known, unnamed): (Arc<Known>, Arc<Unnamed>),
     ) -> Arc<Self> {
-        let (feed_lines, connections, map_asked, refusing, slow) = Default::default();
+        let (feed_lines, task, connections, map_asked, refusing, slow) = Default::default();
         Arc::new(Self {
             seeds,
             config,
@@ -80,6 +82,7 @@ impl Fleet {
             known,
             unnamed,
             feed_lines,
+            task,
             connections,
             map_asked,
             refusing,

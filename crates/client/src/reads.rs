@@ -11,9 +11,9 @@ use shardroot_types::limits;
 use shardroot_wire::{EncodedQuery, QueryBatch, pb, query_stream};
 use tokio::time::Instant;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Code, Response, Status, Streaming};
+use tonic::{Code, Status};
 
-use crate::lane::{Lane, TICK, Traffic};
+use crate::lane::{Lane, Opening, TICK, Traffic};
 use crate::readers::Readers;
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
@@ -159,11 +159,13 @@ impl Traffic for Queries {
     // A late answer is of little use, and a refused read is safe to ask again.
     const HASTE: u32 = 2;
 
-    async fn open(
+    fn open(
+        &self,
+        _: &Route,
         node: &Node,
         batches: ReceiverStream<QueryBatch>,
-    ) -> tonic::Result<Response<Streaming<pb::AnswerBatch>>> {
-        query_stream(node.line.channel.clone(), batches).await
+    ) -> Opening<pb::AnswerBatch> {
+        Box::pin(query_stream(node.line.channel.clone(), batches))
     }
 
     fn tick(&self) -> Duration {

@@ -103,6 +103,16 @@ pub(crate) fn change(
 impl<F: Fleet> Pool<F> {
     /// Makes, replaces or removes a rule in every pooled partition. After a failure, call it again.
     pub async fn retain(&self, pattern: &Bytes, after: Option<Duration>) -> Result<()> {
+        self.retain_in(None, pattern, after).await.map(drop)
+    }
+
+    /// The same, but it changes no other `edition` of the rules. It gives such a one, if it meets it.
+    pub async fn retain_in(
+        &self,
+        edition: Option<u64>,
+        pattern: &Bytes,
+        after: Option<Duration>,
+    ) -> Result<Option<u64>> {
         check(pattern).and(after.map_or(Ok(()), check_age)).map_err(Fault::Refused)?;
         loop {
             let (all, mut wanted) = self.editions().await?;
@@ -110,7 +120,12 @@ impl<F: Fleet> Pool<F> {
                 Some(after) => wanted.rules.insert(pattern.clone(), after),
                 None => wanted.rules.remove(pattern),
             };
-            wanted.edition += u64::from(before != after);
+            if before != after {
+                if edition.is_some_and(|it| it != wanted.edition) {
+                    return Ok(Some(wanted.edition));
+                }
+                wanted.edition += 1;
+            }
             if all.is_empty() {
                 return Err(Fault::Refused("the partitions were made without --groups".into()));
             }
@@ -123,7 +138,7 @@ impl<F: Fleet> Pool<F> {
                 has_written |= self.give(*site, seen.as_ref(), &wanted).await?;
             }
             if !has_written {
-                return Ok(());
+                return Ok(None);
             }
         }
     }

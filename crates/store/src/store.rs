@@ -22,7 +22,7 @@ use futures_channel::oneshot;
 pub use delivery::{Delivery, Sending};
 pub use erasure::Compacted;
 pub use retention::Sweep;
-pub use stream::Stream;
+pub use stream::{Breaker, Stream, Unbound};
 
 use crate::core::Core;
 use crate::deed::Deed;

@@ -4,17 +4,18 @@
 //! from another core was most of its work, so each caller encodes its own. Only the identity is
 //! left for later, since it changes from one sending to the next.
 
+use futures_util::stream::{self, Stream, StreamExt};
 use prost::Message;
 use prost::bytes::BufMut;
 use prost::encoding::{WireType, encode_key, encode_varint, message};
 use shardroot_types::{Commit, Seq};
-use tonic::codegen::tokio_stream::Stream;
+use tokio::sync::oneshot;
 use tonic::transport::Channel;
-use tonic::{Response, Streaming};
+use tonic::{Request, Response, Streaming};
 
 use crate::commit_batch::COMMITS;
 use crate::encoded::{Batch, Encoded, open};
-use crate::pb;
+use crate::{Task, pb};
 
 /// The field number of `Commit.id`.
 const ID: u32 = 1;
@@ -76,12 +77,19 @@ impl Batch for EncodedBatch {
     }
 }
 
-/// Calls `Store.CommitStream`.
+/// Calls `Store.CommitStream`. With a `task`, no batch leaves before the node knows the stream.
 pub async fn commit_stream(
     channel: Channel,
+    task: Option<Task>,
     batches: impl Stream<Item = EncodedBatch> + Send + 'static,
 ) -> tonic::Result<Response<Streaming<pb::OutcomeBatch>>> {
-    open(channel, batches).await
+    let Some(task) = task else { return open(channel, Request::new(batches)).await };
+    let (release, held) = oneshot::channel();
+    let mut request = Request::new(stream::once(held).flat_map(stream::iter).flatten());
+    task.put(request.metadata_mut());
+    let opened = open(channel, request).await?;
+    release.send(batches).ok();
+    Ok(opened)
 }
 
 #[cfg(test)]

@@ -61,12 +61,12 @@ pub(crate) trait Batch: Send + Sync + 'static {
 
 pub(crate) async fn open<B: Batch>(
     channel: Channel,
-    batches: impl Stream<Item = B> + Send + 'static,
+    request: Request<impl Stream<Item = B> + Send + 'static>,
 ) -> tonic::Result<Response<Streaming<B::Answers>>> {
     let mut grpc = Grpc::new(channel).max_decoding_message_size(usize::MAX);
     grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
     let path = PathAndQuery::from_static(B::PATH);
-    grpc.streaming(Request::new(batches), path, BatchCodec(PhantomData)).await
+    grpc.streaming(request, path, BatchCodec(PhantomData)).await
 }
 
 struct BatchCodec<B>(PhantomData<B>);

@@ -16,6 +16,7 @@ mod read;
 pub mod read_stream;
 mod status;
 mod target;
+mod task;
 mod tls;
 
 use shardroot_types::{Bytes, Head, Level, Levels, Root, limits};
@@ -35,6 +36,7 @@ pub use target::{
     BULK_PING_TIMEOUT, CONNECT_TIMEOUT, CONNECTION_WINDOW, FRAME_BYTES, PEER_FRAME_BYTES,
     PEER_STREAM_WINDOW, PING_AFTER, PING_TIMEOUT, STREAM_WINDOW, Target, pinging,
 };
+pub use task::{Task, edition_in, put_edition};
 pub use tls::{Grants, Right, Tls, TlsFiles, Trusted};
 
 /// The messages and services of package `shardroot.v1`.

@@ -67,7 +67,7 @@ pub async fn query_stream(
     channel: Channel,
     batches: impl Stream<Item = QueryBatch> + Send + 'static,
 ) -> tonic::Result<Response<Streaming<pb::AnswerBatch>>> {
-    open(channel, batches).await
+    open(channel, tonic::Request::new(batches)).await
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ use crate::groups::letters::{NotUpgraded, drain, release};
 use crate::json::{Failure, ResultLine};
 use crate::output::Output;
 use crate::runtime;
+use crate::task::Task;
 
 #[derive(clap::Args)]
 #[command(mut_arg("addr", |addr| addr.required(true)))]
@@ -27,6 +28,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let group = Group::new(args.group.into_vec());
     runtime::block_on(async {
         let client = args.remote.connect().await?;
+        Task::AllKeys(Some(&group)).begin(&client);
         client.group(group.clone()).locate().await?;
         let drained = match drain(&client, &group, &args.remote).await {
             Err(error) if error.is::<NotUpgraded>() => return Err(error),

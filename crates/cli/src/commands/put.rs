@@ -11,6 +11,7 @@ use crate::groups::GroupArgs;
 use crate::json::{Failure, ResultLine};
 use crate::output::Output;
 use crate::runtime;
+use crate::task::Task;
 use crate::writer::WriterArgs;
 
 #[derive(clap::Args)]
@@ -79,6 +80,7 @@ impl Change {
         self.writer.with_groups(
             |_| has_group,
             |writer| {
+                Task::Key(commit.group.as_deref(), self.shard(), &self.key()).begin_in(writer);
                 let (outcome, found) = runtime::block_on(writer.commit_located(commit));
                 let out = out.in_partition(found.or(named));
                 match outcome.map_err(Failure::from) {

@@ -12,6 +12,7 @@ use crate::args::Span;
 use crate::json::{Failure, Field, ResultLine};
 use crate::output::Output;
 use crate::runtime;
+use crate::task::Task;
 use crate::writer::{Writer, WriterArgs};
 
 #[derive(clap::Subcommand)]
@@ -135,6 +136,7 @@ impl Rule {
             runtime::block_on(client.set_pool_retention(pattern.clone(), after))?;
             return print(&pattern, after, out);
         }
+        Task::Rule(group.as_deref(), &pattern).begin_in(writer);
         let commit = Commit { group, ..Commit::new().op(Op::SetRetention { pattern, after }) };
         let (outcome, found) = runtime::block_on(writer.commit_located(commit));
         let saved = ResultLine::Saved(outcome.map_err(Failure::from)?, <_>::default());

@@ -13,6 +13,7 @@ use crate::args::Remote;
 use crate::json::{CUT_SHORT, Failure, Input, Spelled, in_plain_words, key_mark};
 use crate::output::Output;
 use crate::progress;
+use crate::task::Task;
 
 const COMMIT_KEYS: usize = 1024;
 const COMMIT_BYTES: usize = 4 << 20;
@@ -110,6 +111,7 @@ pub async fn run(
     out: Output,
 ) -> Result<()> {
     let client = remote.connect().await?;
+    Task::AllKeys(Some(&group)).begin(&client);
     client.group(group.clone()).locate().await?;
     let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
     let (mut summary, mut entries, mut bytes) = (Summary::default(), Entries::new(), 0);

@@ -20,14 +20,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use shardroot_wire::{EncodedBatch, EncodedCommit, parse_root, pb};
+use shardroot_wire::{EncodedBatch, EncodedCommit, Task, parse_root, pb};
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Response, Streaming};
 
 pub(crate) use self::caller::{Caller, Departures};
 pub(crate) use self::prepared::Prepared;
 use crate::identity::finding_out;
-use crate::lane::{Lane, SLOWEST_BYTES, TOO_FAST, Traffic};
+use crate::lane::{Lane, Opening, SLOWEST_BYTES, TOO_FAST, Traffic};
 use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
 use crate::{Bytes, Cause, Commit, CommitError, Error, Identity, Receipt, Result, Seq};
@@ -45,6 +44,8 @@ pub(crate) struct Commits {
     traceless: Option<(u64, Bytes)>,
     /// The term and the fence of the current stream.
     under: (u64, u64),
+    /// The fence of the last stream that had an answer.
+    answered_under: Option<u64>,
     /// Its node votes alone.
     is_lone: bool,
     /// The first so many callers who left have no attempt on its way.
@@ -137,6 +138,7 @@ impl Commits {
             name: random_name(),
             traceless: None,
             under: (0, 0),
+            answered_under: None,
             is_lone: false,
             settled_departures: 0,
         }
@@ -190,11 +192,16 @@ impl Traffic for Commits {
     // The new certificate may lack the role to ask how they ended.
     const DRAINS: bool = true;
 
-    async fn open(
+    fn open(
+        &self,
+        route: &Route,
         node: &Node,
         batches: ReceiverStream<EncodedBatch>,
-    ) -> tonic::Result<Response<Streaming<pb::OutcomeBatch>>> {
-        shardroot_wire::commit_stream(node.line.channel.clone(), batches).await
+    ) -> Opening<pb::OutcomeBatch> {
+        // Only once for each leader, or two runs that are both alive would never let each other commit.
+        let takes_over = self.answered_under != Some(self.under.1);
+        let task = route.fleet.task.get().map(|&id| Task { id, takes_over });
+        Box::pin(shardroot_wire::commit_stream(node.line.channel.clone(), task, batches))
     }
 
     fn may_send(&mut self, request: &Request, window: &Window<Request>) -> bool {
@@ -284,6 +291,7 @@ impl Traffic for Commits {
         route: &Route,
     ) -> Result<()> {
         route.seen.reach(answers.reached);
+        self.answered_under = Some(self.under.1);
         for pb::Saved { root, root_seq, positions, seqs, ahead } in answers.saved {
             let (root, ahead) = (parse_root(&root)?, pb::Ahead::parse(ahead));
             route.seen.saw(root_seq);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shardroot_types::retention::{check_age, micros};
-use shardroot_wire::{parse_all, pb};
+use shardroot_wire::{edition_in, parse_all, pb, put_edition};
 
 use super::{GroupReader, rpc};
 use crate::route::Node;
@@ -41,7 +41,18 @@ impl Client {
         after.map_or(Ok(()), check_age).map_err(Error::Invalid)?;
         let after_micros = after.and(Some(micros(after)));
         let rule = &pb::SetRetention { pattern: pattern.into(), after_micros };
-        let call = |node, _, _| async move { Ok(rpc(&node).retain(rule.clone()).await?) };
+        // A call holds only for one edition of the rules, so none that is given up undoes a later one.
+        let call = |node, _, _| async move {
+            let mut edition = 0;
+            loop {
+                let mut request = tonic::Request::new(rule.clone());
+                put_edition(request.metadata_mut(), edition);
+                match rpc(&node).retain(request).await {
+                    Ok(done) => return Ok(done),
+                    Err(status) => edition = edition_in(status.metadata()).ok_or(status)?,
+                }
+            }
+        };
         self.any_group().call(false, call).await.map(drop)
     }
 

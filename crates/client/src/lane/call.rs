@@ -21,9 +21,9 @@ pub(super) struct Call<T: Traffic> {
 
 impl<T: Traffic> Call<T> {
     /// The node ends the call once the sender is dropped and all that was sent is answered.
-    pub fn open(route: &Route, node: &Node) -> (mpsc::Sender<T::Batch>, Self) {
-        let ((sender, batches), node) = (mpsc::channel(2), node.clone());
-        let opening = async move { T::open(&node, ReceiverStream::new(batches)).await };
+    pub fn open(traffic: &T, route: &Route, node: &Node) -> (mpsc::Sender<T::Batch>, Self) {
+        let (sender, batches) = mpsc::channel(2);
+        let opening = traffic.open(route, node, ReceiverStream::new(batches));
         let answers = opening.map_ok(Response::into_inner).try_flatten_stream().fuse().boxed();
         (sender, Self { answers, runtime: route.fleet.runtime.clone() })
     }

@@ -24,7 +24,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
 use hyper::Request;
 use hyper::body::Bytes;
-use shardroot_wire::Grants;
+use shardroot_wire::{Grants, Task};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -198,8 +198,10 @@ impl Front {
         Either::Left(ready(Ok(match path {
             "/shardroot.v1.Store/CommitStream" => {
                 let share = caller.share(&self.service.shares, request.headers());
+                let stream = self.service.tasks.open(&caller.who, Task::of(request.headers()));
                 let batches = counted(request, |it| Asked::CommitBatch(it));
-                let replies = self.service.commit_stream(batches, caller.who.clone(), share);
+                let replies =
+                    self.service.commit_stream(batches, stream, caller.who.clone(), share);
                 let label = replies.label.clone();
                 let mut response = streams::respond(replies.map_ok(|batch| frame(&batch)));
                 response.extensions_mut().insert(label);

@@ -65,6 +65,11 @@ impl Who {
         self.0.is_confined
     }
 
+    /// Its certificate's subject, if that is so limited.
+    pub fn tenant(&self) -> Option<&str> {
+        self.0.subject.as_deref().filter(|_| self.0.is_confined)
+    }
+
     pub fn addr(&self) -> SocketAddr {
         self.0.from
     }

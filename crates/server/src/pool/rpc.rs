@@ -13,6 +13,7 @@ use shardroot_wire::pb::groups_server::{Groups, GroupsServer};
 use shardroot_wire::pb::pool_server::{Pool, PoolServer};
 use shardroot_wire::pb::{self, MoveStage};
 use shardroot_wire::{MAX_MESSAGE_BYTES, status_of};
+use shardroot_wire::{edition_in, put_edition};
 use tonic::service::RoutesBuilder;
 use tonic::{Request, Response, Result, Status};
 
@@ -148,12 +149,13 @@ impl Groups for Rpc {
         {
             return Err(status(Fault::Refused(why.into())));
         }
-        self.0
-            .pool()
-            .retain(pattern, after)
-            .await
-            .map(|()| Response::new(pb::Done {}))
-            .map_err(status)
+        let (pool, meant) = (self.0.pool(), edition_in(request.metadata()));
+        let Some(edition) = pool.retain_in(meant, pattern, after).await.map_err(status)? else {
+            return Ok(Response::new(pb::Done {}));
+        };
+        let mut changed = Status::aborted("the pool's rules have another edition: name that one");
+        put_edition(changed.metadata_mut(), edition);
+        Err(changed)
     }
 
     async fn reconcile(

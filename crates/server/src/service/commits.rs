@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures_util::TryStreamExt;
 use shardroot_groups::CATALOGUE;
 use shardroot_store::{
-    Bytes, Cause, Charge, Commit, CommitError, Outcome, Receipt, Recipient, Store, Stream, Use,
+    Bytes, Cause, Charge, Commit, CommitError, Outcome, Receipt, Recipient, Store, Unbound, Use,
 };
 use shardroot_wire::{Malformed, ReceivedBatch, commit_status, pb, trailers};
 use tokio::sync::oneshot;
@@ -167,6 +167,7 @@ impl Service {
     pub fn commit_stream(
         self: &Arc<Self>,
         batches: Requests<Bytes>,
+        stream: Unbound,
         who: Who,
         share: Share,
     ) -> Replies {
@@ -177,7 +178,7 @@ impl Service {
                 biased;
                 () = outbox.halted() => Err(Status::unavailable("a commit is undecided: resend")),
                 () = service.stopping.cancelled() => Err(stopped()),
-                end = service.pump(batches, &who, &share, &outbox) => end,
+                end = service.pump(batches, stream, &who, &share, &outbox) => end,
             };
             outbox.end(end.map_err(|status| service.redirect(status)));
         });
@@ -188,19 +189,22 @@ impl Service {
     async fn pump(
         self: &Arc<Self>,
         mut batches: Requests<Bytes>,
+        unbound: Unbound,
         who: &Who,
         share: &Share,
         outbox: &Arc<Outbox>,
     ) -> Result<(), Status> {
         // A stream stays with the store and the fence that it began under.
-        let mut bound: Option<(Stream, u64)> = None;
+        let (mut unbound, mut bound) = (Some(unbound), None);
         let (mut usher, mut turn) = (Usher::new(share.clone()), 0);
         while let Some(message) = batches.try_next().await? {
             let (bytes, mut batch) = (message.len(), ReceivedBatch::split(message)?);
             let store = self.for_commits(batch.head.header.get_or_insert_default()).await;
             let unknown = CommitError::Unknown(Cause::Unreachable, String::new());
             let store = store.map_err(|status| marked(status, &unknown))?;
-            let (stream, first_fence) = bound.get_or_insert_with(|| bind(&store));
+            let (stream, first_fence) = bound.get_or_insert_with(|| {
+                (unbound.take().expect("it is bound once").bind(&store), store.fence())
+            });
             if store.fence() != *first_fence {
                 return Err(Status::unavailable("the leader has changed: resend"));
             }
@@ -257,10 +261,6 @@ impl Service {
         let room = store.memory().charge(Use::Commits, pass.cost()).await;
         Taken { _room: room, posted: Posted::new(self), pass, service: self.clone(), at }
     }
-}
-
-fn bind(store: &Store) -> (Stream, u64) {
-    (store.stream(), store.fence())
 }
 
 fn over_share(who: &str, wait: Duration) -> String {

@@ -21,6 +21,7 @@ mod relay;
 mod replies;
 mod rpc;
 mod status;
+mod tasks;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -69,6 +70,7 @@ pub(crate) struct Service {
     /// One permit for each thread that may be compacting, which can take hours.
     compactions: Arc<Semaphore>,
     relay: relay::Relay,
+    pub tasks: tasks::Tasks,
     pub top: Top,
     pub shares: Arc<Shares>,
     pub deeds: crate::pool::Deeds,
@@ -92,6 +94,7 @@ impl Service {
             cold_threads: reads::ColdThreads::new(memory),
             compactions: Arc::new(Semaphore::new(COMPACTIONS)),
             relay: relay::Relay::new(),
+            tasks: Default::default(),
             top: Top::default(),
             shares: Shares::new(),
             deeds: Default::default(),

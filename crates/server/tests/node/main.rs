@@ -17,6 +17,7 @@ mod order;
 mod overload;
 mod proxy;
 mod purge;
+mod reruns;
 mod retries;
 mod returned;
 mod rollback;

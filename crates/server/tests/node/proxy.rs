@@ -38,6 +38,8 @@ pub struct Proxy {
 struct Tap {
     /// Bytes to look for, and what the first of them becomes.
     alteration: Mutex<Option<(&'static [u8], u8)>>,
+    /// Bytes at which it freezes.
+    trap: Mutex<Option<(&'static [u8], watch::Sender<Flow>)>>,
     carried: AtomicU64,
 }
 
@@ -65,6 +67,15 @@ impl Proxy {
 
     pub fn set(&self, flow: Flow) {
         self.flow.send_replace(flow);
+    }
+
+    pub fn flow(&self) -> Flow {
+        *self.flow.borrow()
+    }
+
+    /// Freezes just before `bytes` next pass.
+    pub fn freeze_at(&self, bytes: &'static [u8]) {
+        *self.tap.trap.lock() = Some((bytes, self.flow.clone()));
     }
 
     /// Changes the first of `bytes` the next time that they pass.
@@ -117,6 +128,10 @@ async fn copy(
     let mut buffer = vec![0; 64 << 10];
     loop {
         let count = from.read(&mut buffer).await.ok().filter(|&count| count > 0)?;
+        let has = |bytes: &[u8]| buffer[..count].windows(bytes.len()).any(|it| it == bytes);
+        if let Some((_, flow)) = tap.trap.lock().take_if(|it| has(it.0)) {
+            flow.send_replace(Flow::Frozen);
+        }
         let now = *flow.wait_for(passes).await.ok()?;
         match now {
             Flow::Slow => sleep(Duration::from_millis(20)).await,

@@ -1,6 +1,6 @@
 //! Commits that keep their order through failures.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use crate::pipeline::{Callback, Lane, Recipient};
 use crate::store::outcome;
@@ -16,10 +16,41 @@ pub struct Stream {
     lane: Arc<Lane>,
 }
 
+/// A [`Stream`] that has yet to be given its store.
+#[derive(Default)]
+pub struct Unbound(Arc<Lane>);
+
+/// Ends a [`Stream`] from outside. It does not keep that alive.
+pub struct Breaker(Weak<Lane>);
+
 impl Store {
     /// A new [`Stream`].
     pub fn stream(&self) -> Stream {
-        Stream { store: self.clone(), lane: Arc::default() }
+        Unbound::default().bind(self)
+    }
+}
+
+impl Unbound {
+    /// Makes it a stream of `store`.
+    pub fn bind(self, store: &Store) -> Stream {
+        Stream { store: store.clone(), lane: self.0 }
+    }
+
+    /// What ends the stream, also before it is bound.
+    pub fn breaker(&self) -> Breaker {
+        Breaker(Arc::downgrade(&self.0))
+    }
+}
+
+impl Breaker {
+    /// From now on no commit of the stream is ordered, even if it is queued.
+    pub fn trip(self) {
+        self.0.upgrade().inspect(|lane| lane.end());
+    }
+
+    /// Whether the stream has gone, and all of its commits are answered.
+    pub fn is_spent(&self) -> bool {
+        self.0.strong_count() == 0
     }
 }
 

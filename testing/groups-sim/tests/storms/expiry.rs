@@ -102,6 +102,18 @@ fn the_pools_rules_hold_beside_a_part_that_may_thaw_and_spare_that() {
 }
 
 #[test]
+fn a_change_for_an_earlier_edition_undoes_no_later_one() {
+    founded().finish(async |pool| {
+        let pattern = "m/".into();
+        assert_eq!(pool.retain_in(Some(0), &pattern, AGE).await.unwrap(), None);
+        assert_eq!(pool.retain_in(Some(0), &pattern, None).await.unwrap(), Some(1));
+        assert_eq!(pool.retain_in(Some(1), &pattern, None).await.unwrap(), None);
+        assert_eq!(pool.retain_in(Some(0), &pattern, AGE).await.unwrap(), Some(2));
+        assert!(pool.rules(&pool.survey(0).await.unwrap()).await.unwrap().rules.is_empty());
+    });
+}
+
+#[test]
 fn rules_and_records_are_read_whole_beyond_32_mebibytes() {
     let mut range = Range::new();
     let group = range.groups(1).remove(0);

@@ -7,8 +7,8 @@
 mod unprinted;
 
 use std::io::stdin;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Once};
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -23,6 +23,7 @@ use crate::groups::GroupArgs;
 use crate::json::{Asked, Failure, Input, Line, ResultLine};
 use crate::output::{InPartition, Output};
 use crate::runtime;
+use crate::task::Task;
 use crate::writer::{Writer, WriterArgs};
 
 /// Bytes of commits in flight, so that large ones do not fill the store's queue and get refused.
@@ -156,7 +157,11 @@ impl Starter {
     fn start_all(&mut self) -> Result<()> {
         let mut input = Input::new(stdin());
         let (group, lane) = (self.tenant.group(), self.tenant.lane());
-        let parse = |text: &[u8]| Line::parse_in(text, group.clone(), lane.clone());
+        let (writer, first) = (self.writer.clone(), Once::new());
+        let parse = |text: &[u8]| {
+            first.call_once(|| Task::Input(text).begin_in(&writer));
+            Line::parse_in(text, group.clone(), lane.clone())
+        };
         while let Some(line) = input.read_with(parse).context("cannot read standard input")? {
             let checked = line.and_then(|(Line { asked, .. }, group)| {
                 let shards = if group.is_some() { u32::MAX } else { self.writer.shards() };

@@ -19,6 +19,7 @@ use self::seal::Seal;
 use crate::groups::{self, GroupArgs};
 use crate::json::{CUT_SHORT, DumpLine, DumpSource, Dumped, Failure, Input, key_mark};
 use crate::output::Output;
+use crate::task::Task;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
 
@@ -93,6 +94,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         return runtime::block_on(groups::load::run(remote, place, args.overwrite, out));
     }
     let line = args.writer.with(|writer| {
+        Task::AllKeys(None).begin_in(writer);
         let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
         let (mut line, mut chunk, mut bytes) = (Line::default(), BTreeMap::new(), 0);
         let (mut is_empty, mut lacks_ages, mut awaits_last) = (true, false, false);
