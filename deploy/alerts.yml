@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect one cluster per scrape job, in jobs named shardroot*.
-# Check them with: promtool test rules deploy/alerts.test.yml
+# Check them with: promtool test rules deploy/*.test.yml
 groups:
   - name: shardroot
     rules:
@@ -140,6 +140,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "So many nodes are missing that none is replaced. Bring them back, or use `cluster replace`."
+
+      - alert: ShardrootReleasesMixed
+        # Over an hour, so that a restart of the only node of its release does not start the count afresh.
+        expr: count by (job) (count by (job, version) (max_over_time(shardroot_node_info[1h]))) > 1
+        for: 14d
+        labels: {severity: ticket}
+        annotations:
+          summary: "Nodes have run different releases for 14 days, so new features and balancing may wait. `shardroot cluster status` names the next to upgrade."
 
       - alert: ShardrootCertificateExpiring
         expr: shardroot_certificate_expiry_seconds - time() < 14 * 86400

@@ -205,6 +205,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [proof-of-no-effect](proof-of-no-effect.md) | When a commit that applied nothing may be called refused |
 | [bare-identities](bare-identities.md) | What an answer may say of an identity that was first sent with no `born` |
 | [swaps](swaps.md) | How a replacement takes its vote in one step |
+| [rolling-upgrades](rolling-upgrades.md) | Upgrading one node at a time: a floor for each partition, and then a level for the cluster |
 | [peers-version-4](peers-version-4.md) | Why a partition does not mix 0.4.0 with its successor |
 | [admitted-faults](admitted-faults.md) | Which of the stalls and shortfalls that 0.4.0 admitted break a promise |
 | [leads](leads.md) | What testers tried without a find, and what they left |

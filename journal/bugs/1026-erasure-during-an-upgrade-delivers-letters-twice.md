@@ -12,3 +12,5 @@ Found by: the tester of the fixes of letters
 **Test.** wrong/erasure-during-an-upgrade-delivers-letters-twice. The two releases now [refuse each other](../peers-version-4.md), which it checks too.
 
 **Cost.** One more call to each partition.
+
+**Since 0.6.0** no node or client works beside a node from before 0.5.0, so the script is gone.

@@ -12,3 +12,5 @@ Found by: the tester of the fixes of leases
 **Test.** `stuck/move-from-an-older-release-stays-sealed`, which needs 0.4.0's program.
 
 **Cost.** Nothing moves from a partition on 0.4.0 to an upgraded one. Each move makes one more call.
+
+**Since 0.6.0** no node or client works beside a node from before 0.5.0, so the script is gone.

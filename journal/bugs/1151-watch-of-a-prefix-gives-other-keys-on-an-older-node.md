@@ -14,3 +14,5 @@ Found by: the tester of upgrades and alerts
 **Cost.** A feed with prefixes tests and copies each operation once more. That was not timed.
 
 **Wrong guesses.** To refuse at the first foreign key, as `dump` refuses, would have let other prefixes' range deletes through.
+
+**Since 0.6.0** no node or client works beside a node from before 0.5.0, so the client's sieve and both tests are gone.

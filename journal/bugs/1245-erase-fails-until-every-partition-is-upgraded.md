@@ -1,6 +1,6 @@
 # 1245. `erase` and `compact --group` fail until the last partition has left 0.4.0, and the changelog has no such step
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** operations.md: "Partitions on either release work side by side". The changelog's list for that time has only balancing, moves, `rekey` and letters. It lets these commands fail only "if a copy or a pooled partition was down".
@@ -11,14 +11,10 @@ Found by: the tester of the operator's tools
 
 **Cause.** `groups/letters.rs::drain` needs every partition to answer `Drain`, which 0.4.0 lacks.
 
-**Partly fixed.** `erase` now deletes nothing in that case, and both commands name the partition to upgrade. So the recipe for one group no longer leaves it empty.
+**Fix.** A release now works only beside the one before it, as [the levels](../rolling-upgrades.md) lay down, and 0.5.0 answers `Drain`. So both commands work at each step of an upgrade.
+Beside a partition that still runs 0.4.0 they change nothing, and name it. Such a partition cannot say whether it holds letters for the group, which would bring erased values back.
 
-**Test.** `promise/erase-deletes-keys-before-it-asks-for-an-upgrade`, which needs the binary of 0.4.0.
+**Test.** `promise/erase-fails-until-every-partition-is-upgraded`, which now starts from 0.5.0, and `testing/upgrade storm`, which erases through both releases' commands while the nodes are mixed.
+`promise/erase-deletes-keys-before-it-asks-for-an-upgrade` shows the refusal, and needs the binary of 0.4.0.
 
-**What is left.** They still fail. A partition on 0.4.0 cannot say whether it holds letters for the group, which would bring erased values back after an exit with 0.
-
-**Cost.** None seen.
-
-Known issue: `erase` and `compact --group` are refused until every pooled partition has left release 0.4.0.
-
-Expected to fail: promise/erase-fails-until-every-partition-is-upgraded
+**Cost.** A cluster on 0.4.0 goes to 0.5.0 first.

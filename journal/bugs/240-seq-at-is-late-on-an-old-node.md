@@ -17,3 +17,5 @@ way. Script in CI: lose/seq-at-is-late-on-an-old-node
 which later releases call invalid. If it answers, `seq_at` is refused, and the script accepts that.
 
 **Cost.** A round trip for each `seq_at`.
+
+**Since 0.6.0** no node or client works beside a node from before 0.5.0, so that question, and its round trip, are gone.

@@ -8,7 +8,6 @@ import pytest
 
 from conftest import SHARDROOT, free_addr, run, serve_proxy
 from meddler import Meddler
-from shardroot.v1 import store_pb2
 
 
 @pytest.fixture
@@ -35,20 +34,3 @@ def test_init_asks_again_if_no_node_names_the_members_of_what_is_said_to_exist(
     )
     run(SHARDROOT, "cluster", "init", topology)
     assert len(proxy.once["Create"]) < 100
-
-
-def test_watch_keeps_to_its_prefix_if_the_node_ignores_it(processes, proxy, tmp_path):
-    def as_release_0_3(forward, _):
-        request = store_pb2.WatchRequest.FromString(*forward.args)
-        request.ClearField("prefixes")
-        return forward.func(request.SerializeToString())
-
-    processes.start([SHARDROOT, "serve", "--create", "--dir", tmp_path, "--listen", proxy.blank])
-    grpc.channel_ready_future(proxy.channel).result(60)
-    for key in ("ann/1", "bob/1"):
-        run(SHARDROOT, "put", "--addr", proxy.blank, "--shard=0", key, "v")
-    proxy.once["Watch"] = [as_release_0_3] * 100
-    watch = [SHARDROOT, "watch", "--addr", proxy.addr, "--from=0", "--prefix=ann/", "--no-follow"]
-    changes = map(json.loads, processes.start(watch).stdout)
-    assert [op["key"] for it in changes for op in it["ops"]] == ["ann/1"]
-    assert len(proxy.once["Watch"]) < 100

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_types::Sieve;
 use shardroot_wire::{Line, Malformed, parse_all, parse_cursor, pb};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -25,8 +24,6 @@ pub struct Watch {
     cursor: Cursor,
     /// It has no header and no cursor.
     request: pb::WatchRequest,
-    /// Set if it has prefixes, which a node of 0.3.0 or earlier ignores.
-    sieve: Option<Sieve>,
     open: Option<Open>,
     /// It has a task of its own, so that a caller who keeps cancelling its wait still gets there.
     opening: Option<AbortOnDropHandle<(Opened, Instant)>>,
@@ -46,10 +43,9 @@ impl Client {
     /// empty lists come less often once the node has hundreds of such feeds.
     pub fn watch_keys(&self, from: Cursor, selection: Selection) -> Watch {
         let (route, is_named) = (self.route().clone(), self.is_named);
-        let sieve = (!selection.prefixes.is_empty()).then(|| selection.clone().into());
         let Selection { shards, prefixes } = selection;
         let request = pb::WatchRequest { shards, prefixes, ..<_>::default() };
-        Watch { route, is_named, cursor: from, request, sieve, open: None, opening: None }
+        Watch { route, is_named, cursor: from, request, open: None, opening: None }
     }
 
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
@@ -82,19 +78,14 @@ impl Client {
 impl Watch {
     pub(crate) fn of_pool(route: Arc<Route>, cursor: Cursor, feed: pb::PoolFeed) -> Self {
         let request = pb::WatchRequest { pool: Some(feed), ..<_>::default() };
-        Self { route, is_named: true, cursor, request, sieve: None, open: None, opening: None }
+        Self { route, is_named: true, cursor, request, open: None, opening: None }
     }
 
     /// The next changes, and the cursor to resume from after them. While there are none, it gives
     /// an empty list a few times a second. After an error, calling again goes on from the same place,
     /// as it does after a cancellation.
     pub async fn next(&mut self) -> Result<(Vec<Change>, Cursor)> {
-        let (mut changes, cursor): (Vec<Change>, _) =
-            self.next_with(|batch| parse_all(batch.changes)).await?;
-        if let Some(sieve) = &self.sieve {
-            changes = changes.iter().filter_map(|change| sieve.sift(change)).collect();
-        }
-        Ok((changes, cursor))
+        self.next_with(|batch| parse_all(batch.changes)).await
     }
 
     pub(crate) async fn next_with<T>(

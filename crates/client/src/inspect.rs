@@ -204,9 +204,6 @@ impl Client {
     async fn find_seq(&self, request: impl Fn() -> pb::SeqAtRequest) -> Result<(Seq, Duration)> {
         let (route, request) = (self.route(), &request);
         let call = |node: Node| async move {
-            if matches!(request(), pb::SeqAtRequest { age_micros: None, from_history: false, .. }) {
-                check_doubts_dates(&node, route.header()).await?;
-            }
             let sent = Instant::now();
             let request = pb::SeqAtRequest { header: route.header(), ..request() };
             let seq = node.rpc().seq_at(request).await?.into_inner().seq;
@@ -299,18 +296,5 @@ impl Dump {
             self.last = chunk.last;
             (self.shard, self.entries) = (chunk.shard, chunk.entries.into_iter());
         }
-    }
-}
-
-/// A node of 0.2.0 or earlier believes a clock that is ahead. Only such a one answers for the far future.
-async fn check_doubts_dates(node: &Node, header: Option<pb::Header>) -> tonic::Result<()> {
-    let request = pb::SeqAtRequest { header, time_micros: 1 << 62, ..<_>::default() };
-    match node.rpc().seq_at(request).await {
-        Err(status) if status.code() == tonic::Code::InvalidArgument => Ok(()),
-        Err(status) => Err(status),
-        Ok(_) => Err(tonic::Status::invalid_argument(
-            "this node runs 0.2.0 or earlier, whose answer for a date is late if your clock is \
-             ahead: upgrade it",
-        )),
     }
 }

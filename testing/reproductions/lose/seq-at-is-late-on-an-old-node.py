@@ -1,21 +1,18 @@
-"""`seq_at` should never be late, also when this release's client asks a node that still runs 0.2.0.
+"""`seq_at` should never be late, also when the node is slow to answer.
 
 All clocks are right. Ten old messages, the date T, and ten messages 2 s after T. The caller asks
 for T while the node is paused for 6 s, and deletes what is before the answer. With `control` there
-is no pause. The node is SHARDROOT_RELEASED if that is set. It needs the Python client.
+is no pause. It needs the Python client.
 """
 
-import os
 import signal
 import sys
 import threading
 import time
 
-import rig
 import shardroot
 from rig import TMP, serve, verdict
 
-rig.BIN = os.environ.get("SHARDROOT_RELEASED", rig.BIN)
 node, addr = serve(TMP / "store", "--shards", 8)
 with shardroot.Client(addr) as client:
 
@@ -34,10 +31,7 @@ with shardroot.Client(addr) as client:
         node.send_signal(signal.SIGSTOP)
         threading.Timer(6, node.send_signal, [signal.SIGCONT]).start()
         time.sleep(0.3)  # until every thread has stopped
-    try:
-        seq = client.seq_at(date)
-    except shardroot.Invalid as error:
-        verdict("0.2.0" in str(error) and "0.2.0" in rig.call("--version").stdout, str(error))
+    seq = client.seq_at(date)
     client.commit(shardroot.Commit().delete_range(1, "c/9/m/", "c/9/m0", before_seq=seq + 1))
     left = sum(it.version > old for it in client.scan(shardroot.Scan.prefix(1, "c/9/m/")).entries)
 verdict(

@@ -1,6 +1,6 @@
-"""Partitions on either release work side by side, but for the changelog's steps (operations.md).
+"""Nodes of this release and the last work side by side (operations.md).
 
-The group's partition and the catalogue are upgraded from 0.4.0 (SHARDROOT_0_4), and another partition
+The group's partition and the catalogue are upgraded from SHARDROOT_PREVIOUS, and another partition
 is not yet. No letter was ever sent. With `control` all are upgraded.
 """
 
@@ -12,8 +12,8 @@ from pools import Pool
 import rig
 from rig import call, need, run, verdict
 
-need(os.environ.get("SHARDROOT_0_4"), "SHARDROOT_0_4 is not set")
-new, rig.BIN = rig.BIN, os.environ["SHARDROOT_0_4"]
+need(os.environ.get("SHARDROOT_PREVIOUS"), "SHARDROOT_PREVIOUS is not set")
+new, rig.BIN = rig.BIN, os.environ["SHARDROOT_PREVIOUS"]
 pool = Pool().form()
 group = pool.group_in(0)
 rig.BIN = new

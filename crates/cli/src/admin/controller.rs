@@ -4,7 +4,7 @@ use anyhow::Result;
 use futures_util::future::select_ok;
 use shardroot_server::cluster::map::{self, CATALOGUE};
 use shardroot_wire::pb::controller_client::ControllerClient;
-use shardroot_wire::pb::{ClusterMap, Host, MissingNode, OverseeRequest, Overview};
+use shardroot_wire::pb::{ClusterMap, Host, MissingNode, OverseeRequest, Overview, Spare};
 use tonic::transport::Channel;
 use tonic::{Response, Status};
 
@@ -68,6 +68,11 @@ pub fn problems(view: &Overview) -> Vec<Problem> {
         let why = format!(
             "{count} nodes are missing, so the brakes hold: none is replaced, and no move begins"
         );
+        add(Severity::Warning, CATALOGUE, why);
+    }
+    for Spare { addr, .. } in view.spares.iter().filter(|spare| spare.state == "outdated") {
+        let why =
+            format!("the spare {addr} runs an earlier release, and is passed over: upgrade it");
         add(Severity::Warning, CATALOGUE, why);
     }
     for &partition in &view.held {

@@ -19,3 +19,4 @@ pub mod sides;
 mod silence;
 pub mod succession;
 pub mod topology;
+pub mod upgrade;

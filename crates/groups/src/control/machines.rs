@@ -15,6 +15,9 @@ pub trait Machines: Fleet {
     /// The nodes of each partition and of the catalogue, by a map that may be out of date.
     fn placements(&self) -> BTreeMap<u32, Vec<Node>>;
 
+    /// Whether an upgrade has yet to reach every node.
+    fn is_mixed(&self) -> bool;
+
     /// What is at `addr`. `None` if it does not soon answer, or is of no use to this cluster.
     async fn probe(&self, addr: &str) -> Option<Probed>;
 
@@ -50,10 +53,12 @@ pub struct Member {
 }
 
 /// What a machine says of itself.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Probed {
     /// Its partition and its id. `None` if it is blank.
     pub seat: Option<(u32, u64)>,
+    /// It runs an earlier release.
+    pub is_old: bool,
     /// The size of its disk.
     pub disk_bytes: u64,
     /// The length of its log, and the bytes in use on its disk. One of them rises while it gets a copy.

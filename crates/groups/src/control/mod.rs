@@ -6,7 +6,8 @@
 //! 1. A node is replaced only once it has been missing at every look for the set time.
 //! 2. Nothing is begun while the brakes hold, and that time does not count.
 //! 3. A spare goes to one partition, in its own zone, and at most 2% of partitions have one at a time.
-//! 4. A partition leaves the map only when it is empty for good, and its history has expired.
+//! 4. No move is begun until an upgrade has reached every node, and no spare that it has not is used.
+//! 5. A partition leaves the map only when it is empty for good, and its history has expired.
 
 mod balance;
 mod machines;
@@ -55,6 +56,8 @@ pub struct Overview {
     pub roster: Roster,
     /// The spares that could be used now.
     pub ready: BTreeSet<String>,
+    /// Those that run an earlier release.
+    pub outdated: BTreeSet<String>,
     /// Whether too many nodes are missing for anything to be begun.
     pub is_braked: bool,
     /// Each with its partition, and the time that counts toward its replacement.
@@ -98,6 +101,8 @@ impl Controller {
         }
         let free = view.roster.spares.iter().filter(|(_, spare)| spare.duty.is_none());
         view.ready = free.filter_map(|(addr, _)| look.ready(addr).map(|_| addr.clone())).collect();
+        view.outdated =
+            view.roster.spares.keys().filter(|it| look.is_outdated(it)).cloned().collect();
 
         let stores = self.weigh(pool, &settings).await;
         self.balancer.note(&stores, passed, settings.window, pool.0.random());
@@ -106,7 +111,9 @@ impl Controller {
         let is_whole =
             Positions::from_iter(stores.values().map(|it| &it.idle)).covers(&self.unserved);
         if !view.is_braked && is_whole {
-            self.balance(pool, &stores, &mut view).await;
+            if !pool.0.is_mixed() {
+                self.balance(pool, &stores, &mut view).await;
+            }
             self.retire(pool, &stores, &mut view).await;
         }
 

@@ -44,9 +44,16 @@ impl Look<'_> {
         missing > 2 && 20 * missing > nodes
     }
 
-    /// The size of a spare's disk, if it is blank and no partition has its address.
+    /// Whether a spare runs an earlier release. It could copy no upgraded node, and the last old
+    /// one of a partition may be the one that is missing.
+    pub fn is_outdated(&self, addr: &str) -> bool {
+        self.spares[addr].answer.as_ref().is_some_and(|it| it.is_old)
+    }
+
+    /// The size of a spare's disk, if it is blank and upgraded, and no partition has its address.
     pub fn ready(&self, addr: &str) -> Option<u64> {
-        let Some(Probed { seat: None, disk_bytes, .. }) = self.spares[addr].answer else {
+        let Some(Probed { seat: None, is_old: false, disk_bytes, .. }) = self.spares[addr].answer
+        else {
             return None;
         };
         let mut members = self.crews.values().flat_map(|crew| &crew.members);
@@ -146,7 +153,7 @@ mod tests {
             let (mut roster, mut spares) = (Roster::default(), BTreeMap::new());
             for (id, duty) in [(4, Some(Duty { partition: 0, old: node(2), id: 4 })), (5, None)] {
                 let (Node { addr, zone, .. }, seat) = (node(id), duty.as_ref().map(|_| (0, id)));
-                let answer = Some(Probed { seat, disk_bytes: 0, progress: [0; 2], leads: None });
+                let answer = Some(Probed { seat, ..Probed::default() });
                 spares.insert(addr.clone(), Found { answer, ..Found::default() });
                 roster.spares.insert(addr, Spare { zone, duty });
             }

@@ -24,7 +24,7 @@ impl Passed {
 
     /// Notes that `site` has reached a waypoint, by way of those that it has `vouched` for.
     pub fn note(&mut self, site: Site, (seq, line): Waypoint, vouched: &[Waypoint]) {
-        // Release 0.4.0 gives no line, and checks none.
+        // A commit from before lines were kept has none.
         if line != 0 {
             let own = self.0.entry(key(site)).or_default();
             let seq = own.iter().filter(|it| it.1 == line).fold(seq, |seq, it| seq.max(it.0));

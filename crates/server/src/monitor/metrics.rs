@@ -169,6 +169,8 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
         ("queue_ratio", "How full the queue of commits is", service.queue_ratio()),
     ];
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
+    let level = service.replica.store().map(|store| store.levels().level.number().into());
+    gauges.extend(level.map(|it| ("level", "The cluster's, as its partition has saved it", it)));
     gauges.extend(service.controller_gauges());
     let expiry = service.tls.as_ref().and_then(Tls::expiry);
     gauges.extend(expiry.map(|at| ("certificate_expiry_seconds", "As a Unix time", at as f64)));

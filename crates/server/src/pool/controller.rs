@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use shardroot_groups::control::{Controller, Machines, Member, Node, Overview, Probed};
 use shardroot_groups::{CATALOGUE, Fault, Positions, Result};
-use shardroot_store::Seq;
+use shardroot_store::{Level, Seq};
 use shardroot_wire::pb::{self, cluster_client::ClusterClient};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -140,6 +140,10 @@ impl Machines for Links {
         live.map(|it| (it.partition, it.hosts.into_iter().map(node).collect())).collect()
     }
 
+    fn is_mixed(&self) -> bool {
+        self.0.replica.cluster_map().level() < Level::HIGHEST
+    }
+
     async fn probe(&self, addr: &str) -> Option<Probed> {
         let request = pb::DescribeRequest::default();
         let answer = self.ask_node(addr, |mut node| async move { node.describe(request).await });
@@ -164,6 +168,7 @@ impl Machines for Links {
         let members = found.members.iter().filter_map(member).collect();
         is_ours.then(|| Probed {
             seat: found.seat.as_ref().map(|seat| (seat.partition, seat.id)),
+            is_old: found.is_old(),
             disk_bytes: found.disk_bytes,
             progress: [found.last_index, found.disk_bytes.saturating_sub(found.disk_free_bytes)],
             leads: (found.role() == pb::Role::Leader).then_some((found.term, members)),

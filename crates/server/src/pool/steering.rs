@@ -148,6 +148,7 @@ fn overview(view: &Overview) -> pb::Overview {
         let state = match duty {
             Some(_) => "replacing",
             None if view.ready.contains(&addr) => "ready",
+            None if view.outdated.contains(&addr) => "outdated",
             None => "missing",
         };
         pb::Spare { addr, zone, state: state.into(), replaces: duty.map(|duty| duty.old.addr) }

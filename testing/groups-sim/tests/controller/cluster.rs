@@ -169,6 +169,10 @@ impl Machines for Cluster {
         self.truth.borrow().map.clone()
     }
 
+    fn is_mixed(&self) -> bool {
+        false
+    }
+
     async fn probe(&self, addr: &str) -> Option<Probed> {
         let truth = self.truth.borrow();
         let Machine { seat, down: None, .. } = truth.machines[addr] else { return None };
@@ -181,6 +185,7 @@ impl Machines for Cluster {
         let progress = [seat.map_or(0, |_| truth.now.as_secs()), 0];
         (self.blind_to.as_deref() != Some(addr)).then_some(Probed {
             seat,
+            is_old: false,
             disk_bytes: 1,
             progress,
             leads,

@@ -15,13 +15,20 @@ use crate::network::Network;
 use crate::storm::Storm;
 
 /// The network, for a controller to which a few hundred bytes are a GB.
-struct Small(Network);
+struct Small(Network, Releases);
+
+#[derive(PartialEq)]
+enum Releases {
+    Alike,
+    Mixed,
+}
 
 impl Storm {
     /// Runs one until `end`. Now and then an operator retires a partition, or keeps it after all.
     pub fn controller(network: Network, end: Duration) -> LocalBoxFuture<'static, ()> {
         Box::pin(async move {
-            let (pool, mut controller) = (Pool(Small(network)), Controller::default());
+            let (pool, mut controller) =
+                (Pool(Small(network, Releases::Alike)), Controller::default());
             let hurry = |Roster { settings, .. }: &mut Roster| {
                 (settings.window, settings.pace.linger) = (Duration::from_secs(2), Duration::ZERO);
             };
@@ -87,12 +94,15 @@ impl Machines for Small {
         self.partitions().into_iter().map(|it| (it, vec![node(it)])).collect()
     }
 
+    fn is_mixed(&self) -> bool {
+        self.1 == Releases::Mixed
+    }
+
     async fn probe(&self, addr: &str) -> Option<Probed> {
         Some(Probed {
             seat: Some((addr.parse().ok()?, 1)),
-            disk_bytes: 0,
-            progress: [0; 2],
             leads: Some((1, vec![])),
+            ..Probed::default()
         })
     }
 
@@ -110,7 +120,7 @@ fn a_retirement_goes_on_however_often_it_gave_way() {
     let mut storm = crate::races::founded();
     let surveys = storm.surveys();
     storm.finish(async move |pool| {
-        let (pool, mut controller) = (Pool(Small(pool.0)), Controller::default());
+        let (pool, mut controller) = (Pool(Small(pool.0, Releases::Alike)), Controller::default());
         pool.amend(|it| it.settings.balances = false).await.unwrap();
         for deed in surveys[0].deeds().skip(1) {
             pool.start(&deed.value.positions, 1, Default::default()).await.unwrap();
@@ -130,5 +140,20 @@ fn a_retirement_goes_on_however_often_it_gave_way() {
             pool.start(other, to, Default::default()).await.unwrap();
             pool.cancel(other, to, "asked").await.unwrap();
         }
+    });
+}
+
+#[test]
+fn no_move_is_begun_while_releases_are_mixed() {
+    crate::races::founded().finish(async move |pool| {
+        let (mut pool, mut controller) =
+            (Pool(Small(pool.0, Releases::Mixed)), Controller::default());
+        pool.retire(0).await.unwrap();
+        for _ in 0..10 {
+            assert!(controller.round(&pool).await.unwrap().moves.is_empty());
+            pool.0.sleep(Duration::from_secs(1)).await;
+        }
+        pool.0.1 = Releases::Alike;
+        assert!(!controller.round(&pool).await.unwrap().moves.is_empty());
     });
 }

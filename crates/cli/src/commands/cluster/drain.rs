@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use shardroot_wire::pb::DrainRequest;
 
-use crate::admin::create;
-use crate::admin::fleet::{self, ACTING, Patience, Report, Seeds};
+use crate::admin::fleet::{self, ACTING, ASKING, Patience, Report, Seeds};
 use crate::admin::number::Number;
+use crate::admin::{create, upgrade};
 use crate::args::Span;
 use crate::output::Output;
 
@@ -25,6 +25,9 @@ pub struct Args {
     /// The node will not be restarted after all: let others be drained
     #[arg(long)]
     cancel: bool,
+    /// The node is to be emptied and started on the last release: refuse unless that is safe
+    #[arg(long, conflicts_with = "cancel")]
+    to_downgrade: bool,
     #[command(flatten)]
     seeds: Seeds,
 }
@@ -33,7 +36,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let partition = crate::runtime::block_on(drain(&args))?;
     let result =
         json!({"node": args.node, "partition": Number(partition), "drained": !args.cancel});
-    let state = if args.cancel { "is not drained" } else { "can be stopped now" };
+    let state = match (args.cancel, args.to_downgrade) {
+        (true, _) => "is not drained",
+        (_, true) => "can be stopped and emptied now",
+        _ => "can be stopped now",
+    };
     out.line_as(&result, || format!("{} {state}", args.node))
 }
 
@@ -48,7 +55,7 @@ async fn drain(args: &Args) -> Result<u32> {
     );
     let request = DrainRequest { id: host.id, token: create::draw(), cancel: args.cancel };
     let began = Instant::now();
-    let ask = async |reports: &[Report]| {
+    let ask = async |request: DrainRequest, reports: &[Report]| {
         let Some((leader, _)) = fleet::leader(reports) else {
             return Ok(Err("it has no leader, so stopping a node is unsafe".to_owned()));
         };
@@ -63,6 +70,16 @@ async fn drain(args: &Args) -> Result<u32> {
     };
     // Even with no --wait, long enough to see an election through.
     let timeout = args.wait.unwrap_or(Span(Duration::from_secs(2)));
-    fleet.until(placement, Patience { timeout }, ask).await?;
+    let patience = Patience { timeout };
+    fleet.until(placement, patience, async |it| ask(request, it).await).await?;
+    // Only now can no other node be drained, and then upgraded or emptied.
+    if args.to_downgrade
+        && let reports = fleet.survey(placement, ASKING).await
+        && let Err(refusal) = upgrade::check_way_back(placement.partition, host, &reports)
+    {
+        let request = DrainRequest { cancel: true, ..request };
+        fleet.until(placement, patience, async |it| ask(request, it).await).await.ok();
+        return Err(refusal);
+    }
     Ok(placement.partition)
 }

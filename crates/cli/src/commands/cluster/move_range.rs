@@ -138,8 +138,7 @@ async fn follow(args: &Args, positions: String) -> Result<Line> {
         bar.set_message(format!("{} {doing}", HumanBytes(state.bytes)));
         tokio::time::sleep(POLL).await;
         let last = std::mem::replace(&mut state, ask(Some(id)).await?);
-        // Release 0.4.0 tells nothing of its check.
-        if state != last || (state.step == 0 && state.stage() == MoveStage::Checking) {
+        if state != last {
             progressed = Instant::now();
         }
         ensure!(

@@ -19,7 +19,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: Cluster,
     },
-    /// Print each spare, and whether it is ready, missing or replacing a node
+    /// Print each spare, and whether it is ready, missing, outdated or replacing a node
     List(Cluster),
     /// Strike spares. A replacement that has begun goes on
     Remove {

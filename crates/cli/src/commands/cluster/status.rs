@@ -8,7 +8,7 @@ use shardroot_wire::pb::{MoveSummary, Overview, Retiring, Spare};
 use crate::admin::fleet::{Report, Seeds};
 use crate::admin::health::{self, Problem, Severity};
 use crate::admin::number;
-use crate::admin::{census, controller};
+use crate::admin::{census, controller, upgrade};
 use crate::output::Output;
 
 /// In a cluster with more partitions than this, people see only the problems unless they ask.
@@ -74,6 +74,8 @@ struct Node {
     seq: Option<u64>,
     root: Option<String>,
     disk_free_bytes: Option<u64>,
+    /// The cluster's level, as its partition has saved it.
+    level: Option<u32>,
     release: Option<String>,
 }
 
@@ -99,7 +101,9 @@ async fn gather(args: &Args) -> Result<Status> {
         tokio::join!(census::take(&fleet, &map.placements), controller::glance(&fleet, &map));
     let (mut problems, mut partitions) =
         (Vec::from_iter(overview.iter().flat_map(controller::problems)), Vec::new());
-    for (placement, reports) in map.placements.iter().zip(surveys?) {
+    let surveys = surveys?;
+    problems.extend(upgrade::problems(&map, &surveys));
+    for (placement, reports) in map.placements.iter().zip(surveys) {
         problems.extend(health::problems(placement, &reports));
         problems
             .extend(health::lack_of_backups(placement, &reports).filter(|_| !args.backups_by_hand));
@@ -134,6 +138,7 @@ impl From<Report> for Node {
             seq: head.map(|head| head.seq),
             root: head.map(|head| head.root.to_string()),
             disk_free_bytes: answer.as_ref().map(|it| it.disk_free_bytes),
+            level: head.and(answer.as_ref()).map(|it| it.levels().level.number()),
             release: answer.map(|it| it.release),
         }
     }
@@ -171,14 +176,14 @@ impl Status {
                 nodes.iter().map(|(_, it)| of(it).len()).fold(4, usize::max)
             };
             let (addr_width, zone_width) = (width(|it| &it.addr), width(|it| &it.zone));
-            let row = |[partition, addr, zone, role, seq, free, release]: [&str; 7]| {
+            let row = |[partition, addr, zone, role, seq, free, level, release]: [&str; 8]| {
                 format!(
-                    "{partition:>9}  {addr:addr_width$}  {zone:zone_width$}  {role:10}  {seq:>14}  {free:>10}  {release}"
+                    "{partition:>9}  {addr:addr_width$}  {zone:zone_width$}  {role:10}  {seq:>14}  {free:>10}  {level:>5}  {release}"
                 )
             };
             lines.extend([
                 String::new(),
-                row(["partition", "node", "zone", "role", "seq", "disk free", "release"]),
+                row(["partition", "node", "zone", "role", "seq", "disk free", "level", "release"]),
             ]);
             for (partition, node) in &nodes {
                 let seq = node.seq.map_or("-".into(), |seq| seq.to_string());
@@ -192,6 +197,7 @@ impl Status {
                     node.role,
                     &seq,
                     &free,
+                    &node.level.map_or("-".into(), |level| level.to_string()),
                     node.release.as_deref().unwrap_or("-"),
                 ]));
             }

@@ -108,7 +108,7 @@ impl Service {
     }
 }
 
-/// A cursor's line travels apart, since release 0.4.0 cannot parse it.
+/// A cursor's line travels in a field of its own.
 fn text(cursor: Cursor) -> String {
     Cursor { line: 0, ..cursor }.to_string()
 }
