@@ -3,6 +3,7 @@
 A full run needs root."""
 
 import argparse
+import os
 import pickle
 import re
 import shutil
@@ -37,6 +38,8 @@ from record import Record, Tally
 from rules import check_facts
 from scenarios import PLANS, Scenario
 from verdict import report, required
+
+from harness import disks
 
 STORIES = busy.STORIES | resources.STORIES | quiet.STORIES | expiry.STORIES
 STORIES |= epochs.STORIES | scans.STORIES | past.STORIES | handing.STORIES | moves.STORIES
@@ -101,6 +104,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=170, help="of faults, in each scenario")
     parser.add_argument("--short", action="store_true", help="a few scenarios, for every change")
     parser.add_argument("--only", nargs="+", choices=NAMES, default=NAMES, metavar="SCENARIO")
+    parser.add_argument("--jobs", type=int, default=20, help="scenarios at a time")
     parser.add_argument(
         "--verbose", action="store_true", help="show errors, and what stories found"
     )
@@ -108,9 +112,10 @@ def main() -> int:
     if not args.binary.is_file():
         parser.error(f"{args.binary} is missing: run `cargo build --release -p shardroot`")
     if args.short:
-        args.only, args.seconds = SHORT, 30
+        args.only, args.seconds, args.jobs = SHORT, 30, 3
     work, total = Path(tempfile.mkdtemp(prefix="promises-")), Tally()
-    with ProcessPoolExecutor(3 if args.short else 20) as pool:
+    apart = disks.keep_mounts_apart if os.geteuid() == 0 else None
+    with ProcessPoolExecutor(args.jobs, initializer=apart) as pool:
         start = partial(play, args=args, work=work)
         # The high rates get the machine to themselves until their load is over.
         first = [pool.submit(start, name) for name in args.only if name in busy.STORIES]

@@ -294,15 +294,20 @@ def own_work(scenario: Scenario) -> None:
 
 
 def budgets(scenario: Scenario) -> None:
-    """Writes several times the memory budget to 4,096 shards, with 256 descriptors."""
+    """Writes several times the memory budget to 4,096 shards, with 256 descriptors.
+
+    The load waits for its answers. At a fixed rate its client would shed commits on a slow machine,
+    and those errors cannot be told from the node's.
+    """
     rig, node = scenario.rig, scenario.new_node()
     rig.nodes.append(node)
     node.start("--create", under=["prlimit", "--nofile=256"])
     scenario.heal()
-    load = ["--workload", "even", "--rate", 5000, "--duration", "120s"]
-    result = rig.attempt("bench", *rig.target(), *load)[1][-1]
-    counts = {field: result[field] for field in ("commits", "wrong", "errors")}
-    rig.fact("Budgets: right answers with 256 descriptors", **counts)
+    flood = ["--preload", 200_000, "--duration", "1s"]
+    for load in [flood, flood, flood, ["--in-flight", 16, "--duration", "120s"]]:
+        result = rig.run("bench", *rig.target(), "--workload", "even", "--peak", *load)[-1]
+        counts = {field: result[field] for field in ("commits", "wrong", "errors")}
+        rig.fact("Budgets: right answers with 256 descriptors", **counts)
     peak = node.peak_memory()
     rig.fact("Budgets: memory", peak=peak, budget=56 * MIB, stored=node.bytes_in(*DATA))
 

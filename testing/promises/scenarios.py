@@ -241,10 +241,13 @@ class Scenario:
         for node in self.random.sample(nodes, len(nodes)):
             node.start()
 
+    def leaders(self) -> set[str]:
+        status = self.rig.run("status", *self.rig.target())[0]
+        return {node["addr"] for node in status["nodes"] if node["role"] == "leader"}
+
     def by_role(self) -> list[Node]:
         """The leader first, if there is one."""
-        status = self.rig.run("status", *self.rig.target())[0]
-        leaders = {node["addr"] for node in status["nodes"] if node["role"] == "leader"}
+        leaders = self.leaders()
         shuffled = self.random.sample(self.nodes, len(self.nodes))
         return sorted(shuffled, key=lambda node: node.addr not in leaders)
 
@@ -322,7 +325,7 @@ class Scenario:
         outside = [other.process for other in self.nodes if other is not node]
         ways = [set(product(inside, outside)), set(product(outside, inside))]
         self.rig.note(f"cut off {node.name}")
-        self.wires.held = self.random.choice(ways) if one_way else ways[0] | ways[1]
+        self.wires.hold(self.random.choice(ways) if one_way else ways[0] | ways[1])
         try:
             sleep(2)
             self.progress()
@@ -331,7 +334,7 @@ class Scenario:
                 self.rig.fact("Observed: stale beside a cut-off node", **seen)
             self.outage()
         finally:
-            self.wires.held = set()
+            self.wires.hold([])
 
     def cut_off(self) -> None:
         self.cut(one_way=False, with_reader=False)
@@ -513,9 +516,12 @@ class Scenario:
         force = ["cluster", "force-recover", "--partition", "catalogue", "--accept-data-loss"]
         force += ["--addr", survivor.addr, "--off", ",".join(node.addr for node in lost)]
         wait_until("its recovery", lambda: not self.rig.attempt(*force)[0])
+        recovered, leaders = monotonic(), self.leaders()
         self.start(lost)
         self.pause()  # A deposed leader may be the first to offer it a list.
         self.heal()
+        if self.leaders() == leaders:  # A new leader fills it at once, and the old one within 10 s.
+            sleep(max(0, recovered + 11 - monotonic()))
         self.doubtful_election()
 
     @contextmanager

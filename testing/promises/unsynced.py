@@ -1,4 +1,7 @@
-"""Power losses while checkpoints come so often that each leaves some of the shard logs unsynced."""
+"""Power losses while checkpoints come so often that a replica's leave some shard logs unsynced.
+
+A lone node's must leave none, since it has no peer to make up for a damaged copy (bug 988).
+"""
 
 from contextlib import suppress
 from pathlib import Path
@@ -12,8 +15,11 @@ from record import Json
 from scenarios import Plan, Scenario, Story
 from workload import Workload
 
-LOST = "logs that lost bytes which a checkpoint covered"
-REQUIRED = [f"{kind}, {LOST}" for kind in ("lone node", "three copies")]
+# What each story is for. One that never gets there has failed.
+AIMS = {
+    "unsynced-lone": "Saved: a lone node's checkpoint leaves no log unsynced",
+    "unsynced-three": "Load: three copies, logs that lost bytes which a checkpoint covered",
+}
 
 
 class Bulky(Workload):
@@ -59,7 +65,7 @@ class Unsynced(Scenario):
 
 
 def lose_power(scenario: Scenario, nodes: list[Node]) -> None:
-    """Counts the first node's logs that lost what its manifest covers, and that recovery kept."""
+    """Looks for logs of the first node that lost what its manifest covers, yet recovery kept."""
     node, seq = nodes[0], covered_seq(nodes[0])
     node.send(SIGSTOP)
     written = {log: entries_up_to(log, seq) for log in node.dir.glob("logs/*.log")}
@@ -67,8 +73,12 @@ def lose_power(scenario: Scenario, nodes: list[Node]) -> None:
     lost = [log for log, entries in written.items() if entries_up_to(log, seq) != entries]
     scenario.start(nodes)
     wait_until("the restart", lambda: all(node.ready.is_set() for node in nodes))
-    kind = "lone node" if scenario.plan.replicas == 1 else "three copies"
-    scenario.rig.tally.checked[f"Load: {kind}, {LOST}"] += sum(map(Path.exists, lost))
+    tally, kept = scenario.rig.tally, [log for log in written if written[log] and log.exists()]
+    if scenario.plan.replicas == 3:
+        tally.checked[AIMS["unsynced-three"]] += sum(log in lost for log in kept)
+        return
+    for log in kept:
+        tally.check(AIMS["unsynced-lone"], log not in lost, log.name, seq)
 
 
 def power_loss(scenario: Scenario) -> None:

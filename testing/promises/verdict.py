@@ -78,7 +78,7 @@ REQUIRED = {
     "History": [],
     "Pins": [],
     "Budgets": [],
-    "Load": busy.REQUIRED + unsynced.REQUIRED,
+    "Load": busy.REQUIRED,
     "Faults": ["tables written", "tables removed"],
     "Forgeries": [*FORGERIES, "facts of stories"],
     "Run": ["scenarios finish"],
@@ -86,9 +86,10 @@ REQUIRED = {
 
 
 def required(played: list[str], full: bool) -> set[str]:
-    """A full run must make every check. Any other must finish, with its faults and forgeries."""
+    """A full run must make every check. Any other needs its faults, aims and forgeries."""
     plans = [PLANS[name] for name in played if name in PLANS]
     names = {Scenario.plan_name(plan, fault) for plan in plans for fault in plan.faults}
+    names |= {unsynced.AIMS[name] for name in played if name in unsynced.AIMS}
     for promise, checks in REQUIRED.items():
         if full or promise == "Run" or (promise == "Forgeries" and FORGED in played):
             names |= {f"{promise}: {check}" for check in checks}
