@@ -7,9 +7,11 @@ use tempfile::tempdir;
 
 use crate::support::{Cluster, Signal, eventually, shardroot};
 
+/// A busy machine gives an id to another process within seconds, so this looks for the node's words.
 fn has_ended(cluster: &Cluster, index: usize) -> bool {
-    let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.nodes[index]["pid"]));
-    stat.map_or(true, |stat| stat.contains(") Z "))
+    let node = &cluster.nodes[index];
+    let words = std::fs::read_to_string(format!("/proc/{}/cmdline", node["pid"]));
+    !words.is_ok_and(|words| words.contains(node["dir"].as_str().unwrap()))
 }
 
 #[test]
@@ -26,6 +28,7 @@ fn a_cluster_keeps_its_partitions_apart_and_reuses_its_data() {
     cluster.call(["status", "--partition=2"]).run().fails_with("partition 2");
     let up = |flag: &str| shardroot(["cluster", "up", flag]).dir(&dir).run();
     up("--partitions=2").fails_with("a cluster is running");
+    assert!(!(0..6).any(|index| has_ended(&cluster, index)));
     assert!(cluster.process.stop(Signal::TERM).success());
     assert!((0..6).all(|index| has_ended(&cluster, index)));
 
