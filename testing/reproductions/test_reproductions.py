@@ -26,6 +26,8 @@ REPOSITORY = HERE.parents[1]
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
 OPEN = {test: number for number, tests in BUGS["open"].items() for test in tests}
+# The longest start first, so that no worker is left with one at the end.
+SECONDS = tomllib.loads((HERE / "seconds.toml").read_text())
 
 
 class Fault(Exception):
@@ -50,12 +52,15 @@ def pytest_generate_tests(metafunc):
         twins = [it for it in chosen if "settle_doubts(" in (HERE / f"{it}.py").read_text()]
         cases = [case(it) for it in chosen] + [case(it, "no-catalogue") for it in twins]
         cases += [pytest.param(it[0], it[1:], id="-".join(it)) for it in BUGS["with_arguments"]]
+        cases.sort(key=lambda it: -SECONDS.get(it.id, 0))
         metafunc.parametrize(("script", "args"), cases)
 
 
 def test_script(script, args):
-    # A mount that other processes can see stays alive in their copies of the namespace.
-    private = ["unshare", "--mount", "--propagation", "private"]
+    # A mount that other processes can see stays alive in their copies of the namespace, and on a
+    # shared network another script's node could take the port of one that is down.
+    private = ["unshare", "--mount", "--net", "--propagation", "private"]
+    private += ["sh", "-c", 'ip link set lo up && exec "$@"', "-"]
     done = subprocess.run(
         [
             "timeout",
@@ -69,7 +74,7 @@ def test_script(script, args):
             *args,
         ],
         cwd=REPOSITORY,
-        env=os.environ | {"PYTHONPATH": str(HERE)},
+        env=os.environ | {"PYTHONPATH": str(HERE), "CARGO_NET_OFFLINE": "true"},
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
