@@ -228,8 +228,8 @@ Every disk and message is the same in both. In the first, B's side is old, and m
 
 A second reader accepts this for the stop. A forced recovery that reaches both sides refuses to choose (`bugs/1210`).
 
-A stops too, since its replacement contradicts the clocks (`bugs/1217`). If B's side has not replaced it, nothing does. A then serves in the first run (`bugs/1056`), and so wrongly in the second (`bugs/1240`).
-That is a choice, and no proof: to stop it in both would cost only availability.
+By the same argument A must stop too. Release 0.5.0 let it serve if the clocks called it the later, which was wrong in the second run (`bugs/1240`). Now both always stop ([sides](sides.md)).
+Until they meet, or a catalogue has the list of one, neither can know of the other.
 
 ## The catalogue's own doubtful election
 

@@ -1,6 +1,6 @@
 # 1132. With a slow clock, the replaced survivor of an earlier recovery stops the partition
 
-Status: open
+Status: fixed
 Found by: the second reader of the changed tests
 
 **How it shows.** As 1020, where the later survivor's clock stays an hour slow. The three healthy members stop answering when the old survivor boots. No wrong value was seen.
@@ -17,8 +17,8 @@ Found by: the second reader of the changed tests
 | Compare clocks when the sides meet | The slow node may not be the one that is met, and may have been set since |
 | Take both times from the operator's command | It often runs on the slow machine |
 
-**The way out.** Turn the old survivor off, and force a recovery. While it runs, the command refuses (1210), and the old survivor serves nothing either (1217).
+**Fix.** The stop is now the rule, with any clocks, since the right answer cannot be known. Every node that stops names the one command that ends it, `cluster force-recover --keep NODE`, and that works while the old survivor runs ([sides](../sides.md)).
 
-Known issue: with no catalogue, the replaced survivor of an earlier forced recovery can stop the partition when it boots, if the later survivor's clock is slow. Turn it off, and force a recovery.
+**Test.** `stuck/slow-clock-lets-a-replaced-survivor-stop-the-partition` requires that both sides stop and name the command, that it works at the first try, and that gossip does not bring the stop back.
 
-Expected to fail: stuck/slow-clock-lets-a-replaced-survivor-stop-the-partition
+**Cost.** The command starts a new epoch, so clients and feeds begin again.

@@ -1,6 +1,6 @@
 # 1252. Not a regression (the rest of 1216): a forced recovery silently passes over a node that answers, if the other side replaced it
 
-Status: partly fixed
+Status: fixed
 Found by: the tester of the fixes of moves and recoveries
 
 **Promise.** failures.md: `force-recover` "refuses if an earlier forced recovery has parted the nodes that answer, and names each side".
@@ -13,10 +13,8 @@ Found by: the tester of the fixes of moves and recoveries
 
 **Fix.** `force-recover` and `confirm` also ask the nodes that have left, and refuse if one runs with a log from before the recovery. The script shows that with `refusal`.
 
-**What is left.** If B has meanwhile learned A's map, it is no member there, and cannot be forced on once A is stopped. That was 1 run of 2.
+**The rest.** If B had learned A's map, the command did not find it, and if it had heard A's side call it removed, it refused to be forced. Now the search takes every node that has a seat, whatever the map says. A removal bars a recovery only if it is from the node's own era. The kept node's log gives the members ([sides](../sides.md)).
 
-**Cost.** A dead former node delays both commands by one timeout. No new tester has tried this fix.
+**Test.** `lose/recovery-ignores-the-side-that-it-replaced`, with no argument, `refusal` and `keep`.
 
-Known issue: if an abandoned forced recovery has replaced the one node with the latest commits, `force-recover` may find no holder. Nothing is lost: back that node up, and recreate the partition.
-
-Expected to fail: lose/recovery-ignores-the-side-that-it-replaced
+**Cost.** A silent former node delays both commands by one timeout.

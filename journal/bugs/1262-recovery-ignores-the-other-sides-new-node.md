@@ -1,6 +1,6 @@
 # 1262. Not a regression (the rest of 1252): `force-recover` passes over the very node in `--addr`, if it joined on the other side
 
-Status: open
+Status: fixed
 Found by: the tester of the last record
 
 **Promise.** failures.md: `force-recover` "refuses if an earlier forced recovery has parted the nodes that answer, and names each side".
@@ -11,8 +11,8 @@ Found by: the tester of the last record
 
 **Cause, by reading.** `check_sides` (cc4a9f1e) asks the hosts and `former` of the merged placement, which is A's. D is in neither. The seeds, and the hosts of the seed's own placement, are still not asked.
 
-No fix was tried, for lack of time.
+**Fix.** `force-recover` and `confirm` ask the seeds, and every address that any node which answers has for the partition, in its map or its log. They group those nodes by the eras of their logs, and `force-recover` needs `--keep NODE` unless one side has all ([sides](../sides.md)).
 
-Known issue: with no catalogue, `force-recover` can go on from an abandoned recovery's survivor, and pass over a node that joined the others since. Its later commits stay only on its disk. **Turn such a survivor off first.**
+**Test.** `lose/recovery-ignores-the-other-sides-new-node`, which now also follows the refusal with `--keep`, and reads the commit.
 
-Expected to fail: lose/recovery-ignores-the-other-sides-new-node
+**Cost.** One more round of calls for each ring of nodes that the search finds. A silent node delays it by 5 s.

@@ -10,7 +10,8 @@ use shardroot_store::Bytes;
 
 use crate::driver::News;
 use crate::log::Position;
-use crate::{Input, Internal, Member, NodeId};
+use crate::sides::{Lineage, Side};
+use crate::{Input, Internal, Member, NodeId, era};
 
 /// A partition's possible voters.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,9 @@ pub struct VoterList {
     pub(crate) voters: Vec<Member>,
     /// The nodes whose removal is saved.
     pub(crate) removed: BTreeSet<NodeId>,
+    /// That of its leader's log. If there is one, it is encoded after the rest.
+    #[serde(skip)]
+    pub(crate) lineage: Option<Lineage>,
 }
 
 /// What the catalogue says of a partition.
@@ -50,14 +54,25 @@ impl VoterList {
         Self { voters: vec![member], ..Self::default() }
     }
 
-    /// Whether it takes the place of `other`. A later epoch has later terms, so this fences both.
+    /// Whether it takes the place of `other`: it is a later one of the same history, or that of a
+    /// recovery which has ended the other's.
     pub fn outranks(&self, other: &Self) -> bool {
         (self.saved.term, self.serial) > (other.saved.term, other.serial)
+            && (era(self.term()) == era(other.term()) || self.side().ends(&other.side()))
+    }
+
+    pub(crate) fn side(&self) -> Side {
+        Side { era: era(self.term()), lineage: self.lineage.clone(), removed: self.removed.clone() }
     }
 
     /// The term of the leader that made it, or 0 for a lone node's.
     pub fn term(&self) -> u64 {
         self.saved.term
+    }
+
+    /// Whether its leader's log has a recovery that names the histories which it ends.
+    pub fn has_lineage(&self) -> bool {
+        self.lineage.is_some()
     }
 
     /// Whether `id` may vote.
@@ -77,12 +92,16 @@ impl VoterList {
 
     /// Its bytes, on the network and in the catalogue's store.
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a list always serializes").into()
+        let append = |bytes, lineage| postcard::to_extend(lineage, bytes);
+        let bytes =
+            postcard::to_stdvec(self).and_then(|it| self.lineage.iter().try_fold(it, append));
+        bytes.expect("a list always serializes").into()
     }
 
     /// The other way.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        let (list, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Self { lineage: postcard::from_bytes(rest).ok(), ..list })
     }
 }
 

@@ -146,6 +146,8 @@ pub enum Request {
         others_are_off: bool,
         /// Callers' commits need not wait for a second voter.
         one_copy: bool,
+        /// It goes on from this node's history, though a node of another answers.
+        keeps_its_side: bool,
     },
     /// Lets a doubtful election go on: no voter of this node's log has been replaced, or put back on an
     /// old disk. If one has, saved commits may be lost. Done when there is a leader.

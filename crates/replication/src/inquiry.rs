@@ -88,6 +88,10 @@ impl Inquiry {
         self.due = node.now + if self.is_listed(node) { REFRESH } else { RETRY };
         if self.is_listed(node) {
             node.renew_lease(self.asked);
+            if node.members.guards.leased {
+                // The catalogue gives no earlier history another lease.
+                node.config.process.note_sides(node.side().fenced().into());
+            }
         }
         if let Some(list) = self.list().filter(|_| !node.leads()) {
             for voter in list.voters.iter().filter(|it| is_news && !node.members.votes(it.id)) {
@@ -147,6 +151,7 @@ impl Inquiry {
                 serial: last.map_or(0, |last| last.serial + 1),
                 voters: voters.cloned().collect(),
                 removed: node.members.removed.clone(),
+                lineage: node.members.lineage.clone(),
             };
             assert_eq!(offer.saved.term, node.raft.term, "its first entry is saved");
             let mut listed = std::mem::take(&mut self.listed);

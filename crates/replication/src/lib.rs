@@ -40,6 +40,7 @@ mod promise;
 mod reads;
 mod replica;
 mod requests;
+mod sides;
 mod standing;
 mod status;
 
@@ -55,4 +56,5 @@ pub use node::lease::LEASE_WAIT;
 pub use process::Process;
 pub use promise::CLUSTER_NAME_BYTES;
 pub use replica::Replica;
+pub use sides::Sides;
 pub use status::{MemberStatus, Role, Status, how_to_confirm};

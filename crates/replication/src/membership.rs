@@ -18,6 +18,7 @@ use shardroot_store::format::note;
 use shardroot_store::{Bytes, Level, Levels};
 
 use crate::log::Position;
+use crate::sides::Lineage;
 use crate::{legacy, level4};
 
 /// Names a node. It is not 0, and is never given to another node.
@@ -79,6 +80,8 @@ pub(crate) struct Membership {
     pub catalogued: bool,
     pub guards: Guards,
     pub reservation: Option<Reservation>,
+    /// That of its last forced recovery, unless that was at level 4.
+    pub lineage: Option<Lineage>,
 }
 
 /// What keeps a forced recovery from losing commits that are saved after it.

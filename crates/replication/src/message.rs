@@ -8,7 +8,7 @@ use shardroot_store::{Bytes, Headroom, Info, Level, Seq, ShardId};
 use crate::log::Position;
 use crate::node::lease::Tidings;
 use crate::node::outgrown::Stature;
-use crate::{Member, NodeId};
+use crate::{Member, NodeId, Sides};
 
 /// The first byte of every message.
 const VERSION: u8 = 2;
@@ -146,6 +146,9 @@ pub(crate) struct Hello {
     pub removed: bool,
     /// How far a log must reach to hold all that the sender may have helped to save.
     pub bar: Position,
+    /// The histories that the sender has heard of. They are encoded last, after [`Envelope::speaks`].
+    #[serde(skip)]
+    pub sides: Sides,
 }
 
 /// What a node holds.
@@ -276,8 +279,11 @@ impl Message {
         let prefix = vec![VERSION, body.traffic() as u8];
         let whole = (envelope, body, envelope.tidings, envelope.stature);
         let head = postcard::to_extend(&whole, prefix)
-            .and_then(|head| {
-                envelope.speaks.iter().try_fold(head, |head, it| postcard::to_extend(it, head))
+            .and_then(|head| match (envelope.speaks, body) {
+                (Some(level), Body::Hello(hello)) => {
+                    postcard::to_extend(&(level, &hello.sides), head)
+                }
+                _ => Ok(head),
             })
             .expect("messages always serialize");
         Self { head: head.into(), batches }
@@ -287,8 +293,11 @@ impl Message {
     pub(crate) fn decode(&self) -> Result<(Envelope, Body), String> {
         match &self.head[..] {
             [VERSION, _, rest @ ..] => postcard::take_from_bytes(rest)
-                .map(|((envelope, body, tidings, stature), rest)| {
-                    let speaks = postcard::from_bytes(rest).ok();
+                .map(|((envelope, mut body, tidings, stature), rest)| {
+                    let (speaks, rest) = postcard::take_from_bytes(rest).ok().unzip();
+                    if let Body::Hello(hello) = &mut body {
+                        hello.sides = Sides::decode(rest.unwrap_or_default());
+                    }
                     (Envelope { tidings, stature, speaks, ..envelope }, body)
                 })
                 .map_err(|error| format!("a peer whose message cannot be read ({error})")),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shardroot_store::{Error, Level, Result};
 
+use crate::Sides;
 use crate::log::Position;
 
 /// The bits of an incarnation that all the starts in one process share.
@@ -26,6 +27,7 @@ pub struct Process {
     is_sole: Arc<AtomicBool>,
     catalogue: Arc<AtomicU64>,
     era: Arc<AtomicU64>,
+    sides: Arc<Mutex<Sides>>,
     /// When its [lease](crate::node::lease) ends.
     lease: Arc<Mutex<Duration>>,
     /// The term and the end of the log, when a trusted replica last closed to fetch an image.
@@ -44,6 +46,7 @@ impl Process {
             is_sole: Arc::default(),
             catalogue: Arc::default(),
             era: Arc::default(),
+            sides: Arc::default(),
             lease: Arc::default(),
             left: Arc::default(),
             unreadable_since: Arc::default(),
@@ -77,6 +80,18 @@ impl Process {
     /// Tells its replica that a leader of its partition has served in this [era](crate::era).
     pub fn note_era(&self, era: u64) {
         self.era.fetch_max(era, Ordering::Relaxed);
+    }
+
+    /// Tells its replica of histories that its partition has had. It stops if they end or dispute its own.
+    pub fn note_sides(&self, news: Sides) {
+        let mut sides = self.sides.lock();
+        sides.merge(news);
+        self.note_era(sides.open_era());
+    }
+
+    /// All that it has heard of those, its own log's among them.
+    pub fn sides(&self) -> Sides {
+        self.sides.lock().clone()
     }
 
     pub(crate) fn era(&self) -> u64 {

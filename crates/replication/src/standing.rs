@@ -18,6 +18,7 @@ use crate::{
 };
 
 const FORCE: &str = "`cluster force-recover` goes on without them, and may lose saved commits";
+const CHOOSE: &str = "Choose the one to go on from, with `cluster force-recover --keep NODE`";
 const RESCUE: &str = "copy out what you need, then empty its directory";
 
 /// A look at the parts of a replica, which changes none.
@@ -247,6 +248,11 @@ impl Standing<'_> {
         } else if node.members.electorate().is_empty() {
             "this node is empty, and waits to be filled by its partition or for `cluster init`"
                 .into()
+        } else if node.is_left_behind() && node.config.process.sides().are_disputed() {
+            format!(
+                "a forced recovery has left this partition with two histories, and either may have \
+                 gone on last. {CHOOSE}"
+            )
         } else if node.is_left_behind() {
             format!(
                 "a forced recovery has begun without this node's log, which may hold saved commits \
@@ -339,8 +345,7 @@ impl Standing<'_> {
         if let Some(Peer { member, .. }) = node.other_side() {
             format!(
                 "A forced recovery has parted it from {member}, which may have saved commits since. \
-                 To keep those, stop this node and run `cluster force-recover`. To lose them, stop \
-                 that one and run `cluster confirm {address}`"
+                 {CHOOSE}"
             )
         } else if node.votes_alone() && era(node.last().term) > 0 {
             let risk = "So it does if other nodes have gone on without this one's forced recovery";

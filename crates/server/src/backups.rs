@@ -5,7 +5,7 @@
 //! independently, and so a change of holder copies most tables again. It moves only when its holder
 //! has stopped renewing it: because it is down, is cut off from its partition, keeps failing, or
 //! lacks the commits since the last backup. A partition that was restored or recovered takes it at
-//! once, and its old nodes take it back only if that recovery is abandoned. A node with no peers shares
+//! once, unless its recovery is disputed with the holder's: then the place forks. A node with no peers shares
 //! it with no one: another holder may be its clone, which only a backup of its own can show.
 //!
 //! All that is remembered is in the place, but for what [`opening`] and [`told`] keep.
@@ -33,9 +33,9 @@ use shardroot_wire::pb;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::Standing;
 use crate::cluster::map;
 use crate::service::Service;
+use crate::{Standing, level4};
 use audit::Audit;
 use retired::Retired;
 use round::{Claim, Done, Plan, Round};
@@ -297,22 +297,26 @@ impl Schedule {
         }
     }
 
-    /// This node's claim to a place that a forced recovery has, whose map is `theirs`. A node that led
-    /// the recovery, and now serves without it, was emptied and filled again, or is on an old disk.
-    /// It gives the recovery's other nodes time to show that they run.
+    /// This node's claim to a place that is leased to another history of its partition, given its own
+    /// placement and the holder's. The holder's may have the higher epoch, and so be `ahead`.
     fn claim_against(
         &self,
-        theirs: &pb::ClusterMap,
-        ours: &pb::ClusterMap,
+        both @ [_, theirs]: [&pb::Placement; 2],
+        is_ahead: bool,
         standing: &Standing,
     ) -> Option<Claim> {
-        if map::has_abandoned(ours, theirs, standing.partition) {
+        if is_ahead && level4::recoveries::has_abandoned(both) {
             return Some(Claim::Heir);
+        } else if map::sides_of(both).are_disputed() {
+            return Some(Claim::Rival);
         }
-        let recovery = map::placement(theirs, standing.partition)?;
-        let me = recovery.hosts.iter().find(|host| *host.addr == *standing.addr)?;
-        let has_left = recovery.written?.node == me.id && era(standing.term) < recovery.era;
-        (has_left && self.seen.1.elapsed() >= 2 * self.lapse()).then_some(Claim::Rival)
+        // A node that led the recovery, and now serves without it, was emptied and filled again, or is
+        // on an old disk. It gives the recovery's other nodes time to show that they run.
+        let me = theirs.hosts.iter().find(|host| *host.addr == *standing.addr)?;
+        let survivor = map::sides_of([theirs]).survivor_of(theirs.era);
+        let has_left = survivor.or(theirs.written.map(|it| it.node)) == Some(me.id)
+            && era(standing.term) < theirs.era;
+        (is_ahead && has_left && self.seen.1.elapsed() >= 2 * self.lapse()).then_some(Claim::Rival)
     }
 
     /// Reads the lease, renews or takes it if this node may, and starts a backup if one is due.
@@ -331,18 +335,22 @@ impl Schedule {
             self.seen = (number, Instant::now());
         }
         let own = map::placement(&map, standing.partition);
-        if own.is_some_and(|own| own.abandoned.contains(&era(standing.term))) {
+        // Until its map has its recovery, nothing shows whether that has ended the lease's holder.
+        let is_unsure = own.is_some_and(|own| own.era < era(standing.term)) && complete_at.is_ok();
+        if is_unsure || own.is_some_and(|own| own.abandoned.contains(&era(standing.term))) {
             return Ok(());
         } else if let Some(lease) = &lease
-            && holder.as_ref().ok().is_none_or(|it| it.recency(&lease.holder).is_lt())
+            && let recency = holder.as_ref().map_or(Ordering::Less, |it| it.recency(&lease.holder))
+            && recency.is_ne()
             && lease.holder.is_peer_of(&snapshot)?
             && let Ok(theirs) = pb::ClusterMap::decode(&lease.map[..])
-            && let Some(claim) = self.claim_against(&theirs, &map, &standing)
+            && let Some(both) = map::in_both([&map, &theirs], standing.partition)
+            && let Some(claim) = self.claim_against(both, recency.is_lt(), &standing)
         {
             // The lease keeps that map until it is renewed, so one that is interrupted begins again.
             let is_its_turn = claim == Claim::Rival || standing.role == pb::Role::Leader;
             if let (true, None, Ok(began)) = (is_its_turn, &self.running, complete_at) {
-                tracing::warn!(%place, "claiming the backups from an abandoned recovery");
+                tracing::warn!(%place, "claiming the backups from another history of the partition");
                 let plan = Plan { claim, ..self.plan(snapshot, began) };
                 self.running = Some(Round::start(plan, place));
             }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use shardroot_replication::life::Fetching;
 use shardroot_replication::{Input, MESSAGE_BYTES, Member, Refusal, Request, Role, Status, Timing};
 use shardroot_sim::{Process, Rng, Timeline, World};
-use shardroot_store::{Info, Options, Read, Scan};
+use shardroot_store::{Info, Level, Options, Read, Scan};
 
 use crate::clients::Client;
 use crate::{Catalogue, History, Network, Node};
@@ -70,6 +70,8 @@ pub struct Cluster {
     pub history: History,
     /// What stores are opened with.
     pub options: Options,
+    /// The level of the cluster, as a process knows it when it starts.
+    pub level: Level,
     /// What replicas are opened with.
     pub timing: Timing,
     /// See [`Config::replay_rate`](shardroot_replication::Config::replay_rate).
@@ -108,6 +110,7 @@ impl Cluster {
                 descriptors: Some(64),
                 ..Options::default()
             },
+            level: Level::HIGHEST,
             timing: Timing::default(),
             replay_rate: 128 << 20,
             message_bytes: MESSAGE_BYTES,

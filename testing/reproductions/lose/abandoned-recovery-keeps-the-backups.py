@@ -1,6 +1,8 @@
-"""An abandoned recovery gives way (1021), and a cluster backs itself up. A lagging node is forced on,
-and dies. The other two go on with all commits, and replace it. A restore must then give the partition's
-commits. With `control` no recovery is forced.
+"""A restore does not give a recovery that nobody went on from (1021).
+
+A lagging node is forced on, and dies. The other two go on with all commits, and replace it. The backups
+must then fork, so that a restore refuses. After the take-over that it names, a restore must give the
+partition's commits. With `control` no recovery is forced.
 """
 
 import sys
@@ -29,6 +31,14 @@ cluster.start(1, 2)
 run("put", *at, "--shard", 0, "k", "third")
 run("cluster", "replace", addrs[0], addrs[3], *at)
 time.sleep(15)
+if "control" not in sys.argv:
+    done = call("restore", "--from", backups / "partition-0", "--dir", TMP / "unasked")
+    if "--take-over" not in done.stderr:
+        verdict(False, f"a restore does not ask which side to give: {done.stdout}{done.stderr}")
+    run("backup", "--dir", cluster.dirs[1], "--to", backups / "partition-0", "--take-over")
+    run("put", *at, "--shard", 0, "k", "fourth")
+    time.sleep(15)
 run("restore", "--from", backups / "partition-0", "--dir", TMP / "look")
 value = run("get", "--dir", TMP / "look", "--shard", 0, "k")[0]["value"]
-verdict(value == "third", f"15 periods after the replacement, a restore gives {value!r}")
+latest = "third" if "control" in sys.argv else "fourth"
+verdict(value == latest, f"15 periods after the last commit, a restore gives {value!r}")

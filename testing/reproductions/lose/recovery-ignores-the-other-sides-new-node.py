@@ -2,11 +2,14 @@
 
 A lagging node is forced on, and dies. The two lost ones are mended, replace one of themselves with a
 new node, and save a commit. The other dies, and the first boots. The operator forces a recovery at the
-new node, which must keep that commit or refuse. With `control` no node is replaced.
+new node, which must keep that commit, or refuse until it is told which side to keep.
+With `control` no node is replaced.
 """
 
 import sys
 import time
+
+from disputes import keep
 
 from rig import Cluster, call, need, run, verdict, within
 
@@ -37,8 +40,9 @@ time.sleep(10)
 done = call(*force, last, "--one-copy", f"--off={','.join(off)}")
 print(addrs, done.stdout, done.stderr)
 if "nothing was changed" in done.stderr:
-    verdict(True, "it refuses")
-need(done.returncode == 0, done.stderr)
+    keep(last, "--one-copy", f"--off={','.join(off)}")
+else:
+    need(done.returncode == 0, done.stderr)
 need(cluster.children[addrs.index(last)].poll() is None, "the node that has the commit has ended")
 answer = run("get", "--addr", f"{addrs[0]},{last}", "--shard", 0, "later")[0]
 verdict(answer["value"] == "confirmed", f"the recovery exits 0, and a read gives {answer}")

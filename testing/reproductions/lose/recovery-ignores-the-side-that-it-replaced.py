@@ -3,7 +3,7 @@
 A lagging node is forced on, replaces a lost one, and dies with its new peer. The two lost ones are
 mended, and save a commit. One dies, and the first boots. The operator forces a recovery at the other,
 which must keep that commit or refuse. With `control` it is the dead one that was replaced.
-With `refusal` it ends before it looks for a way out.
+With `refusal` it ends before it looks for a way out. With `keep` that is `--keep`, beside the first.
 """
 
 import sys
@@ -37,7 +37,9 @@ done = call(*again, f"--off={addrs[2]},{addrs[3]}")
 print(done.stdout, done.stderr)
 if "refusal" in sys.argv:
     verdict("nothing was changed" in done.stderr, f"it exits with {done.returncode}")
-if "nothing was changed" in done.stderr:
+if "keep" in sys.argv:
+    done = call(*again, f"--off={addrs[2]},{addrs[3]}", "--keep", addrs[1])
+elif "nothing was changed" in done.stderr:
     cluster.kill(0)
     time.sleep(1)
     done = call(*again, f"--off={addrs[0]},{addrs[2]},{addrs[3]}")

@@ -1,12 +1,15 @@
-"""A replaced node is removed for good (P155), and one node's restart costs only time (P59).
+"""A replaced node is removed for good (P155), also if it has had a forced recovery.
 
 Two machines are down, and the third is forced on. It dies, and the two are mended. They go on with all
-commits, and the third is replaced. Now it boots. It must not stop the partition.
+commits, and the third is replaced. Now it boots. Nothing shows whether it was replaced before its
+recovery or after, so the partition stops. One command must end that for good, while it still runs.
 With `control` it stays off.
 """
 
 import sys
 import time
+
+from disputes import expect_stop, keep
 
 from rig import Cluster, call, need, run, verdict, within
 
@@ -40,6 +43,8 @@ need(
 )
 if "control" not in sys.argv:
     cluster.start(0)
+    expect_stop(addrs[1])
+    keep(addrs[1])
 time.sleep(35)
 answer = call("get", *at, "--shard", 0, "later", "--timeout", "8s")
 verdict("confirmed" in answer.stdout, f"a read gives: {answer.stdout or answer.stderr}")

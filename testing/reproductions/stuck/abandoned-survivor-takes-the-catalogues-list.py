@@ -1,12 +1,15 @@
-"""An abandoned recovery gives way (1021), with a catalogue too. A lagging node is forced on while the
-catalogue is down, and is suspended. The other two go on, and replace it. When it wakes, they must go on
-saving commits, and through a restart. With `control` it never wakes.
+"""A recovery that nobody went on from does not take the partition back (1021), with a catalogue too.
+
+A lagging node is forced on while the catalogue is down, and is suspended. The other two go on, and
+replace it. When it wakes, both sides stop. Once the operator has kept the others, they must go on saving
+commits, and through a restart. With `control` it never wakes.
 """
 
 import signal
 import sys
 import time
 
+from disputes import expect_stop, keep
 from pools import Pool
 
 from rig import TMP, call, free_addrs, need, run, spawn, verdict, within
@@ -30,6 +33,8 @@ spawn("serve", "--cluster", pool.name, "--dir", TMP / "new", "--listen", new)
 run("cluster", "replace", addrs[0], new, "--addr", addrs[1])
 if "control" not in sys.argv:
     pool.children[0].send_signal(signal.SIGCONT)
+    expect_stop(addrs[1])
+    keep(addrs[1])
 time.sleep(12)
 pool.kill(1, 2)
 pool.start(1, 2)

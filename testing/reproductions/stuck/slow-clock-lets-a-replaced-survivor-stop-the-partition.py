@@ -1,4 +1,7 @@
-"""A replaced survivor must not stop its partition, though the later one's clock stays slow."""
+"""A replaced survivor that stops its partition must name the one command that ends the stop.
+
+The later survivor's clock stays slow, which must change nothing.
+"""
 
 import runpy
 import sys

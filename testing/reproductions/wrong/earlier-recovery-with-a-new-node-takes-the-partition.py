@@ -2,12 +2,15 @@
 
 Two machines are down, and the third is forced on and gains a new node. Both then die, and one of the
 first two is mended and forced on. Now the first survivor and its new node boot. They must not take
-the partition back. This is tried until the first recovery has the higher era, or five times.
+the partition back: both sides stop until the operator keeps one.
+This is tried until the first recovery has the higher era, or five times.
 With `control` they stay off.
 """
 
 import sys
 import time
+
+from disputes import expect_stop, keep
 
 from rig import TMP, Cluster, call, need, run, verdict, within
 
@@ -41,6 +44,11 @@ at = "--addr", addrs[SECOND], "--shard", 0
 run("put", *at, "later", "confirmed")
 if "control" not in sys.argv:
     cluster.start(FIRST, NEW)
+    if within(8, lambda: '"value":null' in call("get", *at, "later", "--timeout", "1s").stdout):
+        verdict(False, "a new client reads a confirmed key as absent")
+    for node in FIRST, NEW, SECOND:
+        expect_stop(addrs[node])
+    keep(addrs[SECOND])
 time.sleep(8)
 got = call("get", *at, "later", "--timeout", "10s")
 verdict("confirmed" in got.stdout, f"a new client reads: {got.stdout or got.stderr}")

@@ -1,13 +1,12 @@
-"""As `woken-survivor-answers-for-the-members`, but the first survivor has not been replaced."""
+"""As `woken-survivor-answers-for-the-members`, but the first survivor has not been replaced.
+
+It takes `either` and `catalogue`, as the story that it runs does.
+"""
 
 import runpy
 import sys
 from pathlib import Path
 
-import rig
-
-judge = rig.verdict
-rig.verdict = lambda _, figure: judge('"value":null' not in figure, figure)
-sys.argv[1:] = ["stays-slow", "paused", "unreplaced"]
+sys.argv += ["stays-slow", "paused", "unreplaced"]
 story = "wrong/replaced-survivor-of-an-earlier-recovery-takes-the-partition.py"
-runpy.run_path(str(Path(rig.__file__).parent / story))
+runpy.run_path(str(Path(__file__).parents[1] / story))

@@ -31,7 +31,7 @@ pub const STARTING: Duration = Duration::from_secs(20);
 pub struct Seeds {
     /// Any nodes of the cluster
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
-    addr: Vec<String>,
+    pub addr: Vec<String>,
     #[command(flatten)]
     tls: TlsArgs,
 }
@@ -160,12 +160,15 @@ impl Fleet {
         self.call(addr, within, |mut node| async move { node.describe(request).await }).await
     }
 
+    pub async fn describe_with_map(&self, addr: &str) -> Result<Description, Status> {
+        let request = DescribeRequest { with_map: true, ..<_>::default() };
+        self.call(addr, ASKING, |mut node| async move { node.describe(request).await }).await
+    }
+
     /// One node's copy of the map.
     pub async fn map_of(&self, addr: &str) -> Result<ClusterMap, String> {
-        let request = DescribeRequest { with_map: true, ..<_>::default() };
-        let answer =
-            self.call(addr, ASKING, |mut node| async move { node.describe(request).await });
-        let description = answer.await.map_err(|status| status.message().to_owned())?;
+        let answer = self.describe_with_map(addr).await;
+        let description = answer.map_err(|status| status.message().to_owned())?;
         match description.map {
             Some(map) if map.placements.is_empty() => Err("it has not fetched the map yet".into()),
             map => map.ok_or(description.detail),
@@ -308,7 +311,7 @@ impl Fleet {
 fn add_members(known: &mut Placement, reports: &[Report]) {
     let members = reports.iter().flat_map(|it| &it.answer).flat_map(|it| &it.members);
     for host in members.flat_map(|member| &member.host) {
-        if !known.hosts.contains(host) {
+        if known.hosts.iter().all(|it| it.id != host.id) {
             known.hosts.push(host.clone());
         }
     }

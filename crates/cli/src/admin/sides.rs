@@ -1,59 +1,116 @@
 //! The sides of forced recoveries, between which only an operator may choose.
 //!
-//! A higher era does not show that a log is the later one. Its recovery may have been given up, while
-//! the other nodes went on: journal/limits.md.
+//! A higher era does not show that a log is the later one, and no map need name the nodes of every
+//! side. So a command asks each node that it can learn of, and goes by their logs.
 
-use anyhow::{Result, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use shardroot_server::cluster::{era, map};
-use shardroot_wire::pb::{Description, Placement};
+use shardroot_wire::pb::{ClusterMap, Description, Host, Placement};
 
-use super::fleet::{self, ASKING, Fleet, Report};
+use super::fleet::{self, Fleet, Report};
 use super::succession::seq_of;
 
-/// The nodes that have a log, the most complete first.
-pub fn holders(reports: &[Report]) -> Vec<&Description> {
-    let mut nodes: Vec<_> =
-        reports.iter().flat_map(|it| &it.answer).filter(|it| it.last_index > 0).collect();
-    nodes.sort_by_key(|node| std::cmp::Reverse((node.last_term, node.last_index)));
-    nodes
-}
-
-/// As [`check_one_recovery`], with the nodes that a recovery has replaced and that still run without it.
-pub async fn check_sides(
+/// Asks `seeds`, and every node that one which answers has in `partition`, now or formerly. Adds their
+/// maps to `map`. Gives the placement, with all that have a seat in it among its hosts.
+pub async fn search(
     fleet: &Fleet,
-    placement: &Placement,
-    holders: &[&Description],
-) -> Result<()> {
-    let Some(best) = holders.first() else { return Ok(()) };
-    let place = |node: &Description| {
-        node.seat.as_ref().map(|it| (it.cluster.clone(), it.partition, it.generation))
+    seeds: &[String],
+    map: &mut ClusterMap,
+    partition: u32,
+) -> Result<Placement> {
+    let named = |map: &ClusterMap| {
+        let placement = map::placement(map, partition).cloned().unwrap_or_default();
+        placement.hosts.into_iter().map(|host| host.addr).chain(placement.former)
     };
-    let former = join_all(placement.former.iter().map(|addr| fleet.describe(addr, ASKING))).await;
-    let outcasts = former.iter().flatten().filter(|node| {
-        place(node) == place(best)
-            && node.last_index > 0
-            && era(node.last_term) < era(best.last_term)
-            && holders.iter().all(|it| it.addr != node.addr)
-    });
-    let all = Vec::from_iter(holders.iter().copied().chain(outcasts));
-    check_one_recovery(&map::name(placement.partition), &all)
+    fleet.update(map, partition).await;
+    let mut due = BTreeSet::from_iter(named(map).chain(seeds.iter().cloned()));
+    let (mut asked, mut seated) = (BTreeSet::new(), Vec::new());
+    while !due.is_empty() {
+        let answers = join_all(due.iter().map(|addr| fleet.describe_with_map(addr))).await;
+        asked.append(&mut due);
+        for mut node in answers.into_iter().flatten() {
+            let Some(copy) = node.map.take().filter(|it| it.cluster == map.cluster) else {
+                continue;
+            };
+            due.extend(named(&copy));
+            map::merge(map, copy.placements);
+            if let Some(seat) = node.seat.take().filter(|seat| seat.partition == partition) {
+                due.extend(members(&node).map(|host| host.addr.clone()));
+                seated.push(seat);
+            }
+        }
+        due.retain(|addr| !asked.contains(addr));
+    }
+    let name = map::name(partition);
+    let mut placement = map::placement(map, partition)
+        .with_context(|| format!("the cluster has no {}", name.trim_start_matches("the ")))?
+        .clone();
+    for seat in seated.into_iter().filter(|seat| seat.generation == placement.generation) {
+        if placement.hosts.iter().all(|host| host.id != seat.id) {
+            placement.hosts.push(Host { id: seat.id, addr: seat.addr, zone: seat.zone });
+        }
+    }
+    Ok(placement)
 }
 
-/// Refuses `holders` if to go on from the first could drop commits that another has saved since that
-/// one's recovery.
-fn check_one_recovery(name: &str, holders: &[&Description]) -> Result<()> {
-    let describe = |node: &&Description| format!("{} at seq {}", node.addr, seq_of(node));
-    let sides = holders.chunk_by(|a, b| era(a.last_term) == era(b.last_term));
-    let sides = Vec::from_iter(sides.map(|it| Vec::from_iter(it.iter().map(describe)).join(", ")));
-    ensure!(
-        holders.iter().all(|node| is_kept_by(node, holders[0]) || was_given_up(node, holders[0])),
-        "nothing was changed, since these nodes hold {name} from different forced recoveries, or \
-         from none, one side on each line. They cannot prove which went on last:{}\nStop the nodes \
-         of all but the side to go on from, and run this again",
-        fleet::list(&sides)
-    );
-    Ok(())
+/// The nodes of the partition, by the log of `node`.
+pub fn members(node: &Description) -> impl Iterator<Item = &Host> {
+    node.members.iter().flat_map(|member| &member.host)
+}
+
+/// The nodes that have a log, by the eras in which those end. The most complete of each come first.
+pub struct Sides<'a>(Vec<Vec<&'a Description>>);
+
+impl<'a> Sides<'a> {
+    pub fn of(nodes: impl Iterator<Item = &'a Description>) -> Self {
+        let mut nodes = Vec::from_iter(nodes.filter(|it| it.last_index > 0));
+        nodes.sort_by_key(|node| std::cmp::Reverse((node.last_term, node.last_index)));
+        let sides = nodes.chunk_by(|a, b| era(a.last_term) == era(b.last_term));
+        Self(sides.map(<[_]>::to_vec).collect())
+    }
+
+    pub fn among(reports: &'a [Report]) -> Self {
+        Self::of(reports.iter().flat_map(|report| &report.answer))
+    }
+
+    /// The node of each side that has the most.
+    pub fn foremost(&self) -> impl Iterator<Item = &'a Description> {
+        self.0.iter().map(|side| side[0])
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &'a Description> {
+        self.0.iter().flatten().copied()
+    }
+
+    /// The side of the node to `keep`, or else one that has all that the others have saved. It is
+    /// empty if no node has a log.
+    pub fn choose(&self, partition: u32, keep: Option<&str>) -> Result<&[&'a Description]> {
+        let (name, list) = (map::name(partition), self.list());
+        if let Some(keep) = keep {
+            let side = self.0.iter().find(|side| side.iter().any(|node| node.addr == keep));
+            return side.map(Vec::as_slice).with_context(|| {
+                format!("nothing was changed, since {keep} is not among the nodes that answer and hold {name}:{list}")
+            });
+        }
+        let side = self.0.first().map_or(&[][..], Vec::as_slice);
+        ensure!(
+            self.nodes().all(|node| is_kept_by(node, side[0]) || was_given_up(node, side[0])),
+            "nothing was changed, since these nodes hold {name} from different forced recoveries, or \
+             from none, one side on each line. They cannot prove which went on last:{list}\nChoose \
+             the side to go on from, with `cluster force-recover --keep NODE`"
+        );
+        Ok(side)
+    }
+
+    /// A line for each.
+    pub fn list(&self) -> String {
+        let describe = |node: &&Description| format!("{} at seq {}", node.addr, seq_of(node));
+        let sides = self.0.iter().map(|side| Vec::from_iter(side.iter().map(describe)).join(", "));
+        fleet::list(&Vec::from_iter(sides))
+    }
 }
 
 /// Whether the side of `best` has all that `node` has saved.
@@ -80,21 +137,33 @@ mod tests {
     const LOW: u64 = u64::MAX / 2;
 
     fn ending_in(terms: &[u64]) -> Vec<Description> {
-        let node =
-            |(at, &last_term)| Description { addr: format!("n{at}"), last_term, ..<_>::default() };
+        let node = |(at, &last_term)| Description {
+            addr: format!("n{at}"),
+            last_term,
+            last_index: 1,
+            ..<_>::default()
+        };
         terms.iter().enumerate().map(node).collect()
     }
 
-    fn check(nodes: &[Description]) -> Result<()> {
-        check_one_recovery("partition 0", &Vec::from_iter(nodes))
+    fn choice(nodes: &[Description], keep: Option<&str>) -> Result<Vec<String>> {
+        let sides = Sides::of(nodes.iter());
+        Ok(sides.choose(0, keep)?.iter().map(|node| node.addr.clone()).collect())
     }
 
     #[test]
     fn it_does_not_choose_between_two_recoveries() {
-        check(&ending_in(&[HIGH, HIGH - 1])).unwrap();
-        let refusal = check(&ending_in(&[HIGH, LOW, LOW - 1, 1])).unwrap_err().to_string();
+        assert_eq!(choice(&ending_in(&[HIGH - 1, HIGH]), None).unwrap(), ["n1", "n0"]);
+        let refusal = choice(&ending_in(&[HIGH, LOW, LOW - 1, 1]), None).unwrap_err().to_string();
         assert!(refusal.contains("n0 at seq 0\n"), "{refusal}");
         assert!(refusal.contains("n1 at seq 0, n2 at seq 0\n"), "{refusal}");
+    }
+
+    #[test]
+    fn the_node_to_keep_stands_for_its_side() {
+        let nodes = ending_in(&[HIGH, LOW, LOW - 1]);
+        assert_eq!(choice(&nodes, Some("n2")).unwrap(), ["n1", "n2"]);
+        assert!(choice(&nodes, Some("n3")).is_err());
     }
 
     #[test]
@@ -102,7 +171,7 @@ mod tests {
         let passes = |edit: &dyn Fn(&mut [Description])| {
             let mut nodes = ending_in(&[HIGH, 2]);
             edit(&mut nodes);
-            check(&nodes).is_ok()
+            choice(&nodes, None).is_ok()
         };
         let voters = vec![HostStatus { voter: true, ..<_>::default() }; 2];
         assert!(!passes(&|_| {}));

@@ -4,12 +4,15 @@
 
 use std::collections::BTreeSet;
 
+use shardroot_store::{Level, Levels};
+
 use super::Ballot;
 use crate::inquiry::Inquiry;
 use crate::membership::{self, Guards, Membership, Seat, VOTERS};
-use crate::node::epoch::is_forced;
+use crate::node::epoch::era;
 use crate::node::{Charter, Node};
-use crate::{Member, NodeId, Refusal};
+use crate::peers::Peer;
+use crate::{Member, NodeId, Refusal, VoterList};
 
 /// Refuses `members` if this node could never create a partition of them.
 pub(crate) fn check_founders(node: &Node, members: &[Member]) -> Result<(), Refusal> {
@@ -48,8 +51,9 @@ pub(crate) fn forced(
     node: &Node,
     inquiry: &Inquiry,
     guards: Guards,
+    keeps_its_side: bool,
 ) -> Result<Option<Charter>, Refusal> {
-    if node.is_removed() || node.members.is_empty() || node.members.removed.contains(&node.me()) {
+    if node.is_removed_by_its_side() || node.members.is_empty() {
         let advice = "run this on a member that holds it, or restore a backup";
         return Err(Refusal::Invalid(format!("this node does not hold the partition: {advice}")));
     } else if node.now < node.started + node.config.timing.election
@@ -58,19 +62,23 @@ pub(crate) fn forced(
         // Its peers, or the catalogue, have not had the time to answer.
         return Ok(None);
     }
+    let answering = || node.peers.iter().filter_map(|peer| node.reachable(peer.member.id));
+    let (own, sides) = (era(node.last().term), node.config.process.sides());
+    let era_of = |peer: &Peer| era(peer.report.last.term);
+    let is_unended = |peer: &&Peer| match era_of(peer) {
+        theirs if theirs < own => sides.has(theirs) && node.lacks(peer.report.last),
+        theirs => theirs > own,
+    };
+    if let Some(Peer { member, .. }) = answering().find(is_unended).filter(|_| !keeps_its_side) {
+        return Err(Refusal::Invalid(format!(
+            "{member} is parted from this node by a forced recovery, and either may have gone on \
+             last, so nothing was changed. Run this again with --keep, and the one to go on from"
+        )));
+    }
     // This log may be too old to name the node that has the most.
-    let answering = node.peers.iter().filter_map(|peer| node.reachable(peer.member.id));
-    let best =
-        answering.filter(|peer| !node.has_outgrown(peer)).max_by_key(|peer| peer.report.last);
-    if let Some(peer) = best.filter(|peer| peer.report.last > node.last()) {
-        let member = &peer.member;
-        if is_forced(peer.report.last.term, node.last()) {
-            return Err(Refusal::Invalid(format!(
-                "{member} has had a forced recovery that this log lacks, and either may have gone on \
-                 last, so nothing was changed. Stop the side that is not to go on, and run this \
-                 again on the other"
-            )));
-        }
+    let fellows = answering().filter(|peer| era_of(peer) == own && !node.has_outgrown(peer));
+    let best = fellows.max_by_key(|peer| peer.report.last);
+    if let Some(Peer { member, .. }) = best.filter(|peer| peer.report.last > node.last()) {
         return Err(Refusal::Invalid(format!(
             "{member} holds more of the log: run this there, or stop that node to go on without it"
         )));
@@ -133,10 +141,11 @@ fn recovery(
 ) -> Charter {
     tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
     // The catalogue may know of a recovery that no survivor does, and takes no list from before it.
-    let (epoch, first) = node.draw_epoch(inquiry.list().map_or(0, |list| list.saved.term));
+    let (epoch, first, lineage) = node.draw_recovery(inquiry.list().map_or(0, VoterList::term));
     let forced = with_own_seat(node).forced(survivors, first);
     guards.awaits_copy &= survivors.len() == 1 && forced.seats.len() > 1;
-    Charter { membership: Membership { epoch, guards, ..forced }, term: first.term - 1 }
+    let forced = if lineage.is_some() { forced.raised(Levels::at(Level::FIVE)) } else { forced };
+    Charter { membership: Membership { epoch, guards, lineage, ..forced }, term: first.term - 1 }
 }
 
 /// The membership, with this node in it. A replacement's log may end before the entry that says

@@ -35,7 +35,7 @@ impl Leader {
         }
         // Both were in this term after the read began, and they often make a quorum by themselves.
         let present = |id| id == node.me() || (id == ask.node && self.followers.counts(node, id));
-        if self.is_established(node) && node.members.is_quorum(present) {
+        if self.may_answer(node) && node.members.is_quorum(present) {
             return self.answer(node, reads, ask);
         }
         self.rounds.add_waiter(Waiter::Reader(ask));
@@ -48,6 +48,10 @@ impl Leader {
     /// Whether the commit index covers everything that earlier leaders committed.
     pub fn is_established(&self, node: &Node) -> bool {
         self.first_index <= node.raft.raft_log.committed
+    }
+
+    fn may_answer(&self, node: &Node) -> bool {
+        self.is_established(node) && self.roll_call.is_over(node)
     }
 
     fn answer(&mut self, node: &mut Node, reads: &mut Reads, ask: Ask) {
@@ -79,7 +83,7 @@ impl Leader {
         let has_quorum =
             |round| node.members.is_quorum(|id| self.followers.has_confirmed(node, id, round));
         self.rounds.confirm(self.followers.rounds(), has_quorum, node.now);
-        if !self.is_established(node) {
+        if !self.may_answer(node) {
             return;
         }
         for waiter in self.rounds.take_confirmed() {

@@ -7,6 +7,7 @@ mod followers;
 mod handover;
 mod levels;
 mod requests;
+mod roll_call;
 mod rounds;
 
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub use self::followers::{FIRST_GEAR, TOP_GEAR};
 use self::changes::{Changes, Next};
 use self::followers::Followers;
 use self::handover::{Handover, LAST_ANSWERS};
+use self::roll_call::RollCall;
 use self::rounds::Rounds;
 use crate::inquiry::Inquiry;
 use crate::membership::{Guards, Membership};
@@ -38,6 +40,7 @@ pub(crate) struct Leader {
     serving: bool,
     followers: Followers,
     rounds: Rounds,
+    roll_call: RollCall,
     changes: Changes,
     handover: Option<Handover>,
     /// A round that renews the lease once every member has echoed it, and a time before it was sent.
@@ -65,6 +68,7 @@ impl Leader {
             serving: false,
             followers: Followers::new(node, first_index, is_unanimous),
             rounds: Rounds::new(node.now, node.config.timing.election),
+            roll_call: RollCall::default(),
             changes: Changes::default(),
             handover: None,
             renewal: (1, node.now),
@@ -96,6 +100,10 @@ impl Leader {
 
     pub fn rounds(&self) -> &Rounds {
         &self.rounds
+    }
+
+    pub fn roll_call(&self) -> &RollCall {
+        &self.roll_call
     }
 
     /// Whether the term may go to the disk. A sole voter's waits for that term's first entry, so
@@ -130,10 +138,11 @@ impl Leader {
         }
     }
 
-    /// This node was not running until `now`, so its followers have until `grace` to be heard.
-    pub fn forgive_stall(&mut self, now: Duration, grace: Duration) {
+    /// This node has not run for the `stall` until now, so its followers have until `grace` to be heard.
+    pub fn forgive_stall(&mut self, node: &mut Node, stall: Duration, grace: Duration) {
         self.rounds.wait_until(grace);
-        self.followers.forgive_stall(now);
+        self.followers.forgive_stall(node.now);
+        self.roll_call.begin_if_due(node, stall);
     }
 
     pub fn note_saved(&mut self, index: u64, now: Duration) {

@@ -6,25 +6,20 @@
 //!
 //! So the terms are cut into eras. A recovery moves to a later one of its own, and only a log
 //! that has its entry may lead there. Whoever has heard of it can never lead the old history again.
+//! Which recovery stands, if several were forced, is for [`Sides`](crate::Sides) to say.
 
-use std::ops::Range;
+use shardroot_store::Level;
 
 use super::Node;
 use crate::log::Position;
 use crate::peers::Peer;
+use crate::sides::{Lineage, Side};
 
 /// A term's bits above these are its era.
 const ELECTION_BITS: u32 = 28;
 
-/// A recovery whose clock is of no use skips up to this many eras, so that two from one log differ.
+/// A recovery skips up to this many eras at random, so that two from one log differ.
 const MOST_SKIPPED: u64 = 1 << 24;
-
-/// The seconds since 1970 that have eras of their own: from 2025 to 2056.
-const DATED: Range<u64> = 1_735_689_600..2_735_689_600;
-
-/// Each has so many for each of so many seats.
-const PER_SEAT: u64 = 8;
-const SEATS: u64 = 8;
 
 /// The era of `term`. It is 0 until a recovery is forced, and rises with each.
 pub fn era(term: u64) -> u64 {
@@ -48,23 +43,29 @@ impl Node {
         self.store.info().epoch.max(self.members.epoch)
     }
 
-    /// The epoch of a forced recovery, and the first place that its entry could have. That is in a later
-    /// era than this node's term, and than the term `listed`.
-    pub fn draw_epoch(&self, listed: u64) -> (u64, Position) {
-        let (known, random) = (era(self.raft.term.max(listed)), (self.env.random)());
-        let dated = self.era_by_the_clock(random).filter(|&dated| dated > known);
-        let next = dated.unwrap_or(known + 1 + random % MOST_SKIPPED);
-        let first = Position { term: dawn(next) + 1, index: self.last().index + 1 };
-        (self.log_epoch() + next - era(self.last().term), first)
+    /// The history that this log is of.
+    pub fn side(&self) -> Side {
+        let (lineage, removed) = (self.members.lineage.clone(), self.members.removed.clone());
+        Side { era: era(self.last().term), lineage, removed }
     }
 
-    /// Of two recoveries that know nothing of each other, the later is the operator's last word, and
-    /// only a clock can give it the higher era.
-    fn era_by_the_clock(&self, random: u64) -> Option<u64> {
-        let second = self.env.clock.wall_micros() / 1_000_000;
-        let seat = self.members.seats.iter().take_while(|it| it.id() != self.me()).count() as u64;
-        let own = seat % SEATS * PER_SEAT + random % PER_SEAT;
-        DATED.contains(&second).then(|| (second - DATED.start) * SEATS * PER_SEAT + own)
+    /// The epoch of a forced recovery, the first place that its entry could have, and its lineage. It
+    /// comes after all that this node has heard of, and after the term `listed`.
+    pub fn draw_recovery(&self, listed: u64) -> (u64, Position, Option<Lineage>) {
+        let (sides, random) = (self.config.process.sides(), (self.env.random)());
+        let begun = [self.raft.term, listed].map(era);
+        let heard = [sides.latest_era(), self.removed_in.unwrap_or(0)];
+        let known = begun.into_iter().chain(heard).fold(0, u64::max);
+        // This log may be from before the level rose, which any lineage shows too.
+        let level = self.members.levels.level.max(self.config.process.level());
+        let is_named = level >= Level::FIVE || sides.have_a_lineage();
+        let dated = self.era_by_the_clock(random).filter(|&dated| !is_named && dated > known + 1);
+        // The first era after those that it ends may have closed a dispute among them.
+        let next = dated.unwrap_or(known + 2 + random % MOST_SKIPPED);
+        let first = Position { term: dawn(next) + 1, index: self.last().index + 1 };
+        let survivor = (self.me(), self.removed_in.is_some());
+        let lineage = is_named.then(|| sides.succeed(&self.side(), survivor, begun));
+        (self.log_epoch() + next - era(self.last().term), first, lineage)
     }
 
     /// Whether a forced recovery has begun that this log lacks, and so must not lead in.
@@ -76,6 +77,11 @@ impl Node {
     /// Whether it is no longer a member. A forced recovery may have gone on from before its removal.
     pub fn is_removed(&self) -> bool {
         self.removed_in >= Some(era(self.raft.term))
+    }
+
+    /// The same by its own history's word, which no recovery from its log can overrule.
+    pub fn is_removed_by_its_side(&self) -> bool {
+        self.removed_in == Some(era(self.last().term)) || self.members.removed.contains(&self.me())
     }
 
     /// Whether the directory may hold saved commits that a forced recovery went on without, as far

@@ -33,6 +33,7 @@ impl Node {
             self.peers.refuse(too_old(&hello.member), self.now);
             return None;
         }
+        config.process.note_sides(hello.sides.clone());
         let met = self.peers.meet(envelope, hello, &*self.env.random);
         if self.peers.hear(envelope, self.now) {
             self.hear_tidings(envelope);
@@ -58,6 +59,13 @@ impl Node {
         }
     }
 
+    /// Greets a leader whose last hello was from before its recovery, and so lacked that one's lineage.
+    pub fn ask_for_sides(&mut self, &Envelope { from, term, .. }: &Envelope) {
+        if self.peers.get(from).is_some_and(|peer| era(peer.report.last.term) < era(term)) {
+            self.greet(from);
+        }
+    }
+
     pub fn send_hello(&mut self, to: NodeId, response: Option<u64>, wants_reply: bool) {
         let Some(peer) = self.peers.get(to) else { return };
         let hello = Hello {
@@ -76,6 +84,7 @@ impl Node {
             },
             removed: self.are_members_committed() && self.members.removed.contains(&to),
             bar: self.bar().max(self.promise.witnessed()),
+            sides: self.config.process.sides(),
         };
         self.send(to, Body::Hello(hello));
     }

@@ -118,7 +118,7 @@ impl Node {
             now,
         };
         node.trusted |= node.config.process.claim_trust(node.raft.term, node.last());
-        node.seat_voters();
+        node.heed_members();
         Ok(node)
     }
 

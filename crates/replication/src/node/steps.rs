@@ -77,9 +77,15 @@ impl Node {
     pub fn reread_members(&mut self, entries: &[Entry]) -> Result<bool> {
         let is_new = self.members.reread(self.raft.store(), entries)?;
         if is_new {
-            self.seat_voters();
+            self.heed_members();
         }
         Ok(is_new)
+    }
+
+    /// Acts on a membership that has just been read from the log.
+    pub(super) fn heed_members(&mut self) {
+        self.config.process.note_sides(self.side().into());
+        self.seat_voters();
     }
 
     /// Has bids judged by `charter`, or by the log again.
@@ -91,7 +97,7 @@ impl Node {
 
     /// Tells Raft who votes. It can only step from one configuration to the next, and a log can
     /// also lose one, so a new tracker is built and the known progress moved into it.
-    pub(super) fn seat_voters(&mut self) {
+    fn seat_voters(&mut self) {
         let membership = self.members.electorate().clone();
         let model = new_raft(self.me(), MemStorage::new_with_conf_state(membership.conf_state()));
         let mut tracker = model.prs().clone();

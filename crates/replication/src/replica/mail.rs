@@ -28,7 +28,10 @@ impl Replica {
         {
             return self.node.greet(envelope.from);
         }
-        if self.may_be_abandoned(envelope.from, envelope.term) {
+        if matches!(body, Body::Beat(..)) {
+            self.node.ask_for_sides(&envelope);
+        }
+        if self.node.may_be_abandoned(envelope.from, envelope.term) {
             return;
         }
         self.node.hear_tidings(&envelope);
@@ -58,12 +61,6 @@ impl Replica {
                 }
             }
         }
-    }
-
-    /// A node that this history has removed may have had a recovery that nobody went on from. Only
-    /// the map can tell.
-    fn may_be_abandoned(&self, from: NodeId, term: u64) -> bool {
-        era(term) > era(self.node.raft.term) && self.node.members.removed.contains(&from)
     }
 
     fn receive_as_follower(&mut self, from: NodeId, body: Body, batches: Vec<Bytes>) {
@@ -158,9 +155,10 @@ impl Replica {
             }
             self.inquiry.read_list_after(&self.node, from);
         }
-        if met != Met::Unproven && !self.may_be_abandoned(from, hello.report.committed.term) {
+        if met != Met::Unproven && !self.node.may_be_abandoned(from, hello.report.committed.term) {
             self.yield_to_era(era(hello.report.committed.term));
         }
+        self.yield_to_era(self.node.config.process.era());
         if hello.wants_reply || met == Met::Unproven {
             self.node.send_hello(from, Some(hello.challenge), met == Met::Unproven);
         }
@@ -176,6 +174,9 @@ impl Replica {
 
     pub(super) fn receive_listing(&mut self, ticket: u64, listing: Listing) {
         let was_down = matches!(self.inquiry.answer(), Some(Listing::Unreachable(_)));
+        if let Listing::Listed(list) = &listing {
+            self.node.config.process.note_sides(list.side().into());
+        }
         let is_awaited = self.inquiry.receive(&mut self.node, ticket, listing);
         let Some(leader) = self.leader.as_mut().filter(|_| is_awaited) else { return };
         if was_down && self.inquiry.list().is_some() {
@@ -195,6 +196,7 @@ impl Replica {
             None => true,
             Some(leader) if leader == node.me() => {
                 node.peers.heard_within(*id, 2 * node.heartbeat(), node.now).is_none()
+                    || self.leader.as_ref().is_some_and(|it| it.roll_call().awaits(node, *id))
             }
             // A log that is being filled names former members, and a spare would take its old seat.
             Some(_) if !node.trusted => false,

@@ -258,10 +258,10 @@ impl Replica {
         self.node.now = now;
         // This node was not running, so it is not its peers that were silent. Hear them first.
         if now > self.wake_at + heartbeat {
-            self.wake_at = now;
+            let stall = now - std::mem::replace(&mut self.wake_at, now);
             let grace = now + 2 * heartbeat;
             self.election.wait_until(grace);
-            self.leader.iter_mut().for_each(|leader| leader.forgive_stall(now, grace));
+            self.leader.iter_mut().for_each(|it| it.forgive_stall(&mut self.node, stall, grace));
             self.follower.forgive_stall(now);
             self.disk_watch.reset();
         }

@@ -39,9 +39,10 @@ impl Replica {
         let is_seated = |new: &Member| members.seat(new.id).is_some();
         match request {
             Request::Create(members) => self.create(members, errand),
-            &Request::ForceRecover { others_are_off, one_copy } => {
+            &Request::ForceRecover { others_are_off, one_copy, keeps_its_side } => {
                 let (awaits_leases, awaits_copy) = (!others_are_off, !one_copy);
-                self.force(Guards { awaits_leases, awaits_copy, ..members.guards }, errand)
+                let guards = Guards { awaits_leases, awaits_copy, ..members.guards };
+                self.force(guards, keeps_its_side, errand)
             }
             Request::Confirm => self.confirm(errand),
             Request::HandOver(to) => self.pass_on(*to, errand),
@@ -119,7 +120,7 @@ impl Replica {
         done_if(false)
     }
 
-    fn force(&mut self, guards: Guards, errand: &mut Errand) -> Progress {
+    fn force(&mut self, guards: Guards, keeps_its_side: bool, errand: &mut Errand) -> Progress {
         let (node, inquiry) = (&self.node, &self.inquiry);
         let is_waived = node.members.guards.awaits_copy && !guards.awaits_copy;
         if let Some(leader) = self.leader.as_mut().filter(|_| is_waived) {
@@ -150,7 +151,7 @@ impl Replica {
             return Err(Refusal::Invalid(format!(
                 "nothing to force: {leader} leads the partition"
             )));
-        } else if let Some(charter) = charter::forced(node, inquiry, guards)? {
+        } else if let Some(charter) = charter::forced(node, inquiry, guards, keeps_its_side)? {
             self.adopt_charter(charter);
             errand.begun = true;
         }

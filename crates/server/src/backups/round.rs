@@ -37,9 +37,9 @@ pub(super) struct Plan {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Claim {
     Owner,
-    /// The forced recovery that has the place was abandoned. See [`Scope::take_over`].
+    /// The forced recovery that has the place was abandoned at level 4. See [`Scope::take_over`].
     Heir,
-    /// It may have been. See [`backup_rival`].
+    /// Only an operator can tell whether that or this node's history goes on. See [`backup_rival`].
     Rival,
 }
 

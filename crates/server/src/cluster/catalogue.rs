@@ -20,6 +20,7 @@ use tonic::{Code, Status};
 use super::control::refusal_status;
 use super::map::{self, CATALOGUE};
 use super::{Shared, blocking, seat};
+use crate::level4;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -119,7 +120,6 @@ fn check_not_over(map: &ClusterMap, partition: u32, offer: &pb::Voters) -> Resul
     Ok(())
 }
 
-/// A node that has been removed may have had a recovery that nobody went on from. Only the map can tell.
 fn check_not_abandoned(
     map: &ClusterMap,
     partition: u32,
@@ -128,8 +128,7 @@ fn check_not_abandoned(
 ) -> Result<(), Status> {
     if let Some((old, new)) = list_in(held)?.zip(list_in(offer)?)
         && held.generation == offer.generation
-        && old.has_removed_any(&new)
-        && map::placement(map, partition).is_some_and(|it| it.era < era(new.term()))
+        && level4::recoveries::may_be_abandoned(map, partition, [&old, &new])
     {
         let why = format!(
             "this node has been replaced, and partition {partition} may have gone on without its recovery"

@@ -151,8 +151,14 @@ impl Cluster for Service {
     }
 
     async fn force_recover(&self, request: Request<pb::ForceRecoverRequest>) -> Answer {
-        let pb::ForceRecoverRequest { others_are_off, one_copy } = request.into_inner();
-        self.request(replication::Request::ForceRecover { others_are_off, one_copy }).await
+        let pb::ForceRecoverRequest { others_are_off, one_copy, keeps_its_side } =
+            *request.get_ref();
+        self.request(replication::Request::ForceRecover {
+            others_are_off,
+            one_copy,
+            keeps_its_side,
+        })
+        .await
     }
 
     async fn confirm(&self, request: Request<pb::ConfirmRequest>) -> Answer {

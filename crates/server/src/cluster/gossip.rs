@@ -5,11 +5,12 @@
 //! random. So a node makes and takes about one short call per period, in a fleet of any size.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shardroot_replication::era;
+use shardroot_store::Level;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
@@ -17,16 +18,13 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 
 use super::{Shared, blocking, catalogue, lone, map, seat};
+use crate::level4;
 
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many of the nodes that have left a partition its placement names.
 const FORMER_NODES: usize = 3;
-/// How many of them it keeps the time of, to know an abandoned recovery by.
-const DEPARTURES: usize = 16;
-/// How many earlier recoveries it names.
-const EARLIER_ERAS: usize = 16;
 /// What a forced recovery adds to a placement's version. Clients know of no era, and may have heard
 /// of changes that its survivors missed.
 const ERA_LEAP: u64 = 1 << 10;
@@ -140,42 +138,51 @@ async fn pick(shared: &Arc<Shared>, seat: &Seat) -> Option<String> {
     Some(addrs.swap_remove(index as usize))
 }
 
-/// Keeps this partition's placement true while this node leads it. It ends, with the reason, only
-/// when the map shows that the partition's number now belongs to another, that it has grown
-/// without this store, or that it has gone on without this node's recovery.
+/// Keeps this partition's placement true while this node leads it, and adds to it the histories that
+/// its replica has met. It ends, with the reason, only when the map shows that this directory must
+/// never serve again.
 pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
     let (mut views, mut digests) = (shared.view.subscribe(), shared.map.digest.subscribe());
     loop {
-        let held = map::placement(&shared.load_map().await, seat.partition).cloned();
-        if let Err(superseded) = check_generation(seat, held.as_ref()) {
+        let map = shared.load_map().await;
+        let held = map::placement(&map, seat.partition);
+        if let Err(superseded) = check_generation(seat, held) {
             return superseded;
         }
         if shared.lone_store().is_some()
-            && let Err(outgrown) = lone::check_map(seat, held.as_ref())
+            && let Err(outgrown) = lone::check_map(seat, held)
         {
             return outgrown;
         }
-        let (leading, term) = {
+        let (leading, era) = {
             let view = views.borrow_and_update();
-            (view.leads.clone(), view.standing.term)
+            (view.leads.clone(), era(view.standing.term))
         };
-        if held.as_ref().is_some_and(|held| is_of_abandoned_recovery(seat, era(term), held)) {
-            return "this node was replaced after its forced recovery, and may hold saved commits \
-                    that its partition lacks: copy out what you need, then empty its directory"
-                .into();
+        if let Some(abandoned) =
+            held.and_then(|it| level4::recoveries::why_abandoned(seat, era, it))
+        {
+            return abandoned;
         }
-        if let Some(placement) = leading.and_then(|it| correction(seat, era(term), it, held)) {
+        let held = held.filter(|held| held.generation == seat.generation);
+        let corrected = leading.and_then(|it| correction(seat, era, it, held.cloned()));
+        let news = match map.level() {
+            Level::FOUR => corrected.map(|it| level4::recoveries::stamped(it, seat, held)),
+            _ => corrected.or(held.cloned()).map(|placement| {
+                let mut sides = map::sides_of(held);
+                sides.merge(shared.process.sides());
+                Placement { sides: sides.encode(), ..placement }
+            }),
+        };
+        if let Some(placement) = news.filter(|news| Some(news) != held) {
             announce(shared, seat, placement).await;
         }
         tokio::select! {
             _ = views.changed() => {}
             _ = digests.changed() => {}
+            // Not all news of the sides changes the view.
+            () = sleep(WITNESS_TIMEOUT), if era > 0 => {}
         }
     }
-}
-
-fn is_of_abandoned_recovery(seat: &Seat, era: u64, held: &Placement) -> bool {
-    held.abandoned.contains(&era) && held.departures.iter().any(|it| it.node == seat.id)
 }
 
 /// The placement that should follow `held`, if that is not what a leader of `era` knows to be true.
@@ -186,16 +193,10 @@ fn correction(
     hosts: Vec<pb::Host>,
     held: Option<Placement>,
 ) -> Option<Placement> {
-    let held = held.filter(|held| held.generation == seat.generation).unwrap_or_default();
+    let held = held.unwrap_or_default();
     let same = hosts.len() == held.hosts.len() && hosts.iter().all(|it| held.hosts.contains(it));
     let gone = held.hosts.iter().filter(|it| !hosts.contains(it)).map(|it| it.addr.clone());
     let former = gone.chain(held.former.iter().cloned()).take(FORMER_NODES).collect();
-    let micros = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    let left = held.hosts.iter().filter(|old| hosts.iter().all(|it| it.id != old.id));
-    let left = left.map(|it| pb::Stamp { node: it.id, micros });
-    let departures = left.chain(held.departures).take(DEPARTURES).collect();
-    let ended = [held.era, held.rival].into_iter().filter(|&it| it > 0 && era > held.era);
-    let earlier = ended.chain(held.earlier).take(EARLIER_ERAS).collect();
     let is_due = era > held.era || (era == held.era && (held.version == 0 || !same));
     is_due.then(|| Placement {
         partition: seat.partition,
@@ -205,13 +206,8 @@ fn correction(
         hosts,
         former,
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
-        retired: None,
         unwitnessed: held.unwitnessed,
-        written: (era > 0).then_some(pb::Stamp { node: seat.id, micros }),
-        departures,
-        abandoned: held.abandoned,
-        earlier,
-        rival: if era > held.era { 0 } else { held.rival },
+        ..Placement::default()
     })
 }
 
@@ -367,7 +363,8 @@ impl Shared {
         }
         let own = map::placement(&map, seat.partition);
         if let Some(own) = own.filter(|own| own.generation == seat.generation) {
-            self.process.note_era(map::open_era(own));
+            self.process.note_sides(map::sides_of([own]));
+            self.process.note_era(level4::recoveries::open_era(own));
         }
     }
 
@@ -492,85 +489,6 @@ mod tests {
         let mut map = ClusterMap::default();
         map::merge(&mut map, [recovered.clone(), lost]);
         assert_eq!(map.placements, [recovered]);
-    }
-
-    /// Node 1's recovery with `ids`, and a lower era that replaced node 1 `after` microseconds later.
-    fn rivals(ids: [u64; 3], after: i64) -> [Placement; 2] {
-        let seat = |id| Seat { id, ..Seat::default() };
-        let first = correction(&seat(2), 0, hosts([1, 2, 3]), None);
-        let recovery = correction(&seat(1), 7, hosts(ids), first.clone()).unwrap();
-        let mut other = correction(&seat(2), 0, hosts([2, 3, 4]), first).unwrap();
-        other.departures[0].micros = recovery.written.unwrap().micros.saturating_add_signed(after);
-        [recovery, other]
-    }
-
-    fn merged(placements: impl IntoIterator<Item = Placement>) -> Placement {
-        let mut map = ClusterMap::default();
-        map::merge(&mut map, placements);
-        map.placements.remove(0)
-    }
-
-    #[test]
-    fn a_recovery_whose_survivor_was_then_replaced_gives_way_for_good() {
-        let [recovery, other] = rivals([1, 2, 3], 1);
-        let kept = merged([recovery.clone(), other.clone()]);
-        assert_eq!(kept, Placement { abandoned: vec![7], ..other.clone() });
-        assert_eq!(kept, merged([other.clone(), recovery.clone()]));
-        let stops = |id| is_of_abandoned_recovery(&Seat { id, ..Seat::default() }, 7, &kept);
-        assert!(stops(1) && !stops(2));
-        let next = Placement { version: other.version + 1, departures: Vec::new(), ..other };
-        assert_eq!(merged([kept, next.clone(), recovery]).version, next.version);
-    }
-
-    #[test]
-    fn the_era_of_an_abandoned_recovery_is_over() {
-        let map = ClusterMap {
-            cluster: None,
-            placements: vec![merged(rivals([1, 2, 3], 1))],
-            ..<_>::default()
-        };
-        let callers = [(0, 7), (0, 0), (0, 8), (1, 7)];
-        assert_eq!(callers.map(|it| map::is_over(&map, 0, it)), [true, false, false, false]);
-    }
-
-    #[test]
-    fn a_recovery_stands_if_it_came_after_the_removal_or_has_gained_a_node() {
-        for both in [rivals([1, 2, 3], -1), rivals([1, 2, 5], 1)] {
-            assert_eq!(merged(both.clone()), both[0]);
-        }
-    }
-
-    #[test]
-    fn two_recoveries_whose_order_is_in_dispute_are_both_over_until_a_third() {
-        let [recovery, other] = rivals([1, 2, 3], -1);
-        let other = Placement { era: 5, ..other };
-        let disputed = merged([recovery.clone(), other.clone()]);
-        assert_eq!(disputed, merged([other.clone(), recovery.clone()]));
-        assert_eq!(disputed, merged([recovery.clone(), disputed.clone()]));
-        let map = |it: &Placement| ClusterMap {
-            cluster: None,
-            placements: vec![it.clone()],
-            ..<_>::default()
-        };
-        assert!([5, 7].iter().all(|&era| map::is_over(&map(&disputed), 0, (0, era))));
-        assert_ne!(map::digest(&map(&disputed)), map::digest(&map(&recovery)));
-        for (id, side) in [(1, &recovery), (2, &other)] {
-            let seat = Seat { id, ..Seat::default() };
-            let third = correction(&seat, 9, side.hosts.clone(), Some(disputed.clone())).unwrap();
-            let all = merged([third, disputed.clone(), recovery.clone(), other.clone()]);
-            assert!(!map::is_over(&map(&all), 0, (0, 9)));
-        }
-    }
-
-    #[test]
-    fn a_recovery_is_not_disputed_by_one_that_it_knew_of_or_whose_node_it_replaced() {
-        let [recovery, other] = rivals([1, 2, 3], -1);
-        let (seat, other) = (Seat { id: 1, ..Seat::default() }, Placement { era: 5, ..other });
-        let known = Placement { era: 5, ..recovery.clone() };
-        for (ids, held) in [([1, 2, 3], known), ([1, 3, 6], recovery)] {
-            let later = correction(&seat, 7, hosts(ids), Some(held)).unwrap();
-            assert_eq!(merged([later.clone(), other.clone()]), later);
-        }
     }
 
     #[test]

@@ -3,18 +3,20 @@
 //! Each placement has one writer, its partition's leader, so copies merge placement by placement
 //! and agree whatever order they meet in. A node reads its copy once, and writes it when it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use shardroot_replication::Sides;
 use shardroot_store::Level;
 use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 use tokio::sync::watch;
 
 use super::files;
+use crate::level4;
 
 const FILE: &str = "map";
 /// A second copy, which is written first. Without it, the only node of partition 0 could
@@ -74,7 +76,7 @@ pub fn merge(map: &mut ClusterMap, others: impl IntoIterator<Item = Placement>) 
     map.placements = merged.into_values().collect();
 }
 
-/// The one of two placements that stands. An abandoned recovery's gives way, whatever its rank.
+/// The one of two placements that stands, with what both know of the partition's histories.
 fn later(held: Placement, placement: Placement) -> Placement {
     let is_later = match held.hosts == placement.hosts {
         true => (rank(&placement), progress(&placement)) > (rank(&held), progress(&held)),
@@ -84,50 +86,27 @@ fn later(held: Placement, placement: Placement) -> Placement {
     if high.generation != low.generation {
         return high;
     }
-    let mut abandoned = BTreeSet::from_iter(high.abandoned.iter().chain(&low.abandoned).copied());
-    abandoned.extend(is_abandoned(&high, &low).then_some(high.era));
-    let rival = match high.era == low.era {
-        true => high.rival.max(low.rival),
-        false => high.rival.max(if is_disputed(&high, &low) { low.era } else { 0 }),
-    };
-    let kept = if abandoned.contains(&high.era) { low } else { Placement { rival, ..high } };
-    Placement { abandoned: Vec::from_iter(abandoned), ..kept }
+    let sides = sides_of([&high, &low]).encode();
+    Placement { sides, ..level4::recoveries::rank_by_clocks(high, low) }
 }
 
-/// Whether an operator has gone on with `other` in place of `recovery`: that has gained no node of
-/// its own, and its leader was replaced afterward. The two sides never spoke, so only clocks can
-/// tell this from a recovery that was forced on a node which had been replaced before.
-fn is_abandoned(recovery: &Placement, other: &Placement) -> bool {
-    let left = |id| other.departures.iter().find(|it| it.node == id).map(|it| it.micros);
-    let is_known = |id| left(id).is_some() || other.hosts.iter().any(|it| it.id == id);
-    recovery.era > other.era
-        && recovery.written.is_some_and(|it| left(it.node) > Some(it.micros))
-        && recovery.hosts.iter().all(|host| is_known(host.id))
-}
-
-/// Whether `other` is of a recovery that the clocks call the earlier, though it has replaced the leader
-/// of `recovery`, which has neither heard of it nor replaced a node of it. Either a clock was wrong, or
-/// a node that had been replaced was forced on. Nothing shows which.
-fn is_disputed(recovery: &Placement, other: &Placement) -> bool {
-    let has_left = |side: &Placement, id| side.departures.iter().any(|it| it.node == id);
-    other.era > 0
-        && !recovery.earlier.contains(&other.era)
-        && recovery.written.is_some_and(|it| has_left(other, it.node))
-        && !other.hosts.iter().any(|host| has_left(recovery, host.id))
+/// The histories that none of `placements` knows a recovery to have ended.
+pub(crate) fn sides_of<'a>(placements: impl IntoIterator<Item = &'a Placement>) -> Sides {
+    let mut sides = Sides::default();
+    placements.into_iter().for_each(|placement| sides.merge(Sides::decode(&placement.sides)));
+    sides
 }
 
 /// The lowest era that may serve. After a dispute only a new recovery reaches it.
-pub(super) fn open_era(placement: &Placement) -> u64 {
-    placement.era.saturating_add((placement.rival > 0).into())
+fn open_era(placement: &Placement) -> u64 {
+    sides_of([placement]).open_era().max(level4::recoveries::open_era(placement))
 }
 
-/// Whether `map` shows that `partition` has gone on without the recovery that `other` has it in.
-pub(crate) fn has_abandoned(map: &ClusterMap, other: &ClusterMap, partition: u32) -> bool {
-    let both = placement(map, partition).zip(placement(other, partition));
-    both.is_some_and(|(own, theirs)| {
-        (&map.cluster, own.generation) == (&other.cluster, theirs.generation)
-            && later(own.clone(), theirs.clone()).abandoned.contains(&theirs.era)
-    })
+/// The placements of `partition` in two maps, if they are of one cluster and generation.
+pub(crate) fn in_both(maps: [&ClusterMap; 2], partition: u32) -> Option<[&Placement; 2]> {
+    let (own, other) = placement(maps[0], partition).zip(placement(maps[1], partition))?;
+    let is_same = maps[0].cluster == maps[1].cluster && own.generation == other.generation;
+    is_same.then_some([own, other])
 }
 
 /// Whether `partition` has gone on without the nodes of a generation and era.
@@ -169,7 +148,7 @@ fn progress(placement: &Placement) -> u64 {
 }
 
 /// Equal for two maps when neither has anything to learn from the other.
-pub(super) fn digest(map: &ClusterMap) -> u64 {
+pub(crate) fn digest(map: &ClusterMap) -> u64 {
     let mut hasher = blake3::Hasher::new();
     for placement in &map.placements {
         let (generation, era, version, is_settled, mut rest) = rank(placement);
@@ -180,6 +159,7 @@ pub(super) fn digest(map: &ClusterMap) -> u64 {
         for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
         }
+        hasher.update(&placement.sides);
     }
     if map.level() > Level::FOUR {
         hasher.update(&map.level.to_le_bytes());

@@ -9,7 +9,7 @@ use shardroot_sim::Survival;
 use shardroot_store::disk::Files;
 use shardroot_store::format::Dir;
 use shardroot_store::observer::{Cursor, Observer, Stale};
-use shardroot_store::{Commit, Head, Store};
+use shardroot_store::{Commit, Head, Level, Store};
 
 use crate::id;
 
@@ -373,8 +373,9 @@ fn lost_nodes_whose_map_shows_the_recovery_elect_nobody() {
 }
 
 #[test]
-fn the_heartbeats_of_a_survivor_that_was_replaced_depose_nobody() {
+fn at_level_4_the_heartbeats_of_a_survivor_that_was_replaced_depose_nobody() {
     let mut cluster = Cluster::new(12);
+    cluster.level = Level::FOUR;
     // A catalogue would tell the others of the recovery before they could go on.
     cluster.catalogue = None;
     cluster.create();
@@ -394,9 +395,10 @@ fn the_heartbeats_of_a_survivor_that_was_replaced_depose_nobody() {
 }
 
 #[test]
-fn of_two_recoveries_that_never_met_the_later_has_the_higher_era() {
+fn at_level_4_of_two_recoveries_that_never_met_the_later_has_the_higher_era() {
     for seed in 0..12 {
         let mut cluster = Cluster::with(seed, shardroot_cluster_sim::Arbiter::Operator);
+        cluster.level = Level::FOUR;
         cluster.create();
         (0..3).for_each(|node| cluster.kill(node));
         let [first, second] = [seed as usize % 2, 1 - seed as usize % 2].map(|node| {

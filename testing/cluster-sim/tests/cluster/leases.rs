@@ -7,7 +7,8 @@ use shardroot_store::Commit;
 use crate::replacements::begin_to_replace;
 use crate::{assert_stopped, await_commit, loaded};
 
-const WAIT_THEM_OUT: Request = Request::ForceRecover { others_are_off: false, one_copy: false };
+const WAIT_THEM_OUT: Request =
+    Request::ForceRecover { others_are_off: false, one_copy: false, keeps_its_side: false };
 
 fn leads(cluster: &Cluster, node: usize) -> bool {
     cluster.nodes[node].status().is_some_and(|it| it.role == Role::Leader)
@@ -143,7 +144,7 @@ fn a_second_request_can_accept_one_copy() {
         let (mut cluster, old, survivor) = split(6);
         old.into_iter().for_each(|node| cluster.kill(node));
         for (others_are_off, one_copy) in [(others_are_off, false), (true, true)] {
-            let request = Request::ForceRecover { others_are_off, one_copy };
+            let request = Request::ForceRecover { others_are_off, one_copy, keeps_its_side: false };
             assert_eq!(cluster.request(survivor, request), Ok(()));
         }
         assert!(cluster.run_until(ms(2000), |it| leads(it, survivor)));

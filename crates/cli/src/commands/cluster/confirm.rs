@@ -8,7 +8,7 @@ use shardroot_wire::pb::{ConfirmRequest, Description, Host, Placement};
 
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Seeds};
 use crate::admin::number::Number;
-use crate::admin::sides::{check_sides, holders};
+use crate::admin::sides::{self, Sides};
 use crate::output::Output;
 
 const RISK: &str = "\
@@ -36,14 +36,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn confirm(args: &Args) -> Result<(u32, (String, u64))> {
     let (fleet, mut map) = args.seeds.connect().await?;
     let partition = fleet::find(&map, &args.node)?.0.partition;
-    fleet.update(&mut map, partition).await;
+    let everyone = sides::search(&fleet, &args.seeds.addr, &mut map, partition).await?;
     let (placement, host) = fleet::find(&map, &args.node)?;
-    let reports = fleet.survey(placement, ASKING).await;
+    let reports = fleet.survey(&everyone, ASKING).await;
     let report = reports.iter().find(|report| report.host == *host);
     match (fleet::leader(&reports), report) {
         (None, Some(report)) => {
             let node = report.answer.as_ref().map_err(|_| anyhow!("{report}. Start it first"))?;
-            check_sides(&fleet, placement, &holders(&reports)).await?;
+            Sides::among(&reports).choose(partition, None)?;
             // It may show the node that its partition has grown, or was created again.
             fleet
                 .share(&host.addr, &map)

@@ -1,17 +1,19 @@
 //! `shardroot cluster force-recover`
 
-use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
 use shardroot_server::cluster::{LEASE_WAIT, map};
-use shardroot_wire::pb::{Description, ForceRecoverRequest, Placement};
+use shardroot_wire::pb::{Description, ForceRecoverRequest, Host, Placement};
 use tonic::Code;
 
 use crate::admin::create;
 use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::admin::number::{self, Number};
 use crate::admin::off::Off;
-use crate::admin::sides::{check_sides, holders};
+use crate::admin::sides::{self, Sides};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -27,6 +29,9 @@ pub struct Args {
     accept_data_loss: bool,
     #[command(flatten)]
     off: Off,
+    /// If an earlier forced recovery has parted the nodes that answer: one of the side to go on from
+    #[arg(long, value_name = "HOST:PORT")]
+    keep: Option<String>,
     /// Let a sole survivor take commits before a second node has caught up. They are lost if its
     /// disk is
     // It ends the outage sooner, by the time of a copy. Off, because one disk then holds saved
@@ -49,14 +54,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn recover(args: &Args) -> Result<(String, u64)> {
     let (number, name) = (args.partition, map::name(args.partition));
     let (fleet, mut map) = args.seeds.connect().await?;
-    fleet.update(&mut map, number).await;
-    let placement = map::placement(&map, number).cloned();
-    let placement = placement
-        .with_context(|| format!("the cluster has no {}", name.trim_start_matches("the ")))?;
+    let placement = sides::search(&fleet, &args.seeds.addr, &mut map, number).await?;
     let reports = fleet.survey_survivors(&placement).await;
     if let Some((leader, node)) = fleet::leader(&reports) {
         // A leader accepts this only while its commits wait for a second copy.
-        let waiver = ForceRecoverRequest { others_are_off: false, one_copy: true };
+        let waiver = ForceRecoverRequest { one_copy: true, ..<_>::default() };
         if args.one_copy
             && args.accept_data_loss
             && node.members.iter().filter(|it| it.voter).count() == 1
@@ -64,7 +66,9 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         {
             return fleet.await_leader(&placement, args.patience).await;
         }
-        bail!("{name} needs no recovery: {} leads it", leader.addr);
+        let advice =
+            if args.keep.is_some() { ". To go on from another side, stop this one" } else { "" };
+        bail!("{name} needs no recovery: {} leads it{advice}", leader.addr);
     }
     if let Some(closed) = reports.iter().find(|report| report.is_closed()) {
         bail!(
@@ -73,7 +77,9 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         );
     }
     let nodes = fleet::list(&reports.iter().map(Report::to_string).collect::<Vec<_>>());
-    let holders = holders(&reports);
+    let sides = Sides::among(&reports);
+    let holders = sides.choose(number, args.keep.as_deref())?;
+    let is_parted = sides.foremost().count() > 1;
     let remedy = match number {
         map::CATALOGUE => "run `cluster add-catalogue --recreate`".into(),
         _ => format!(
@@ -84,7 +90,6 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         !holders.is_empty(),
         "no node that answers holds {name}:{nodes}\nIf it is lost, {remedy}"
     );
-    check_sides(&fleet, &placement, &holders).await?;
     ensure!(
         args.accept_data_loss,
         "{name} waits:{nodes}\nForcing it on LOSES every saved commit that only the \
@@ -92,29 +97,39 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
          can still be read, start that node instead. Otherwise make sure that the missing nodes \
          are off, name them with --off, and run this again with --accept-data-loss"
     );
-    let hosts = Vec::from_iter(reports.iter().map(|it| it.host.clone()));
-    let others_are_off = match args.off.check(&fleet, &hosts).await {
+    // The log of a node that was replaced long ago names others that were, too.
+    let listed = map::placement(&map, number).into_iter().flat_map(|it| &it.hosts);
+    let members = listed.chain(sides.foremost().flat_map(sides::members));
+    let members = BTreeSet::from_iter(members.map(|host| host.id));
+    let hosts: Vec<Host> = reports.iter().map(|it| it.host.clone()).collect();
+    let may_serve = Vec::from_iter(hosts.iter().filter(|it| members.contains(&it.id)).cloned());
+    let others_are_off = match args.off.check(&fleet, &may_serve).await {
         Ok(()) => true,
         Err(unnamed) => {
             let has_catalogue =
                 number != map::CATALOGUE && map::placement(&map, map::CATALOGUE).is_some();
-            ensure!(has_catalogue && holders.iter().all(|node| node.guards_recoveries), unnamed);
+            // Another side may renew its leases without this one.
+            let has_leases = holders.iter().all(|node| node.guards_recoveries);
+            ensure!(has_catalogue && has_leases && args.keep.is_none(), unnamed);
             false
         }
     };
-    // The map may show them an earlier recovery, which this one must outrank.
+    // The map may show them an earlier recovery, which this one must name.
     join_all(holders.iter().map(|node| fleet.share(&node.addr, &map))).await;
-    force(&fleet, &holders, ForceRecoverRequest { others_are_off, one_copy: args.one_copy })
+    let (one_copy, keeps_its_side) = (args.one_copy, is_parted || args.keep.is_some());
+    force(&fleet, holders, ForceRecoverRequest { others_are_off, one_copy, keeps_its_side })
         .await?;
     let mut patience = args.patience;
     if !others_are_off {
         tracing::warn!("waiting {LEASE_WAIT:?} for the missing nodes to stop, in case they run");
         patience.timeout.0 = patience.timeout.0.saturating_add(LEASE_WAIT);
     }
+    // The leader's own log names its members, whatever the map says.
     let placement = Placement { hosts, ..placement };
     let placement = create::settled(&fleet, &placement, patience, |_| true).await?;
     map::merge(&mut map, [placement.clone()]);
     fleet.spread(&map).await;
+    join_all(sides.nodes().map(|node| fleet.share(&node.addr, &map))).await;
     fleet.await_leader(&placement, args.patience).await
 }
 
