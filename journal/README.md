@@ -78,6 +78,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 |---|---|
 | [observers](observers.md) | Following a live directory from another process |
 | [images](images.md) | One way to copy a store, for restores and for replicas |
+| [backup-ages](backup-ages.md) | How old a backup is, by no wall clock |
 | [backup-keys](backup-keys.md) | Encrypting backups |
 | [backups](backups.md) | Packs, history, and pruning without locks |
 | [deadlines](deadlines.md) | Backups, rebuilds, the scrub and retention at 2 TB |

@@ -1,6 +1,6 @@
 # 1243. A forced recovery stops the pruning of all earlier backups, so erased values outlast `--backup-keep`
 
-Status: open
+Status: fixed
 Found by: the tester of the operator's tools
 
 **Promise.** guides.md, "Erasing a user": "wait for that history, and then for `--backup-keep`". That flag prunes "all but what is needed to restore any root this recent". The manual's only exception is backups that stop.
@@ -9,10 +9,12 @@ Found by: the tester of the operator's tools
 
 **Seen.** On fd5f8b51, 2 of 2. After three times `--backup-keep`, `restore --backup N` still gives the value, and `cluster status` has no problem. With no recovery it goes in time.
 
-**Cause.** In `prune.rs::to_keep`, `is_recent` holds for every record that is `is_inherited`, or that does not `continue` the newest line, whatever its date. A quiet partition therefore never prunes again. By reading, a busy one prunes nothing until its new line is a whole `--backup-keep` old, which nearly doubles the wait, and each further recovery, recreation or restore starts that afresh. The rule came with bug 180, but the guide does not know of it.
+**Cause.** A prune told a backup's age from the age of the newest line's commits. That says nothing of an earlier line, so the fix of bug 180 kept all of those until a commit of the new line was old. A quiet partition has none.
 
-**Tried, and not finished.** A patch counted the age of each line of backups without a wall clock. It compiled, but there was no time to test it, and a prune that comes too early loses data.
+**Fix.** The place [notes each backup's own age](../backup-ages.md). The rules for inherited roots, other lines, idle stores and retired partitions are gone.
 
-Known issue: after a forced recovery, a recreation or a restore, earlier backups stay until the partition's first new commit is `--backup-keep` old, and so do the erased values in them. Prune those by count.
+**Test.** The script. `ageing::no_backup_goes_early_and_all_go_in_time` runs rival copies with wild clocks, reboots, take-overs, cut connections and stale notes, and judges each prune by the true time.
 
-Expected to fail: secure/recovery-stops-the-pruning-of-erased-values
+**Cost.** Two small requests for each backup. Backups from before the upgrade stay for one more `--backup-keep`.
+
+Script in CI: secure/recovery-stops-the-pruning-of-erased-values

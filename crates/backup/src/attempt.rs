@@ -1,7 +1,6 @@
 //! A backup's work under one pin: copies what the place lacks, then writes the record.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use shardroot_store::catalog::Lineage;
 use shardroot_store::format::VERSION;
@@ -21,7 +20,7 @@ use crate::record::{self, Contents, History, Numbers, Record, Trailer};
 use crate::tally::Notch;
 use crate::work::Meter;
 use crate::{
-    Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, history, inherit, made,
+    Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, ages, history, inherit, made,
 };
 
 /// One in so many backups uses no shared pack that has anything dead, so that deleted values go with
@@ -141,7 +140,7 @@ impl Attempt<'_> {
             // The lease may be alone in knowing for how long the earlier owner stayed idle, or that
             // it made a later backup.
             if let Some(last) = &scene.last {
-                self.note_current(last, Covered::known_for(place, last)?, Duration::ZERO);
+                self.note_current(last, Covered::known_for(place, last)?);
                 if Covered::leased_after(place, &place.list(crate::lease::DIR)?, last)?.is_some() {
                     made::note_missing(place, last.number + 1)?;
                 }
@@ -247,16 +246,26 @@ impl Attempt<'_> {
         if noted < same.number {
             made::note(self.place, same.number);
         }
-        self.note_current(same, self.latest.current_at, snapshot.commit_ages().of(same.head.seq));
+        self.note_current(same, self.latest.current_at);
+        self.note_ages(scene, same);
         Ok(Some(Made::of(same, &scene.numbers, 0)))
     }
 
     /// The backup stands even in a place that is full, or takes no object twice.
-    fn note_current(&self, record: &Record, until: u64, age: Duration) {
+    fn note_current(&self, record: &Record, until: u64) {
         if until > record.current_at
-            && let Err(error) = Covered::note(self.place, record, until, age)
+            && let Err(error) = Covered::note(self.place, record, until)
         {
             tracing::warn!("--at will not know for how long the store stayed unchanged: {error}");
+        }
+    }
+
+    fn note_ages(&self, scene: &Scene, newest: &Record) {
+        // The scene's snapshot cannot ask a node for its stopwatch.
+        let (numbers, snapshot) = (&scene.numbers, &self.latest.snapshot);
+        if let Err(error) = ages::note(self.place, numbers, newest, snapshot, self.scope.take_over)
+        {
+            tracing::warn!("old backups will be pruned late: {error}");
         }
     }
 
@@ -320,6 +329,7 @@ impl Attempt<'_> {
             record.notch = Notch::cut(line::short_hash(&sign)).ok();
         }
         let Some(written) = publish(place, &record)? else { return Ok(Ended::Overtaken) };
+        self.note_ages(scene, &record);
         let made = Made::of(&record, &scene.numbers, packed + written);
         let after = last.as_ref().filter(|_| line.is_some()).map(|last| last.head.seq);
         let gap = history.and_then(|history| match history {

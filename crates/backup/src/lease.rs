@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! leases/N.lease = seal("shardroot lease", version, postcard(Lease))
-//! leases/current = seal(Covered, the root's age)
+//! leases/current = seal(Covered)
 //! leases/parted-COPY = seal(the identity and root of a backup that this copy did not pass through)
 //! ```
 //!
@@ -132,24 +132,9 @@ impl Covered {
         place.put(&note, from)
     }
 
-    /// Notes in `place` that the root of `record` was still the store's at `current_at`, and had that `age`.
-    pub(crate) fn note(
-        place: &Place,
-        record: &Record,
-        current_at: u64,
-        age: Duration,
-    ) -> Result<()> {
-        place.put(
-            CURRENT,
-            seal(&(Self { info: record.info, head: record.head, until: current_at }, age)).into(),
-        )
-    }
-
-    /// How old the store has seen the root of `record` grow since, whatever any wall clock said.
-    /// Notes of release 0.4.0 do not say.
-    pub(crate) fn age_of(place: &Place, record: &Record) -> Result<Option<Duration>> {
-        let noted: Option<(Self, _)> = if_whole(place.get(CURRENT))?.and_then(|it| unseal(&it));
-        Ok(noted.filter(|(it, _)| (it.info, it.head) == (record.info, record.head)).map(|it| it.1))
+    /// Notes in `place` that the root of `record` was still the store's at `until`.
+    pub(crate) fn note(place: &Place, record: &Record, until: u64) -> Result<()> {
+        place.put(CURRENT, seal(&Self { info: record.info, head: record.head, until }).into())
     }
 
     /// The latest time at which the root of `record` is known to have been the store's, or 0. An

@@ -26,13 +26,13 @@
 //! does not free a number while a backup could still be trying for it. A full backup, which may take
 //! many tries, names its packs for a number far ahead. Those are kept until a full one is complete.
 
+mod ages;
 mod attempt;
 mod backup;
 mod bucket;
 mod check;
 mod copier;
 mod destination;
-mod ended;
 mod error;
 mod extract;
 mod fault;
@@ -60,9 +60,9 @@ mod stamps;
 mod tally;
 mod work;
 
+pub use ages::age_backups;
 pub use backup::{Made, Scope, backup, backup_checked, backup_latest, backup_rival};
 pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
-pub use ended::note_time_since_end;
 pub use error::{Error, Result};
 pub use extract::extract;
 pub use fork::expect_no_fork;

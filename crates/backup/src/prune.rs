@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use crate::ages::Ages;
 use crate::pack::{self, PackId, Stock};
 use crate::record::{self, Numbers, PRUNED, Record, between_prunes};
-use crate::{Covered, Error, Place, Result, ended, fork};
+use crate::{Error, Place, Result, fork};
 
 /// A pruned backup's number stays taken until this many later backups are complete.
 const NUMBERS_HELD: u64 = 100;
@@ -17,7 +18,7 @@ pub struct Keep {
     /// This many of the newest.
     pub last: NonZeroU64,
     /// Those made this recently, and the one before them, from which their history starts. A backup
-    /// is older than this only if its date says so, and so did the age of its root when a backup last ran.
+    /// is older than this only if its date says so, and later backups have seen that much time pass.
     pub within: Option<Duration>,
 }
 
@@ -48,7 +49,7 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
     let newest = numbers.newest();
     let stock = Stock::list(place)?;
     let latest = Record::read(place, newest)?;
-    let (kept, needed) = to_keep(place, numbers, &stock, &latest, keep)?;
+    let (kept, needed) = to_keep(place, numbers, &latest, keep)?;
     let removed: Vec<u64> = numbers.kept.difference(&kept).copied().collect();
     if !removed.is_empty() {
         // Never give up an older backup for one that is already seen to be broken.
@@ -93,26 +94,20 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
 fn to_keep(
     place: &Place,
     numbers: &Numbers,
-    stock: &Stock,
     newest: &Record,
     keep: Keep,
 ) -> Result<(BTreeSet<u64>, BTreeSet<PackId>)> {
-    // Dates come from clocks that may be wrong, so the store must also have seen that much time pass.
-    let with_old_seq = |age: Duration| {
-        let rest = age.saturating_sub(ended::time_since(place, newest)?);
-        let when_made = newest.contents(place, stock)?.image.seq_older_than(rest);
-        let is_old = rest.is_zero() || Covered::age_of(place, newest)? >= Some(age);
-        Ok::<_, Error>((age, if is_old { newest.head.seq } else { when_made }))
-    };
-    let within = keep.within.map(with_old_seq).transpose()?;
-    let is_recent = |record: &Record| {
+    let ages =
+        keep.within.map(|within| Ok::<_, Error>((within, Ages::read(place)?))).transpose()?;
+    // A backup is at least as old as any later one. Dates come from clocks that may be wrong, so they
+    // can only keep one.
+    let mut counted = Duration::ZERO;
+    let mut is_recent = |record: &Record| {
         let made = UNIX_EPOCH + Duration::from_micros(record.time);
-        let age = SystemTime::now().duration_since(made).unwrap_or_default();
-        // A root that its line began with may be far older than the backups before it.
-        let start = newest.start(false);
-        let is_inherited = start.time > 0 && record.head.seq <= start.seq;
-        within.is_some_and(|(within, old_seq)| {
-            age < within || record.head.seq > old_seq || is_inherited || !record.continues(newest)
+        let dated = SystemTime::now().duration_since(made).unwrap_or_default();
+        ages.as_ref().is_some_and(|(within, ages)| {
+            counted = counted.max(ages.of(record));
+            dated.min(counted) < *within
         })
     };
     let (mut kept, mut needed) = (BTreeSet::new(), BTreeSet::new());
@@ -125,7 +120,7 @@ fn to_keep(
         if let Some(history) = &record.history {
             histories.entry(history.base).or_default().extend(history.chunks().map(|it| it.pack));
         }
-        if kept.len() as u64 >= keep.last.get() && !is_recent(record) {
+        if !is_recent(record) && kept.len() as u64 >= keep.last.get() {
             break;
         }
     }

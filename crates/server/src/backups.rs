@@ -37,7 +37,6 @@ use crate::cluster::map;
 use crate::service::Service;
 use crate::{Standing, level4};
 use audit::Audit;
-use retired::Retired;
 use round::{Claim, Done, Plan, Round};
 use saved::{Pinned, Saved};
 use told::Told;
@@ -94,7 +93,6 @@ struct Schedule {
     written: Option<u64>,
     running: Option<Round>,
     audit: Audit,
-    retired: Retired,
     /// The packs that the audit has found damaged, until a backup does without them.
     damaged: Vec<Damage>,
     /// What this node's last backup covers, until the lease says so.
@@ -130,7 +128,6 @@ impl Backups {
                 newest: None,
             },
             audit: Audit::new(&self),
-            retired: Retired::default(),
             damaged: Vec::new(),
             settings: self,
             saved: Saved { service: service.clone(), runtime: Handle::current() },
@@ -284,17 +281,7 @@ impl Schedule {
     fn plan(&self, snapshot: Snapshot, began: SystemTime) -> Plan {
         let (settings, saved, damaged) =
             (self.settings.clone(), self.saved.clone(), self.damaged.clone());
-        let retired = self.retired.clone();
-        Plan {
-            settings,
-            saved,
-            snapshot,
-            began,
-            damaged,
-            prunes: false,
-            retired,
-            claim: Claim::Owner,
-        }
+        Plan { settings, saved, snapshot, began, damaged, prunes: false, claim: Claim::Owner }
     }
 
     /// This node's claim to a place that is leased to another history of its partition, given its own

@@ -1,5 +1,6 @@
 //! Backups of real stores, restored and compared with a model.
 
+mod ageing;
 mod clocks;
 mod costs;
 mod damage;

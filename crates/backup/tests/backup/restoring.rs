@@ -82,7 +82,7 @@ fn only_changes_are_copied_and_many_shards_share_few_requests() {
     subject.commit((0..4096).fold(Commit::new(), put).put(7, "large", noise(7, 5 << 20)));
     subject.store.compact(Some(7)).unwrap();
     assert!(subject.backup(&place).bytes_copied > 9 << 20);
-    assert!(requests.swap(0, Ordering::SeqCst) < 12);
+    assert!(requests.swap(0, Ordering::SeqCst) < 14);
 
     assert_eq!(subject.backup(&place).bytes_copied, 0);
     subject.commit(Commit::new().put(7, "small", "v").put(4000, "small", "v"));

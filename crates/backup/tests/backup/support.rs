@@ -111,3 +111,17 @@ impl Subject {
         restored.map(|restored| restored.head.seq)
     }
 }
+
+/// Runs `storm` from each of `usual` seeds, or from as many as `BACKUP_SEEDS` says.
+pub fn seeds(usual: u64, storm: impl Fn(u64) + Sync) {
+    let count = std::env::var("BACKUP_SEEDS").map_or(usual, |it| it.parse().unwrap());
+    // Several at once, since a failed request is tried again after real pauses.
+    for some in Vec::from_iter(0..count).chunks(16) {
+        std::thread::scope(|scope| {
+            for seed in some {
+                let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+                thread.spawn_scoped(scope, || storm(*seed)).unwrap();
+            }
+        });
+    }
+}

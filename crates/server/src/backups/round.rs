@@ -12,9 +12,8 @@ use shardroot_backup::{
 use shardroot_groups::Observed;
 use shardroot_store::observer::{Snapshot, give_way};
 
-use super::Backups;
-use super::retired::Retired;
 use super::saved::{Pinned, Saved};
+use super::{Backups, retired};
 
 /// Packs in flight. They take memory beyond the store's budget.
 const JOBS: usize = 2;
@@ -29,7 +28,6 @@ pub(super) struct Plan {
     /// Packs that it must not rely on.
     pub damaged: Vec<Damage>,
     pub prunes: bool,
-    pub retired: Retired,
     pub claim: Claim,
 }
 
@@ -67,17 +65,17 @@ impl Round {
         let thread = thread::spawn(move || {
             give_way();
             let (settings, prunes) = (plan.settings.clone(), plan.prunes);
-            let (service, retired) = (plan.saved.service.clone(), plan.retired.clone());
+            let saved = plan.saved.clone();
             let done = plan.back_up(&place);
             // The place may have been full.
             if (prunes || matches!(done, Err(Error::Place(_))))
                 && !settings.prune(&place)
                 && done.is_ok()
             {
-                service.metrics.backups.failures.inc();
+                saved.service.metrics.backups.failures.inc();
             }
             if done.is_ok() {
-                retired.tend(&service, &settings, prunes);
+                retired::tend(&saved, &settings, prunes);
             }
             done
         });

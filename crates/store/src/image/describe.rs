@@ -1,7 +1,6 @@
 //! What an image says: a catalog, and the blobs that hold its shards.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -126,12 +125,6 @@ impl Image {
     /// How old its commits are at least, for [`adopt_ages`](crate::ReplicaLog::adopt_ages).
     pub fn ages(&self, clock: &dyn crate::env::Clock) -> Bytes {
         self.catalog.overview.ages.export(clock)
-    }
-
-    /// A `seq` whose commits were all at least `age` old when the image was taken, whatever any
-    /// wall clock said. See [`Ages`](crate::catalog::Ages).
-    pub fn seq_older_than(&self, age: Duration) -> Seq {
-        self.catalog.overview.ages.seq_older_than(age)
     }
 
     /// Whether it is of the store that `own` describes, or of one that a forced recovery made of it

@@ -56,8 +56,10 @@ pub(super) fn create(
 
     let head = Head { seq: 0, root: HashTree::new(info.shards).root() };
     let position = Position { head, end: Place { segment: 1, offset: 0 }, ..Position::default() };
-    let overview =
+    let mut overview =
         Overview { info, replicated, salt: (env.random)(), position, ..Overview::default() };
+    // So that readers see time pass before the first checkpoint too.
+    overview.ages.advance(&*env.clock, 0);
     let (manifest, pages) = Manifest::first(&Catalog::new(overview), 1);
     manifest.publish(files, pages)
 }

@@ -43,6 +43,11 @@ impl Ages {
         self.uncounted
     }
 
+    /// The time that this copy had seen pass at its last reading.
+    pub fn stopwatch(&self) -> Stopwatch {
+        self.stopwatch
+    }
+
     /// Lets time pass, and notes that the commits up to `seq` exist. Only
     /// [`Manifest::ages_now`] counts the pause since ages were saved.
     pub fn advance(&mut self, clock: &dyn Clock, seq: Seq) {

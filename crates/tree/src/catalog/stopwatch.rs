@@ -25,6 +25,9 @@ pub struct Stopwatch {
     /// This process took that reading.
     #[serde(skip)]
     pub(crate) is_running: bool,
+    /// How much of the pause before that reading it left out, and a process that ran all along has counted.
+    #[serde(skip)]
+    pub(crate) slack: u64,
 }
 
 impl Stopwatch {
@@ -33,7 +36,8 @@ impl Stopwatch {
     pub fn resume(self, clock: &dyn Clock, most: Duration) -> Self {
         // Two machines' clocks can agree on a pause that never was, if both booted with one date.
         // So each boot counts from a point of its own, which is almost surely centuries from another's.
-        let monotonic = (clock.boot() >> 1) + clock.monotonic().as_micros() as u64;
+        let uptime = clock.monotonic().as_micros() as u64;
+        let monotonic = (clock.boot() >> 1) + uptime;
         let wall = clock.wall_micros();
         let ticked = monotonic.saturating_sub(self.monotonic);
         let passed = match wall.checked_sub(self.wall) {
@@ -43,12 +47,30 @@ impl Stopwatch {
             }
             _ => 0,
         };
-        Self { elapsed: self.elapsed.saturating_add(passed), monotonic, wall, is_running: true }
+        let in_this_boot =
+            monotonic.checked_sub(self.monotonic).map_or(uptime, |it| it.min(uptime));
+        let (elapsed, slack) =
+            (self.elapsed.saturating_add(passed), in_this_boot.saturating_sub(passed));
+        Self { elapsed, monotonic, wall, is_running: true, slack }
     }
 
     /// The time counted since `earlier`, a reading that this one was resumed from.
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_micros(self.elapsed.saturating_sub(earlier.elapsed))
+    }
+
+    /// This reading, for [`surely_since`](Self::surely_since) in a process that cannot resume it.
+    #[must_use]
+    pub fn at_most(self) -> Self {
+        Self { elapsed: self.elapsed.saturating_add(self.slack), slack: 0, ..self }
+    }
+
+    /// Time that has passed since an `earlier` reading of the same store's, taken [`at_most`](Self::at_most).
+    /// A replica's count leaps when it adopts its leader's ages, so the clocks must allow it too.
+    pub fn surely_since(self, earlier: Self) -> Duration {
+        let dated = self.wall.saturating_sub(earlier.wall);
+        let ticked = self.monotonic.checked_sub(earlier.monotonic).unwrap_or(u64::MAX);
+        self.since(earlier).min(Duration::from_micros(dated.min(ticked)))
     }
 
     /// The same reading, from which no pause counts.

@@ -183,7 +183,8 @@ impl Ages {
                     ages.points.push(time - Self::END_OF_DATES, seq);
                 }
                 let elapsed = elapsed - Self::END_OF_DATES;
-                let stopwatch = catalog::Stopwatch { elapsed, monotonic, wall, is_running: false };
+                let stopwatch =
+                    catalog::Stopwatch { elapsed, monotonic, wall, ..Default::default() };
                 catalog::Ages { stopwatch, ..ages }
             }
         }
