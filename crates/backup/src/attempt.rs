@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shardroot_store::catalog::Lineage;
+use shardroot_store::catalog::Landmark;
 use shardroot_store::format::VERSION;
 use shardroot_store::image::{BlobKind, Image, Source};
 use shardroot_store::observer::Snapshot;
@@ -17,10 +17,10 @@ use crate::latest::Latest;
 use crate::line::{self, Owner};
 use crate::pack::{self, Needs, PackId, Packer, Stock};
 use crate::record::{self, Contents, History, Numbers, Record, Trailer};
-use crate::tally::Notch;
 use crate::work::Meter;
 use crate::{
-    Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, ages, history, inherit, made,
+    Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, ages, descent, history,
+    inherit, made,
 };
 
 /// One in so many backups uses no shared pack that has anything dead, so that deleted values go with
@@ -72,6 +72,7 @@ struct Scene {
     snapshot: Snapshot,
     owner: Owner,
     hardware: Option<Hardware>,
+    landmark: Option<(Landmark, bool)>,
     numbers: Numbers,
     /// The packs that `last` needs, and those of full or unfinished backups.
     stock: Stock,
@@ -206,6 +207,8 @@ impl Attempt<'_> {
             snapshot,
             owner,
             hardware,
+            // Also for a backup that is a repeat, in case the first had no answer.
+            landmark: descent::landmark(self.latest),
             numbers,
             stock,
             last,
@@ -318,16 +321,11 @@ impl Attempt<'_> {
             history: history.clone().and_then(Result::ok),
             trailer: Some(trailer),
             hardware: scene.hardware,
-            notch: None,
+            landmark: scene.landmark,
         };
         let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
         record.needs = record.description().chain(blob_chunks).collect();
         let packed = packer.finish()?;
-        if self.latest.is_observed && !scene.owner.replicated {
-            let sign = record::serialized(&(record.info, record.head, record.time));
-            // A user with no home, or a full one, needs its backup all the same.
-            record.notch = Notch::cut(line::short_hash(&sign)).ok();
-        }
         let Some(written) = publish(place, &record)? else { return Ok(Ended::Overtaken) };
         self.note_ages(scene, &record);
         let made = Made::of(&record, &scene.numbers, packed + written);
@@ -437,7 +435,7 @@ impl Attempt<'_> {
         }
         if let Some((copied, end)) = earlier
             && copied.base == begun.base
-            && history::lineage(snapshot, end)? == Lineage::Follows
+            && history::goes_on_from(snapshot, end)?
         {
             begun = copied.clone();
         }

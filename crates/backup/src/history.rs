@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use shardroot_store::catalog::Lineage;
 use shardroot_store::env::Env;
 use shardroot_store::format::batch::Batch;
 use shardroot_store::format::entry::{put_bytes, take_bytes};
@@ -17,7 +16,7 @@ use shardroot_store::observer::{Cursor, Snapshot};
 use shardroot_store::{self as store, Event, Head, LogEntry, Options, Seq, Store};
 
 use crate::pack::{self, Chunk, Class, Packer};
-use crate::record::{History, Record};
+use crate::record::History;
 use crate::work::Meter;
 use crate::{Error, Place, Result};
 
@@ -79,32 +78,10 @@ fn patiently<T, E>(read: impl Fn() -> Result<T, E>, may_pass: impl Fn(&E) -> boo
     read()
 }
 
-/// How the store stands to `earlier`, an image of no higher `seq`. One that was copied or rolled
-/// back may have taken another course.
-pub fn lineage(snapshot: &Snapshot, earlier: &Image) -> Result<Lineage> {
-    if snapshot.head().seq == earlier.head().seq {
-        return Ok(follows_if(snapshot.head() == earlier.head()));
-    }
-    Ok(match batch_after(snapshot, earlier.head().seq)? {
-        Some(batch) => follows_if(earlier.is_followed_by(&batch)),
-        None => earlier.lineage(snapshot.catalog()),
-    })
-}
-
-/// As [`lineage`], for a backup whose image cannot be read.
-pub fn lineage_of_record(snapshot: &Snapshot, earlier: &Record) -> Result<Lineage> {
-    if snapshot.head().seq == earlier.head.seq {
-        return Ok(follows_if(snapshot.head() == earlier.head));
-    }
-    let before = earlier.head.seq.checked_sub(1);
-    Ok(match before.map_or(Ok(None), |before| batch_after(snapshot, before))? {
-        Some(batch) => follows_if(batch.summary.head == earlier.head),
-        None => snapshot.catalog().overview.lines.lineage(earlier.head, earlier.writer_line),
-    })
-}
-
-fn follows_if(is_same: bool) -> Lineage {
-    if is_same { Lineage::Follows } else { Lineage::Parted }
+/// Whether the store is at the root of `earlier`, or its history goes on from there.
+pub fn goes_on_from(snapshot: &Snapshot, earlier: &Image) -> Result<bool> {
+    let next = batch_after(snapshot, earlier.head().seq)?;
+    Ok(snapshot.head() == earlier.head() || next.is_some_and(|it| earlier.is_followed_by(&it)))
 }
 
 fn copy_runs(

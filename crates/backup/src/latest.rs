@@ -19,8 +19,8 @@ pub struct Latest {
     pub(crate) snapshot: Snapshot,
     /// The store had saved no later root until this time. 0 if that is not known.
     pub(crate) current_at: u64,
-    /// It is a reader's, who can note nothing in the directory.
-    pub(crate) is_observed: bool,
+    /// It is of a replica that is known to be its partition's only voter.
+    pub(crate) votes_alone: bool,
 }
 
 /// Pins the store's latest root. `None` while it cannot be known to be the latest.
@@ -29,7 +29,13 @@ pub type Look<'a> = &'a dyn Fn() -> Result<Option<Latest>>;
 impl Latest {
     /// `snapshot` has every commit that was saved before `time`, as after a read barrier.
     pub fn saved_by(snapshot: Snapshot, time: SystemTime) -> Self {
-        Self { snapshot, current_at: record::micros(time), is_observed: false }
+        Self { snapshot, current_at: record::micros(time), votes_alone: false }
+    }
+
+    /// Says whether its node is its partition's only voter.
+    #[must_use]
+    pub fn voting_alone(self, votes_alone: bool) -> Self {
+        Self { votes_alone, ..self }
     }
 
     /// An observer's snapshot, which may have been taken long ago.
@@ -38,7 +44,7 @@ impl Latest {
         let status = Observer::open_in(snapshot.env().clone(), Default::default())?.poll()?;
         let is_current = status.stale.is_none() && status.head == snapshot.head();
         let current_at = if is_current { now.saturating_sub(OBSERVER_LAG) } else { 0 };
-        Ok(Self { snapshot, current_at, is_observed: true })
+        Ok(Self { snapshot, current_at, votes_alone: false })
     }
 
     /// A new root of the same store, unless another has taken its directory.

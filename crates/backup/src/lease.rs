@@ -3,7 +3,6 @@
 //! ```text
 //! leases/N.lease = seal("shardroot lease", version, postcard(Lease))
 //! leases/current = seal(Covered)
-//! leases/parted-COPY = seal(the identity and root of a backup that this copy did not pass through)
 //! ```
 //!
 //! The highest number counts. To renew the lease or to take it is to write the next number, which
@@ -118,18 +117,6 @@ impl Covered {
         let noted = newest_readable(place, &Numbers::list(place)?)?.and_then(|last| last.trailer);
         let purge = line::purge_of(snapshot)?;
         Ok(!noted.is_some_and(|it| it.copy == line::copy_of(snapshot) && it.purge != purge))
-    }
-
-    /// Notes that the directory of `snapshot` has gone back to before it made that backup. Only history
-    /// can then show that the store goes on from the newest, which may be a later one by hand.
-    pub fn note_forgotten(&self, place: &Place, snapshot: &Snapshot) -> Result<()> {
-        let newest = newest_readable(place, &Numbers::list(place)?)?;
-        let Some(last) = newest.filter(|it| it.info == self.info && it.head.seq >= self.head.seq)
-        else {
-            return Ok(());
-        };
-        let (note, from) = line::parting(&last, snapshot);
-        place.put(&note, from)
     }
 
     /// Notes in `place` that the root of `record` was still the store's at `until`.

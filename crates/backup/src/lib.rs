@@ -32,6 +32,7 @@ mod backup;
 mod bucket;
 mod check;
 mod copier;
+mod descent;
 mod destination;
 mod error;
 mod extract;
@@ -57,7 +58,6 @@ mod record;
 mod restore;
 mod site;
 mod stamps;
-mod tally;
 mod work;
 
 pub use ages::age_backups;

@@ -14,19 +14,18 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardroot_store::Info;
 use shardroot_store::catalog::Lineage;
 use shardroot_store::disk::Files;
-use shardroot_store::format::{Founder, Label, purge_mark, seal};
+use shardroot_store::format::{Founder, Label, purge_mark};
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
 use crate::fork::Dispute;
 use crate::hardware::{Hardware, device_folder, disk_name};
 use crate::record::{self, Record, Start};
-use crate::{Error, Place, Result, history, lease, mounts};
+use crate::{Error, Place, Result, descent, history, mounts};
 
 const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
 const UNKNOWN_FOUNDER: &str = "holds the backups of another copy of this store, which may be the one \
@@ -249,21 +248,18 @@ pub fn continued(
         if owner.replicated && !is_twin && !take_over {
             return Err(refusal(place, &why));
         }
-        if to_owner.is_none() && !owner.replicated && snapshot.status().stale.is_none() {
-            note_parting(place, last, snapshot);
-        }
         Some(why)
     } else {
         let seq = last.head.seq;
-        match lineage(place, (last, image), snapshot, to_owner.is_none())? {
+        match descent::lineage(snapshot, last, image)? {
             Lineage::Follows => None,
             Lineage::Parted => Some(format!("has other commits up to seq {seq} than this store")),
             Lineage::Unknown => {
                 is_proven = false;
                 let age = match last.writer_line {
                     0 => "an earlier release made that commit",
-                    _ if last.notch.is_some_and(|it| it.is_undone()) => {
-                        "this user's files on this machine are from before that backup"
+                    _ if last.landmark.is_some_and(|(_, is_sure)| !is_sure) => {
+                        "its node was paused or had crashed when that backup was made"
                     }
                     _ => "it has had over 65,000 restarts or elections since",
                 };
@@ -289,48 +285,6 @@ pub fn continued(
         Some(why) if !take_over => Err(refusal(place, &why)),
         _ => Ok(Ok(continues.then_some(last.line))),
     }
-}
-
-/// How `snapshot`, at no lower a `seq`, stands to `last`. For a machine that was copied with its memory,
-/// the signs of a parting fade with its history, so the place notes them for a copy that `is_owner`.
-fn lineage(
-    place: &Place,
-    (last, image): (&Record, Option<&Image>),
-    snapshot: &Snapshot,
-    is_owner: bool,
-) -> Result<Lineage> {
-    let seen = match image {
-        _ if snapshot.head() == last.head => return Ok(Lineage::Follows),
-        Some(image) => history::lineage(snapshot, image)?,
-        None => history::lineage_of_record(snapshot, last)?,
-    };
-    if seen != Lineage::Parted {
-        let (note, from) = parting(last, snapshot);
-        let is_open = history::batch_after(snapshot, last.head.seq)?.is_none();
-        let was_seen = is_open && lease::if_whole(place.get(&note))? == Some(from);
-        return Ok(match last.notch {
-            _ if was_seen => Lineage::Parted,
-            Some(notch) if is_open && notch.is_undone() => Lineage::Unknown,
-            _ => seen,
-        });
-    }
-    if is_owner {
-        note_parting(place, last, snapshot);
-    }
-    Ok(seen)
-}
-
-fn note_parting(place: &Place, last: &Record, snapshot: &Snapshot) {
-    let (note, from) = parting(last, snapshot);
-    if let Err(error) = place.put(&note, from) {
-        tracing::warn!("a later backup may not see that this store has other commits: {error}");
-    }
-}
-
-/// The name and the bytes of the note that `snapshot` does not go on from `last`.
-pub fn parting(last: &Record, snapshot: &Snapshot) -> (String, Bytes) {
-    let name = format!("{}/parted-{:016x}", lease::DIR, copy_of(snapshot));
-    (name, seal(&(last.info, last.head)).into())
 }
 
 /// Tells the copies of a store apart, and one that was rebuilt from what it was before.

@@ -9,7 +9,7 @@ use crate::fork::Forks;
 use crate::pack::{Needs, Stock};
 use crate::record::{self, Numbers, Record};
 use crate::stamps::{Saved, Stamps};
-use crate::{Covered, Error, Place, Result, Target};
+use crate::{Covered, Error, Place, Result, Target, descent};
 
 /// A time to restore.
 #[derive(Clone, Copy, Debug)]
@@ -169,7 +169,7 @@ impl Search<'_> {
             return Ok(false);
         }
         let image = |record: &Record| record.contents(self.place, &self.stock).map(|it| it.image);
-        if image(found)?.leads_to(&image(rival)?) {
+        if descent::leads_to((found, &image(found)?), &image(rival)?) {
             return Ok(true);
         }
         let root = |record: &Record| -> Result<_> {

@@ -111,7 +111,12 @@ pub fn remember(folder: &Path) -> io::Result<()> {
 }
 
 fn list_of_seen() -> Option<PathBuf> {
-    crate::tally::state_file("volumes")
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    Some(
+        state
+            .or_else(|| Some(std::env::home_dir()?.join(".local/state")))?
+            .join("shardroot/volumes"),
+    )
 }
 
 /// Where volumes are mounted. A folder that is bound onto itself, as systemd does for

@@ -1,7 +1,7 @@
 //! A backup's record, which names everything else, and the run of records in a place.
 //!
 //! ```text
-//! record = seal("shardroot backup", version, postcard(Record))  |  "pruned\n"
+//! record = seal("shardroot backup", version, postcard(Record, its landmark))  |  "pruned\n"
 //! ```
 //!
 //! In an [encrypted](crate::key) place, the last field is a zero byte and then the same, encrypted.
@@ -11,6 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardroot_store::catalog::Landmark;
 use shardroot_store::format::{Label, VERSION, Versioned, is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
@@ -18,7 +19,6 @@ use shardroot_store::{Head, Info, Root, Seq, ShardId};
 use crate::hardware::Hardware;
 use crate::line::Owner;
 use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
-use crate::tally::Notch;
 use crate::{Error, Place, Result};
 
 pub const DIR: &str = "backups";
@@ -62,8 +62,10 @@ pub struct Record {
     pub trailer: Option<Trailer>,
     /// That of a lone owner, from format 4 on.
     pub hardware: Option<Hardware>,
-    /// Likewise, if it was made by hand and its user could keep one.
-    pub notch: Option<Notch>,
+    /// From format 5 on, what a store that [votes alone](crate::descent) must show to go on from it,
+    /// and whether this one was sure to keep that.
+    #[serde(skip)]
+    pub landmark: Option<(Landmark, bool)>,
 }
 
 /// The end of a [`Record`].
@@ -221,14 +223,22 @@ impl Record {
             (encrypted, _) => bytes.slice_ref(encrypted.unwrap_or(body)),
         };
         let body = place.decrypt(&site(number, version), body)?.ok_or_else(damaged)?;
-        let record = Self::decode_as(version, &body).map(|record| Self { version, ..record });
+        let record = Self::take_as(version, &body).and_then(|(record, rest)| {
+            // Format 4 has something else there, which is no longer used.
+            let landmark = if version < 5 { None } else { postcard::from_bytes(rest).ok()? };
+            Some(Self { version, landmark, ..record })
+        });
         record.filter(|record: &Self| record.number == number).ok_or_else(damaged)
     }
 
     pub fn encode(&self, place: &Place) -> Result<Bytes> {
         assert_eq!(self.version, VERSION, "only the current format is written");
         let mut body = if place.is_encrypted() { ENCRYPTED.to_vec() } else { Vec::new() };
-        place.encrypt(&site(self.number, VERSION), &serialized(self), &mut body)?;
+        place.encrypt(
+            &site(self.number, VERSION),
+            &serialized(&(self, self.landmark)),
+            &mut body,
+        )?;
         Ok(seal(&(MAGIC, VERSION, body)).into())
     }
 

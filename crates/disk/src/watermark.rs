@@ -6,6 +6,9 @@
 //! unlocking a longer prefix, which nothing can block, and both vanish when it dies. A third lock
 //! starts at a random number, which tells one run of the node from the next, and a fourth at the
 //! store's epoch, which a forced recovery raises. Two more say that a `seq` had been saved by a date.
+//!
+//! A reader can ask one thing in return, by a read lock: that the node end its line, and so leave a
+//! landmark. The last of the node's locks starts at a saved `seq` after which a line has ended.
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -19,7 +22,9 @@ use crate::{Error, Result, Seq};
 
 /// The gaps between them keep the kernel from joining them.
 const SEQS: Range<u64> = 0..1 << 60;
+const ASKED_ENDS: Range<u64> = 17 << 56..19 << 56;
 const EPOCHS: Range<u64> = 5 << 58..7 << 58;
+const LINE_ENDS: Range<u64> = 29 << 56..31 << 56;
 const RUNS: Range<u64> = 1 << 61..3 << 60;
 const SAVED_SEQS: Range<u64> = 25 << 57..29 << 57;
 const SAVED_DATES: Range<u64> = 30 << 57..31 << 57;
@@ -116,6 +121,22 @@ pub fn stamp(files: &Files) -> Result<Option<(Seq, u64)>> {
     Ok(read(SAVED_SEQS)?.zip(read(SAVED_DATES)?.filter(|&date| date > 0)))
 }
 
+/// Asks the live node to end the line of its saved commit `seq`, until the handle is dropped. `None`
+/// if no node is live, or it was looking for such requests just then.
+pub fn ask_line_end(files: &Files, seq: Seq) -> Result<Option<Handle>> {
+    let Some((file, _)) = held_if_readable(files)? else { return Ok(None) };
+    let at = offset_in(ASKED_ENDS, seq);
+    Ok(file.try_lock(Lock::Shared, at..at + 1)?.then_some(file))
+}
+
+/// A saved `seq` after which the live node's next commit is in another line, or 0. `None` if no node
+/// is live.
+pub fn line_end(files: &Files) -> Result<Option<Seq>> {
+    let Some((file, _)) = held_if_readable(files)? else { return Ok(None) };
+    let start = file.exclusive_lock_start(LINE_ENDS)?;
+    Ok(Some(start.map_or(0, |start| start.saturating_sub(LINE_ENDS.start))))
+}
+
 /// No node uses a bad inode, and the store must still be read and backed up.
 fn held_if_readable(files: &Files) -> Result<Option<(Handle, u64)>> {
     held(files).or_else(|error| if error.is_unreadable() { Ok(None) } else { Err(error) })
@@ -126,6 +147,9 @@ pub struct Watermark {
     file: Handle,
     run: u64,
     stamped: Seq,
+    /// A line has been ended at this `seq` or a later one, on request.
+    served: Seq,
+    line_end: Seq,
 }
 
 impl Watermark {
@@ -145,15 +169,16 @@ impl Watermark {
             if lock(MICROS)?
                 && lock(SAVED_DATES)?
                 && lock(SAVED_SEQS)?
+                && lock(LINE_ENDS)?
                 && lock(seq..SEQS.end)?
-                && lock(epoch_offset(epoch)..EPOCHS.end)?
+                && lock(offset_in(EPOCHS, epoch)..EPOCHS.end)?
                 && lock(run..RUNS.end)?
             {
                 if name == draft {
                     files.copy_permissions(own, draft)?;
                     files.rename(draft, own)?;
                 }
-                return Ok(Self { file, run, stamped: 0 });
+                return Ok(Self { file, run, stamped: 0, served: 0, line_end: 0 });
             }
         }
         Err(Error::Unavailable(
@@ -168,7 +193,7 @@ impl Watermark {
 
     /// It counts as a new run, so that a poll need not ask for the epoch.
     pub fn raise_epoch(&mut self, epoch: u64) -> Result<()> {
-        self.unlock(EPOCHS.start..epoch_offset(epoch))?;
+        self.unlock(EPOCHS.start..offset_in(EPOCHS, epoch))?;
         self.run += 1;
         self.unlock(RUNS.start..self.run)
     }
@@ -183,9 +208,29 @@ impl Watermark {
     pub fn stamp(&mut self, seq: Seq, date: u64) -> Result<()> {
         if seq > self.stamped {
             for (range, to) in [(SAVED_DATES, date), (SAVED_SEQS, seq)] {
-                self.unlock(range.start..range.start.saturating_add(to).min(range.end - 1))?;
+                self.unlock(range.start..offset_in(range, to))?;
             }
             self.stamped = seq;
+        }
+        Ok(())
+    }
+
+    /// Whether a reader asks for the end of the line of a commit up to `saved`. It says so once, so a
+    /// reader that has stalled uses up no lines.
+    pub fn is_asked_to_end_line(&mut self, saved: Seq) -> Result<bool> {
+        let asks = offset_in(ASKED_ENDS, self.served) + 1..offset_in(ASKED_ENDS, saved) + 1;
+        if asks.is_empty() || self.file.try_lock(Lock::Exclusive, asks.clone())? {
+            return self.unlock(asks).map(|()| false);
+        }
+        self.served = saved;
+        Ok(true)
+    }
+
+    /// Says that the commit after the saved `seq` will be in another line.
+    pub fn end_line(&mut self, seq: Seq) -> Result<()> {
+        if seq > self.line_end {
+            self.unlock(LINE_ENDS.start..offset_in(LINE_ENDS, seq))?;
+            (self.line_end, self.served) = (seq, self.served.max(seq));
         }
         Ok(())
     }
@@ -196,8 +241,8 @@ impl Watermark {
 }
 
 /// Only a caller's own [`Options::identity`](crate::Options::identity) can be out of range.
-fn epoch_offset(epoch: u64) -> u64 {
-    EPOCHS.start.saturating_add(epoch).min(EPOCHS.end - 1)
+fn offset_in(range: Range<u64>, number: u64) -> u64 {
+    range.start.saturating_add(number).min(range.end - 1)
 }
 
 #[cfg(test)]

@@ -8,14 +8,13 @@
 //! once, unless its recovery is disputed with the holder's: then the place forks. A node with no peers shares
 //! it with no one: another holder may be its clone, which only a backup of its own can show.
 //!
-//! All that is remembered is in the place, but for what [`opening`] and [`told`] keep.
+//! All that is remembered is in the place, but for what [`opening`] keeps.
 
 mod audit;
 mod opening;
 mod retired;
 mod round;
 mod saved;
-mod told;
 
 use std::cmp::Ordering;
 use std::num::NonZeroU64;
@@ -39,7 +38,6 @@ use crate::{Standing, level4};
 use audit::Audit;
 use round::{Claim, Done, Plan, Round};
 use saved::{Pinned, Saved};
-use told::Told;
 
 /// Looks at the place in one period.
 const BEATS: u32 = 5;
@@ -361,8 +359,7 @@ impl Schedule {
                  stop this one. If it is the one to keep, run `backup` with --take-over once"
             )));
         }
-        let leased = lease.and_then(|lease| lease.covered);
-        let covered = self.news.or(leased);
+        let covered = self.news.or(lease.and_then(|lease| lease.covered));
         // A lone node may be on an old disk, where the `seq`s of an earlier lease name other commits.
         let newest = if standing.is_lone() { self.news.or(self.state.newest) } else { covered };
         self.state.newest = newest.filter(|_| covered.is_some() && self.fork.is_none());
@@ -382,14 +379,6 @@ impl Schedule {
         if !(was_mine || is_free) || self.stands_back(&place, covered, &snapshot)? {
             return Ok(());
         }
-        let told = Told::read(&self.settings.to, standing.partition, &snapshot);
-        // A replica that goes back catches up from its peers.
-        if let Some(lost) =
-            leased.filter(|&it| was_mine && standing.is_lone() && told.is_before(it))
-        {
-            lost.note_forgotten(&place, &snapshot)?;
-        }
-        told.set(covered);
         let map = map.encode_to_vec();
         let renewed = Lease { holder, covered, map }.succeed(&place, number);
         // The place may be too full even for that.

@@ -7,11 +7,11 @@ use std::time::Duration;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::Seq;
 use crate::format::batch::Stamp;
 use crate::ledger::{Ledger, RETURN_TIME};
 use crate::shared::Shared;
 use crate::watermark::Watermark;
+use crate::{Result, Seq};
 
 /// A write to a socket takes microseconds. One that has taken this long was interrupted, and its
 /// caller may have had the root for as long.
@@ -76,6 +76,12 @@ impl Releaser {
         if let Some(Err(error)) = self.watermark.lock().as_mut().map(|it| it.stamp(seq, time)) {
             tracing::warn!(%error, "a backup may not learn when the last commits were saved");
         }
+    }
+
+    /// Uses the watermark to hear or answer a reader that wants a line to end.
+    pub fn for_line_ends<T>(&self, step: impl FnOnce(&mut Watermark) -> Result<T>) -> Option<T> {
+        let done = step(self.watermark.lock().as_mut()?);
+        done.inspect_err(|error| tracing::warn!(%error, "a backup may get no landmark")).ok()
     }
 
     pub fn hold(&self) -> Releasing<'_> {

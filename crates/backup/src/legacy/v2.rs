@@ -44,9 +44,9 @@ impl Versioned for record::Record {
     type V1 = v1::Record;
     type V2 = Record;
 
-    /// It ends before `hardware` and `notch`, and a zero is `None`.
+    /// It ends before `hardware`, and a zero is `None`.
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        Some((postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok()?, &[]))
+        Some((postcard::from_bytes(&[bytes, &[0]].concat()).ok()?, &[]))
     }
 }
 
@@ -72,7 +72,7 @@ impl Upgrade<record::Record> for Record {
             history: self.history.upgrade(),
             trailer: self.trailer.upgrade(),
             hardware: None,
-            notch: None,
+            landmark: None,
         }
     }
 }

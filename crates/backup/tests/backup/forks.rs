@@ -178,6 +178,7 @@ fn forget_a_line(dir: &Path) {
     let (origin, lines): (Option<Head>, Vec<(u64, u64)>) =
         unseal(&seal(&manifest.overview.lines)).unwrap();
     manifest.overview.lines = unseal(&seal(&(origin, &lines[1..]))).unwrap();
+    manifest.overview.landmarks = unseal(&seal(&(4u64, vec![[0u8; 8]; 1 << 16]))).unwrap();
     manifest.generation += 1;
     manifest.publish_alone(&files).unwrap();
 }

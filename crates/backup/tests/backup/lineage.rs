@@ -85,7 +85,6 @@ fn a_disk_that_was_put_back_with_its_clock_is_told_by_its_line() {
 }
 
 #[test]
-#[should_panic(expected = "Err(Gap")]
 fn a_machine_that_was_put_back_with_its_memory_and_clock_is_refused() {
     assert_invalid(backup_after_a_rollback_with_no_sign(true), "other commits up to seq 2");
 }

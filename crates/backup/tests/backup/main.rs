@@ -14,6 +14,7 @@ mod lines;
 mod moments;
 mod restoring;
 mod rivals;
+mod rollbacks;
 mod slow;
 mod stale;
 mod support;

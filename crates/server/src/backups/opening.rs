@@ -10,7 +10,7 @@ use shardroot_backup::{Error, Place, Result, is_url};
 use shardroot_store::disk::{Disk, Mode};
 
 /// The name of that file.
-pub(super) fn mark(all: &str, partition: u32) -> PathBuf {
+fn mark(all: &str, partition: u32) -> PathBuf {
     let name = blake3::hash(format!("{all}/{partition}").as_bytes()).to_hex();
     format!("place-{}", &name[..16]).into()
 }

@@ -6,13 +6,12 @@ use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
 use shardroot_backup::{
-    Covered, Damage, Error, Keep, Latest, Place, Result, Scope, Work, backup_latest, backup_rival,
-    prune,
+    Covered, Damage, Error, Keep, Place, Result, Scope, Work, backup_latest, backup_rival, prune,
 };
 use shardroot_groups::Observed;
 use shardroot_store::observer::{Snapshot, give_way};
 
-use super::saved::{Pinned, Saved};
+use super::saved::Saved;
 use super::{Backups, retired};
 
 /// Packs in flight. They take memory beyond the store's budget.
@@ -100,8 +99,8 @@ impl Plan {
         let work = Work { rate: settings.rate, jobs: JOBS, ..Work::default() };
         let failures = &saved.service.metrics.backups.failures;
 
-        let (info, look) = (snapshot.info(), || Ok(saved.pin()?.and_then(Pinned::latest)));
-        let latest = Latest::saved_by(snapshot, began);
+        let (info, look) = (snapshot.info(), || saved.latest());
+        let latest = saved.as_latest(snapshot, began);
         let result = match claim {
             Claim::Rival => backup_rival(latest, &look, place, &work),
             _ => backup_latest(latest, &look, place, &damaged, scope, &work),

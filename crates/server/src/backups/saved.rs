@@ -41,16 +41,20 @@ impl Saved {
         Ok(is_whole.then(|| Pinned { snapshot, complete_at: barrier.map(|()| began) }))
     }
 
+    /// The root to back up, if it is known to be the partition's latest.
+    pub fn latest(&self) -> Result<Option<Latest>> {
+        let Some(Pinned { snapshot, complete_at: Ok(time) }) = self.pin()? else { return Ok(None) };
+        Ok(Some(self.as_latest(snapshot, time)))
+    }
+
+    /// `snapshot` has every commit that was saved before `time`.
+    pub fn as_latest(&self, snapshot: Snapshot, time: SystemTime) -> Latest {
+        Latest::saved_by(snapshot, time).voting_alone(self.service.standing().is_lone())
+    }
+
     fn read_barrier(&self) -> Result<(), String> {
         let (replica, (sender, passed)) = (self.service.replica.clone(), oneshot::channel());
         self.runtime.spawn(async move { sender.send(replica.read_barrier().await) });
         passed.blocking_recv().unwrap_or_else(|_| Err("the node is stopping".into()))
-    }
-}
-
-impl Pinned {
-    /// The root to back up, if it is known to be the partition's latest.
-    pub fn latest(self) -> Option<Latest> {
-        Some(Latest::saved_by(self.snapshot, self.complete_at.ok()?))
     }
 }

@@ -1,7 +1,7 @@
 //! Whether a store passed through an image's root.
 
 use super::Image;
-use crate::catalog::{Catalog, Lineage};
+use crate::catalog::{Catalog, Landmark, Lineage};
 use crate::format::batch::Batch;
 use crate::format::entry;
 use crate::{Map, Root, ShardId};
@@ -35,6 +35,11 @@ impl Image {
             true => Lineage::Parted,
             false => later.overview.lines.lineage(self.head(), self.line()),
         }
+    }
+
+    /// How its store stands to `landmark`.
+    pub fn lineage_by(&self, landmark: Landmark) -> Lineage {
+        self.catalog.overview.lineage_by(landmark)
     }
 
     /// Whether the store of `later` is known to have passed through this root.

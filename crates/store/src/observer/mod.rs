@@ -19,6 +19,7 @@ mod batches;
 mod by_date;
 mod feed;
 mod follower;
+mod landmark;
 mod pace;
 mod pin;
 mod selection;

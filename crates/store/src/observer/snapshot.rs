@@ -169,6 +169,11 @@ impl Snapshot {
         self.catalog().overview.levels()
     }
 
+    /// The format of its directory, which is that of the last release to have written it.
+    pub fn format(&self) -> u32 {
+        self.manifest().version
+    }
+
     /// Every shard's root and files, and the clients' receipts, at exactly [`head`](Self::head).
     pub fn catalog(&self) -> &Catalog {
         &self.pinned.view.catalog

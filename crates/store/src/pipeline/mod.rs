@@ -28,6 +28,7 @@ mod draft;
 mod encoded;
 mod finish;
 mod joined;
+mod line_ends;
 mod notices;
 mod order;
 mod outcome;
@@ -209,6 +210,7 @@ impl Pipeline {
 
     /// Tries again a rollback that the disk would not allow, and ends a release's wait for a batch.
     pub fn tick(self: &Arc<Self>) {
+        self.tend_line();
         let is_disturbed = self.fail_if_disturbed();
         let is_overdue = self.shared.ledger.lock().has_overdue(self.shared.now());
         let mut state = self.state.lock();

@@ -10,6 +10,7 @@ use super::Recent;
 use super::admit::{Load, Pending, Queue};
 use super::batching::{self, Batching, UnderWay};
 use super::finish::Replies;
+use super::line_ends::LineState;
 use super::syncs::{Syncs, Turn};
 use super::{Flight, Peers, joined};
 use crate::env::Pool;
@@ -87,6 +88,7 @@ pub(crate) struct State {
     pub fence: u64,
     /// The fence as this open or this term drew it.
     pub first_fence: u64,
+    pub(super) line: LineState,
     pub(super) queue: Queue,
     pub(super) batching: Batching,
     /// A leader's entries that a follower has yet to take in.
@@ -155,6 +157,7 @@ impl State {
             role,
             fence,
             first_fence: fence,
+            line: LineState::Ended,
             queue: Queue::default(),
             batching: Batching::new(cores),
             appends: VecDeque::new(),
@@ -318,6 +321,11 @@ impl State {
     /// Whether nothing runs, and nothing will unless it is asked to.
     pub fn is_quiet(&self) -> bool {
         !self.is_running() && self.queue.is_empty() && self.parked.commits == 0
+    }
+
+    /// Whether no batch is unsaved, or being made.
+    pub(super) fn has_saved_all_ordered(&self) -> bool {
+        self.ordered_index == self.saved_index && !self.busy[Stage::Order as usize]
     }
 
     /// Whether no caller waits for a commit that was ordered.

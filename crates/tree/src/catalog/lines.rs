@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Head, Seq};
 
-/// How many lines are remembered: one every eight minutes for a year, in about 1 MB.
-const KEPT: usize = 1 << 16;
+/// How many lines are remembered: one every eight minutes for a year, in 1.5 MB with their landmarks.
+pub(super) const KEPT: usize = 1 << 16;
 /// A lone writer draws one of `LONE_LINES`, from here on. Few lines of earlier releases lie there.
 const FIRST_LONE: u64 = 0xa10e << 48;
 const LONE_LINES: u64 = 1 << 48;

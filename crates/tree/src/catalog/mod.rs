@@ -7,6 +7,7 @@
 mod ages;
 mod clients;
 mod handover;
+mod landmarks;
 mod lines;
 mod page;
 mod points;
@@ -27,6 +28,7 @@ use shardroot_types::Levels;
 pub use ages::Ages;
 pub use clients::{Client, Clients, Forgotten};
 pub use handover::{Handover, Unsaved};
+pub use landmarks::{Landmark, Landmarks};
 pub use lines::{Lineage, Lines};
 pub use page::ShardPage;
 pub use points::Points;
@@ -92,6 +94,8 @@ pub struct Overview {
     pub lines: Lines,
     /// The last root known to have been returned, unless that is the root of `position`.
     pub last_returned: Option<Head>,
+    /// The roots at which those runs ended.
+    pub landmarks: Landmarks,
 }
 
 impl Overview {
@@ -187,7 +191,8 @@ impl Catalog {
         self.clients.apply(&record.summary, &mut overview.forgotten);
         overview.timeline.advance(&overview.position, position.time);
         overview.stalls.follow(&record.summary);
-        if record.summary.commits > 0 {
+        if record.summary.commits > 0 && record.summary.line != overview.lines.of(Seq::MAX) {
+            overview.landmarks.push(overview.position.head.into());
             overview.lines.advance(overview.position.head, record.summary.line);
         }
         if let Some(note) = &record.note {

@@ -10,6 +10,7 @@
 pub mod v1;
 pub mod v2;
 mod v3;
+mod v4_overview;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use super::{Forgotten, Position};
 use crate::catalog::{self, Points};
 use crate::format::{self, manifest};
-use crate::legacy::{Absent, Upgrade, Versioned, v1};
+use crate::legacy::{Absent, Upgrade, Versioned, take, v1, v4_overview};
 use crate::{Info, Root, Seq, ShardId};
 
 /// A manifest.
@@ -35,6 +35,10 @@ impl Versioned for manifest::Manifest {
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let (it, rest) = Self::take_v4(bytes)?;
         Some((Self { overview: it.overview.without_doubtful_ages(), ..it }, rest))
+    }
+
+    fn take_v4(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, v4_overview::Manifest::into)
     }
 }
 
@@ -118,6 +122,10 @@ impl Versioned for catalog::Overview {
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
         Self::take_v4(bytes).map(|(it, rest)| (it.without_doubtful_ages(), rest))
     }
+
+    fn take_v4(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, v4_overview::Overview::into)
+    }
 }
 
 impl Upgrade<catalog::Overview> for Overview {
@@ -136,6 +144,7 @@ impl Upgrade<catalog::Overview> for Overview {
             ages: self.ages.through(self.position.head.seq),
             lines: catalog::Lines::default(),
             last_returned: None,
+            landmarks: catalog::Landmarks::default(),
         }
     }
 }

@@ -2,11 +2,15 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 use shardroot_backup::{Holder, Lease, Place, Target};
+use shardroot_store::env::{Clock, Env};
 use shardroot_store::observer::Observer;
+use shardroot_store::{Commit, Options, Store};
 use shardroot_wire::pb::DescribeRequest;
 use tempfile::TempDir;
 
@@ -279,42 +283,64 @@ fn expect_a_fork((all, rig, root): (TempDir, Rig, Value)) {
 }
 
 #[test]
-fn a_node_that_has_forgotten_its_last_backup_and_its_history_forks_the_place() {
-    forget_and_fork(false);
+fn a_node_that_went_back_with_its_memory_and_has_lost_its_history_forks_the_place() {
+    go_back_and_fork(false);
 }
 
 #[test]
-fn so_does_one_that_has_forgotten_a_later_backup_by_hand_too() {
-    forget_and_fork(true);
+fn so_does_one_whose_last_backup_was_by_hand() {
+    go_back_and_fork(true);
 }
 
-/// No test can put a process back. So only the schedule's notes go back, and the store keeps its line.
-fn forget_and_fork(is_last_by_hand: bool) {
+/// The machine's date, which it is put back to.
+struct Dated(Arc<dyn Clock>, u64);
+
+impl Clock for Dated {
+    fn monotonic(&self) -> Duration {
+        self.0.monotonic()
+    }
+
+    fn wall_micros(&self) -> u64 {
+        self.1
+    }
+}
+
+/// No test can put a process back. So both courses are given the same random numbers and date.
+fn go_back_and_fork(is_last_by_hand: bool) {
     let (all, mut rig) = (TempDir::new().unwrap(), Rig::blank(0, &["--shards", "8"]));
     schedule(&mut rig, all.path());
-    let place = all.path().join("partition-0");
-    let back_up = |rig: &mut Rig, value| {
-        rig.start_alone(0);
-        let seq = put_and_back_up(rig, 0, 0, value, all.path())["seq"].as_u64();
-        let place = Place::open(place.to_str().unwrap()).unwrap();
-        let info = Target::default().find(&place).unwrap().unwrap().info;
-        eventually("the lease tells of it", || {
-            Lease::read(&place).ok()?.1?.covered.filter(|it| it.seq(info) == seq)
-        });
-        rig.take(0).stop(Signal::TERM);
+    let (place, dir) = (all.path().join("partition-0"), rig.path(0));
+    rig.start_alone(0);
+    put_and_back_up(&rig, 0, 0, "shared", all.path());
+    rig.take(0).stop(Signal::TERM);
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
     };
-    back_up(&mut rig, "shared");
-    let files = rig.path(0).read_dir().unwrap().map(Result::unwrap);
-    let notes = files.filter(|it| it.file_name().to_string_lossy().starts_with("place-"));
-    let notes = Vec::from_iter(notes.map(|it| (it.path(), fs::read(it.path()).unwrap())));
-    back_up(&mut rig, "lost");
+    copy(&dir, &rig.path("old"));
+    let date = Env::os(&dir).clock.wall_micros();
+    let go_on = |values: &[&'static str]| {
+        let (env, random) = (Env::os(&dir), Arc::new(|| 7));
+        let clock = Arc::new(Dated(env.clock.clone(), date));
+        let store = Store::open_in(Env { random, clock, ..env }, Options::default()).unwrap();
+        values.iter().for_each(|&it| _ = store.commit(Commit::new().put(0, "k", it)).unwrap());
+        store.close().unwrap();
+    };
+    go_on(&["lost"]);
     if is_last_by_hand {
-        shardroot(["put", "--shard", "1", "k", "lost"]).dir(rig.path(0)).run().success();
-        shardroot(["backup", "--durable", "--to"]).args([&place]).dir(rig.path(0)).run().success();
+        shardroot(["backup", "--to"]).args([&place]).dir(&dir).run().success();
+    } else {
+        rig.start_alone(0);
+        let place = Place::open(place.to_str().unwrap()).unwrap();
+        let newest = || Target::default().find(&place).ok()?;
+        eventually("it is backed up", || newest().filter(|it| it.head.seq == 2));
+        rig.take(0).stop(Signal::TERM);
     }
-    notes.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-    shardroot(["put", "--shard", "1", "k", "later"]).dir(rig.path(0)).run().success();
-    shardroot(["compact", "--purge"]).dir(rig.path(0)).run().success();
+    fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path()).for_each(|it| {
+        fs::remove_dir_all(&it).or_else(|_| fs::remove_file(&it)).unwrap();
+    });
+    copy(&rig.path("old"), &dir);
+    go_on(&["other", "later"]);
+    shardroot(["compact", "--purge"]).dir(&dir).run().success();
     start_watched(&mut rig, 0, Rig::start_alone);
     fails(&rig, 0);
     let restore = shardroot(["restore", "--from"]).args([&place]);
