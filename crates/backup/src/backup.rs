@@ -7,9 +7,10 @@ use crate::attempt::{Attempt, Ended, Progress};
 use crate::check::damage_to_avoid;
 use crate::fork::{self, Dispute, Forks};
 use crate::latest::{Latest, Look};
+use crate::line::Owner;
 use crate::pack::{PackId, Stock};
 use crate::record::{Numbers, Record};
-use crate::{Damage, Error, Lease, Place, Result, Work};
+use crate::{Damage, Error, Lease, Place, Restart, Result, Work};
 
 /// A backup gives up after this many pins in a row that left it no nearer its end.
 const PATIENCE: u32 = 3;
@@ -175,7 +176,11 @@ fn backup_or_fork(
     let mut progress = Progress::avoiding(damaged);
     // A fork that is found after this was not the operator's to settle.
     let disputed = if scope.take_over { Forks::list(place)?.open() } else { None };
-    let settle = |made: &Made| disputed.map_or(Ok(()), |it| fork::settle(place, it, made.number));
+    let chosen = if scope.take_over { Owner::of(&latest.snapshot)?.label } else { None };
+    let settle = |made: &Made| {
+        chosen.into_iter().try_for_each(|label| Restart::end_after(place, label))?;
+        disputed.map_or(Ok(()), |it| fork::settle(place, it, made.number))
+    };
     let running = scope.full.then(|| place.share_full_packs()).flatten();
     let (mut least_lacking, mut in_vain, mut overtaken, mut outrun) = (u64::MAX, 0, 0, 0);
     loop {

@@ -129,7 +129,7 @@ impl Listener {
         tokio::spawn(cut.clone().run_until_cancelled_owned(self.scrub.run(service.clone())));
         let is_backed_up = self.backups.is_some();
         if let Some(backups) = self.backups {
-            service.replica.note_schedule();
+            service.replica.note_schedule(&backups.to);
             backups.start(service.clone(), cut.clone());
         }
         tokio::spawn(

@@ -60,8 +60,8 @@ pub trait Replica: Send + Sync + 'static {
     /// Takes in that its disk has brought back no group that had moved away.
     fn note_vouched(&self) {}
 
-    /// Takes in that it has a schedule of backups.
-    fn note_schedule(&self) {}
+    /// Takes in that it has a schedule of backups, to that destination.
+    fn note_schedule(&self, _to: &str) {}
 
     /// Takes what is now wrong with its scheduled backups, if anything, to tell operators.
     fn note_backup_fault(&self, _fault: Option<String>) {}

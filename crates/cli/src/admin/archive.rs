@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rayon::prelude::*;
-use shardroot_backup::{Error, Found, Lease, Moment, Place, Target, Work, extract};
+use shardroot_backup::{Error, Found, Lease, Moment, Place, Restart, Target, Work, extract};
 use shardroot_groups::records::{Site, State, Survey};
 use shardroot_groups::{Observed, Positions, letters_gone};
 use shardroot_server::cluster::map;
@@ -23,6 +23,8 @@ pub struct Archive {
     pub map: ClusterMap,
     /// Where its catalogue was, which `map` leaves out. It has no backups.
     pub catalogue: Option<Placement>,
+    /// By partition, the restores and recreations that were noted, of which `map` may not know.
+    pub restarts: BTreeMap<u32, Vec<Restart>>,
 }
 
 impl Archive {
@@ -69,7 +71,13 @@ impl Archive {
             map.placements.len() == count as usize,
             "the map in {from} lacks some of its {count} partitions"
         );
-        Ok(Some(Self { from: from.into(), map, catalogue }))
+        let cluster = map.cluster.as_ref().map_or(0, |it| it.nonce);
+        let noted = |&number: &u32| {
+            let place = Place::of_partition(from, number)?;
+            Ok((number, place.map_or(Ok(Vec::new()), |place| Restart::all(&place, cluster))?))
+        };
+        let restarts = numbers.par_iter().map(noted).collect::<Result<_>>()?;
+        Ok(Some(Self { from: from.into(), map, catalogue, restarts }))
     }
 
     /// What its backups' labels have for their cluster.
@@ -209,8 +217,11 @@ impl Archive {
             let mut members = nodes.iter().filter(|node| node.seat.as_ref().is_some_and(is_member));
             members.any(|node| node.head == Some(found.head.into()))
         };
-        let is_outdated =
-            |generation| served.is_some_and(|it| it.generation > generation && !is_restored(it));
+        let mut restarts = self.restarts.get(&number).into_iter().flatten();
+        let is_undone = restarts.any(|it| it.has_undone(&found));
+        let is_outdated = |generation| {
+            is_undone || served.is_some_and(|it| it.generation > generation && !is_restored(it))
+        };
         found.label.map_or(Ok(()), |label| check_label(&place, label, self.nonce(), number))?;
         match found.label {
             Some(label) if at.is_none() && is_outdated(label.generation) => {

@@ -63,7 +63,15 @@ pub async fn add(
         create::check_unplaced(map, &plan)?;
         let founder = create::founder(&plan, &nodes)?;
         map::merge(map, [plan]);
-        create::create(fleet, map, &[(CATALOGUE, founder)], |_| SHARDS, false, patience).await
+        create::create(
+            fleet,
+            map,
+            &[(CATALOGUE, founder)],
+            |_| SHARDS,
+            (false, &Default::default()),
+            patience,
+        )
+        .await
     };
     Judges::while_recreating(fleet, &known, (CATALOGUE, machines), create).await?;
     await_lists(fleet, map, patience).await

@@ -292,6 +292,20 @@ impl Shards {
     }
 }
 
+/// Where a partition that takes another's place notes that in its backups, before it serves.
+#[derive(clap::Args, Clone, Default)]
+pub struct Noting {
+    /// Go on if the backups are read-only or out of reach. Until the next one, a restore then gives
+    /// the old history with no warning
+    // It gains no speed. Off, because a second restore could bring undone commits back. Turn it on
+    // when the destination takes no write: journal/bugs/1260-second-restore-outruns-a-far-buckets-lease.md.
+    #[arg(long)]
+    without_note: bool,
+    /// If empty, each founder's own destination.
+    #[arg(skip)]
+    pub from: String,
+}
+
 /// Creates each listed partition from what its founder said that it holds, waits until all its
 /// nodes serve, and tells every node of the cluster. A seed that may be a `twin` of another partition's
 /// starts a new epoch, so that neither takes the other's cursors.
@@ -300,7 +314,7 @@ pub async fn create(
     map: &mut ClusterMap,
     founders: &[(u32, &Description)],
     shards_for: impl Fn(u32) -> Shards,
-    twin: bool,
+    (twin, noting): (bool, &Noting),
     patience: Patience,
 ) -> Result<()> {
     let bar = crate::progress::items("creating partitions", founders.len() as u64);
@@ -317,7 +331,16 @@ pub async fn create(
                 Some(Expected { seed: founder.seed, usual_shards: shards.usual, lost_epoch });
             let map = Some(map.clone());
             let (shards, pooled) = (shards.asked, shards.are_pooled);
-            let request = CreateRequest { map, partition, shards, expected, pooled };
+            let Noting { from: restored_from, without_note } = noting.clone();
+            let request = CreateRequest {
+                map,
+                partition,
+                shards,
+                expected,
+                pooled,
+                restored_from,
+                without_note,
+            };
             create_one(fleet, &founder.addr, request, patience)
         });
         let placements = creations.buffer_unordered(64).inspect(|_| bar.inc(1));

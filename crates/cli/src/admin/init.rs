@@ -8,7 +8,7 @@ use shardroot_store::Level;
 use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
 
 use super::catalogue;
-use super::create::{self, Shards};
+use super::create::{self, Noting, Shards};
 use super::fleet::{Fleet, Patience};
 use super::seeding::{self, Overrides};
 use super::topology::Topology;
@@ -29,7 +29,7 @@ pub async fn init(
         &nodes,
         &witnesses,
         (plan(topology), BTreeMap::new()),
-        overrides,
+        (overrides, &Noting::default()),
         patience,
     )
     .await
@@ -44,7 +44,7 @@ pub async fn init_as(
     nodes: &[Description],
     witnesses: &[Description],
     (planned, pooled): (ClusterMap, BTreeMap<u32, u32>),
-    overrides: Overrides,
+    (overrides, noting): (Overrides, &Noting),
     patience: Patience,
 ) -> Result<ClusterMap> {
     let earlier = existing(fleet, &[nodes, witnesses].concat()).await?;
@@ -99,7 +99,8 @@ pub async fn init_as(
         Some(&count) => Shards { usual: Some(count), are_pooled: true, ..shards },
         None => shards,
     };
-    create::create(fleet, &mut map, &founders, shards, overrides.renumber, patience).await?;
+    create::create(fleet, &mut map, &founders, shards, (overrides.renumber, noting), patience)
+        .await?;
     if !topology.catalogue.is_empty() {
         catalogue::add(fleet, &mut map, &topology.catalogue, false, patience).await?;
     }

@@ -37,6 +37,7 @@ pub struct Restore<'a> {
     pub accept_data_loss: bool,
     /// The operator says that the old cluster is gone, so this one may have its name.
     pub take_over: bool,
+    pub noting: &'a create::Noting,
     pub patience: Patience,
 }
 
@@ -129,7 +130,7 @@ impl Restore<'_> {
                 &nodes,
                 &[],
                 (self.plan(), pooled),
-                overrides,
+                (overrides, self.noting),
                 patience,
             )
             .await?;
@@ -300,7 +301,8 @@ impl Restore<'_> {
         if self.is_same_cluster() {
             map.cluster.clone_from(&old.cluster);
         }
-        let latest = old.placements.iter().map(|it| it.generation).max().unwrap_or_default();
+        let noted = self.archive.restarts.values().flatten().map(|it| it.generation);
+        let latest = old.placements.iter().map(|it| it.generation).chain(noted).max().unwrap_or(0);
         let generation = create::generation_after(latest);
         for plan in &mut map.placements {
             (plan.generation, plan.intent) = (generation, Some(self.intent()));

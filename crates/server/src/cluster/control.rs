@@ -104,6 +104,10 @@ impl Cluster for Service {
         let pb::Host { id, addr, zone } = me.ok_or(Malformed("the placement lacks this node"))?;
         let (cluster, lone) = (map.cluster.clone(), hosts.len() == 1);
         let seat = Seat { cluster, partition, generation, id, addr, zone, lone, ..Seat::default() };
+        if !self.0.seat.initialized() {
+            let head = shardroot_wire::parse_head(describe(&self.0).await.last_head.as_ref()).ok();
+            restore::note_restart(&self.0, &seat, head, &request).await?;
+        }
         // A caller that hangs up must not leave a store with no seat.
         to_its_end(Self::found(self.0.clone(), seat, request)).await?;
         if lone {
@@ -264,7 +268,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         changing,
         unlisted,
         letters_gone: found.as_ref().map(|it| it.letters_gone.clone()).unwrap_or_default(),
-        is_backed_up: shared.is_backed_up.initialized(),
+        is_backed_up: shared.backup_to.initialized(),
         seed: found.map(|it| it.seed),
         sync_latency_micros: sync_latency.as_micros() as u64,
         unreadable: unreadable.unwrap_or_default(),

@@ -115,7 +115,7 @@ struct Shared {
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
     damage: parking_lot::Mutex<BTreeMap<ShardId, Error>>,
-    is_backed_up: SetOnce<()>,
+    backup_to: SetOnce<String>,
     /// See [`Replica::note_vouched`].
     vouched: SetOnce<()>,
     /// See [`Replica::note_backup_fault`].
@@ -154,7 +154,7 @@ impl Member {
         let shared = Shared {
             seat: SetOnce::new_with(seat::load(&*env.disk, &settings)?),
             seating: Mutex::default(),
-            is_backed_up: SetOnce::new(),
+            backup_to: SetOnce::new(),
             vouched: SetOnce::new(),
             backup_fault: Default::default(),
             founding: RwLock::default(),
@@ -295,8 +295,8 @@ impl Replica for Member {
         self.0.vouched.set(()).ok();
     }
 
-    fn note_schedule(&self) {
-        self.0.is_backed_up.set(()).ok();
+    fn note_schedule(&self, to: &str) {
+        self.0.backup_to.set(to.into()).ok();
     }
 
     fn note_backup_fault(&self, fault: Option<String>) {

@@ -7,15 +7,19 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use shardroot_backup::{Error, Place, Target, Work};
-use shardroot_wire::pb::{RestoreProgress, RestoreRequest};
-use tokio::sync::watch;
+use shardroot_backup::{Error, Place, Restart, Target, Work};
+use shardroot_store::Head;
+use shardroot_wire::pb::{CreateRequest, RestoreProgress, RestoreRequest, Seat};
+use tokio::sync::{oneshot, watch};
 use tonic::Status;
 
-use super::Shared;
+use super::{Shared, map};
 
 /// How long an answer waits for the end.
 const WAIT: Duration = Duration::from_secs(1);
+
+/// How long a destination has to take a note. The command gives a call 45 s.
+const NOTING: Duration = Duration::from_secs(30);
 
 /// The most memory that one job takes.
 const JOB_BYTES: u64 = 50 << 20;
@@ -57,6 +61,38 @@ fn will_do(held: &RestoreRequest, request: &RestoreRequest) -> bool {
     let is_same = (held.backup, &held.head) == (request.backup, &request.head);
     (&held.from, held.partition) == (&request.from, request.partition)
         && (is_same || (request.or_earlier && held.or_earlier && held.backup < request.backup))
+}
+
+/// Notes in its backups that the partition of `seat` starts anew from `head`, before it can serve.
+/// Otherwise a second restore could bring back what it undoes, if it is lost before its first backup.
+pub(super) async fn note_restart(
+    shared: &Shared,
+    seat: &Seat,
+    head: Option<Head>,
+    request: &CreateRequest,
+) -> Result<(), Status> {
+    let given = Some(&request.restored_from).filter(|it| !it.is_empty());
+    let is_due = seat.generation > 0 && seat.partition != map::CATALOGUE && !request.without_note;
+    let Some(all) = given.or(shared.backup_to.get()).filter(|_| is_due).cloned() else {
+        return Ok(());
+    };
+    let cluster = seat.cluster.as_ref().map_or(0, |it| it.nonce);
+    let (restart, partition) = (Restart::new(cluster, seat.generation, head), seat.partition);
+    let (sender, noted) = oneshot::channel();
+    // The runtime would wait for one of its own threads at exit.
+    thread::spawn(move || {
+        let place = Place::of_partition(&all, partition);
+        sender.send(place.and_then(|place| place.map_or(Ok(()), |place| restart.note(&place))))
+    });
+    let why = match tokio::time::timeout(NOTING, noted).await {
+        Ok(Ok(Ok(()))) => return Ok(()),
+        Ok(Ok(Err(error))) => error.to_string(),
+        _ => format!("no answer in {NOTING:?}"),
+    };
+    Err(Status::failed_precondition(format!(
+        "it cannot note in its backups that it starts anew ({why}). To go on all the same, add \
+         --without-note: until its next backup, a restore then gives the old history with no warning"
+    )))
 }
 
 fn start(shared: Arc<Shared>, request: RestoreRequest) -> watch::Receiver<Progress> {

@@ -5,7 +5,7 @@ use shardroot_server::cluster::map;
 use shardroot_store::limits;
 use shardroot_wire::pb::{ClusterMap, Intent, Placement, Seat};
 
-use crate::admin::create::{self, Shards};
+use crate::admin::create::{self, Noting, Shards};
 use crate::admin::fleet::{Fleet, Patience, Report, Seeds};
 use crate::admin::judges::Judges;
 use crate::admin::off::Off;
@@ -33,6 +33,8 @@ pub struct Args {
     groups: bool,
     #[command(flatten)]
     overrides: Overrides,
+    #[command(flatten)]
+    noting: Noting,
     #[command(flatten)]
     off: Off,
     #[command(flatten)]
@@ -140,8 +142,9 @@ async fn add_before(
     if !recreated && args.recreate.is_none() {
         judges.reserve(&fleet, &map, &plan).await?;
     }
-    let twin = args.overrides.renumber;
-    create::create(&fleet, &mut map, &[(number, founder)], |_| shards, twin, args.patience).await?;
+    let start = (args.overrides.renumber, &args.noting);
+    create::create(&fleet, &mut map, &[(number, founder)], |_| shards, start, args.patience)
+        .await?;
     create::await_witnesses(&fleet, &mut map, args.patience).await?;
     judges.hear(&fleet, &mut map).await;
     let placement = map::placement(&map, number).expect("it was just created");

@@ -51,6 +51,8 @@ pub struct Args {
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]
+    noting: create::Noting,
+    #[command(flatten)]
     key: BackupKey,
     #[command(flatten)]
     patience: Patience,
@@ -58,7 +60,8 @@ pub struct Args {
     tls: TlsArgs,
 }
 
-pub fn run(args: Args, out: Output) -> Result<()> {
+pub fn run(mut args: Args, out: Output) -> Result<()> {
+    args.noting.from.clone_from(&args.from);
     args.key.apply()?;
     let (fleet, archive) = (Fleet::new(&args.tls)?, Archive::open(&args.from)?);
     let mut topology = match &args.topology {
@@ -80,6 +83,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         rate: args.rate.map_or(0, |size| size.0),
         accept_data_loss: args.accept_data_loss,
         take_over: args.take_over,
+        noting: &args.noting,
         patience: args.patience,
     };
     let (map, roots) = match args.dry_run {
