@@ -211,8 +211,7 @@ The first run is an ordinary purge, after which backups must go on and be pruned
 | Chain each root into the next | Checking the chain needs each link since S, which the purge removed |
 | Have the backup leave a note on the machine | It may run as a reader, or on another machine. A missing note is then as likely in the first run |
 
-A second reader found a way out. The last challenge fails only if the place does not know of the note. A backup can record in its place that it left one, as a schedule's lease does, and it already keeps state in its user's home.
-An older note there, with a gap in history, then shows the second run. The proof holds only for a backup that can keep nothing on the machine. Even there a fork would be safe, as in the next section, at the cost of a `--take-over` after each purge.
+The proof is wrong in one step: a reader can tell the store which commit it backs up, by a lock, without writing. [Landmarks](landmarks.md) do so.
 
 ## A store that has forgotten the line of its last backup
 

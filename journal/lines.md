@@ -24,8 +24,8 @@ The line starts as the fence, which each open and each term already draws, so no
   that fills often would use up the 1,024.
 - Stores from before lines all had line 0, and so all passed for each other. That is now *unknown*, and refused. The root at which the
   first line began is kept, so a backup from just before the upgrade is still exact.
-- A machine that is put back with its memory keeps its line. I found no bounded record that tells its two courses apart. The signs from
-  shard roots and dates stay for that case, and still fade ([1113](bugs/1113-machine-put-back-with-its-memory-keeps-its-line.md)).
+- A machine that is put back with its memory keeps its line. I found no bounded record that tells its two courses apart. [Landmarks](landmarks.md)
+  have since done that ([1113](bugs/1113-machine-put-back-with-its-memory-keeps-its-line.md)).
 
 ## Cost
 
