@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use shardroot_backup::{
-    Holder, Lease, Made, Place, Result, Scope, Target, Work, backup, origin_of, restore,
+    Holder, Lease, Made, Place, Restart, Result, Scope, Target, Work, backup, origin_of, restore,
 };
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
@@ -263,4 +263,32 @@ fn a_rollback_by_one_commit_is_seen_by_its_date() {
     ["one", "two"].into_iter().for_each(|key| put(&real, key));
     end_history(&real);
     assert_invalid(back_up(&real, &place, false), "other commits up to seq 4");
+}
+
+#[test]
+fn a_restart_stands_until_a_backup_of_its_generation_or_a_take_over() {
+    let (subject, place) = scene();
+    let dir = subject.path("store");
+    seat(&dir, 0, 0);
+    back_up(&dir, &place, false).unwrap();
+    let undone = || {
+        let found = Target::default().find(&place).unwrap().unwrap();
+        Restart::all(&place, 7).unwrap().iter().any(|it| it.has_undone(&found))
+    };
+    let newest = Target::default().find(&place).unwrap().unwrap().head;
+    // One from the newest root undoes nothing, and a drill has another cluster.
+    Restart::new(7, 1, Some(newest)).note(&place).unwrap();
+    Restart::new(8, 1, None).note(&place).unwrap();
+    assert!(!undone() && Restart::all(&place, 8).unwrap().is_empty());
+    // The old nodes may only be out of reach.
+    put(&dir, "old nodes");
+    back_up(&dir, &place, false).unwrap();
+    assert!(undone());
+    back_up(&dir, &place, true).unwrap();
+    assert!(!undone());
+    Restart::new(7, 2, None).note(&place).unwrap();
+    assert!(undone());
+    seat(&dir, 0, 2);
+    back_up(&dir, &place, false).unwrap();
+    assert!(!undone());
 }
