@@ -22,6 +22,7 @@ A stopped store needs no request, since its next open starts a line. The request
 
 - A heartbeat is no answer: batches of the old line may still be in flight. The writer answers only once all that it has ordered is saved. A busy one need not, since its next record shows the landmark.
 - A request that is only a flag would end a line at each tick, for as long as its reader is stopped. So it names a `seq`, and is served once.
+- `restore --at` took any change of line for a restart, and so refused a time just before a backup. An older test found that. A run numbers its later lines in turn, which tells them apart.
 - A paused node, or a crashed one that may yet lose the end of its log, cannot promise. The record says so, and a store that lacks such a landmark forks as a doubt.
 
 ## Not built

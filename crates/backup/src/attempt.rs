@@ -63,6 +63,8 @@ pub struct Progress {
     before_purge: Option<(Option<u64>, BTreeSet<PackId>)>,
     /// The number that a full backup names its packs for, and the place's last full one by then.
     full: Option<(u64, u64)>,
+    /// The backup that the store was seen to go on from. It may have dropped that history since.
+    followed: Option<u64>,
     /// The store was given time to reach the place's newest backup, and did not.
     pub is_behind: bool,
 }
@@ -121,7 +123,10 @@ impl Attempt<'_> {
         let snapshot = self.latest.snapshot.clone().with_used_numbers();
         let (place, snapshot) = (self.place, snapshot.in_background()?);
         let numbers = Numbers::list(place)?;
-        let last = newest_readable(place, &numbers)?;
+        let mut last = newest_readable(place, &numbers)?;
+        if let Some(last) = last.as_mut().filter(|it| progress.followed == Some(it.number)) {
+            last.landmark = None;
+        }
         let (known, may_wait) = (snapshot.head().seq, !self.scope.take_over && !progress.is_behind);
         let is_ahead = |last: &&Record| last.info == snapshot.info() && last.head.seq > known;
         if let Some(ahead) = last.as_ref().filter(is_ahead).filter(|_| may_wait) {
@@ -131,6 +136,7 @@ impl Attempt<'_> {
             Ok(scene) => scene,
             Err(fork) => return Ok(Ended::Forked(fork)),
         };
+        progress.followed = scene.base().map(|base| base.number);
         scene.stock.0.retain(|pack, _| !progress.damaged.contains(pack));
         // The commits that an earlier try copied may have what has been purged since.
         let marks = (scene.purge, scene.copy);

@@ -54,18 +54,20 @@ impl Stamps<'_> {
             return sure(made);
         }
         let onward = later.iter().rev().take_while(|it| it.continues(record));
-        let mut last = made;
+        let (mut last, mut line, mut is_same_run) = (made, line, true);
         for batch in [record].into_iter().chain(onward).flat_map(|it| self.summaries(it, made + 1))
         {
             let Some(batch) = lease::if_whole(batch)?.filter(|it| it.base_seq() == last) else {
                 break;
             };
-            last = batch.head.seq;
+            // A run numbers its later lines in turn, and the next run draws its own.
+            is_same_run &= batch.line.wrapping_sub(line) <= 1;
+            (last, line) = (batch.head.seq, batch.line);
             if batch.saved.time <= self.time {
                 known = known.max(batch.saved.seq.min(made));
             }
             if batch.saved.seq >= made {
-                return Ok(Saved { seq: known, is_in_doubt: known < made && batch.line != line });
+                return Ok(Saved { seq: known, is_in_doubt: known < made && !is_same_run });
             }
         }
         Ok(Saved { seq: known, is_in_doubt: true })

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Observer, ObserverOptions, Snapshot};
 use crate::catalog::{Landmark, Lineage};
+use crate::env::{Env, Pool};
 use crate::{Error, Result, watermark};
 
 /// How long a node has to answer, which it does at its next tick.
@@ -58,9 +59,7 @@ impl Snapshot {
             if request.is_none() {
                 request = watermark::ask_line_end(self.files(), own.seq)?;
             }
-            let next = env.clock.monotonic() + POLL;
-            while env.clock.monotonic() < next && env.scheduler.run_one() {}
-            env.scheduler.rest(POLL);
+            pause(env);
         }
     }
 
@@ -71,4 +70,14 @@ impl Snapshot {
         let is_later = own.seq < later.head().seq && lines.lineage(own, line) == Lineage::Follows;
         self.info() == later.info() && (own == later.head() || is_later)
     }
+}
+
+/// A simulation's time passes only while its jobs run.
+fn pause(env: &Env) {
+    if env.scheduler.is_simulated() {
+        let end = env.clock.monotonic() + POLL;
+        env.spawn_after(POLL, Pool::Background, || {});
+        while env.clock.monotonic() < end && env.scheduler.run_one() {}
+    }
+    env.scheduler.rest(POLL);
 }
