@@ -1,11 +1,12 @@
 //! What S3 needs beyond object_store: limits on silence, and proof that it can refuse to overwrite.
 
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::prefix::PrefixStore;
 use object_store::{
@@ -14,7 +15,8 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use crate::{fault, record};
+use crate::answers::Connector;
+use crate::{fault, record, settings};
 
 /// The object that is written twice, to see the second write refused.
 const PROBE: &str = "probe";
@@ -49,7 +51,9 @@ pub struct Bucket {
     /// For all requests but uploads.
     pub objects: Arc<dyn ObjectStore>,
     /// Has no read timeout of ours, since that also runs while a request's body is being sent.
-    uploads: Arc<dyn ObjectStore>,
+    uploads: Mutex<Arc<dyn ObjectStore>>,
+    /// Another way to upload, until that is tried. Object Lock needs checksums, and some servers refuse them.
+    with_checksums: Mutex<Option<(AmazonS3Builder, String)>>,
     /// The longest that an upload has taken.
     slowest: Mutex<Duration>,
     probed: Mutex<Probed>,
@@ -69,7 +73,14 @@ enum Probed {
 impl Bucket {
     /// `path` is `BUCKET/PREFIX`. Each `AWS_*` variable overrides the default here.
     pub fn new(path: &str) -> Result<Self> {
-        Self::with(AmazonS3Builder::from_env(), path)
+        let text = |(name, value): (OsString, OsString)| {
+            Some((name.into_string().ok()?, value.into_string().ok()?))
+        };
+        let settings = settings::read(std::env::vars_os().filter_map(text));
+        Self::with(
+            settings.map_err(|why| Error::Generic { store: "S3", source: why.into() })?,
+            path,
+        )
     }
 
     fn with(settings: AmazonS3Builder, path: &str) -> Result<Self> {
@@ -77,25 +88,21 @@ impl Bucket {
         #[allow(deprecated, reason = "it lacks post-quantum key exchange, but needs no CMake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let client = |silence: Option<&str>| -> Result<Arc<dyn ObjectStore>> {
-            let defaults = [
-                // Only an endpoint that is spelled http:// is reached without TLS.
-                (ClientConfigKey::AllowHttp, Some("true")),
-                // object_store's 30 s for a whole request fail large packs on a slow link.
-                (ClientConfigKey::Timeout, Some("10 minutes")),
-                (ClientConfigKey::ReadTimeout, silence),
-            ];
-            let mut builder = settings.clone().with_bucket_name(bucket);
-            for (key, value) in defaults {
-                if let Some(value) = value.filter(|_| !is_set(key)) {
-                    builder = builder.with_config(AmazonS3ConfigKey::Client(key), value);
-                }
-            }
-            Ok(Arc::new(PrefixStore::new(builder.with_retry(RETRIES).build()?, prefix)))
-        };
+        let builder = settings.with_bucket_name(bucket).with_http_connector(Connector);
+        // Not every server deletes in batches, and object_store panics at an odd answer to one.
+        let builder = builder.with_disable_bulk_delete(true).with_retry(RETRIES);
+        // object_store's 30 s for a whole request fail large packs on a slow link.
+        let builder = with_default(builder, ClientConfigKey::Timeout, "10 minutes");
+        let silence = format!("{}s", SILENCE.as_secs());
+        let patient = with_default(builder.clone(), ClientConfigKey::ReadTimeout, &silence);
         Ok(Self {
-            objects: client(Some(&format!("{}s", SILENCE.as_secs())))?,
-            uploads: client(None)?,
+            objects: client(patient, prefix)?,
+            uploads: client(builder.clone(), prefix)?.into(),
+            with_checksums: Some((
+                builder.with_checksum_algorithm(Checksum::SHA256),
+                prefix.into(),
+            ))
+            .into(),
             slowest: Mutex::default(),
             probed: Mutex::default(),
         })
@@ -113,12 +120,26 @@ impl Bucket {
         self.upload(runtime, object, bytes, mode)
     }
 
+    /// Goes on with checksums, if `refusal` may be for lack of one. True the first time.
+    fn adds_checksums_after(&self, refusal: &Error) -> Result<bool> {
+        let is_invalid = fault::code(refusal) == Some("InvalidRequest");
+        let Some((builder, prefix)) = self.with_checksums.lock().take_if(|_| is_invalid) else {
+            return Ok(false);
+        };
+        *self.uploads.lock() = client(builder, &prefix)?;
+        Ok(true)
+    }
+
     fn probe(&self, runtime: &Runtime) -> Result<()> {
         let mut probed = self.probed.lock();
         if *probed == Probed::Proven {
             return Ok(());
         }
-        let create = || self.upload(runtime, PROBE, &Bytes::new(), PutMode::Create);
+        let once = || self.upload(runtime, PROBE, &Bytes::new(), PutMode::Create);
+        let create = || match once() {
+            Err(refusal) if self.adds_checksums_after(&refusal)? => once(),
+            answer => answer,
+        };
         let twice = || match create().and_then(|()| create()) {
             Err(Error::AlreadyExists { .. }) => Ok(true),
             answer => answer.map(|()| false),
@@ -153,10 +174,10 @@ impl Bucket {
     fn upload(&self, runtime: &Runtime, object: &str, bytes: &Bytes, mode: PutMode) -> Result<()> {
         let silence = if is_set(ClientConfigKey::ReadTimeout) { Duration::MAX } else { SILENCE };
         let mut sending = Duration::from_secs_f64(bytes.len() as f64 / UPLOAD_RATE);
-        let path = object.into();
+        let (path, uploads) = (object.into(), self.uploads.lock().clone());
         fault::outlast(|| {
             let limit = silence.saturating_add(sending.max(2 * *self.slowest.lock()));
-            let put = self.uploads.put_opts(&path, bytes.clone().into(), mode.clone().into());
+            let put = uploads.put_opts(&path, bytes.clone().into(), mode.clone().into());
             let began = Instant::now();
             let answer = runtime.block_on(within(limit, put));
             if answer.is_ok() {
@@ -168,6 +189,14 @@ impl Bucket {
             answer.map(drop)
         })
     }
+}
+
+fn client(builder: AmazonS3Builder, prefix: &str) -> Result<Arc<dyn ObjectStore>> {
+    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+}
+
+fn with_default(builder: AmazonS3Builder, key: ClientConfigKey, value: &str) -> AmazonS3Builder {
+    if is_set(key) { builder } else { builder.with_config(AmazonS3ConfigKey::Client(key), value) }
 }
 
 fn is_set(key: ClientConfigKey) -> bool {
@@ -194,6 +223,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let builder = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
             .with_access_key_id("key")
             .with_secret_access_key("secret");
         std::thread::spawn(move || {

@@ -10,6 +10,8 @@ use std::{io, iter, thread};
 use object_store::RetryError;
 use object_store::client::{HttpError, HttpErrorKind};
 
+use crate::answers::element;
+
 /// A passing fault is given this long, which outlasts a server's restart, and this many tries.
 const PATIENCE: (Duration, u32) = (Duration::from_secs(180), 4);
 const PAUSE: Duration = Duration::from_millis(500);
@@ -68,8 +70,7 @@ impl Fault {
     }
 
     fn of_answer(status: u16, body: &str) -> Self {
-        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-        match (status, code.map_or("", |(code, _)| code.trim())) {
+        match (status, element(body, "Code").unwrap_or_default()) {
             (_, code) if PASSING_CODES.contains(&code) => Self::Passing,
             (404, "NoSuchKey") => Self::Missing,
             (404, _) => Self::NotFound,
@@ -114,6 +115,11 @@ pub fn confirm<T>(read: impl Fn() -> object_store::Result<T>) -> object_store::R
         }
     }
     read()
+}
+
+/// What the server called a refusal.
+pub fn code(error: &object_store::Error) -> Option<&str> {
+    element(cause::<RetryError>(error)?.body()?, "Code")
 }
 
 fn cause<'a, T: StdError + 'static>(error: &'a (dyn StdError + 'static)) -> Option<&'a T> {

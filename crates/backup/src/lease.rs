@@ -261,5 +261,6 @@ fn numbers(listed: &[(String, u64)]) -> Vec<u64> {
     let number = |(object, _): &(String, u64)| {
         object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".lease")?.parse().ok()
     };
-    listed.iter().filter_map(number).collect()
+    // The next one must have a number too.
+    listed.iter().filter_map(number).filter(|&it: &u64| it < u64::MAX).collect()
 }

@@ -27,6 +27,7 @@
 //! many tries, names its packs for a number far ahead. Those are kept until a full one is complete.
 
 mod ages;
+mod answers;
 mod attempt;
 mod backup;
 mod bucket;
@@ -57,6 +58,7 @@ mod prune;
 mod record;
 mod restart;
 mod restore;
+mod settings;
 mod site;
 mod stamps;
 mod work;

@@ -35,6 +35,10 @@ const PROBED_GAP: u32 = 32;
 /// How many objects are tried at once, to see that they can be read.
 const PROBES: usize = 8;
 
+/// Bounds on a bucket's listing, far beyond any place's. They keep its memory and its sums in range.
+const MOST_OBJECTS: usize = 1 << 22;
+const MOST_BYTES: u64 = 1 << 40;
+
 /// A folder or a prefix in a bucket. It holds the backups of one store.
 ///
 /// Its calls block, so in async code make them on a blocking thread.
@@ -271,9 +275,14 @@ impl Place {
         let listed = self.request(async || {
             let found = self.objects.list(Some(&dir.into()));
             let found = found.try_filter(|object| ready(wanted(object.location.as_ref())));
-            found.map_ok(|object| (object.location.to_string(), object.size)).try_collect().await
+            let found = found.map_ok(|object| (object.location.to_string(), object.size));
+            found.take(MOST_OBJECTS).try_collect().await
         });
-        listed.map_err(failure(&self.name))
+        let listed: Vec<(String, u64)> = listed.map_err(failure(&self.name))?;
+        if listed.len() == MOST_OBJECTS || listed.iter().any(|&(_, size)| size > MOST_BYTES) {
+            return Err(Error::Place(format!("{self}: its listing of {dir} cannot be true")));
+        }
+        Ok(listed)
     }
 
     /// Reads a whole object.

@@ -138,7 +138,7 @@ pub fn micros(time: SystemTime) -> u64 {
 
 pub fn number_of(object: &str) -> Option<u64> {
     let number = object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".backup")?;
-    number.parse().ok().filter(|&number| name(number) == object)
+    number.parse().ok().filter(|&number| number < pack::FULL && name(number) == object)
 }
 
 impl Numbers {
