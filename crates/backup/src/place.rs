@@ -73,24 +73,23 @@ impl Place {
         }
     }
 
-    /// As [`open`](Self::open), but a missing folder is made, unless its volume is not mounted.
+    /// As [`open`](Self::open), but a missing folder is made. See [`doubt`](Self::doubt) first.
     pub fn create(text: &str) -> Result<Self> {
-        Self::create_within(text, text)
-    }
-
-    /// `given` is the folder that the user named: `text`, or the one above it.
-    fn create_within(given: &str, text: &str) -> Result<Self> {
         if !is_url(text) && !text.is_empty() && !Path::new(text).is_file() {
-            mounts::expect_mounted(Path::new(text), Path::new(given))?;
             OsDisk::new(text).create_dir(Path::new("")).map_err(failure(text))?;
         }
         Self::open(text)
     }
 
-    /// Notes among this user's files which volume the place is on, so that [`create`](Self::create)
-    /// can tell when that is not mounted.
-    pub fn remember_volume(&self) -> io::Result<()> {
-        self.folder.iter().try_for_each(|_| mounts::remember(Path::new(&self.name)))
+    /// Why the backups of the store in `dir` may not be meant to go to `text`, as when its volume is
+    /// not mounted. `None` for a bucket, and for a place or a destination that is in use.
+    pub fn doubt(text: &str, dir: &Path) -> Option<String> {
+        let is_ours = |it: &str| {
+            [record::DIR, pack::DIR, lease::DIR].contains(&it) || it.starts_with(PARTITION)
+        };
+        let mut entries = fs::read_dir(text).into_iter().flatten().flatten();
+        let is_in_use = entries.any(|it| it.file_name().to_str().is_some_and(is_ours));
+        (!is_url(text) && !is_in_use).then(|| mounts::doubt(text.as_ref(), dir)).flatten()
     }
 
     /// A bucket's name shows that. A folder's may lead through a link or a bind mount.
@@ -107,7 +106,7 @@ impl Place {
 
     /// As [`of_partition`](Self::of_partition), but a missing folder is made.
     pub fn create_for_partition(all: &str, partition: u32) -> Result<Self> {
-        let made = || Self::create_within(all, &partition_name(all, partition)?);
+        let made = || Self::create(&partition_name(all, partition)?);
         Self::of_partition(all, partition)?.map_or_else(made, Ok)
     }
 

@@ -26,7 +26,7 @@ from rig import (
     within,
 )
 
-os.environ["XDG_STATE_HOME"] = str(TMP / "state")
+os.environ["TMPDIR"] = str(TMP / "temporary")  # A backup in the temporary folder is never doubted.
 store = TMP / "store"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "k", "v")]}]))
 
@@ -63,9 +63,9 @@ if 0 in exits or beneath:
 (by_hand / "meant").mkdir()
 mount("listed", "-t", "tmpfs", "volume")
 for place in (by_hand / "meant", listed / "p0"):
-    run("backup", "--dir", store, "--to", place, "--allow-stale")
+    run("backup", "--dir", store, "--to", place, "--allow-stale", *["--create"] * (place.name == "meant"))
 stop(node)
-(linked / "meant").mkdir()
+(linked / "meant/partition-0").mkdir(parents=True)
 spawn(*serve[:-1], linked / "meant", "--backup-every", "1s")
 is_made = within(60, lambda: list(linked.rglob("*.backup")))
 verdict(

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from rig import TMP, call, run, system, verdict, volume
 
-os.environ["XDG_STATE_HOME"] = str(TMP / "state")
+os.environ["TMPDIR"] = str(TMP / "temporary")  # A backup in the temporary folder is never doubted.
 store, point = TMP / "store", volume("volume", "ext4", "100M")
 run("put", "--dir", store, "--create", "--shards", 8, "--shard", 1, "k", "v")
 system("mount", "-t", "tmpfs", "none", units := Path("/etc/systemd/system"))

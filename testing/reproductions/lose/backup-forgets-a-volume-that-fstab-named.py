@@ -12,7 +12,7 @@ import sys
 
 from rig import TMP, call, run, system, verdict, volume
 
-os.environ["XDG_STATE_HOME"] = str(TMP / "state")
+os.environ["TMPDIR"] = str(TMP / "temporary")  # A backup in the temporary folder is never doubted.
 store, point, fstab = TMP / "store", volume("volume", "ext4", "100M"), TMP / "fstab"
 run("put", "--dir", store, "--create", "--shards", 8, "--shard", 1, "k", "v")
 line = f"LABEL=backups {point} ext4 defaults 0 2\n"

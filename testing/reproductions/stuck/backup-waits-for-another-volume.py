@@ -17,7 +17,7 @@ import sys
 
 from rig import TMP, kill, lines, need, put, run, spawn, system, verdict, within
 
-os.environ["XDG_STATE_HOME"] = str(TMP / "state")
+os.environ["TMPDIR"] = str(TMP / "temporary")  # A backup in the temporary folder is never doubted.
 store, hung = TMP / "store", TMP / "hung"
 run("apply", "--dir", store, "--shards", 8, stdin=lines([{"ops": [put(1, "k", "v")]}]))
 hung.mkdir()
@@ -32,7 +32,7 @@ need(subprocess.run(mount, pass_fds=[device], check=False).returncode == 0, "it 
 if "taken" in sys.argv:
     (unique,) = struct.unpack_from("<Q", os.read(device, 1 << 20), 8)
     os.write(device, struct.pack("<IiQII56x", 80, 0, unique, 7, 31))
-backup = spawn("backup", "--dir", store, "--to", TMP / "place")
+backup = spawn("backup", "--dir", store, "--to", TMP / "place", "--create")
 
 
 def is_over() -> bool:

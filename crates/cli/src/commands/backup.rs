@@ -50,6 +50,11 @@ pub struct Args {
     // any past root will do: journal/observers.md.
     #[arg(long)]
     allow_stale: bool,
+    /// Make a first backup on the root file system or the store's own, or beneath what may be a mount point
+    // It gains no speed. Off, because a volume that is not mounted would go unnoticed. Give it once,
+    // and never in a script that repeats: journal/first-backups.md.
+    #[arg(long)]
+    create: bool,
     /// Copy everything anew, and rely on no earlier backup
     #[arg(long)]
     full: bool,
@@ -188,11 +193,10 @@ fn make(args: &Args, out: Output) -> Result<()> {
     }
     let scope =
         Scope { full: args.full, skip_history: args.skip_history, take_over: args.take_over };
-    let place = Place::create(to)?;
-    // A container or a service's user may have no home to write in.
-    if let Err(error) = place.remember_volume() {
-        tracing::debug!("cannot note which volume {place} is on: {error}");
+    if let Some(doubt) = Place::doubt(to, dir).filter(|_| !args.create) {
+        bail!("{doubt}. To start backups there all the same, add --create");
     }
+    let place = Place::create(to)?;
     let back_up = match args.skip_read_back {
         true => shardroot_backup::backup,
         false => shardroot_backup::backup_checked,

@@ -33,7 +33,14 @@ pub(super) fn open(all: &str, partition: u32, own: &dyn Disk) -> Result<Place> {
                  mounted. To start the backups afresh, make that folder"
             )));
         }
-        None => Place::create_for_partition(all, partition)?,
+        None => match Place::doubt(all, own.location()) {
+            Some(doubt) => {
+                return Err(Error::Invalid(format!(
+                    "{doubt}. To start backups there all the same, run `mkdir {all}/partition-{partition}`"
+                )));
+            }
+            None => Place::create_for_partition(all, partition)?,
+        },
     };
     if !was_seen && !is_url(all) {
         // A full disk must not stop backups. The next beat tries again.
