@@ -83,6 +83,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [backups](backups.md) | Packs, history, and pruning without locks |
 | [deadlines](deadlines.md) | Backups, rebuilds, the scrub and retention at 2 TB |
 | [beside-the-node](beside-the-node.md) | Backing up without slowing commits |
+| [first-backups](first-backups.md) | Where a first backup may go |
 | [landmarks](landmarks.md) | Proving that a store went on from its last backup |
 | [scheduled-backups](scheduled-backups.md) | Which copy backs up, and restoring a whole cluster |
 

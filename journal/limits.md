@@ -78,7 +78,7 @@ A second reader accepts this.
 A folder is given to a first backup. In one run it is meant to be on this disk. In the other a volume should be mounted there, which no table in sight lists, and which no backup has used. Nothing that can be read differs.
 Waiting brings no more, and a refusal would refuse every first backup. A marker made by a step of its own would land beneath the volume in the same way (`bugs/701`).
 
-A second reader found a way out of the usual case. A first backup to the root file system could be refused until the operator says that it belongs there. The proof holds for a volume beneath another.
+A second reader found a way out of the usual case. A first backup to the root file system [is refused](first-backups.md) until the operator says that it belongs there. The proof holds for a volume beneath another.
 
 ## Two of three disks at once
 

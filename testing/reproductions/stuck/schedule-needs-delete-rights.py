@@ -13,7 +13,6 @@ import bucket
 from rig import TMP, call, need, run, serve, verdict, within
 
 if sys.argv[1:] != ["control"]:
-    bucket.faults.append(lambda it: it.command == "POST" and it.delete("AccessDenied"))
     bucket.faults.append(bucket.deny_deletes)
 
 node, addr = serve(
