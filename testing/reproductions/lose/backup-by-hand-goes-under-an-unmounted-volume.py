@@ -63,7 +63,15 @@ if 0 in exits or beneath:
 (by_hand / "meant").mkdir()
 mount("listed", "-t", "tmpfs", "volume")
 for place in (by_hand / "meant", listed / "p0"):
-    run("backup", "--dir", store, "--to", place, "--allow-stale", *["--create"] * (place.name == "meant"))
+    run(
+        "backup",
+        "--dir",
+        store,
+        "--to",
+        place,
+        "--allow-stale",
+        *["--create"] * (place.name == "meant"),
+    )
 stop(node)
 (linked / "meant/partition-0").mkdir(parents=True)
 spawn(*serve[:-1], linked / "meant", "--backup-every", "1s")

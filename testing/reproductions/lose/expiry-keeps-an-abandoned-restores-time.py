@@ -49,7 +49,9 @@ cluster.start(3)
 refusal = call(*restore)
 need("empty all of their directories" in refusal.stdout + refusal.stderr, "no such advice")
 blank()
-if call(*restore).returncode:
-    verdict(True, "the restore was refused")
+if (done := call(*restore)).returncode:
+    # It says that they go back to their newest backups, which is what is wanted.
+    need("was recreated or restored" in done.stderr, done.stderr)
+    run(*restore, "--accept-data-loss")
 values = [run("get", *at, "--shard", 0, "k")[0]["value"] for at in partitions]
 verdict(values == ["new", "new"], f"the restore exited with 0, and the partitions have {values}")

@@ -1,4 +1,4 @@
-"""restore.md: the destination stays as it was until every partition exists, with a pool's catalogue
+"""restore.md: no commit is backed up until every partition exists, with a pool's catalogue
 (1066). A pool has a plain partition beside it. `cluster restore --at` is interrupted before the
 catalogue, and given up. A restore of the newest backups must give the plain partition's newest value.
 With `control`, the first run is left out.
@@ -45,8 +45,8 @@ if "control" not in sys.argv:
     need(not (pool.dirs[1] / "member").exists(), "the interruption came too late")
     blank()
 if (done := call(*restore)).returncode:
-    # It says that partition 0 goes back to its newest backup, which is what is wanted.
-    need("partition 1" not in done.stderr, done.stderr)
+    # It says that they go back to their newest backups, which is what is wanted.
+    need("was recreated or restored" in done.stderr, done.stderr)
     run(*restore, "--accept-data-loss")
 values = [run("get", *key)[0]["value"] for key in keys]
 verdict(values == ["new", "new"], f"the restore exited with 0, and the partitions have {values}")

@@ -64,7 +64,8 @@ BENDS = [
     rewritten(rb"(?<=<Key>)[^<]*", b""),
     rewritten(rb"(?<=<Key>)[^<]*", b"elsewhere/key"),
     rewritten(
-        rb"<Deleted>.*</Deleted>", b"<Error><Key>x</Key><Code>No</Code><Message>no</Message></Error>"
+        rb"<Deleted>.*</Deleted>",
+        b"<Error><Key>x</Key><Code>No</Code><Message>no</Message></Error>",
     ),
     rewritten(rb"(?<=<ListBucketResult>)", b"<NextContinuationToken>a</NextContinuationToken>"),
 ]

@@ -88,7 +88,9 @@ def attack(seed):
 
 
 def is_backed_up_anew(n):
-    return any(it.startswith(f"backups/partition-{n}/backups/") for it in {*bucket.objects} - {*before})
+    return any(
+        it.startswith(f"backups/partition-{n}/backups/") for it in {*bucket.objects} - {*before}
+    )
 
 
 start(0), start(1)
