@@ -41,7 +41,7 @@ pub fn read(variables: impl Iterator<Item = (String, String)>) -> Result<AmazonS
         && !allows_http.unwrap_or_else(|| is_loopback(url))
     {
         return Err(format!(
-            "{name} has no TLS, so others could read and change the backups on their way: give an \
+            "the scheme of {name} has no TLS, so others could read and change the backups: give an \
              https:// endpoint, or set AWS_ALLOW_HTTP=true"
         ));
     }
