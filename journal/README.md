@@ -25,6 +25,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [build](build.md) | Link-time and profile-guided optimization |
 | [identities](identities.md) | Remembering commits for retries, in bounded space |
 | [append](append.md) | Appending after keys that were put |
+| [numbers](numbers.md) | Keeping each prefix's highest number exactly, through moves and revivals |
 | [returned](returned.md) | When a root counts as returned |
 | [unreturned](unreturned.md) | Checkpoints that pass the last returned root |
 

@@ -1,5 +1,7 @@
 # Appending after keys that were put
 
+[Numbers](numbers.md) has since replaced the search below. The level mark stays.
+
 ## The problem
 
 `append` wrote its prefix and the commit's `seq`. A conversation that is copied from an older partition has higher numbers,

@@ -73,7 +73,8 @@ impl Edits for Commit {
     fn cancel(self, part: &Saved<Part>, booked: &Move, why: &str) -> Self {
         // Its copy has no other part.
         let all = Positions::from_iter(Some(part.value.positions.hull()));
-        self.erase(part, &all).record(Stage::key(booked.id), &Stage::Cancelled(why.into()))
+        let commit = self.erase(part, &all).delete(DEEDS_SHARD, Stage::numbers_key(booked.id));
+        commit.record(Stage::key(booked.id), &Stage::Cancelled(why.into()))
     }
 
     fn past(self, token: u64, seq: Seq) -> Self {

@@ -15,6 +15,7 @@ use shardroot_types::{
 };
 
 use crate::keys::{self, Copy};
+pub use crate::numbers::{Bookmark, NumberPage};
 use crate::records::{self, HOLD, PARTS, Saved, Site, Survey};
 use crate::{Ages, Positions, Spread, Weights};
 
@@ -43,6 +44,11 @@ pub trait Fleet {
 
     /// Whether this node is of `partition`, and callers' commits there wait for a second copy.
     fn awaits_copy(&self, _partition: u32) -> bool {
+        false
+    }
+
+    /// Whether this node is of `partition`, and that may have a node of release 0.5.0.
+    fn may_have_old_peers(&self, _partition: u32) -> bool {
         false
     }
 
@@ -110,7 +116,7 @@ pub enum Ask {
     Spread(Copy),
     /// Its ranges, which `rest` so long after a move. Those over `large` bytes come with their spreads.
     Weigh { rest: Duration, large: u64 },
-    /// The `seq` that a store must pass before it takes over the appends of these shards.
+    /// Only a mover of release 0.5.0 asks this. It is refused, since that would leave the numbers behind.
     HighestCount(Range<ShardId>),
     /// The shards with damage that no peer can repair.
     Damaged,
@@ -119,6 +125,10 @@ pub enum Ask {
     Recall { of: u32, run: u64, senders: Positions, receivers: Positions },
     /// Whether a lone node may have had any of its ranges, and gone back unnoticed.
     WasLone,
+    /// Up to `limit` of the highest numbers that prefixes have had in `positions` of `copy`.
+    Numbers { copy: Copy, positions: Positions, from: Bookmark, limit: u16 },
+    /// The sound shards of a copy in which a prefix may have had a number above the `seq`.
+    Ahead(Copy),
 }
 
 impl Ask {
@@ -180,11 +190,14 @@ pub enum Reply {
     Strained(bool),
     Spread(Spread),
     Weigh(Box<Weights>),
-    HighestCount(Seq),
+    /// It is never given, and keeps the place of those that follow.
+    HighestCount,
     Damaged(Vec<ShardId>),
     /// Some of the senders, each with the receivers that they have yet to do it for.
     Recall(Vec<[Positions; 2]>),
     WasLone(bool),
+    Numbers(NumberPage),
+    Ahead(Vec<ShardId>),
 }
 
 /// See [`Ask::Digest`].
@@ -276,7 +289,7 @@ impl<F: Fleet> Pool<F> {
         Ok(reply!(self.ask(site, Ask::Room(shards)).await?, Reply::Room(room) => room))
     }
 
-    /// See [`Ask::Damaged`]. A store that does not say, as one of release 0.4.0, has none.
+    /// See [`Ask::Damaged`]. A store that does not say has none.
     pub(crate) async fn damaged(&self, site: Site) -> Vec<ShardId> {
         match self.ask(site, Ask::Damaged).await {
             Ok(Reply::Damaged(shards)) => shards,

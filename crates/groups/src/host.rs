@@ -12,11 +12,11 @@ use shardroot_store::{
 
 use crate::catalogue::{Catalogue, Sieve};
 use crate::digest::digest;
-use crate::fleet::{Ask, Carry, Reply, Room};
+use crate::fleet::{Ask, Carry, NumberPage, Reply, Room};
 use crate::keys::{self, Copy};
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
-use crate::{Ages, Fault, Letters, Outbox, Positions, Result, records};
+use crate::{Ages, Fault, Letters, Outbox, Positions, Result, level4, numbers, records};
 
 /// About the most that one reply has of a feed.
 const CHANGES_BYTES: usize = 512 << 10;
@@ -71,7 +71,11 @@ impl Host {
                 Err(Error::Damaged { .. }) => Default::default(),
                 spread => spread?,
             }),
-            Ask::HighestCount(shards) => Reply::HighestCount(store.highest_count(shards)?),
+            Ask::HighestCount(_) => return Err(level4::numbers::refusal()),
+            Ask::Numbers { copy, positions, from, limit } => {
+                Reply::Numbers(NumberPage::read(store, (copy, &positions), from, limit.into())?)
+            }
+            Ask::Ahead(copy) => Reply::Ahead(numbers::shards_ahead(store, copy)?),
             Ask::WasLone => {
                 let took = store.get(DEEDS_SHARD, records::LONE)?.is_some();
                 Reply::WasLone(took || store.was_lone())
@@ -94,14 +98,12 @@ impl Host {
         let commit = Commit { conditions, ops, ..Commit::new() };
         let piece = match carry {
             Carry::Nothing => Ok(None),
-            // Release 0.4.0 sends nothing after the piece.
-            Carry::Clients(bytes) => records::decode(&bytes)
-                .map(|(mut piece, unsaved): (Handover, _)| {
+            Carry::Clients(bytes) => {
+                records::decode(&bytes).map(|(mut piece, unsaved): (Handover, _)| {
                     piece.unsaved = unsaved;
-                    piece
+                    Some(piece)
                 })
-                .or_else(|_| records::decode(&bytes))
-                .map(Some),
+            }
             Carry::Forget(copy) => Ok(Some(Handover::forgetting(copy))),
         };
         let outcome = piece.map(|piece| match piece {

@@ -11,14 +11,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+pub(crate) use shardroot_types::stored::hex;
+use shardroot_types::stored::{OWN, POSITION_DIGITS, Pieces, ends_of_pieces};
+pub use shardroot_types::stored::{group_len, hash};
 use shardroot_types::{Group, Op, Scan, ShardId, limits};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Position, Positions};
 
 const ESCAPE: u8 = b'Z';
-const OWN: u8 = b'!';
-const POSITION_DIGITS: usize = 12;
 const LONGEST_PREFIX: usize =
     9 + POSITION_DIGITS + 3 * (limits::GROUP_BYTES + limits::LANE_BYTES) + 3;
 const _: () = assert!(LONGEST_PREFIX + limits::GROUP_KEY_BYTES <= limits::KEY_BYTES);
@@ -136,11 +136,6 @@ impl Copy {
     }
 }
 
-/// Picks a lane's shard. Stored keys depend on it, so it may never change.
-pub fn hash(stem: &[u8]) -> u64 {
-    if stem.ends_with(&[OWN]) { 0 } else { xxh3_64(stem) }
-}
-
 /// Appends what the stems of the group `name` begin with.
 pub fn put_group(out: &mut Vec<u8>, position: Position, name: &[u8]) {
     put_hex(out, position.0, POSITION_DIGITS);
@@ -158,12 +153,6 @@ pub fn put_lane(out: &mut Vec<u8>, lane: &[u8]) {
 /// How many bytes of a stored key come before the caller's.
 pub fn prefix_len(key: &[u8]) -> usize {
     ends_of_pieces(key).nth(2).unwrap_or(0)
-}
-
-/// How many bytes of a stored key name its copy and its group.
-pub fn group_len(key: &[u8]) -> usize {
-    let mut ends = key.iter().enumerate().filter(|(_, byte)| [b'/', OWN].contains(byte));
-    ends.nth(1).map_or(key.len(), |(at, _)| at)
 }
 
 /// The lane that a stored key is in.
@@ -192,16 +181,8 @@ pub fn name_in(spelled: &Bytes) -> Option<Bytes> {
 
 /// The copy's number in a stored key, and the rest.
 pub fn split(key: &[u8]) -> Option<(u32, Stored<'_>)> {
-    let mut ends = ends_of_pieces(key);
-    let own = || Some(group_len(key) + 1).filter(|&end| key.get(end - 1) == Some(&OWN));
-    let (start, end) = (ends.next()?, ends.nth(1).or_else(own)?);
-    let (portable, stem) = (&key[start..], &key[start..end]);
-    let position = Position(hex(stem.get(..POSITION_DIGITS)?)?);
-    Some((hex(&key[..start - 1])?.try_into().ok()?, Stored { portable, stem, position }))
-}
-
-fn ends_of_pieces(key: &[u8]) -> impl Iterator<Item = usize> {
-    key.iter().enumerate().filter(|(_, byte)| **byte == b'/').map(|(at, _)| at + 1)
+    let Pieces { copy, portable, stem, position } = Pieces::of(key)?;
+    Some((copy, Stored { portable, stem, position: Position(position) }))
 }
 
 pub(crate) fn put_name(out: &mut Vec<u8>, name: &[u8]) {
@@ -217,10 +198,6 @@ pub(crate) fn put_name(out: &mut Vec<u8>, name: &[u8]) {
 
 fn put_hex(out: &mut Vec<u8>, number: u64, digits: usize) {
     out.extend((0..digits).rev().map(|at| b"0123456789abcdef"[(number >> (4 * at)) as usize % 16]));
-}
-
-pub(crate) fn hex(digits: &[u8]) -> Option<u64> {
-    u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
 }
 
 macro_rules! first_key {

@@ -6,7 +6,7 @@
 //!    or at the read's own root. Routes are only hints.
 //! 2. Each step is one commit, conditional on the epoch and the versions that it read.
 //! 3. A move's target saves *taken* or *cancelled*, once, and only in the epoch that was booked.
-//! 4. A group's `seq`s rise across moves and recoveries.
+//! 4. A group's `seq`s and appended keys rise across moves and recoveries.
 //! 5. The catalogue lists a store before it gets a copy, and until it has dropped or cancelled it.
 //! 6. A copy from an earlier epoch of its store does nothing until it is reconciled.
 
@@ -26,7 +26,9 @@ pub mod fleet;
 mod host;
 mod keeper;
 pub mod keys;
+mod level4;
 mod mover;
+mod numbers;
 #[cfg(feature = "host")]
 mod observed;
 mod opening;

@@ -3,6 +3,8 @@
 //! Every commit saves how far it has come, and depends on the last. So a mover may stop anywhere, and
 //! of two that run at once only one goes on.
 
+mod numbers;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -204,10 +206,11 @@ impl<F: Fleet> Pool<F> {
 impl<F: Fleet> Mover<'_, F> {
     async fn run(&mut self) -> Result<()> {
         let source = self.source().await?;
-        self.check_ends().await?;
+        self.check_target()?;
         if self.progress.value.feed == 0 {
             (self.progress.value.feed, self.fetched) = (source.seq, source.seq);
         }
+        self.numbers(self.seal_in(&source).is_some()).await?;
         self.pages().await?;
         // Letters are let go of until the seal. The first call spares callers most of the second.
         self.pool.pass_gone(self.booked.source, self.target.site).await?;
@@ -216,8 +219,8 @@ impl<F: Fleet> Mover<'_, F> {
         self.take(&seal, sealed_at).await
     }
 
-    /// Refuses a target that would take no caller's commit, and a source that could not finish.
-    async fn check_ends(&self) -> Result<()> {
+    /// Refuses a target that would take no caller's commit.
+    fn check_target(&self) -> Result<()> {
         let to = self.target.site.partition;
         // That begins only with an epoch, in which this mover's commits fail.
         if to != self.booked.source.partition && self.pool.0.awaits_copy(to) {
@@ -226,7 +229,7 @@ impl<F: Fleet> Mover<'_, F> {
                  `cluster replace` a lost node first"
             )));
         }
-        self.highest_count().await.map(drop)
+        Ok(())
     }
 
     /// Ask only after a failure: a move that needs none of the damaged bytes saves its groups.
@@ -409,7 +412,6 @@ impl<F: Fleet> Mover<'_, F> {
     async fn take(&mut self, seal: &Saved<Part>, sealed_at: Option<Duration>) -> Result<()> {
         self.chase.begin_last_round(self.pool.0.now());
         self.follow_to(seal.version).await?;
-        self.pass_counts().await?;
         let carry = self.hand_over().await?;
         // They count on only from the take, so they are read last.
         let ages = self.pool.ages(self.booked.source, self.booked.from).await?;
@@ -421,6 +423,7 @@ impl<F: Fleet> Mover<'_, F> {
         let taken =
             Taken { bytes: self.progress.value.bytes, copy: self.to().number, report: None };
         let commit = self.commit(&Stage::Taken(taken)).replace(self.part, [deed]);
+        let commit = commit.delete(DEEDS_SHARD, Stage::numbers_key(self.booked.id));
         let commit = commit.record(ages_key(self.to()), &ages);
         let tenure = self.pool.step(self.target, commit, carry).await?;
 
@@ -428,20 +431,6 @@ impl<F: Fleet> Mover<'_, F> {
         let commit = Commit::new()
             .record(Stage::key(self.booked.id), &Stage::Taken(Taken { report, ..taken }));
         self.pool.commit(self.target.site, commit, Carry::Nothing).await.map(drop)
-    }
-
-    async fn highest_count(&self) -> Result<Seq> {
-        let ask = Ask::HighestCount(self.booked.from.all_shards());
-        Ok(reply!(self.pool.ask(self.booked.source, ask).await?, Reply::HighestCount(it) => it))
-    }
-
-    /// Deleted keys are not copied, so only its `seq` can keep the target from using their numbers again.
-    async fn pass_counts(&mut self) -> Result<()> {
-        let count = self.highest_count().await?;
-        if count > self.progress.value.read {
-            self.draft.extend(Commit::new().past(self.booked.id, count).ops);
-        }
-        Ok(())
     }
 
     /// Saves what is new of the copy's clients, but for the last piece, which the next commit must carry.
@@ -464,9 +453,13 @@ impl<F: Fleet> Mover<'_, F> {
         self.progress.value.read = self.progress.value.read.max(last);
         loop {
             while let Some(change) = self.backlog.pop_front_if(|change| change.seq <= last) {
-                let ops = self.adopt_all(change.ops);
-                let ops = Commit::new().replay(&Change { ops, ..change }).ops;
-                for op in ops.into_iter().skip(self.progress.value.ops) {
+                let change = Change { ops: self.adopt_all(change.ops), ..change };
+                let ops = Commit::new().replay(&change).ops;
+                for op in ops
+                    .into_iter()
+                    .chain(self.undone_numbers(&change))
+                    .skip(self.progress.value.ops)
+                {
                     if self.draft_bytes >= COMMIT_BYTES {
                         self.save(Carry::Nothing).await?;
                         self.chase.check(self.pool.0.now())?;

@@ -12,6 +12,7 @@
 //! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
+//! | `n/ID` | Where it goes on with its source's numbers, or that it has them all. It goes when the move ends |
 //! | `d/COPY/FIRST` | The [`struct@Copy`] of a dropped part, until every replica has compacted its shards |
 //! | `l/COPY/TENURE` | The linger of a seal that a reconcile has ended, if that is above the default |
 //! | `t/PARTITION` | Its own site, and a `seq` up to which no seal for that target can thaw |
@@ -240,6 +241,11 @@ impl Stage {
     /// That of the move `id`.
     pub fn key(id: u64) -> Bytes {
         format!("m/{id:016x}").into()
+    }
+
+    /// That of its [`Bookmark`](crate::fleet::Bookmark). A mover of release 0.5.0 has left none.
+    pub(crate) fn numbers_key(id: u64) -> Bytes {
+        format!("n/{id:016x}").into()
     }
 }
 

@@ -127,12 +127,6 @@ impl Store {
         self.core.is_replica()
     }
 
-    /// The highest number below 10^12 that a key of `shards` has had while it was above the `seq`.
-    pub fn highest_count(&self, shards: std::ops::Range<ShardId>) -> Result<Seq> {
-        let of = |shard| self.core.tree(shard).highest_count(&self.core.forest);
-        (shards.start..shards.end.min(self.shards())).try_fold(0, |most, it| Ok(of(it)?.max(most)))
-    }
-
     pub(crate) fn submit_on(
         &self,
         commit: Commit,

@@ -8,12 +8,14 @@ mod group;
 mod history;
 mod level;
 mod moves;
+pub mod numbers;
 pub mod prefetch;
 mod proof;
 mod read;
 pub mod retention;
 pub mod roots;
 mod sieve;
+pub mod stored;
 
 pub use appended::{Ahead, Appends};
 pub use bytes::Bytes;

@@ -124,10 +124,10 @@ impl Fleet for Links {
                     leaders.lock().insert(partition, addr.into());
                     return answer;
                 }
-                // Release 0.4.0 cannot decode it, and has not kept the answer.
+                // Release 0.5.0 cannot decode it, and has not kept the answer.
                 Err(status)
                     if status.code() == Code::InvalidArgument
-                        && matches!(call.ask, Ask::HighestCount(_) | Ask::Recall { .. }) =>
+                        && matches!(call.ask, Ask::Numbers { .. } | Ask::Ahead(_)) =>
                 {
                     return Err(Fault::Refused(format!(
                         "{addr} runs an older release: upgrade {name} first"
@@ -155,6 +155,11 @@ impl Fleet for Links {
 
     fn awaits_copy(&self, partition: u32) -> bool {
         self.0.standing().partition == partition && self.0.replica.awaits_copy()
+    }
+
+    fn may_have_old_peers(&self, partition: u32) -> bool {
+        self.0.standing().partition == partition
+            && self.0.replica.store().is_some_and(|store| store.levels().may_have_old_peers())
     }
 
     fn now(&self) -> Duration {

@@ -215,6 +215,7 @@ impl Maintenance {
             next_id: &|| self.shared.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
             block_bytes: budget.block(holds_most),
+            spare_bytes: level.spare().bytes / 2,
             cancelled: &self.shared.closing,
         };
         let written = self.attempt(shard, || work(&output));

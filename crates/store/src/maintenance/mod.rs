@@ -10,6 +10,7 @@ mod flushes;
 mod jobs;
 mod loads;
 mod merges;
+mod numbers;
 mod planner;
 mod policy;
 mod redo;

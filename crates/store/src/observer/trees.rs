@@ -61,7 +61,8 @@ impl Trees {
         let loaded =
             Cache::with(capacity, ByWeight, FixedState::default(), DefaultLifecycle::default());
         Self {
-            forest: Forest::new(files, memory),
+            // Only an append or a move cares whose the keys are.
+            forest: Forest::new(files, memory, false),
             loaded: Mutex::new(loaded),
             heaviest: capacity / 4 * 3,
         }

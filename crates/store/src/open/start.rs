@@ -73,7 +73,7 @@ impl Opening {
             logs,
             space,
             sync_width: descriptors.syncs,
-            forest: Forest::new(files.clone(), options.memory),
+            forest: Forest::new(files.clone(), options.memory, info.is_pooled()),
             table_seed: random,
             trees: (0..info.shards).map(|_| OnceLock::new()).collect(),
             next_table: AtomicU64::new(next_table),
@@ -130,6 +130,7 @@ impl Opening {
         }
         core.maintenance.flush_if_on_trial(&tail.durable);
         core.maintenance.flush_uncopied_rules(&tail.durable);
+        core.maintenance.learn_numbers(&tail.durable);
         core.shared.recheck_suspects();
         core.recovery.damaged.iter().for_each(|error| core.report(error));
         core.tick();

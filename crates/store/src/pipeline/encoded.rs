@@ -9,6 +9,8 @@ use std::ops::Range;
 use shardroot_tree::retention::micros;
 use shardroot_types::Ahead;
 
+use shardroot_types::numbers::Effect;
+
 use crate::commit::{Number, number_ahead};
 use crate::format::batch::{put_op_order, take_op_order};
 use crate::format::entry::{self, LoggedOp};
@@ -40,9 +42,9 @@ pub(super) struct Encoded {
     pub has_rules: bool,
     /// It backdates keys.
     pub has_loads: bool,
-    /// The highest number that any key of its puts ends in, or 0.
+    /// The highest number that any key of its puts ends in, or 0. With a marker it is `Seq::MAX`.
     pub highest_number: Seq,
-    /// The highest version that it puts a key at, or count that it must pass. Its `seq` must be above this.
+    /// The highest version that it puts a key at. Its `seq` must be above this.
     pub highest_version: Seq,
     pub ahead: Ahead,
 }
@@ -114,6 +116,9 @@ impl Encoded {
                     self.highest_version = self.highest_version.max(version.unwrap_or(0));
                     self.has_puts = true;
                     self.highest_number = self.highest_number.max(number_ahead(key, 0));
+                }
+                if matches!(op, LoggedOp::Delete { key } if Effect::of_delete(key).is_some()) {
+                    self.highest_number = Seq::MAX;
                 }
                 self.has_rules |= matches!(op, LoggedOp::SetRetention { .. });
                 self.has_loads |= matches!(op, LoggedOp::Backdate { .. });

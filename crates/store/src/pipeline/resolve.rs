@@ -36,9 +36,6 @@ pub(super) trait Earlier {
         prefix: &[u8],
         seq: Seq,
     ) -> Result<Option<Number>, Stop>;
-
-    /// What the `seq` of an append must be above, since the shard no longer knows which prefix had it.
-    fn count_to_pass(&mut self, shard: ShardId) -> Result<Seq, Stop>;
 }
 
 /// How much of a key a read needs.
@@ -115,7 +112,7 @@ impl Request {
     }
 
     /// Checks the other conditions, and gives the entries to log if the commit becomes `seq`.
-    /// That uses the request up. After a stop it is as it was, but may ask for a later `seq`.
+    /// That uses the request up. After a stop it is as it was.
     pub fn resolve(
         &mut self,
         seq: Seq,
@@ -131,12 +128,6 @@ impl Request {
         }
         if self.is_final() {
             return Ok(std::mem::take(&mut self.ops));
-        }
-        let highest = |most: Seq, (shard, _)| earlier.count_to_pass(shard).map(|it| it.max(most));
-        let count = self.appends().try_fold(0, highest)?;
-        if count >= seq {
-            self.ops.highest_version = count;
-            return Err(Stop::Skips);
         }
         let mut out = self.ops.blank();
         // With `skip_unchanged`: for each shard, whether each of its operations stays.

@@ -1,13 +1,16 @@
-//! What a range's move needs of a store: its history, its size, and its clients.
+//! What a range's move needs of a store: its history, its size, its clients and its numbers.
 
 use std::ops::Range;
 
 use futures_channel::oneshot;
+use shardroot_types::numbers::PrefixId;
 
 use crate::catalog::Handover;
+use crate::commit::Number;
 use crate::pipeline::Callback;
 use crate::space::Purpose;
 use crate::store::outcome;
+use crate::tree::{Lookup, Reach};
 use crate::{Commit, Outcome, Seq, ShardId, Store};
 
 impl Store {
@@ -31,6 +34,30 @@ impl Store {
             sample.add(self.core.tree(shard), &self.core.forest)?;
         }
         Ok(sample.keys)
+    }
+
+    /// The first `limit` of `ids` that have had a number above `seq` in `shard`, each with its highest.
+    /// The store must have saved `seq`. It may wait for the disk.
+    pub fn numbers(
+        &self,
+        shard: ShardId,
+        ids: Range<PrefixId>,
+        seq: Seq,
+        limit: usize,
+    ) -> crate::Result<Vec<(PrefixId, Number)>> {
+        let found = self.core.tree(shard).numbers(&self.core.forest, ids, seq, limit);
+        found.inspect_err(|error| self.core.shared.report(error))
+    }
+
+    /// Whether a prefix of `shard` may have had a number above the `seq`. It may wait for the disk.
+    pub fn has_numbers_ahead(&self, shard: ShardId) -> crate::Result<bool> {
+        let (tree, next) = (self.core.tree(shard), self.head().seq + 1);
+        Ok(tree.may_reach(&self.core.forest, next, Reach::Disk)? != Lookup::Found(false))
+    }
+
+    /// See [`Numbers::nameless_count`](crate::tree::Numbers::nameless_count).
+    pub fn nameless_count(&self, shard: ShardId) -> Seq {
+        self.core.tree(shard).tables().0.numbers.nameless_count()
     }
 
     /// How long it keeps history. If only its size is limited, this is the default.

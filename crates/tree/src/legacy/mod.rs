@@ -11,6 +11,7 @@ pub mod v1;
 pub mod v2;
 mod v3;
 mod v4_overview;
+mod v4_shards;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,28 +1,16 @@
-//! Format 3 differs only in a shard's tables, which had no [`Numbers`](crate::tree::Numbers).
+//! Format 3 differs from format 4 only in a shard's tables, which had no [`Numbers`](crate::tree::Numbers).
 //!
 //! It may also hold false ages, which release 0.4.0 took over from format 2. They are all of commits
 //! that have no line.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Deserialize;
 
-use super::Upgrade;
+use super::{Upgrade, v4_shards};
 use crate::retention::RULES_SHARD;
 use crate::tree::{self, Expiry, Run};
-use crate::{Root, Seq, ShardId, catalog};
-
-pub type ShardPage = BTreeMap<ShardId, ShardState>;
-
-#[derive(Deserialize)]
-pub struct ShardState {
-    root: Root,
-    flushed_seq: Seq,
-    flushed_root: Root,
-    tables: TableSet,
-    logs: Vec<catalog::LogFile>,
-}
+use crate::{Seq, catalog};
 
 #[derive(Deserialize)]
 pub struct TableSet {
@@ -31,23 +19,10 @@ pub struct TableSet {
     expiry: Expiry,
 }
 
-impl Upgrade<catalog::ShardPage> for ShardPage {
-    fn upgrade(self) -> catalog::ShardPage {
-        Upgrade::<BTreeMap<_, _>>::upgrade(self).into()
-    }
-}
-
-impl Upgrade<catalog::ShardState> for ShardState {
-    fn upgrade(self) -> catalog::ShardState {
-        let Self { root, flushed_seq, flushed_root, tables, logs } = self;
-        catalog::ShardState { root, flushed_seq, flushed_root, tables: tables.upgrade(), logs }
-    }
-}
-
 impl Upgrade<tree::TableSet> for TableSet {
     fn upgrade(self) -> tree::TableSet {
         let Self { runs, settled, expiry } = self;
-        tree::TableSet { runs, settled, expiry, numbers: Default::default() }
+        v4_shards::TableSet { runs, settled, expiry, numbers: None }.upgrade()
     }
 }
 
@@ -82,7 +57,7 @@ mod tests {
     use crate::catalog::{Catalog, Overview};
     use crate::legacy::Versioned;
     use crate::retention::loads::Loads;
-    use crate::{Head, format};
+    use crate::{Head, Root, format};
 
     /// That of a store whose first commit under 0.4.0 followed `upgrade`, if there was any.
     fn upgraded_at(upgrade: Option<Seq>) -> Overview {

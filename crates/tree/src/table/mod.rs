@@ -77,8 +77,8 @@ pub struct TableMeta {
     pub clipped: bool,
     /// A range delete of every version below this leaves nothing of it.
     pub horizon: Seq,
-    /// No key with a value has a number above both this and its own version, so an append with a
-    /// higher `seq` need not look here. It is `Seq::MAX` if that is not known.
+    /// No key with a value has a number above both this and its own version, so a higher `seq` has
+    /// passed them all. It is `Seq::MAX` if that is not known.
     pub ahead: Seq,
     /// Keys, with or without a value.
     pub records: u64,

@@ -180,7 +180,7 @@ impl Reader<'_> {
             .transpose()
     }
 
-    pub(super) fn malformed(&self, table: &TableMeta) -> Stop {
+    pub(crate) fn malformed(&self, table: &TableMeta) -> Stop {
         table.name(self.shard).damaged("a block is malformed").into()
     }
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use super::Forest;
 use super::log::Log;
-use crate::disk::Files;
 use crate::format::{Extent, Name, aside, entry, sectors};
 use crate::{Error, Result, Root, Seq, ShardId};
 
@@ -52,9 +52,10 @@ impl ColdLog {
 
     /// Reads and checks its entries, which are all above `after`. The copies take a read each, and
     /// only a power loss or a failed sync leaves the files without them.
-    pub(super) fn read(&self, files: &Files, shard: ShardId, after: Seq) -> Result<Log> {
+    pub(super) fn read(&self, forest: &Forest, shard: ShardId, after: Seq) -> Result<Log> {
+        let files = forest.files();
         let whole = Vec::from_iter(self.logs.iter().map(|&(whole, _)| whole));
-        let read = |extents: &[Extent]| self.read_from(extents, files, shard, after);
+        let read = |extents: &[Extent]| self.read_from(extents, forest, shard, after);
         read(&whole).or_else(|error| {
             let extents = (self.locate)();
             let mended = if extents == whole { Err(error) } else { read(&extents) };
@@ -67,7 +68,7 @@ impl ColdLog {
     fn read_from(
         &self,
         extents: &[Extent],
-        files: &Files,
+        forest: &Forest,
         shard: ShardId,
         mut after: Seq,
     ) -> Result<Log> {
@@ -77,7 +78,7 @@ impl ColdLog {
             let mut left = whole.len;
             while left > 0 {
                 let extent = extents.next().expect("the extents cover each log");
-                let bytes = sectors::read(files, extent)?;
+                let bytes = sectors::read(forest.files(), extent)?;
                 after = entry::check(&bytes, shard, after).map_err(|offset| Error::Damaged {
                     file: extent.file.path(),
                     shard: Some(shard),
@@ -88,7 +89,7 @@ impl ColdLog {
                     .into(),
                 })?;
                 root = entry::advance(root, &bytes);
-                log.append(&bytes);
+                log.append(&bytes, forest.is_pooled);
                 left -= extent.len;
             }
             if root != *saved_root {

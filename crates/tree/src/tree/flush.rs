@@ -6,11 +6,12 @@ use super::cover::Cover;
 use super::expiry::Expiry;
 use super::memtable::prepare_successor;
 use super::merged::{Merged, Source};
+use super::numbers::Spiller;
 use super::output::{Input, Ticker, discard};
 use super::sorted::Sorted;
 use super::{Forest, Numbers, Output, TableSet, Tree};
 use crate::table::{Backdrop, Direction, SAMPLE_KEYS, Span, TableMeta};
-use crate::{Result, Seq};
+use crate::{Error, Result, Seq};
 
 /// A shard whose ids never rise would search for them in vain, so only one flush in so many does.
 /// The first is early, but not in a store's first minute, when every shard flushes.
@@ -61,9 +62,19 @@ impl Tree {
     pub fn flush(&self, forest: &Forest, seq: Seq, output: &Output<'_>) -> Result<Flushed> {
         let view = self.flush_view(forest, seq)?;
         let log = view.memtable.read().log.slice(0..=seq);
+        let mut spiller = Spiller::new(forest, self.shard, output);
+        let mut numbers = match spiller.learn(&view.tables, view.flushed).map_err(Error::from) {
+            // To wait would not help, and this flush may be what frees space or drops that table.
+            Err(error) if error.is_disk_full() => view.tables.numbers.contents(),
+            Err(Error::Damaged { .. }) if !view.tables.has_more_than(&self.tables().0) => {
+                view.tables.numbers.contents()
+            }
+            learned => learned?,
+        };
+        spiller.absorb(&mut numbers, &log)?;
         let mut expiry = view.tables.expiry.clone();
         let (sorted, ranges) = Sorted::of(&log, &mut expiry, &Ticker::new(&|| (output.pause)(0)));
-        let mut backdrop = Backdrop::new(view.tables.forms(), view.tables.tables());
+        let mut backdrop = Backdrop::new(view.tables.forms(), view.tables.key_tables());
         if view.tables.depth() % LEARN_EVERY == LEARN_FIRST && !view.tables.counts_well() {
             backdrop.learn(&sorted.sample(SAMPLE_KEYS));
         }
@@ -88,11 +99,9 @@ impl Tree {
             tables.extend(table);
             rest.start = end;
         }
+        let numbers = spiller.keep(numbers, seq);
         prepare_successor(&view.memtable, seq, || (output.pause)(0));
         let has_expiry = expiry != view.tables.expiry;
-        let mut numbers = view.tables.numbers.clone();
-        numbers.extend(log.numbers());
-        numbers.pass(seq);
         Ok(Flushed { seq, tables, has_expiry, expiry, numbers, is_oldest })
     }
 }

@@ -23,6 +23,8 @@ const BUFFERED_MULTIPLE: u64 = 8;
 /// What all of a store's shards share.
 pub struct Forest {
     files: Arc<Files>,
+    /// Whether its keys are those of [groups](shardroot_types::stored).
+    pub(super) is_pooled: bool,
     memory: u64,
     /// The part of `memory` that is left unspent, for what the process takes uncounted.
     withheld: AtomicU64,
@@ -56,11 +58,12 @@ pub(super) struct Charge {
 
 impl Forest {
     /// Shares `memory` bytes between unflushed logs and cached blocks.
-    pub fn new(files: Arc<Files>, memory: u64) -> Arc<Self> {
+    pub fn new(files: Arc<Files>, memory: u64, is_pooled: bool) -> Arc<Self> {
         let cache = Cache::new(memory);
         let left = files.disk().memory().saturating_sub(memory);
         Arc::new(Self {
             files,
+            is_pooled,
             memory,
             withheld: 0.into(),
             lent: 0.into(),

@@ -113,7 +113,7 @@ impl Tree {
         let state = self.state.read();
         let (cold, after) = (state.cold.clone(), state.flushed);
         drop(state);
-        let read = cold.map(|cold| cold.read(forest.files(), self.shard, after));
+        let read = cold.map(|cold| cold.read(forest, self.shard, after));
         // A flush may have ended meanwhile, and its files be gone.
         Ok(read.filter(|_| self.cold_bytes() > 0).transpose()?.map(Memtable::loaded))
     }

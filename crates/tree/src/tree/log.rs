@@ -4,10 +4,9 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 
-use super::Numbers;
+use super::numbers;
 use crate::Seq;
 use crate::commit::limits::COMMIT_BYTES;
-use crate::commit::number_ahead;
 use crate::format::entry::{self, Entry, HEADER, LoggedOp};
 use crate::prefetch::{CACHE_LINE, prefetch, prefetch_room};
 use crate::table::{Moment, Record};
@@ -24,28 +23,12 @@ pub(super) struct Log {
     /// The last chunk, which has room for more.
     open: Vec<u8>,
     last_seq: Seq,
-    ahead: Ahead,
-    numbers: Numbers,
+    numbers: numbers::Bound,
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
     /// The `seq` of each range delete.
     range_deletes: Vec<Seq>,
-}
-
-/// The puts whose keys were [ahead](super::ahead) of their `seq`.
-#[derive(Clone, Copy, Default)]
-struct Ahead {
-    /// None of them has a higher number.
-    number: Seq,
-    /// None of them is later.
-    seq: Seq,
-}
-
-impl Ahead {
-    fn add(&mut self, other: Ahead) {
-        *self = Ahead { number: self.number.max(other.number), seq: self.seq.max(other.seq) };
-    }
 }
 
 /// Where an operation is: its chunk, its entry's offset in that, and its own among the entry's
@@ -122,20 +105,12 @@ impl Log {
         self.last_seq
     }
 
-    /// No key that was [ahead](super::ahead) when it was put has a higher number.
-    pub fn ahead(&self) -> Seq {
-        self.ahead.number
-    }
-
-    pub fn numbers(&self) -> &Numbers {
-        &self.numbers
+    pub fn numbers(&self) -> numbers::Bound {
+        self.numbers
     }
 
     pub fn memory(&self) -> usize {
-        self.numbers.memory()
-            + self.sealed_bytes
-            + self.open.capacity()
-            + self.sealed.capacity() * size_of::<Bytes>()
+        self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
     }
 
     /// No entry is larger.
@@ -154,7 +129,7 @@ impl Log {
     }
 
     /// Gives the number of operations in `entries`.
-    pub fn append(&mut self, mut entries: &[u8]) -> usize {
+    pub fn append(&mut self, mut entries: &[u8], is_pooled: bool) -> usize {
         let mut ops = 0;
         for entry in entry::entries(entries) {
             let bytes = entries.split_off(..entry.size()).expect("the entry came from there");
@@ -168,12 +143,7 @@ impl Log {
                 if let LoggedOp::DeleteRange { .. } = op {
                     self.range_deletes.push(entry.seq);
                 }
-                if let LoggedOp::Put { key, .. } = op
-                    && let number @ 1.. = number_ahead(key, entry.seq)
-                {
-                    self.ahead.add(Ahead { number, seq: entry.seq });
-                    self.numbers.put(key, entry.seq);
-                }
+                self.numbers.take(op, entry.seq, is_pooled);
             }
             if self.open.len() >= *CHUNK_BYTES.end() {
                 self.seal();
@@ -218,20 +188,11 @@ impl Log {
             }
         }
         let last = log.sealed.last().and_then(|chunk| entry::entries(chunk).last());
-        let ahead = if self.ahead.seq < *seqs.start() { Ahead::default() } else { self.ahead };
         let range_deletes =
             self.range_deletes.iter().copied().filter(|it| seqs.contains(it)).collect();
-        let mut numbers = Numbers::default();
-        if *seqs.start() == 0 && self.ahead.seq <= *seqs.end() {
-            numbers = self.numbers.clone();
-        } else if ahead.number > 0 {
-            for Logged { op, moment, .. } in log.all_ops() {
-                if let LoggedOp::Put { key, .. } = op {
-                    numbers.put(key, moment.seq);
-                }
-            }
-        }
-        Log { last_seq: last.map_or(0, |entry| entry.seq), ahead, numbers, range_deletes, ..log }
+        let numbers =
+            Some(self.numbers).filter(|it| it.last_seq >= *seqs.start()).unwrap_or_default();
+        Log { last_seq: last.map_or(0, |entry| entry.seq), numbers, range_deletes, ..log }
     }
 
     fn push(&mut self, chunk: Bytes) {
@@ -249,8 +210,7 @@ impl Log {
         self.sealed_bytes += later.sealed_bytes;
         self.range_deletes.extend(later.range_deletes);
         self.last_seq = self.last_seq.max(later.last_seq);
-        self.ahead.add(later.ahead);
-        self.numbers.extend(&later.numbers);
+        self.numbers.extend(later.numbers);
     }
 
     fn chunk(&self, at: usize) -> &[u8] {

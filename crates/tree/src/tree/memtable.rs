@@ -12,6 +12,7 @@ use super::forest::Charge;
 use super::gaps::Gap;
 use super::index::{Index, Need, SLICE};
 use super::log::Log;
+use super::numbers;
 use super::order::GROUP;
 use super::read::View;
 use crate::table::{Access, Step, Stop};
@@ -34,6 +35,8 @@ pub(super) struct Memtable {
     /// Whether anything was appended since the last survey. Maintenance is told when this is set.
     pub is_changed: bool,
     index: Option<Box<Index>>,
+    /// `None` if no append has needed them.
+    pub numbers: Option<Box<numbers::Logged>>,
     /// Operations appended since an append last had its turn to index.
     lag: usize,
     /// That turn did not reach the log's end, so the next will take a whole slice too.
@@ -51,7 +54,7 @@ impl Memtable {
 
     pub fn append(&mut self, forest: &Forest, shard: ShardId, entries: &[u8]) {
         let (before, ranges) = (self.log.memory(), self.log.range_deletes());
-        self.lag += self.log.append(entries);
+        self.lag += self.log.append(entries, forest.is_pooled);
         let reserved = (self.log.range_deletes() - ranges) * RANGE_DELETE_BYTES;
         if self.log.memory() != before || reserved > 0 {
             forest.add_growth((self.log.memory().saturating_sub(before) + reserved) as u64);
@@ -77,7 +80,7 @@ impl Memtable {
 
     /// Puts `earlier` before the first entry.
     pub fn prepend(&mut self, forest: &Forest, shard: ShardId, earlier: Memtable) {
-        self.index = earlier.index;
+        (self.index, self.numbers) = (earlier.index, earlier.numbers);
         let later = std::mem::replace(&mut self.log, earlier.log);
         self.log.extend(later);
         self.recharge(forest, shard);
@@ -137,11 +140,12 @@ impl Memtable {
         is_ready
     }
 
-    fn recharge(&mut self, forest: &Forest, shard: ShardId) {
+    pub fn recharge(&mut self, forest: &Forest, shard: ShardId) {
         let index = self.index().map_or(0, Index::memory);
         let indexed = self.index().map_or(0, |index| index.deletes.memory());
         let reserved = (self.log.range_deletes() * RANGE_DELETE_BYTES).saturating_sub(indexed);
-        self.charge.set(forest, shard, (self.log.memory() + index + reserved) as u64);
+        let numbers = self.numbers.as_ref().map_or(0, |numbers| numbers.memory());
+        self.charge.set(forest, shard, (self.log.memory() + index + numbers + reserved) as u64);
     }
 }
 

@@ -3,7 +3,6 @@
 //! Only the log has more than one version of a key, so a tree can be read as of any `seq` from its
 //! last flush on. Nothing here schedules anything: `maintenance` decides when to flush and merge.
 
-mod ahead;
 mod backlog;
 mod cold;
 mod copies;
@@ -51,7 +50,8 @@ pub use expiry::Expiry;
 pub use expiry::LogFloors;
 pub use forest::Forest;
 pub use merge::Merge;
-pub use numbers::Numbers;
+pub(crate) use numbers::Inherited;
+pub use numbers::{Learned, Numbers};
 pub use output::Output;
 pub use prefetch::prefetch_reads;
 pub use run::{Run, Totals};

@@ -285,7 +285,7 @@ mod tests {
             entry::begin(&mut bytes, seq);
             (0..keys).for_each(|_| LoggedOp::Delete { key: &key(&mut rng) }.encode(&mut bytes));
             entry::finish(&mut bytes, 0);
-            log.append(&bytes);
+            log.append(&bytes, false);
             let places = Vec::from_iter(log.ops(log.seek(seq - 1)).map(|logged| logged.place));
             let insert = |&place| Some((place, map.insert(log.key(place).to_vec(), place)?));
             let (expected, mut replaced) =

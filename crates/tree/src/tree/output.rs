@@ -23,6 +23,8 @@ pub struct Output<'a> {
     pub table_bytes: u64,
     /// The size at which a data block ends.
     pub block_bytes: usize,
+    /// What a flush may write beyond its own log, to merge the tables of numbers.
+    pub spare_bytes: u64,
     /// Hears of the bytes of each stretch of work, so that its caller can pace it.
     pub pause: &'a dyn Fn(u64),
     /// Hears the size of each finished table. An error abandons the work.

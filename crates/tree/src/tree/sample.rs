@@ -25,7 +25,7 @@ impl Sample {
     pub fn add(&mut self, tree: &Tree, forest: &Forest) -> Result<()> {
         let (view, _turn) = tree.passing_view(forest)?;
         let mut last = LastBlock::default();
-        for table in view.tables.tables() {
+        for table in view.tables.key_tables() {
             for offset in self.picks(table.size) {
                 let key = view.reader.sample_after(table, offset, &mut last)?.map(|it| it.0);
                 self.keys.extend(key.filter(|key| table.span.contains(key)));

@@ -130,11 +130,6 @@ impl View<'_> {
         }
     }
 
-    /// Walks all the runs and learns nothing, so `at` need not be saved.
-    pub fn page(&self, scan: &Scan, at: Seq) -> Step<Page> {
-        Ok(self.walk(scan, at, self.tables.runs(), None)?.page)
-    }
-
     fn walk(&self, scan: &Scan, at: Seq, runs: &[Run], under: Option<&Excerpt>) -> Step<Walk> {
         let end = scan.end.clone().map_or(Edge::End, Edge::Before);
         let span = Span { start: Edge::Before(scan.start.clone()), end };

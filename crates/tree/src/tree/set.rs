@@ -26,19 +26,24 @@ pub struct TableSet {
 }
 
 impl TableSet {
-    /// Every table.
+    /// Every table: those of keys, and then those of numbers.
     pub fn tables(&self) -> impl Iterator<Item = &TableMeta> {
+        self.key_tables().chain(self.numbers.tables())
+    }
+
+    /// The tables of its runs.
+    pub fn key_tables(&self) -> impl Iterator<Item = &TableMeta> {
         self.runs.iter().flat_map(|run| run.tables.iter())
     }
 
     /// Bytes in all the tables' files.
     pub fn bytes(&self) -> u64 {
-        self.runs.iter().map(Run::bytes).sum()
+        self.runs.iter().map(Run::bytes).chain(self.numbers.tables().map(|it| it.size)).sum()
     }
 
     /// How many tables there are.
     pub fn count(&self) -> u64 {
-        self.totals().tables
+        self.totals().tables + self.numbers.tables().count() as u64
     }
 
     /// How many sorted runs a read may have to look in.
@@ -48,7 +53,8 @@ impl TableSet {
 
     /// The same tables, in files with the ids that `id` gives.
     pub fn renumbered(&self, mut id: impl FnMut(&TableMeta) -> u64) -> TableSet {
-        self.map(|_| true, |table| Some(TableMeta { id: id(table), ..table.clone() }))
+        let keys = self.map(|_| true, |table| Some(TableMeta { id: id(table), ..table.clone() }));
+        TableSet { numbers: self.numbers.renumbered(id), ..keys }
     }
 
     /// These tables, which are flushed up to `flushed`, under those of a peer's that are newer.
@@ -82,7 +88,7 @@ impl TableSet {
 
     /// The forms of the newest table, which the next one starts from.
     pub(super) fn forms(&self) -> Forms {
-        self.tables().next().map(|table| table.bands.forms).unwrap_or_default()
+        self.key_tables().next().map(|table| table.bands.forms).unwrap_or_default()
     }
 
     /// Whether its ids count, and few keys are strays. Other forms could then only seem better: a
@@ -97,9 +103,10 @@ impl TableSet {
         self.outside(later).filter(move |table| !kept.contains(&table.id))
     }
 
-    /// The tables of its runs that are not `other`'s too.
+    /// The tables of its runs that are not `other`'s too, and those of its numbers.
     fn outside<'a>(&'a self, other: &TableSet) -> impl Iterator<Item = &'a TableMeta> {
-        self.runs.iter().filter(|run| !other.runs.contains(run)).flat_map(|run| run.tables.iter())
+        let runs = self.runs.iter().filter(|run| !other.runs.contains(run));
+        runs.flat_map(|run| run.tables.iter()).chain(self.numbers.tables())
     }
 
     /// Whether it has a table that the `later` set has not.

@@ -195,7 +195,7 @@ mod tests {
                 entry::begin(&mut bytes, seq);
                 LoggedOp::Delete { key: &key }.encode(&mut bytes);
                 entry::finish(&mut bytes, 0);
-                log.append(&bytes);
+                log.append(&bytes, false);
                 last.insert(key, seq);
             }
             let (sorted, _) = Sorted::of(&log, &mut Expiry::default(), &Ticker::new(&|| ()));

@@ -91,8 +91,9 @@ impl Tree {
                 matches!(logged.op, LoggedOp::DeleteRange { .. } | LoggedOp::Expire { .. });
             changes.join(Unreviewed { ops: 1, largest: size, has_ranges });
         }
-        let bytes = view.tables.bytes() + log_bytes;
-        let largest = view.tables.tables().map(|table| table.largest.into()).max().unwrap_or(0);
+        let key_bytes = view.tables.totals().bytes;
+        let bytes = key_bytes + log_bytes;
+        let largest = view.tables.key_tables().map(|table| table.largest.into()).max().unwrap_or(0);
         let most =
             if changes.has_ranges { bytes } else { changes.ops * changes.largest.max(largest) };
         if most.min(bytes) < enough(bytes).max(1) {
@@ -121,7 +122,7 @@ impl Tree {
                 if cancelled.load(Ordering::Relaxed) {
                     return Ok(None);
                 }
-                let is_live = match pick.checked_sub(view.tables.bytes()) {
+                let is_live = match pick.checked_sub(key_bytes) {
                     None => sampler.is_live_at(pick)?,
                     Some(offset) => {
                         while let Some(early) = ops.next_if(|it| passed + op_bytes(it.op) <= offset)
@@ -175,7 +176,7 @@ impl<'a> Sampler<'a> {
 
     /// Whether byte `offset` of all the tables belongs to a version that is current.
     fn is_live_at(&mut self, mut offset: u64) -> Step<bool> {
-        for table in self.view.tables.tables() {
+        for table in self.view.tables.key_tables() {
             let Some(beyond) = offset.checked_sub(table.size) else {
                 return match self.view.reader.sample_after(table, offset, &mut self.last)? {
                     Some((key, seq)) => {

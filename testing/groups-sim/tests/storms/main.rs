@@ -7,6 +7,7 @@ mod checks;
 mod consumer;
 mod expiry;
 mod history;
+mod importer;
 mod interrupted;
 mod limits;
 mod mail;
@@ -80,6 +81,17 @@ fn each_letter_applies_once_through_moves_and_restores() {
         storm
     };
     blow_on(storm, 12, &["delivered", "set aside", "taken", "revived"]);
+}
+
+#[test]
+fn no_appended_key_repeats_or_falls_however_many_prefixes_were_imported() {
+    let storm = |seed| {
+        let mut storm =
+            Storm::new(seed, Weather { restores: seed % 2 == 1, loses_catalogue: false });
+        storm.importer = Some(importer::Importer::new(seed));
+        storm
+    };
+    blow_on(storm, 12, &["appended after a move", "appended after a revival", "lost an append"]);
 }
 
 fn with_feeds(seed: u64, restores: bool) -> Storm {

@@ -16,6 +16,7 @@ use shardroot_store::{Cause, CommitError, Error};
 
 use crate::checks::Seen;
 use crate::consumer::Consumer;
+use crate::importer::Importer;
 use crate::mail::Mail;
 use crate::network::Network;
 use crate::partition::Partition;
@@ -49,6 +50,7 @@ pub struct Storm {
     /// The catalogue's only backup is from the founding, and a partition is lost whenever it is.
     pub forgets_moves: bool,
     pub mail: Option<Mail>,
+    pub importer: Option<Importer>,
     pub consumers: Vec<Consumer>,
     rules: Option<rules::Rules>,
     seed: u64,
@@ -94,6 +96,7 @@ impl Storm {
             rules: None,
             consumers: Vec::new(),
             mail: None,
+            importer: None,
             seed,
             weather,
             rng,
@@ -130,6 +133,7 @@ impl Storm {
         while self.world.now() < end {
             self.act();
             self.stir_mail();
+            self.stir_importer();
             self.consumers.iter_mut().for_each(|it| it.step(&self.partitions, &self.tenants));
             let pause = Duration::from_millis(self.rng.u64(..40));
             self.pass(pause);
@@ -145,6 +149,7 @@ impl Storm {
                 self.world.run_for(Duration::from_secs(60));
             }
         }
+        self.end_importer();
         self.end_rules();
         self.check_all();
         for mut consumer in std::mem::take(&mut self.consumers) {

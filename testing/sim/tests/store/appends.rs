@@ -168,9 +168,19 @@ fn after_the_highest_number_an_append_is_a_conflict() {
     assert!(why.contains(&key(last)), "{why}");
 }
 
+/// Imports `number` under `m/`, and under more other prefixes than a manifest lists.
+fn import_many(number: u128) -> Commit {
+    (0..1000).fold(import(number), |all, at| all.put(0, format!("{at}/{}", key(number)), ""))
+}
+
 #[test]
-fn an_append_reads_no_table_unless_one_has_a_key_that_is_ahead() {
-    for (commit, reads) in [(import(1), false), (import(500), true)] {
+fn an_append_reads_no_table_unless_very_many_prefixes_are_ahead() {
+    for (commit, reads) in [
+        (import(1), false),
+        (import(500), false),
+        (import_many(9), false),
+        (import_many(500), true),
+    ] {
         let mut rig = rig();
         rig.store().commit(commit).unwrap();
         (0..20).for_each(|_| _ = append(rig.store()));
@@ -190,30 +200,70 @@ fn two_appends_to_one_prefix_are_invalid_as_in_every_release() {
 }
 
 #[test]
-fn an_append_that_must_walk_many_keys_lets_others_pass_and_misses_no_key_that_they_put() {
+fn an_append_walks_no_keys_and_lets_others_pass_while_it_reads_a_long_log() {
     let other_form = |all: Commit, at| all.put(0, format!("m/18000000{at:05}-ann"), "");
     let moved = |all: Commit, at: u128| all.put(0, key(1_000_000 + at), "");
     let drain = Commit::new().delete_range(0, "m/", "m0");
     let drained = (0..3000).fold(Commit::new(), |all, at| all.delete(0, key(1_000_000 + at)));
     let rig = rig();
     let unrelated = Commit::new().put(0, format!("id/{}", u64::MAX), "");
-    for (base, commits) in [
-        (0, vec![(0..100).fold(unrelated, other_form)]),
-        (2_000_000, vec![drain, (0..3000).fold(Commit::new(), moved), drained]),
+    for (number, waits, commits) in [
+        (2, false, vec![(0..100).fold(unrelated, other_form)]),
+        (1_003_000, true, vec![drain, (0..3000).fold(Commit::new(), moved), drained]),
     ] {
         commits.into_iter().for_each(|commit| _ = rig.store().commit(commit).unwrap());
-        rig.store().scan(Scan::all(0).limit(0)).unwrap();
         let last = rig.store().head().seq;
-        rig.store().submit(Commit::new().append(0, "m/", "waited"), drop);
-        // The walk is done before this put is ordered, or after it, as the jobs fall.
-        let passer = rig.store().commit(import(base + 5000)).unwrap();
-        rig.world.run_for(std::time::Duration::from_secs(1));
-        assert_eq!(passer.seq, last + 1);
-        assert_eq!(rig.store().get(0, key(base + 5001)).unwrap().unwrap().value, "waited");
+        for (number, waits) in [(number, waits), (number.max(u128::from(last) + 2) + 1, false)] {
+            let last = rig.store().head().seq;
+            rig.store().submit(Commit::new().append(0, "m/", "new"), drop);
+            let passer = rig.store().commit(put_in([1])).unwrap();
+            rig.world.run_for(std::time::Duration::from_secs(1));
+            assert_eq!(passer.seq, last + 2 - u64::from(waits));
+            assert_eq!(rig.store().get(0, key(number).as_bytes()).unwrap().unwrap().value, "new");
+        }
+    }
+}
 
-        // The next has no walk to wait for.
-        rig.store().submit(Commit::new().append(0, "m/", "at once"), drop);
-        assert_eq!(rig.store().commit(import(base + 7000)).unwrap().seq, last + 4);
-        assert_eq!(append(rig.store()), key(base + 7001));
+#[test]
+fn an_append_that_must_read_lets_others_pass_and_misses_no_key_that_they_put() {
+    let mut rig = rig();
+    rig.store().commit(import_many(500)).unwrap();
+    rig.store().compact(None).unwrap();
+    rig.close().unwrap();
+    rig.open().unwrap();
+    rig.store().submit(Commit::new().append(0, "m/", "waited"), drop);
+    // The read is done before this put is ordered, or after it, as the jobs fall.
+    let passer = rig.store().commit(import(5000)).unwrap();
+    rig.world.run_for(std::time::Duration::from_secs(1));
+    assert_eq!(passer.seq, 2);
+    assert_eq!(rig.store().get(0, key(5001)).unwrap().unwrap().value, "waited");
+
+    // The next has no read to wait for.
+    rig.store().submit(Commit::new().append(0, "m/", "at once"), drop);
+    assert_eq!(rig.store().commit(import(7000)).unwrap().seq, 5);
+    assert_eq!(append(rig.store()), key(7001));
+}
+
+#[test]
+fn every_one_of_very_many_prefixes_goes_on_from_its_own_number_after_a_crash_at_any_step_of_a_flush()
+ {
+    let number = |at: u128| 1_000_000 + 7 * at;
+    let import = |all: Commit, at| all.put(0, format!("{at}/{}", key(number(at))), "");
+    for steps in (0..240).step_by(3) {
+        let mut rig = Rig::opened(steps, shardroot_sim::tiny_options(4, 0));
+        for some in [0..200, 200..400, 400..600] {
+            rig.store().commit(some.fold(Commit::new(), import).delete_range(0, "0", ":")).unwrap();
+        }
+        rig.store().submit(Commit::new().put(0, "large", vec![0; 100_000]), drop);
+        (0..steps).for_each(|_| _ = rig.world.step());
+        rig.power_loss(Survival::Random);
+        rig.open().unwrap();
+        let append = |all: Commit, at| all.append(0, format!("{at}/m/"), "");
+        rig.store().commit((0..600).fold(Commit::new(), append)).unwrap();
+        let found = rig.store().scan(Scan::range(0, "0", ":")).unwrap().entries;
+        let mut expected =
+            Vec::from_iter((0..600).map(|at| format!("{at}/{}", key(number(at) + 1))));
+        expected.sort();
+        assert!(found.iter().map(|it| &it.key).eq(&expected), "after {steps} steps");
     }
 }

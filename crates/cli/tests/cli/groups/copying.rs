@@ -91,7 +91,7 @@ fn an_append_uses_no_deleted_number_after_a_move() {
 }
 
 #[test]
-fn nor_a_count_that_its_shard_has_forgotten() {
+fn nor_in_a_shard_with_very_many_prefixes_and_no_seq_follows_their_numbers() {
     let pool = Pool::start(1);
     for (count, is_flushed) in [(5000, false), (9000, true)] {
         let put = |at| json!({"op": "put", "key": format!("{at}/{count:020}"), "value": ""});
@@ -101,9 +101,9 @@ fn nor_a_count_that_its_shard_has_forgotten() {
             pool.last("compact --group=a");
         }
         let append = json!({"group": "a", "ops": [{"op": "append", "prefix": "0/", "value": ""}]});
-        for receipt in pool.apply(&vec![append; 3]) {
+        for (receipt, number) in pool.apply(&vec![append; 3]).iter().zip(count + 1..) {
             let seq = receipt["seq"].as_u64().unwrap();
-            assert!(seq > count && receipt["appended"][0] == format!("0/{seq:020}"), "{receipt}");
+            assert!(seq < 5000 && receipt["appended"][0] == format!("0/{number:020}"), "{receipt}");
         }
     }
 }

@@ -69,6 +69,14 @@ fn assert_goes_on(released: &Released) {
     let commits = |group: &str| feed.iter().filter(|it| it["group"] == group).count();
     assert_eq!([commits(&mover), commits(&receiver)], [40, 5]);
     assert_eq!(last("cluster auto".into())["balance"], false);
+
+    for deleted in facts["deleted"].as_array().into_iter().flatten() {
+        let deleted = deleted.as_str().unwrap();
+        let op = json!({"op": "append", "prefix": deleted[..3], "value": ""});
+        let saved = call("apply").input(json!({"group": mover, "ops": [op]}).to_string());
+        let key = saved.run().success().last()["appended"][0].clone();
+        assert!(key.as_str().unwrap() > deleted, "{key} after {deleted}");
+    }
 }
 
 #[test]

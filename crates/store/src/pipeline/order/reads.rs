@@ -1,7 +1,5 @@
 //! Reads keys as every ordered commit leaves them, saved or not.
 
-use std::ops::RangeInclusive;
-
 use super::Sequencer;
 use super::key_cache::Known;
 use crate::commit::Number;
@@ -58,23 +56,12 @@ impl Earlier for CommitReads<'_> {
         if !self.sequencer.level[shard as usize] {
             self.sequencer.show(self.pipeline, shard);
             if self.trees.may_reach(shard, seq)? {
-                let ceiling = self.sequencer.ceilings.get(shard, prefix);
-                return self.trees.last_number(shard, prefix, seq.into()..=ceiling);
+                return self.trees.last_number(shard, prefix, seq);
             }
             // A commit that skips may yet fail, and leave the next a lower `seq`.
             self.sequencer.level[shard as usize] = seq == self.sequencer.draft.seq() + 1;
         }
         Ok(None)
-    }
-
-    fn count_to_pass(&mut self, shard: ShardId) -> Result<Seq, Stop> {
-        let shared = self.trees.shared;
-        // A plain store's `seq`s have no gaps.
-        if self.sequencer.level[shard as usize] || !shared.info.is_pooled() {
-            return Ok(0);
-        }
-        self.sequencer.show(self.pipeline, shard);
-        self.trees.found(shared.tree(shard).forgotten_count(&shared.forest, self.trees.reach))
     }
 }
 
@@ -103,15 +90,15 @@ impl<'a> TreeReader<'a> {
         Ok(())
     }
 
-    /// The highest of `numbers` under `prefix`.
+    /// The highest number under `prefix`, if it is `seq` or more.
     pub fn last_number(
         &self,
         shard: ShardId,
         prefix: &[u8],
-        numbers: RangeInclusive<Number>,
+        seq: Seq,
     ) -> Result<Option<Number>, Stop> {
         let tree = self.shared.tree(shard);
-        self.found(tree.last_number(&self.shared.forest, prefix, numbers, self.reach))
+        self.found(tree.last_number(&self.shared.forest, prefix, seq, self.reach))
     }
 
     fn may_reach(&self, shard: ShardId, seq: Seq) -> Result<bool, Stop> {

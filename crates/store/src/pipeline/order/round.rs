@@ -438,13 +438,7 @@ impl<'a> Round<'a> {
             pipeline.background.retention.note_rule_change(seq);
         }
         if encoded.highest_number > seq {
-            let has_ceilings = !sequencer.ceilings.is_empty();
             encoded.shards().for_each(|shard| sequencer.level[shard as usize] = false);
-            for (shard, op) in encoded.ops().take_while(|_| has_ceilings) {
-                if let Asked::Logged(LoggedOp::Put { key, .. }) = op {
-                    sequencer.ceilings.raise(shard, key);
-                }
-            }
         }
         if !sequencer.keys.is_empty() {
             for (shard, op) in encoded.ops() {

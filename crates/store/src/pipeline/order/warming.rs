@@ -8,15 +8,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use shardroot_tree::retention::RULES_SHARD;
 
 use super::Sequencer;
-use super::ceilings::Search;
 use super::key_cache::{Awaited, Known};
 use super::reads::TreeReader;
-use crate::ShardId;
 use crate::env::Pool;
 use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Request, Stop, Stored};
 use crate::shared::Shared;
 use crate::tree::Reach;
+use crate::{Seq, ShardId};
 
 /// The errands that share a thread, and whose requests reach the disk together.
 const TOGETHER: usize = 32;
@@ -24,7 +23,8 @@ const TOGETHER: usize = 32;
 /// The reads that one commit waits for.
 pub(super) struct Errand {
     keys: Vec<(ShardId, Vec<u8>, Awaited)>,
-    searches: Vec<Arc<Search>>,
+    /// The prefixes of its appends, each with the `seq` that it would have had.
+    prefixes: Vec<(ShardId, Vec<u8>, Seq)>,
     reads_expiry: bool,
     pub is_done: Arc<AtomicBool>,
 }
@@ -32,7 +32,7 @@ pub(super) struct Errand {
 impl Sequencer {
     /// What `request` would read that is not known here, if anything.
     pub(super) fn errand_for(&mut self, pipeline: &Pipeline, request: &Request) -> Option<Errand> {
-        let (mut keys, mut searches) = (Vec::new(), Vec::new());
+        let (mut keys, mut prefixes) = (Vec::new(), Vec::new());
         for (shard, key, need) in request.keys_read() {
             if self.keys.get(shard, key, need).is_none() {
                 self.show(pipeline, shard);
@@ -42,12 +42,12 @@ impl Sequencer {
         for (shard, prefix) in request.appends() {
             if !self.level[shard as usize] {
                 self.show(pipeline, shard);
-                searches.push(self.ceilings.search(shard, prefix, self.draft.seq() + 1));
+                prefixes.push((shard, prefix.to_vec(), self.draft.seq() + 1));
             }
         }
         let reads_expiry = request.ops.has_rules || request.ops.has_loads;
-        let has_work = !keys.is_empty() || !searches.is_empty() || reads_expiry;
-        has_work.then(|| Errand { keys, searches, reads_expiry, is_done: Arc::default() })
+        let has_work = !keys.is_empty() || !prefixes.is_empty() || reads_expiry;
+        has_work.then(|| Errand { keys, prefixes, reads_expiry, is_done: Arc::default() })
     }
 }
 
@@ -55,7 +55,6 @@ impl Errand {
     /// The order stage meets any error again, and answers with it.
     fn run(&self, trees: &mut TreeReader<'_>) {
         let _ = self.read_keys(trees);
-        self.searches.iter().for_each(|search| search.run(trees));
         if self.reads_expiry {
             let _ = trees.get(RULES_SHARD, &[]);
         }
@@ -63,14 +62,17 @@ impl Errand {
 
     /// Does all of it on a ring, or says that it cannot.
     fn try_on_ring(&self, shared: &Shared) -> bool {
-        let is_light = self.searches.is_empty() && !self.reads_expiry;
-        is_light && self.read_keys(&mut TreeReader::new(shared, Reach::Ring)).is_ok()
+        !self.reads_expiry && self.read_keys(&mut TreeReader::new(shared, Reach::Ring)).is_ok()
     }
 
     fn read_keys(&self, trees: &mut TreeReader<'_>) -> Result<(), Stop> {
         for (shard, key, awaited) in self.keys.iter().filter(|it| it.2.get().is_none()) {
             let found = trees.get(*shard, key)?;
             let _ = awaited.set(Known::of(found.as_ref().map(Stored::from)));
+        }
+        // These answers are not kept, since the next put may change them. Their blocks are.
+        for (shard, prefix, seq) in &self.prefixes {
+            trees.last_number(*shard, prefix, *seq)?;
         }
         Ok(())
     }

@@ -50,7 +50,7 @@ impl Directory {
 
 fn is_long(state: &ShardState) -> bool {
     let TableSet { expiry, numbers, .. } = &state.tables;
-    state.tables.count() + (expiry.loaded_ranges() + numbers.count() / 8) as u64 > SHORT
+    state.tables.count() + (expiry.loaded_ranges() + numbers.listed() / 8) as u64 > SHORT
 }
 
 /// `page` as it is stored.

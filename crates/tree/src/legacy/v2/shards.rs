@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::loads::Loads;
-use crate::legacy::{Absent, Upgrade, Versioned, take, v1, v3};
+use crate::legacy::{Absent, Upgrade, Versioned, take, v1, v3, v4_shards};
 use crate::table::{self, Bands, Location, Span};
 use crate::tree::{self, expiry};
 use crate::{Root, Seq, ShardId, catalog};
@@ -27,7 +27,11 @@ impl Versioned for catalog::ShardPage {
     type V2 = BTreeMap<ShardId, ShardState>;
 
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        take(bytes, v3::ShardPage::upgrade)
+        take(bytes, v4_shards::ShardPage::<v3::TableSet>::upgrade)
+    }
+
+    fn take_v4(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, v4_shards::ShardPage::<v4_shards::TableSet>::upgrade)
     }
 }
 
@@ -84,13 +88,18 @@ impl Versioned for tree::TableSet {
     fn take_v3(bytes: &[u8]) -> Option<(Self, &[u8])> {
         take(bytes, v3::TableSet::upgrade)
     }
+
+    fn take_v4(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        take(bytes, v4_shards::TableSet::upgrade)
+    }
 }
 
 impl Upgrade<tree::TableSet> for TableSet {
     fn upgrade(self) -> tree::TableSet {
         let runs = self.runs.into_iter().map(|(seq, tables)| tree::Run::new(seq, tables.upgrade()));
         let expiry = expiry::Expiry(self.expiry.map(|it| Arc::new(it.upgrade())));
-        tree::TableSet { runs: runs.collect(), settled: self.settled, expiry, ..Default::default() }
+        v4_shards::TableSet { runs: runs.collect(), settled: self.settled, expiry, numbers: None }
+            .upgrade()
     }
 }
 

@@ -274,8 +274,11 @@ fn counted_windows(key: impl Fn(u64, u64) -> Bytes) -> Rig {
 /// The data blocks that `read` fetches, once all other blocks are in memory.
 fn blocks(rig: &mut Rig, read: impl Fn(&Rig)) -> u64 {
     read(rig);
-    rig.forest =
-        Forest::new(Arc::new(Files::new(Arc::new(OsDisk::new(rig.dir.path())), 16)), 1 << 24);
+    rig.forest = Forest::new(
+        Arc::new(Files::new(Arc::new(OsDisk::new(rig.dir.path())), 16)),
+        1 << 24,
+        false,
+    );
     read(rig);
     rig.forest.block_reads()
 }

@@ -3,6 +3,7 @@
 mod conversations;
 mod erasure;
 mod indexing;
+mod numbers;
 mod scans;
 
 use std::cell::Cell;
@@ -96,7 +97,7 @@ impl Rig {
         let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 16));
         [Dir::Logs, Dir::Tables].into_iter().for_each(|dir| files.create_dir(dir).unwrap());
         let (forest, tree) =
-            (Forest::new(files, memory), Tree::new(SHARD, <_>::default(), 0, None));
+            (Forest::new(files, memory, false), Tree::new(SHARD, <_>::default(), 0, None));
         let history = vec![Default::default()];
         let (merges, scans) = Default::default();
         Self {
@@ -164,6 +165,7 @@ impl Rig {
             next_id: &|| self.ids.replace(self.ids.get() + 1),
             table_bytes: self.table_bytes,
             block_bytes: self.block_bytes,
+            spare_bytes: u64::MAX,
             pause: &|_| {},
             wrote: &|_| Ok(()),
             cancelled: &AtomicBool::new(false),

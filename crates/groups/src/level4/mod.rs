@@ -1,0 +1,7 @@
+//! What a pool needs only while a node may run release 0.5.0.
+
+use shardroot_types::Level;
+
+const _: () = Level::FOUR.assert_spoken();
+
+pub(crate) mod numbers;

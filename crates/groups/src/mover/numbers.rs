@@ -1,0 +1,64 @@
+//! Gives a move's target the [numbers](crate::numbers) that its source's prefixes have had.
+//!
+//! One walk at any time is enough: every put since the feed began comes with the feed.
+
+use std::time::Duration;
+
+use shardroot_types::commit::split_number;
+use shardroot_types::numbers::PrefixId;
+use shardroot_types::{Change, Commit, Op};
+
+use super::{KEY_BYTES, Mover, page_bytes};
+use crate::edits::Edits;
+use crate::fleet::{Ask, Bookmark, NumberPage, Reply, reply};
+use crate::numbers::raise;
+use crate::records::{Move, Stage};
+use crate::{Fleet, Result, level4};
+
+impl<F: Fleet> Mover<'_, F> {
+    /// Copies those that are left, at the move's rate.
+    pub(super) async fn numbers(&mut self, is_sealed: bool) -> Result<()> {
+        let (pool, Move { id, source, target, from: copy, positions, pace, .. }) =
+            (self.pool, self.booked);
+        let (_, saved) = pool.record(target.partition, Stage::numbers_key(*id)).await?;
+        let mut place = saved.map_or(Some(Bookmark::default()), |it| it.value);
+        while let Some(from) = place {
+            let limit = (page_bytes(*pace) / KEY_BYTES) as u16;
+            let ask = Ask::Numbers { copy: *copy, positions: positions.clone(), from, limit };
+            let NumberPage { root, numbers, nameless, next } =
+                reply!(pool.ask(*source, ask).await?, Reply::Numbers(page) => page);
+            if !numbers.is_empty() {
+                level4::numbers::check_target(
+                    pool.0.may_have_old_peers(target.partition),
+                    is_sealed,
+                )?;
+            }
+            let cost = (numbers.len() * KEY_BYTES) as f64 / pace.rate.get() as f64;
+            let due = pool.0.now() + Duration::from_secs_f64(cost);
+            self.progress.value.read = self.progress.value.read.max(root).max(nameless);
+            numbers.into_iter().for_each(|(id, number)| self.push(raise(self.to(), id, number)));
+            place = next;
+            self.draft.extend(Commit::new().record(Stage::numbers_key(*id), &place).ops);
+            if place.is_some() {
+                // The source keeps its history only for a mover that follows it.
+                self.chase.begin_round(pool.0.now());
+                self.follow_to(root).await?;
+                self.flush().await?;
+                self.chase.end_round(pool.0.now());
+                pool.0.sleep(due.saturating_sub(pool.0.now())).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Markers for the puts that a replay of `change` may leave out, since it deletes their range.
+    pub(super) fn undone_numbers(&self, change: &Change) -> Vec<Op> {
+        let last = change.ops.iter().rposition(|op| matches!(op, Op::DeleteRange { .. }));
+        let marker = |op: &Op| {
+            let Op::Put { key, .. } = op else { return None };
+            let (prefix, number) = split_number(key).filter(|it| it.1 > change.seq.into())?;
+            Some(raise(self.to(), PrefixId::of(prefix, true), number))
+        };
+        change.ops[..last.unwrap_or(0)].iter().filter_map(marker).collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! Keeps the [numbers](shardroot_types::numbers) of a range's prefixes rising when its copy changes.
+//!
+//! A move does not copy deleted keys, so it carries the numbers apart. A revival has lost some appends,
+//! so it shifts the numbers past them. Neither lets a caller's number change a `seq`.
+
+use serde::{Deserialize, Serialize};
+use shardroot_types::commit::Number;
+use shardroot_types::numbers::PrefixId;
+use shardroot_types::{Op, Seq, ShardId};
+
+use crate::fleet::{Ask, Reply, reply};
+use crate::keys::Copy;
+use crate::records::{Part, Site};
+use crate::{Fault, Fleet, Pool, Positions, Result};
+
+/// A revival adds this part of its leap to each number: over 2^32, so more than a prefix can have lost.
+///
+/// The shifts of a range sum to that part of its `revived`, so a later revival passes an earlier one's
+/// appends even from the same backup. And they are small beside a leap, so that a `seq` which passes a
+/// number in one copy also passes what a revival has made of it in another.
+const SHARE_OF_LEAP: Seq = 16;
+
+/// A commit's operations are limited, and a range may be in very many stretches.
+const MOST_MARKERS: usize = 4096;
+
+/// Where a walk through a copy's numbers goes on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Among the copy's, from 0.
+    shard: u32,
+    id: PrefixId,
+}
+
+/// See [`Ask::Numbers`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NumberPage {
+    /// The `seq` that it was read at.
+    pub root: Seq,
+    /// The prefixes that have had a higher number.
+    pub numbers: Vec<(PrefixId, Number)>,
+    /// A count that an earlier release kept of no prefix in particular, which the target's `seq` must pass.
+    pub nameless: Seq,
+    /// `None` after the last page.
+    pub next: Option<Bookmark>,
+}
+
+/// The marker that gives `copy` a prefix's `number`.
+pub(crate) fn raise(copy: Copy, mut id: PrefixId, number: Number) -> Op {
+    id.copy = copy.number;
+    id.raise(copy.shard_of(id.lane().unwrap_or(0)), number)
+}
+
+impl<F: Fleet> Pool<F> {
+    /// The markers for a commit of `site` that revives the `positions` of `part`, and leaps to `revived`.
+    pub(crate) async fn shifts(
+        &self,
+        site: Site,
+        (part, positions): (&Part, &Positions),
+        revived: Seq,
+    ) -> Result<Vec<Op>> {
+        let shards = match self.ask(site, Ask::Ahead(part.copy)).await {
+            // Release 0.5.0 cannot say. It ignores the markers, and its peers may not.
+            Err(Fault::Refused(_)) => part.copy.all_shards().collect(),
+            reply => reply!(reply?, Reply::Ahead(shards) => shards),
+        };
+        let by = (revived.saturating_sub(part.revived) / SHARE_OF_LEAP).into();
+        // To shift too many only makes their appends skip.
+        let hull = Positions::from_iter([positions.hull()]);
+        let is_scattered = shards.len() * positions.intervals().count() > MOST_MARKERS;
+        let positions = if is_scattered { &hull } else { positions };
+        let of_shard = |shard: ShardId| {
+            positions.intervals().map(move |it| PrefixId::shift(shard, part.copy.number, it, by))
+        };
+        Ok(shards.into_iter().flat_map(of_shard).collect())
+    }
+}
+
+/// See [`Ask::Ahead`]. A damaged shard must not keep the others from their revival.
+#[cfg(feature = "host")]
+pub(crate) fn shards_ahead(store: &shardroot_store::Store, copy: Copy) -> Result<Vec<ShardId>> {
+    let (mut shards, damaged) = (Vec::new(), crate::Host::damaged(store));
+    for shard in copy.all_shards().filter(|it| !damaged.contains(it)) {
+        match store.has_numbers_ahead(shard) {
+            Ok(true) => shards.push(shard),
+            Ok(false) | Err(shardroot_types::Error::Damaged { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(shards)
+}
+
+#[cfg(feature = "host")]
+impl NumberPage {
+    /// Up to `limit` of the numbers of the `positions` in `copy`, `from` a place on.
+    pub(crate) fn read(
+        store: &shardroot_store::Store,
+        (copy, positions): (Copy, &Positions),
+        from: Bookmark,
+        limit: usize,
+    ) -> Result<Self> {
+        let mut page =
+            Self { root: store.head().seq, numbers: Vec::new(), nameless: 0, next: None };
+        for (at, shard) in (0..).zip(copy.all_shards()).skip(from.shard as usize) {
+            page.nameless = page.nameless.max(store.nameless_count(shard));
+            let first = if at == from.shard { from.id } else { PrefixId::default() };
+            let all = positions.intervals().map(|it| PrefixId::range(copy.number, it));
+            for ids in all.filter(|ids| ids.end > first) {
+                let (ids, wanted) = (ids.start.max(first)..ids.end, limit + 1 - page.numbers.len());
+                page.numbers.extend(store.numbers(shard, ids, page.root, wanted)?);
+                if page.numbers.len() > limit {
+                    page.next = page.numbers.pop().map(|(id, _)| Bookmark { shard: at, id });
+                    return Ok(page);
+                }
+            }
+        }
+        Ok(page)
+    }
+}

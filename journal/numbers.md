@@ -1,0 +1,67 @@
+# Each prefix's highest number
+
+## The problem
+
+An append must go after every number that its prefix has had above the `seq`. Release 0.5.0 kept 128 prefixes for each shard, with floors for the rest, and carried counts through a move by making
+the target's `seq` leap. That gave bugs 1168 and 1224, and each patch of it gave another (1253, 1254, 1255). The study's trial needed only the manual's recipe: import a Slack id, append, delete that message and move the group.
+The next message got `m/…308` after `m/…1512085950000217`, in 300 of 300 conversations.
+
+## Where the fact lives
+
+| Option | Outcome |
+|---|---|
+| Refuse such keys | It ends imports |
+| One offset for a store | Any unrelated key of 20 digits exhausts it |
+| Hidden keys among the shard's own | A plain store has no key that a caller cannot spell, so every scan, feed and range delete would have to pass over them |
+| A second tree with merges of its own | The planner, its bookings and its claims would all need a second kind of job |
+| **Runs of ordinary tables that the flush writes and merges** | Chosen. Images, backups, `verify` and the removal of files already go by `TableSet::tables` |
+
+The manifest lists up to 64 prefixes itself, so a shard with a few imported conversations has no extra file or sync. If the disk refuses a table of numbers they stay in that list, since the flush may be what frees space.
+The price of merging in the flush is that one flush now and then rewrites all of a shard's numbers.
+
+**A wrong first build** kept a map in every log from the first put, and copied it for each flush. These are 3 million tiny puts with a prefix each, on a debug build with `--memory 256MiB` and a machine at load 80, so the times are rough:
+
+| | Peak resident | Import |
+|---|---|---|
+| The same keys with no number | 137 to 139 MiB | 5 to 8 s |
+| A map in every log | 584 MiB, which is past the bound | 24 s |
+| **A bound in the log, a map once an append asks, and flushes that spill every 32,768** | 145 MiB | 10 s |
+
+Once all those keys were deleted, the shard had 28.7 bytes for each prefix. After a kill, 20,000 appends to random ones all got the right number.
+
+## Moves
+
+The source knows only hashes, so a prefix's id has its position and its lane's hash, from which the target finds the shard. The plan was to carry the numbers as `Handover` is carried. That is in a batch's summary, which 0.5.0 must still read,
+and which a shard's log lacks, so a flush could not derive them. They go as *markers* instead: deletes of own keys that no caller can spell. Those need no new operation, and 0.5.0 takes them for deletes of nothing.
+Bug 1254 came from a marker that a caller could spell, so one counts only in a pooled store, and only as a whole key.
+
+One walk before the copy is enough, since later puts come with the feed. So nothing is added under the seal. The exception is a put that its own commit deletes by a range, which `replay` leaves out. It gets a marker.
+
+## Revivals
+
+The lost appends of a prefix that is ahead of the leap would be numbered again. The plan added `revived` less the entry's version at each append. But the order stage does not know a range's `revived`, and a flush after the leap forgets a number that the `seq` has only just passed.
+
+| Option | Why not |
+|---|---|
+| Rewrite every number before the verdict | An interrupted reconcile adds twice, and a later revival from the same backup then falls below that |
+| Add a constant | A second revival from one backup repeats the first one's numbers |
+| Add the whole rise in `revived` | A copy whose store's `seq` has passed the number, and so forgotten it, can be revived below what another history made of it |
+| **One marker in the verdict's commit, which adds a sixteenth of that rise** | Chosen |
+
+That is over 2^32, so it holds unless one prefix has lost more appends than that. The third row's case remains only where about eight revivals of the pool lie between a copy and its own.
+No revival can know of an import that was itself lost.
+
+## Earlier releases
+
+To scan at the open would keep a large store closed for minutes. So a shard is scanned in the background, or by its first flush, which is the first moment at which a new delete could take a key out of a table.
+Until then an append searches the tables, ignoring the log's deletes. The order stage's ceilings, which bounded that search, are gone.
+
+## Erasure
+
+An id holds hashes and a position, as a letter's marks do. The number itself stays after an `erase`, as it did in 0.5.0, since a group of the same name must not repeat it. The manual says so.
+
+## How it was attacked
+
+- `tree::tests::numbers` checks one shard against a map, through failed flushes, merges, rollbacks, markers and an upgrade.
+- The storms have an importer. Its appends must be exactly the next without a revival, and above all lost ones with one. No `seq` may follow a number.
+- An older test's random keys found a panic in the parser of stored keys, which until then had seen only a pool's own.
