@@ -93,7 +93,7 @@ fn key(number: u16) -> Bytes {
 
 impl Rig {
     fn new(memory: u64, table_bytes: u64) -> Self {
-        let dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let dir = tempfile::tempdir().unwrap();
         let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 16));
         [Dir::Logs, Dir::Tables].into_iter().for_each(|dir| files.create_dir(dir).unwrap());
         let (forest, tree) =
