@@ -22,7 +22,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [waits](waits.md) | Scheduler slices, the gap between batches, cold keys, and what four cores waste |
 | [small-node-tails](small-node-tails.md) | Stray reads, filling trees during the sync, and bursts of background work |
 | [slowest-hundredth](slowest-hundredth.md) | Counting the slow commits, the last run's inodes, and switches that flip within a run |
-| [build](build.md) | Link-time and profile-guided optimization |
+| [build](build.md) | Link-time and profile-guided optimization, and a quick release build |
+| [ci](ci.md) | Where CI's time goes, and the faults of the promises' checker |
 | [identities](identities.md) | Remembering commits for retries, in bounded space |
 | [append](append.md) | Appending after keys that were put |
 | [numbers](numbers.md) | Keeping each prefix's highest number exactly, through moves and revivals |
