@@ -25,6 +25,8 @@ A survivor that had been replaced *before* its recovery looks the same, and so s
 
 Backups never meet the other side, but they read its map in the lease. If that is disputed with their own they fork, whichever epoch is higher.
 
+A recreation has no log in common with the one before, so it names generations in the map (`bugs/1263`). Its number still comes from the clock. Clients and backups compare generations, and with random ones half of the second recreations would be refused by both, though the first never returns.
+
 ## What the attack found
 
 `sides::once_two_sides_meet_no_read_lacks_a_commit_that_no_recovery_gave_up` forces, replaces, suspends and revives at random. Its judge knows only which nodes could have heard of which era. The first design passed 60 seeds, and failed in 1,500.

@@ -32,7 +32,7 @@ use shardroot_wire::pb;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::map;
+use crate::cluster::{generations, map};
 use crate::service::Service;
 use crate::{Standing, level4};
 use audit::Audit;
@@ -290,7 +290,9 @@ impl Schedule {
         is_ahead: bool,
         standing: &Standing,
     ) -> Option<Claim> {
-        if is_ahead && level4::recoveries::has_abandoned(both) {
+        if both[0].generation != theirs.generation {
+            return None;
+        } else if is_ahead && level4::recoveries::has_abandoned(both) {
             return Some(Claim::Heir);
         } else if map::sides_of(both).are_disputed() {
             return Some(Claim::Rival);
@@ -327,10 +329,12 @@ impl Schedule {
         } else if let Some(lease) = &lease
             && let recency = holder.as_ref().map_or(Ordering::Less, |it| it.recency(&lease.holder))
             && recency.is_ne()
-            && lease.holder.is_peer_of(&snapshot)?
             && let Ok(theirs) = pb::ClusterMap::decode(&lease.map[..])
             && let Some(both) = map::in_both([&map, &theirs], standing.partition)
-            && let Some(claim) = self.claim_against(both, recency.is_lt(), &standing)
+            && let Some(claim) = match lease.holder.is_peer_of(&snapshot)? {
+                true => self.claim_against(both, recency.is_lt(), &standing),
+                false => generations::are_unrelated(both).then_some(Claim::Rival),
+            }
         {
             // The lease keeps that map until it is renewed, so one that is interrupted begins again.
             let is_its_turn = claim == Claim::Rival || standing.role == pb::Role::Leader;

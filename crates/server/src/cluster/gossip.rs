@@ -207,6 +207,7 @@ fn correction(
         former,
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
         unwitnessed: held.unwitnessed,
+        succeeds: held.succeeds,
         ..Placement::default()
     })
 }

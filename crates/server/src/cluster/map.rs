@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use shardroot_replication::Sides;
@@ -15,7 +16,7 @@ use shardroot_store::disk::{Disk, OsDisk};
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 use tokio::sync::watch;
 
-use super::files;
+use super::{files, generations};
 use crate::level4;
 
 const FILE: &str = "map";
@@ -83,11 +84,12 @@ fn later(held: Placement, placement: Placement) -> Placement {
         false => rank(&placement) > rank(&held),
     };
     let (high, low) = if is_later { (placement, held) } else { (held, placement) };
+    let (succeeds, rivals) = generations::meet(&high, &low);
     if high.generation != low.generation {
-        return high;
+        return Placement { rivals, ..high };
     }
     let sides = sides_of([&high, &low]).encode();
-    Placement { sides, ..level4::recoveries::rank_by_clocks(high, low) }
+    Placement { sides, succeeds, rivals, ..level4::recoveries::rank_by_clocks(high, low) }
 }
 
 /// The histories that none of `placements` knows a recovery to have ended.
@@ -102,17 +104,16 @@ fn open_era(placement: &Placement) -> u64 {
     sides_of([placement]).open_era().max(level4::recoveries::open_era(placement))
 }
 
-/// The placements of `partition` in two maps, if they are of one cluster and generation.
-pub(crate) fn in_both(maps: [&ClusterMap; 2], partition: u32) -> Option<[&Placement; 2]> {
-    let (own, other) = placement(maps[0], partition).zip(placement(maps[1], partition))?;
-    let is_same = maps[0].cluster == maps[1].cluster && own.generation == other.generation;
-    is_same.then_some([own, other])
+/// The placements of `partition` in two maps, if those are of one cluster.
+pub(crate) fn in_both([a, b]: [&ClusterMap; 2], partition: u32) -> Option<[&Placement; 2]> {
+    Some([placement(a, partition)?, placement(b, partition)?]).filter(|_| a.cluster == b.cluster)
 }
 
 /// Whether `partition` has gone on without the nodes of a generation and era.
 pub(crate) fn is_over(map: &ClusterMap, partition: u32, own: (u64, u64)) -> bool {
     placement(map, partition).is_some_and(|it| {
         (it.generation, open_era(it)) > own
+            || generations::rivals(it).next().is_some()
             || (it.generation == own.0 && it.abandoned.contains(&own.1))
     })
 }
@@ -154,7 +155,8 @@ pub(crate) fn digest(map: &ClusterMap) -> u64 {
         let (generation, era, version, is_settled, mut rest) = rank(placement);
         rest.extend((era > 0).then_some(era));
         rest.extend((!is_settled).then_some(0));
-        rest.extend(&placement.abandoned);
+        rest.extend(placement.abandoned.iter().chain(&placement.succeeds).chain(&placement.rivals));
+        rest.extend((!placement.rivals.is_empty()).then_some(placement.rivals.len() as u64));
         rest.extend((placement.rival > 0).then_some(placement.rival));
         for word in [placement.partition.into(), generation, version].into_iter().chain(rest) {
             hasher.update(&word.to_le_bytes());
@@ -199,6 +201,8 @@ pub(super) struct MapFile {
     held: Mutex<ClusterMap>,
     /// The digest of that.
     pub digest: watch::Sender<u64>,
+    /// Whether any of its placements has rivals. It spares each request a look at the map.
+    has_rivals: AtomicBool,
     /// At the start a copy was damaged, and none was whole. They may have said anything.
     pub was_lost: bool,
 }
@@ -240,7 +244,15 @@ impl MapFile {
         let map = without_runaways(map);
         let is_behind = Mutex::new(!is_whole && !map.placements.is_empty());
         let digest = watch::Sender::new(digest(&map));
-        Ok(Self { disk, is_behind, held: Mutex::new(map), digest, was_lost })
+        let has_rivals = has_rivals(&map).into();
+        Ok(Self { disk, is_behind, held: Mutex::new(map), digest, has_rivals, was_lost })
+    }
+
+    /// Whether `partition` has been recreated twice, and neither may serve.
+    pub fn has_rival_generation(&self, partition: u32) -> bool {
+        let is_disputed = |it: &Placement| generations::rivals(it).next().is_some();
+        self.has_rivals.load(Ordering::Relaxed)
+            && placement(&self.held.lock(), partition).is_some_and(is_disputed)
     }
 
     /// Whether it [was lost](Self::was_lost), and no node has given it another yet.
@@ -265,6 +277,7 @@ impl MapFile {
         if map != *self.held.lock() {
             *is_behind = true;
             self.held.lock().clone_from(&map);
+            self.has_rivals.store(has_rivals(&map), Ordering::Relaxed);
         }
         let written = self.write_if(&mut is_behind);
         // After the write, so that a node which stops for this news still has it when it starts.
@@ -288,6 +301,10 @@ impl MapFile {
         }
         Ok(())
     }
+}
+
+fn has_rivals(map: &ClusterMap) -> bool {
+    map.placements.iter().any(|placement| !placement.rivals.is_empty())
 }
 
 /// Drops the placements whose versions no partition can have reached, and no leader could pass.

@@ -11,7 +11,7 @@
 //! | `driver`, `sync_watch` | Feeds the replica its inputs, and carries out its outputs |
 //! | `hello`, `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
-//! | `map`, `gossip` | Where every partition lives |
+//! | `map`, `gossip`, `generations` | Where every partition lives |
 //! | `level` | When an upgrade has reached them all |
 //! | `catalogue`, `lone_listing` | Who may vote in each |
 //! | `control`, `relay`, `claims` | The operator's requests |
@@ -24,6 +24,7 @@ mod control;
 mod driver;
 pub(crate) mod files;
 mod founding;
+pub mod generations;
 mod gossip;
 mod hello;
 mod level;
@@ -258,7 +259,9 @@ impl Replica for Member {
     }
 
     async fn read_barrier(&self) -> Result<(), String> {
-        if self.is_alone() {
+        if self.0.has_rival_generation() {
+            return Err(generations::DISPUTE.into());
+        } else if self.is_alone() {
             return Ok(());
         }
         let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
@@ -333,8 +336,14 @@ impl View {
 }
 
 impl Shared {
+    fn has_rival_generation(&self) -> bool {
+        self.seat.get().is_some_and(|seat| self.map.has_rival_generation(seat.partition))
+    }
+
     fn bar_to_commits(&self) -> Option<&'static str> {
-        if self.view.borrow().awaits_copy {
+        if self.has_rival_generation() {
+            return Some(generations::DISPUTE);
+        } else if self.view.borrow().awaits_copy {
             return Some(
                 "a forced recovery has left one copy, so commits wait for a second: `cluster \
                  replace` a lost node, or start it on an empty directory",
