@@ -35,7 +35,8 @@ pub fn plan(partition: u32, generation: u64, machines: &[Machine]) -> Placement 
 }
 
 /// The generation for a partition that takes the place of one in generation `lost`. It goes by the
-/// clock, so that a command with an old map does not repeat an earlier one's.
+/// clock only so that a command with an old map does not repeat an earlier one's. Which of two may serve
+/// is for [`generations`](shardroot_server::cluster::generations) to say.
 pub fn generation_after(lost: u64) -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().max(lost + 1)
 }

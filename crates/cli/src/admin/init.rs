@@ -17,7 +17,7 @@ use super::topology::Topology;
 pub async fn init(
     fleet: &Fleet,
     topology: &Topology,
-    overrides: Overrides,
+    overrides: &Overrides,
     patience: Patience,
 ) -> Result<ClusterMap> {
     let machines = topology.partitions.concat();
@@ -44,7 +44,7 @@ pub async fn init_as(
     nodes: &[Description],
     witnesses: &[Description],
     (planned, pooled): (ClusterMap, BTreeMap<u32, u32>),
-    (overrides, noting): (Overrides, &Noting),
+    (overrides, noting): (&Overrides, &Noting),
     patience: Patience,
 ) -> Result<ClusterMap> {
     let earlier = existing(fleet, &[nodes, witnesses].concat()).await?;
@@ -84,7 +84,7 @@ pub async fn init_as(
         founders.push((number, founder));
     }
     losses.extend(seeding::check_cluster(&founders, overrides)?);
-    seeding::accept(&losses, overrides.accept_data_loss)?;
+    overrides.consent.accept(&losses)?;
     let shards = Shards {
         asked: topology.shards,
         usual: nodes.iter().find_map(create::shards_of),

@@ -10,16 +10,17 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
-use shardroot_server::cluster::map;
+use shardroot_server::cluster::{generations, map};
 use shardroot_wire::pb::{
     ClusterMap, Description, Intent, Placement, RestoreRequest, Role, Seat, StoreId,
 };
 
 use super::archive::Archive;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
-use super::seeding::{self, Overrides};
+use super::seeding::Overrides;
 use super::topology::Topology;
 use super::{catalogue, create, init};
+use crate::args::Consent;
 use crate::runtime::block_on;
 
 /// How often nodes are asked to restore, if they keep coming back without what they had.
@@ -33,8 +34,8 @@ pub struct Restore<'a> {
     pub at: Option<shardroot_backup::Moment>,
     /// The most bytes a second for each node to read, or 0.
     pub rate: u64,
-    /// A partition with no backup starts empty.
-    pub accept_data_loss: bool,
+    /// It may let a partition with no backup start empty.
+    pub consent: &'a Consent,
     /// The operator says that the old cluster is gone, so this one may have its name.
     pub take_over: bool,
     pub noting: &'a create::Noting,
@@ -61,7 +62,7 @@ impl Restore<'_> {
             self.at.is_none() || !roots.is_empty() || partitions.len() < saved,
             "that time is before the cluster's first commit: check the date, and its offset from UTC"
         );
-        seeding::accept(&losses, self.accept_data_loss)?;
+        self.consent.accept(&losses)?;
         self.check_fit(&roots).map(|()| roots)
     }
 
@@ -122,7 +123,7 @@ impl Restore<'_> {
         }
         block_on(async {
             // The roots were checked for each partition, which the seeds' labels could only repeat.
-            let overrides = Overrides { renumber: true, accept_data_loss: true };
+            let overrides = &Overrides { renumber: true, consent: Consent::to_any() };
             let (fleet, patience) = (self.fleet, self.patience);
             let mut map = init::init_as(
                 fleet,
@@ -244,7 +245,7 @@ impl Restore<'_> {
         let found = Vec::from_iter(roots.iter().filter_map(|(&number, it)| Some((number, (*it)?))));
         let mut losses = self.archive.lost_letters(&found)?;
         if roots.len() < live || !self.archive.lacks_positions(&found)? {
-            return seeding::accept(&losses, self.accept_data_loss);
+            return self.consent.accept(&losses);
         }
         let all = 0..self.topology.partitions.len() as u32;
         let rootless = all.filter(|number| found.iter().all(|it| it.0 != *number));
@@ -255,7 +256,7 @@ impl Restore<'_> {
              backups of all cover"
         );
         losses.push(loss);
-        seeding::accept(&losses, self.accept_data_loss)
+        self.consent.accept(&losses)
     }
 
     /// The shard count of each partition that starts empty, and is of the pool. One with no backup at
@@ -302,10 +303,11 @@ impl Restore<'_> {
             map.cluster.clone_from(&old.cluster);
         }
         let noted = self.archive.restarts.values().flatten().map(|it| it.generation);
-        let latest = old.placements.iter().map(|it| it.generation).chain(noted).max().unwrap_or(0);
-        let generation = create::generation_after(latest);
+        let succeeds = generations::named(&old.placements, noted);
+        let generation = create::generation_after(succeeds.iter().copied().max().unwrap_or(0));
         for plan in &mut map.placements {
             (plan.generation, plan.intent) = (generation, Some(self.intent()));
+            plan.succeeds.clone_from(&succeeds);
             let retired = map::placement(old, plan.partition).and_then(|old| old.retired);
             if let Some(last) = retired.filter(|_| plan.hosts.is_empty()) {
                 *plan = map::retired(plan.partition, generation, last);

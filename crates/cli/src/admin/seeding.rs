@@ -6,32 +6,18 @@ use anyhow::{Result, bail, ensure};
 use shardroot_store::Info;
 use shardroot_wire::pb::{Description, Placement, Seat, StoreId};
 
+use crate::args::Consent;
+
 /// Mistakes that an operator may declare to be none.
-#[derive(clap::Args, Clone, Copy, Default)]
+#[derive(clap::Args, Clone, Default)]
 pub struct Overrides {
     /// Let a store seed another partition than the one that it came from, or several
     // It gains no speed. Off, because the wrong backup would pass for the right one. Turn it on to
     // split or move a partition on purpose: journal/bugs/115-recreate-takes-foreign-store.md.
     #[arg(long)]
     pub renumber: bool,
-    /// Let a partition that is being restored or recreated start empty, or from an older root than
-    /// one of its old nodes has
-    // It gains no speed. Off, because saved commits may go. Turn it on when the copies that had
-    // them are gone for good: journal/epochs.md.
-    #[arg(long)]
-    pub accept_data_loss: bool,
-}
-
-/// Refuses `losses`, unless the operator has `accepted` them. One flag covers all, so all are named.
-pub fn accept(losses: &[String], accepted: bool) -> Result<()> {
-    ensure!(
-        losses.is_empty() || accepted,
-        "nothing was changed, since saved commits may be lost. To go on all the same, add \
-         --accept-data-loss:\n  {}",
-        losses.join("\n  ")
-    );
-    losses.iter().for_each(|loss| tracing::warn!("accepted: {loss}"));
-    Ok(())
+    #[command(flatten)]
+    pub consent: Consent,
 }
 
 /// Notes in `plan` what its `founder` holds. It is a loss if that is less than an earlier run saw.
@@ -70,7 +56,7 @@ pub fn foreign_groups(founder: &Description) -> Option<String> {
 }
 
 /// Refuses a `founder` that holds the data of another partition than `number`.
-pub fn check_number(number: u32, founder: &Description, overrides: Overrides) -> Result<()> {
+pub fn check_number(number: u32, founder: &Description, overrides: &Overrides) -> Result<()> {
     let origin = founder.seed.and_then(|seed| seed.partition);
     match origin.filter(|&origin| origin != number && !overrides.renumber) {
         Some(origin) => bail!(
@@ -88,7 +74,7 @@ pub fn check_store(
     (cluster, number, recreated): (u64, u32, bool),
     founder: &Description,
     seats: &[Seat],
-    overrides: Overrides,
+    overrides: &Overrides,
 ) -> Result<()> {
     let Some(seed) = founder.seed.filter(|_| !overrides.renumber) else { return Ok(()) };
     let id = |store: Option<StoreId>| store.map(|store| (store.id_high, store.id_low));
@@ -116,7 +102,7 @@ pub fn check_store(
 /// Checks the `founders` of a new cluster's partitions, each with its number, and gives the losses.
 pub fn check_cluster(
     founders: &[(u32, &Description)],
-    overrides: Overrides,
+    overrides: &Overrides,
 ) -> Result<Vec<String>> {
     let mut stores = BTreeMap::new();
     for &(number, founder) in founders {

@@ -105,6 +105,12 @@ impl<'a> Sides<'a> {
         Ok(side)
     }
 
+    /// What decides the loss if a partition goes on from the node `kept`: its last root, and each side's.
+    pub fn facts(&self, kept: &Description) -> Vec<String> {
+        let end = |node: &Description| format!("{:?}", node.last_head);
+        self.foremost().map(end).chain([format!("from {}", end(kept))]).collect()
+    }
+
     /// A line for each.
     pub fn list(&self) -> String {
         let describe = |node: &&Description| format!("{} at seq {}", node.addr, seq_of(node));

@@ -1,20 +1,24 @@
 //! Checks that new nodes may take the place of a lost partition.
 
 use anyhow::{Result, bail, ensure};
-use shardroot_wire::pb::{Description, Placement, Seed};
+use shardroot_server::cluster::{generations, map};
+use shardroot_store::Level;
+use shardroot_wire::pb::{ClusterMap, Description, Placement, Seed};
 
+use super::create;
 use super::fleet::{self, ASKING, Fleet, Report};
-use super::seeding::Overrides;
+use super::topology::Machine;
+use crate::args::Consent;
 
 /// Refuses `new` nodes for a partition that is not `lost`, and gives the losses if they take its place.
 pub async fn check(
     fleet: &Fleet,
     lost: &Placement,
     new: &[Description],
-    overrides: Overrides,
+    consent: &Consent,
 ) -> Result<Vec<String>> {
     let (number, seed) = (lost.partition, seed_seq(new));
-    let old = match overrides.accept_data_loss {
+    let old = match consent.is_to_any() {
         true => fleet.survey(lost, ASKING).await,
         false => fleet.survey_survivors(lost).await,
     };
@@ -40,8 +44,7 @@ pub async fn check(
             planned.host.addr
         );
     }
-    let mut losses =
-        Vec::from_iter(check_not_empty(Some(lost), new).err().map(|it| it.to_string()));
+    let mut losses = Vec::from_iter(if_empty(Some(lost), new));
     // One that has lost its seat still has its store, unless that is the seed.
     let is_survivor =
         |it: &&Description| it.seat.is_some() || new.iter().all(|new| new.addr != it.addr);
@@ -85,16 +88,52 @@ pub async fn check(
     Ok(losses)
 }
 
-/// Refuses `new` nodes that hold nothing, unless the partition was never more than planned.
-pub fn check_not_empty(lost: Option<&Placement>, new: &[Description]) -> Result<()> {
-    let Some(lost) = lost.filter(|it| it.version > 0 || it.generation > 0) else { return Ok(()) };
-    ensure!(
-        seed_seq(new) > 0,
+/// The plan for `machines` to take the place of `lost`. It comes after the generation of their seed too.
+pub fn plan(
+    map: &ClusterMap,
+    lost: &Placement,
+    machines: &[Machine],
+    new: &[Description],
+) -> Placement {
+    let seeds = new.iter().flat_map(|it| it.seed).filter(|it| it.partition == Some(lost.partition));
+    let succeeds = generations::named([lost], seeds.filter_map(|seed| seed.generation));
+    let generation = create::generation_after(succeeds.iter().copied().max().unwrap_or(0));
+    // Release 0.5.0 would drop the names.
+    let succeeds = if map.level() >= Level::FIVE { succeeds } else { Vec::new() };
+    Placement { succeeds, ..create::plan(lost.partition, generation, machines) }
+}
+
+/// The loss if `new` nodes hold nothing, unless the partition was never more than planned.
+pub fn if_empty(lost: Option<&Placement>, new: &[Description]) -> Option<String> {
+    let lost = lost.filter(|it| (it.version > 0 || it.generation > 0) && seed_seq(new) == 0)?;
+    Some(format!(
         "none of these nodes holds any commit, so partition {} would start empty, and its old \
-         nodes could never serve again. Start those, or restore a backup on one of these, or add \
-         --accept-data-loss",
+         nodes could never serve again. Start those, or restore a backup on one of these",
         lost.partition
+    ))
+}
+
+/// Gives up the recreations of `partition` that rival the one in `map`, which has the node to `keep`.
+pub async fn keep(
+    fleet: &Fleet,
+    map: &mut ClusterMap,
+    partition: u32,
+    keep: Option<&str>,
+    consent: &Consent,
+) -> Result<()> {
+    let held = map::placement(map, partition).expect("it has rivals").clone();
+    let addrs = Vec::from_iter(held.hosts.iter().map(|host| host.addr.as_str()));
+    ensure!(
+        keep.is_some_and(|keep| addrs.contains(&keep)),
+        "nothing was changed, since partition {partition} was created again twice, by commands that \
+         knew nothing of each other. To go on from {}, run this again with --keep and one of those. To \
+         go on from the others, stop these, and recreate it from a copy of theirs",
+        addrs.join(", ")
     );
+    let loss = |rival| format!("all that partition {partition} saved in generation {rival}");
+    consent.accept(&Vec::from_iter(generations::rivals(&held).map(loss)))?;
+    map::merge(map, [Placement { succeeds: generations::named([&held], []), ..held }]);
+    fleet.spread(map).await;
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! Arguments that several commands take.
 
 mod backups;
+mod consent;
 mod member;
 mod scrub;
 mod store;
@@ -8,6 +9,7 @@ mod target;
 mod units;
 
 pub use backups::{BackupArgs, BackupKey};
+pub use consent::Consent;
 pub use member::MemberArgs;
 pub use scrub::ScrubArgs;
 pub use store::{Create, StoreArgs, default_memory};

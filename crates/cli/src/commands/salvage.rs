@@ -7,6 +7,7 @@ use serde_json::json;
 use shardroot_store::env::Env;
 use shardroot_store::image::Salvage;
 
+use crate::args::Consent;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -14,11 +15,8 @@ pub struct Args {
     /// A lone store's directory. Its node must be stopped
     #[arg(long)]
     dir: PathBuf,
-    /// Go on, though the commits from the damage on are lost. Without this, the command only explains
-    // It gains no speed. Off, because saved commits may go. Turn it on when no backup has more
-    // than it would keep: journal/garbled-records.md.
-    #[arg(long)]
-    accept_data_loss: bool,
+    #[command(flatten)]
+    consent: Consent,
     /// Count what cannot be read as damage, though a read error may pass and the commits be sound
     // It gains no speed. Off, because sound commits may go. Turn it on when the error has lasted:
     // journal/bugs/918-salvage-drops-sound-commits-after-read-errors.md.
@@ -50,13 +48,18 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             shards.join(", ")
         ),
     };
-    let also = if shards.is_empty() { "" } else { " and --accept-partial-commits" };
+    let consent = args.consent.lacking(&[format!("{head:?} to {seen}"), earlier.clone()]);
+    let is_partial = !shards.is_empty() && !args.accept_partial_commits;
+    let flags = Vec::from_iter(
+        consent.into_iter().chain(is_partial.then(|| "--accept-partial-commits".into())),
+    );
     ensure!(
-        args.accept_data_loss && (shards.is_empty() || args.accept_partial_commits),
+        flags.is_empty(),
         "the store can go on from seq {}, in a new epoch. All later commits are then lost, also \
          those that were confirmed as saved. {reach}.{earlier} Copy the directory, and unless a \
-         backup has more, add --accept-data-loss{also}",
-        head.seq
+         backup has more, add {}",
+        head.seq,
+        flags.join(" and ")
     );
     salvage.accept_loss()?;
     out.line_as(

@@ -81,7 +81,7 @@ impl LocalCluster {
         });
         let create = async {
             if !created {
-                init(&fleet, &self.layout.topology(), Default::default(), Patience::default())
+                init(&fleet, &self.layout.topology(), &Default::default(), Patience::default())
                     .await?;
                 self.layout.created = true;
                 self.layout.save(&self.dir)?;

@@ -346,11 +346,12 @@ fn a_restored_partition_serves_only_what_a_reconcile_gives_it() {
     std::fs::remove_dir_all(dir).and_then(|()| std::fs::create_dir(dir)).unwrap();
     let _node = pool.cluster.restart(1);
     recreate(" --groups");
-    pool.call("cluster reconcile").run().fails_with("--accept-data-loss");
+    let consent = pool.call("cluster reconcile").run().consent();
+    pool.call("cluster reconcile --accept-data-loss=00000000").run().fails_with("not the loss");
     pool.call(&format!("get --group={stays} k --timeout=1s"))
         .run()
         .fails_with("no partition served");
-    assert_eq!(pool.last("cluster reconcile --accept-data-loss")["verdict"], "emptied");
+    assert_eq!(pool.last(&format!("cluster reconcile {consent}"))["verdict"], "emptied");
     assert_eq!([get(&stays), get(&leaves)], [json!(null), json!("new")]);
 }
 

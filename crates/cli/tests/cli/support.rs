@@ -161,6 +161,14 @@ impl Ran {
         self
     }
 
+    /// The flag with which a command that has only explained says to accept its losses.
+    #[track_caller]
+    pub fn consent(self) -> String {
+        let said = self.fails_with("--accept-data-loss=").stderr;
+        let flag = &said[said.find("--accept-data-loss=").unwrap()..];
+        flag.split([' ', ':', '\n']).next().unwrap().to_owned()
+    }
+
     /// Requires the failure of a node that no supervisor should start again.
     #[track_caller]
     pub fn left_over_with(self, words: &str) -> Self {

@@ -314,7 +314,8 @@ fn a_garbled_last_record_with_no_stamps_is_dropped_only_by_a_salvage() {
         let opened = open();
         assert!(!opened.status.success(), "it stepped back to {:?}", opened.lines());
         opened.fails_with("start that release once");
-        shardroot(["salvage", "--accept-data-loss"]).dir(&dir).run().success();
+        let consent = shardroot(["salvage"]).dir(&dir).run().consent();
+        shardroot(["salvage", &consent]).dir(&dir).run().success();
         assert_eq!(open().success().last()["root"], results[results.len() - 2]["root"]);
         shardroot(["verify"]).dir(&dir).run().success();
     }

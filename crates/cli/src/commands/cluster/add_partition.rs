@@ -86,8 +86,8 @@ async fn add_before(
             let Some(lost) = map::live(&map).find(|it| it.partition == number) else {
                 bail!("the cluster has no partition {number}: leave --recreate out to add one");
             };
-            losses = succession::check(&fleet, lost, &nodes, args.overrides).await?;
-            let plan = create::plan(number, create::generation_after(lost.generation), &args.nodes);
+            losses = succession::check(&fleet, lost, &nodes, &args.overrides.consent).await?;
+            let plan = succession::plan(&map, lost, &args.nodes, &nodes);
             // One that was only planned was still to start from some store.
             let seq = lost.intent.filter(|_| lost.version == 0).map_or(0, |intent| intent.seq);
             Placement { intent: Some(Intent { seq, ..Intent::default() }), ..plan }
@@ -111,21 +111,20 @@ async fn add_before(
     create::check_unplaced(&map, &plan)?;
     let founder = create::founder(&plan, &nodes)?;
     let recreated = plan.generation > 0;
-    if recreated && founder.seat.is_none() && losses.is_empty() && !args.overrides.accept_data_loss
-    {
-        succession::check_not_empty(map::placement(&map, number), &nodes)?;
+    if recreated && founder.seat.is_none() && losses.is_empty() {
+        losses.extend(succession::if_empty(map::placement(&map, number), &nodes));
     }
     let merged = seeding::foreign_groups(founder).filter(|_| !recreated || args.overrides.renumber);
     losses.extend(seeding::keep_to(&mut plan, founder).into_iter().chain(merged));
-    if recreated && !args.overrides.accept_data_loss {
+    if recreated && !args.overrides.consent.is_to_any() {
         losses.extend(letters::lost_in_recreation(&fleet, &map, number, founder).await);
     }
-    seeding::accept(&losses, args.overrides.accept_data_loss)?;
+    args.overrides.consent.accept(&losses)?;
     let reports = census::take(&fleet, map::partitions(&map)).await?;
     let answers = || reports.iter().flatten().flat_map(|report| &report.answer);
     let seats: Vec<Seat> = answers().flat_map(|node| node.seat.clone()).collect();
-    seeding::check_number(number, founder, args.overrides)?;
-    seeding::check_store((cluster.nonce, number, recreated), founder, &seats, args.overrides)?;
+    seeding::check_number(number, founder, &args.overrides)?;
+    seeding::check_store((cluster.nonce, number, recreated), founder, &seats, &args.overrides)?;
     let usual = seats.iter().min_by_key(|seat| seat.partition != number).and_then(|it| it.store);
     let shards = Shards {
         asked: args.shards,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
-use shardroot_server::cluster::{LEASE_WAIT, map};
+use shardroot_server::cluster::{LEASE_WAIT, generations, map};
 use shardroot_wire::pb::{Description, ForceRecoverRequest, Host, Placement};
 use tonic::Code;
 
@@ -14,6 +14,8 @@ use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
 use crate::admin::number::{self, Number};
 use crate::admin::off::Off;
 use crate::admin::sides::{self, Sides};
+use crate::admin::succession::{self, seq_of};
+use crate::args::Consent;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -21,12 +23,8 @@ pub struct Args {
     /// The partition that waits, or `catalogue`
     #[arg(long, value_name = "P", value_parser = number::parse)]
     partition: u32,
-    /// Go on, though commits that only the missing nodes have are lost. Without this, the command
-    /// only explains
-    // It gains no speed. Off, because saved commits may go. Turn it on when the copies that had
-    // them are gone for good: journal/epochs.md.
-    #[arg(long)]
-    accept_data_loss: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     off: Off,
     /// If an earlier forced recovery has parted the nodes that answer: one of the side to go on from
@@ -55,12 +53,18 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     let (number, name) = (args.partition, map::name(args.partition));
     let (fleet, mut map) = args.seeds.connect().await?;
     let placement = sides::search(&fleet, &args.seeds.addr, &mut map, number).await?;
+    let has_rivals = generations::rivals(&placement).next().is_some();
+    if has_rivals {
+        succession::keep(&fleet, &mut map, number, args.keep.as_deref(), &args.consent).await?;
+    }
     let reports = fleet.survey_survivors(&placement).await;
-    if let Some((leader, node)) = fleet::leader(&reports) {
+    if has_rivals && fleet::leader(&reports).is_some() {
+        return fleet.await_leader(&placement, args.patience).await;
+    } else if let Some((leader, node)) = fleet::leader(&reports) {
         // A leader accepts this only while its commits wait for a second copy.
         let waiver = ForceRecoverRequest { one_copy: true, ..<_>::default() };
         if args.one_copy
-            && args.accept_data_loss
+            && args.consent.is_given()
             && node.members.iter().filter(|it| it.voter).count() == 1
             && force(&fleet, &[node], waiver).await.is_ok()
         {
@@ -90,13 +94,18 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         !holders.is_empty(),
         "no node that answers holds {name}:{nodes}\nIf it is lost, {remedy}"
     );
-    ensure!(
-        args.accept_data_loss,
-        "{name} waits:{nodes}\nForcing it on LOSES every saved commit that only the \
-         missing or emptied nodes had, and clients may have been told of those. If a node's disk \
-         can still be read, start that node instead. Otherwise make sure that the missing nodes \
-         are off, name them with --off, and run this again with --accept-data-loss"
-    );
+    if let Some(flag) = args.consent.lacking(&sides.facts(holders[0])) {
+        let (from, seq) = (&holders[0].addr, seq_of(holders[0]));
+        let others =
+            is_parted.then(|| format!(" Of these sides only its own is kept:{}\n", sides.list()));
+        bail!(
+            "{name} waits:{nodes}\nForcing it on from {from}, at seq {seq}, LOSES every saved commit \
+             that only the missing or emptied nodes had, and clients may have been told of those.{}If a \
+             node's disk can still be read, start that node instead. Otherwise make sure that the \
+             missing nodes are off, name them with --off, and run this again with {flag}",
+            others.as_deref().unwrap_or(" ")
+        );
+    }
     // The log of a node that was replaced long ago names others that were, too.
     let listed = map::placement(&map, number).into_iter().flat_map(|it| &it.hosts);
     let members = listed.chain(sides.foremost().flat_map(sides::members));

@@ -62,7 +62,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         crate::runtime::block_on(init(
             &Fleet::new(&args.tls)?,
             &topology,
-            args.overrides,
+            &args.overrides,
             args.patience,
         ))?
     };

@@ -13,7 +13,7 @@ use crate::admin::fleet::{Fleet, Patience};
 use crate::admin::init::with_catalogue;
 use crate::admin::restore::Restore;
 use crate::admin::topology::{Machine, Topology, check_partition};
-use crate::args::{BackupKey, Size, TlsArgs};
+use crate::args::{BackupKey, Consent, Size, TlsArgs};
 use crate::commands::restore::{InFlightArg, parse_time};
 use crate::output::Output;
 
@@ -44,12 +44,8 @@ pub struct Args {
     // when the old cluster is gone: journal/scheduled-backups.md.
     #[arg(long)]
     take_over: bool,
-    /// Let a partition that has no backup start empty, and one whose newest is missing start from
-    /// the last that is left
-    // It gains no speed. Off, because saved commits may go. Turn it on when the copies that had
-    // them are gone for good: journal/epochs.md.
-    #[arg(long)]
-    accept_data_loss: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     noting: create::Noting,
     #[command(flatten)]
@@ -81,7 +77,7 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
         topology: &topology,
         at: args.at.map(|time| args.in_flight.at(time)),
         rate: args.rate.map_or(0, |size| size.0),
-        accept_data_loss: args.accept_data_loss,
+        consent: &args.consent,
         take_over: args.take_over,
         noting: &args.noting,
         patience: args.patience,

@@ -46,9 +46,9 @@ fn one_survivor_waits_until_an_operator_accepts_the_risk() {
     rig.destroy(lost);
     rig.destroy(also_lost);
     rig.status_when("it has no leader", |status| reports(status, "no leader"));
-    rig.call(&force).run().fails_with("--accept-data-loss");
+    let consent = rig.call(&force).run().consent();
 
-    rig.call(&force).args(["--accept-data-loss"]).run().success();
+    rig.call(&force).args([consent]).run().success();
     assert_eq!(rig.get(survivor, 0), "kept");
     let alone = rig.put(survivor, 0, "on one disk").args(["--timeout=1s"]).run();
     assert!(!alone.status.success(), "a commit has one copy");
@@ -59,6 +59,29 @@ fn one_survivor_waits_until_an_operator_accepts_the_risk() {
     rig.healthy();
     rig.destroy(survivor);
     assert_eq!(rig.get(3, 0), "after");
+}
+
+#[test]
+fn a_token_does_not_accept_the_loss_of_a_node_that_has_gone_since() {
+    let mut rig = Rig::three(&[]);
+    let [lost, ahead, behind] = rig.roles();
+    rig.kill(behind);
+    rig.put(lost, 0, "kept").run().success();
+    rig.destroy(lost);
+    rig.kill(ahead);
+    [ahead, behind].into_iter().for_each(|node| rig.start(node));
+    let force = ["cluster", "force-recover", "--partition=0"];
+    let consent = eventually("both answer", || {
+        let ran = rig.call_at(behind, &force).run();
+        ran.stderr.contains(&format!("from {}, at seq 1", rig.addr(ahead))).then(|| ran.consent())
+    });
+    rig.kill(ahead);
+    rig.call(&force).args([&consent]).run().fails_with("not the loss that you accepted");
+    rig.start(ahead);
+    eventually("it is back", || {
+        rig.call(&force).args([&consent]).run().status.success().then_some(())
+    });
+    assert_eq!(rig.get(ahead, 0), "kept");
 }
 
 #[test]

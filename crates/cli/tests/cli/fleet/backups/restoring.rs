@@ -198,10 +198,13 @@ fn the_refusal_names_every_loss_that_the_override_would_accept() {
         fs::remove_file(place.join(format!("backups/{number:010}.backup"))).unwrap();
     };
     drop(old);
-    (0..2).for_each(lose_newest);
-    let refused = plan(all.path()).run().fails_with("--accept-data-loss");
-    refused.fails_with("partition 0").fails_with("partition 1");
-    let roots = plan(all.path()).args(["--accept-data-loss"]).run().success().lines();
+    lose_newest(0);
+    let consent = plan(all.path()).run().consent();
+    lose_newest(1);
+    let refused =
+        plan(all.path()).args([consent]).run().fails_with("not the loss that you accepted");
+    let consent = refused.fails_with("partition 0").fails_with("partition 1").consent();
+    let roots = plan(all.path()).args([consent]).run().success().lines();
     assert!(roots.len() == 2 && roots.iter().all(|it| it["seq"] == 1), "{roots:?}");
 }
 
