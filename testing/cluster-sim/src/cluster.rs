@@ -11,7 +11,7 @@ use shardroot_sim::{Process, Rng, Timeline, World};
 use shardroot_store::{Info, Level, Options, Read, Scan};
 
 use crate::clients::Client;
-use crate::{Catalogue, History, Network, Node};
+use crate::{Catalogue, History, Network, Node, Upgrade};
 
 /// Shards in a simulated store.
 pub const SHARDS: u32 = 6;
@@ -68,6 +68,8 @@ pub struct Cluster {
     pub catalogue: Option<Catalogue>,
     /// What clients and observers have seen.
     pub history: History,
+    /// How far its upgrade has come.
+    pub upgrade: Upgrade,
     /// What stores are opened with.
     pub options: Options,
     /// The level of the cluster, as a process knows it when it starts.
@@ -101,6 +103,7 @@ impl Cluster {
             catalogue: Some(Catalogue::new(seed)),
             last_members: vec![0, 1, 2],
             history: History::default(),
+            upgrade: Upgrade::default(),
             options: Options {
                 identity: Some(Info { id: seed.into(), epoch: 1, shards: SHARDS }),
                 memory: 256 << 10,

@@ -14,6 +14,7 @@ mod medium;
 mod network;
 mod node;
 mod observers;
+mod releases;
 mod storm;
 mod trace;
 
@@ -22,8 +23,9 @@ pub use cluster::{Cluster, SHARDS, ms};
 pub use history::History;
 pub use network::Network;
 pub use node::Node;
+pub use releases::{Release, Upgrade};
 pub use storm::{
     born_storm, growth_storm, hang_storm, member_storm, stop_storm, storm, succession_storm,
-    traced_storm,
+    traced_storm, upgrade_storm,
 };
 pub use trace::Trace;

@@ -15,6 +15,7 @@ use shardroot_sim::Process;
 use shardroot_store::{Bytes, Result, ShardId};
 
 use crate::Cluster;
+use crate::Release;
 use crate::cluster::{Agenda, Task};
 use crate::lines::Line;
 
@@ -30,6 +31,7 @@ pub(crate) struct Life {
 #[derive(Clone)]
 pub(crate) struct SimHost {
     pub node: usize,
+    pub release: Release,
     process: Process,
     agenda: Agenda,
     /// What the present poll has asked of the cluster.
@@ -42,8 +44,14 @@ impl Cluster {
     pub(crate) fn begin_replica(&mut self, node: usize) -> Result<()> {
         let (process, agenda) = (self.nodes[node].process.clone(), self.agenda.clone());
         let (stop, stopping) = oneshot::channel();
-        let host =
-            SimHost { node, process, agenda, calls: Arc::default(), stopping: stopping.shared() };
+        let host = SimHost {
+            node,
+            release: self.nodes[node].release,
+            process,
+            agenda,
+            calls: Arc::default(),
+            stopping: stopping.shared(),
+        };
         let (own, fetching) = (host.clone(), self.fetching);
         let future = Box::pin(async move { life::live(&own, &own.process.env(), fetching).await });
         self.nodes[node].life = Some(Life { future, host, stop: Some(stop) });

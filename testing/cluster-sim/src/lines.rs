@@ -7,10 +7,10 @@ use futures_util::future::{Either, select};
 use shardroot_replication::life::{self, Opening, Reader};
 use shardroot_replication::{Input, Status};
 use shardroot_sim::Process;
-use shardroot_store::{Bytes, Result};
+use shardroot_store::{Bytes, Error, Result};
 
 use crate::life::SimHost;
-use crate::{Cluster, Node, ms};
+use crate::{Cluster, Node, Release, ms};
 
 /// How long a connection takes to notice that its peer is silent.
 const PING_TIMEOUT: Duration = ms(1500);
@@ -30,7 +30,11 @@ impl Line {
         opening: Opening,
     ) -> Result<(Self, Bytes), String> {
         let caller = host.node.to_string();
+        let is_old = host.release == Release::Last;
         let open = move |node: &Node, status: Status| {
+            if is_old && node.release != Release::Last {
+                return Err(Error::Invalid("its files are in a later format".into()));
+            }
             let opened =
                 node.pins.open(&node.process.read_only_env(), &status, &caller, opening)?;
             Ok((opened, node.process.clone()))

@@ -5,4 +5,5 @@ use shardroot_store::Level;
 const _: () = Level::FOUR.assert_spoken();
 
 pub(crate) mod membership;
+mod process;
 mod recoveries;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use shardroot_cluster_sim::{
     Arbiter, growth_storm, hang_storm, member_storm, stop_storm, storm, succession_storm,
-    traced_storm,
+    traced_storm, upgrade_storm,
 };
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -92,6 +92,21 @@ fn every_promise_holds_through_planned_stops() {
     for what in
         ["warm-ups", "warm-ups cut short", "restarts after a drain", "stops with no handover"]
     {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 5, "too few {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_through_an_upgrade() {
+    let runs = run_seeds(upgrade_storm, 150);
+    for what in [
+        "rises that are struck before they are saved",
+        "nodes taken back",
+        "last old voters upgraded beside a drain",
+        "nodes that go back below the floor",
+        "images installed",
+    ] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 5, "too few {what}");
     }
