@@ -317,8 +317,9 @@ async fn call(
     addr: &str,
     seat: &Seat,
     digest: u64,
-    ClusterMap { placements, level, .. }: ClusterMap,
+    news: ClusterMap,
 ) -> Result<Option<ClusterMap>, Status> {
+    let (level, placements) = (news.level().number(), news.placements);
     let cluster = seat.cluster.clone();
     let request =
         pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements, level };
@@ -334,6 +335,7 @@ pub async fn answer(
     check_version(version)?;
     seat::check_cluster(shared.seat()?, cluster.as_ref())?;
     if !placements.is_empty() {
+        super::releases::check_news(level, shared.map.load().level())?;
         shared.absorb_map(ClusterMap { cluster, placements, level }).await?;
     }
     let differs = *shared.map.digest.borrow() != digest;

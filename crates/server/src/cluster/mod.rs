@@ -13,6 +13,8 @@
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip`, `generations` | Where every partition lives |
 //! | `level` | When an upgrade has reached them all |
+//! | `map`, `gossip` | Where every partition lives |
+//! | `level`, `releases` | When an upgrade has reached them all, and whose calls are refused from then on |
 //! | `catalogue`, `lone_listing` | Who may vote in each |
 //! | `control`, `relay`, `claims` | The operator's requests |
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
@@ -36,6 +38,7 @@ pub mod map;
 mod metered;
 mod peer;
 mod relay;
+pub(crate) mod releases;
 mod restore;
 mod seat;
 mod source;

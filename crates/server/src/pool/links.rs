@@ -111,6 +111,7 @@ impl Fleet for Links {
             header,
             cluster: standing.cluster,
             call: records::encode(&call),
+            highest: shardroot_store::Level::HIGHEST.number(),
             caller,
         };
 

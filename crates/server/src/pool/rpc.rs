@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::stream::Empty;
 use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
 use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
+use shardroot_store::Level;
 use shardroot_wire::pb::controller_server::ControllerServer;
 use shardroot_wire::pb::feeds_server::FeedsServer;
 use shardroot_wire::pb::groups_server::{Groups, GroupsServer};
@@ -18,6 +19,7 @@ use tonic::service::RoutesBuilder;
 use tonic::{Request, Response, Result, Status};
 
 use super::steering::Steering;
+use crate::cluster::releases;
 use crate::net::Who;
 use crate::service::{Service, misrouted};
 
@@ -187,6 +189,8 @@ impl Groups for Rpc {
 #[tonic::async_trait]
 impl Pool for Rpc {
     async fn call(&self, request: Request<pb::PoolCall>) -> Result<Response<pb::PoolReply>> {
+        let level = self.0.replica.store().map_or(Level::LOWEST, |store| store.levels().level);
+        releases::check_call(request.get_ref(), level)?;
         self.0.check_caller(request.get_ref())?;
         let pb::PoolCall { header, call, .. } = request.into_inner();
         let call = records::decode(&call).map_err(status_of)?;
