@@ -88,6 +88,10 @@ impl Storm {
             old.into_iter().for_each(|other| self.cluster.upgrade(other));
             self.cluster.run_for(LONGEST_FAULT);
         }
+        assert!(
+            self.cluster.upgrade.saved.may_have_old_peers(),
+            "the drain has not held the floor"
+        );
         self.cluster.count("nodes taken back");
         self.old_disks.remove(&node);
         self.cluster.take_back(node);

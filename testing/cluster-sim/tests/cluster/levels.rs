@@ -79,6 +79,35 @@ fn a_node_that_goes_back_as_the_floor_rises_is_refused_by_name() {
 }
 
 #[test]
+fn a_later_leader_sends_nothing_to_an_old_start_that_it_met_below_the_floor() {
+    let (mut cluster, [leader, other, heir]) = all_but_one(0);
+    assert_eq!(cluster.request(leader, Request::Reserve { node: id(other), token: 1 }), Ok(()));
+    cluster.upgrade(heir);
+    cluster.await_health();
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.upgrade.saved, Levels::LOWEST, "a drain holds the floor down");
+
+    // Only the heir hears that it has started again, on the last release.
+    cluster.network.cuts.extend([(leader, other), (other, leader)]);
+    cluster.upgrade.has_strayed = true;
+    let disk = cluster.nodes[other].machine.disk().copy();
+    cluster.take_back(other);
+    cluster.swap_disk(other, disk);
+    cluster.start(other);
+    cluster.run_for(ms(100));
+    assert_eq!(cluster.request(leader, Request::CancelReservation(id(other))), Ok(()));
+    cluster.wait_for("the floor", |it| !it.upgrade.saved.may_have_old_peers());
+    assert_eq!(cluster.request(leader, Request::HandOver(Some(id(heir)))), Ok(()));
+    cluster.network.heal();
+    cluster.run_for(ms(3000));
+    await_commit(&mut cluster);
+    assert_eq!(saved(&cluster, other), Some(Levels::LOWEST));
+    cluster.upgrade(other);
+    await_rise(&mut cluster);
+    cluster.finish();
+}
+
+#[test]
 fn a_forced_recovery_keeps_the_levels_of_its_log() {
     let (mut cluster, [_, _, old]) = all_but_one(0);
     cluster.upgrade(old);
