@@ -3,9 +3,12 @@
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
+import traceback
 from pathlib import Path
+from typing import Any
 
 import rig
 from rig import TMP, Json, free_addrs, need, parse, within
@@ -31,6 +34,14 @@ def expect(holds: object, why: str) -> None:
             shutil.copy(log, kept)
         say(why, f"\nthe logs are in {kept}")
         rig.verdict_now(False, why)
+
+
+def crashed(*error: Any) -> None:
+    traceback.print_exception(*error)
+    rig.crashed(*error)
+
+
+sys.excepthook = crashed
 
 
 def call(binary: str, *args: object, stdin: str = "") -> subprocess.CompletedProcess[str]:
@@ -120,7 +131,7 @@ class Mixed:
             expect(NEW_LEVEL not in self.levels(), "the level has risen beside an old node")
         for number, crew in enumerate(self.partitions):
             if any(node.binary == OLD for node in crew):
-                run(OLD, "backup", "list", "--from", BACKUPS / f"partition-{number}")
+                run(OLD, "backup", "check", "--from", BACKUPS / f"partition-{number}")
 
     def await_rise(self) -> None:
         has_risen = within(PATIENCE_S, lambda: self.levels() == {NEW_LEVEL}, 0.2)
@@ -136,7 +147,7 @@ class Mixed:
 
             def has_it(place: Path = place, seq: int = seq) -> bool:
                 made = parse(call(NEW, "backup", "list", "--from", place).stdout)
-                return any(backup["seq"] >= seq for backup in made)
+                return any(it["state"] == "complete" and it["seq"] >= seq for it in made)
 
             expect(within(PATIENCE_S, has_it, 0.5), f"partition {number}'s backups have stopped")
 

@@ -193,8 +193,8 @@ class Traffic:
 
     def check(self) -> None:
         again = run(NEW, "apply", *self.flags, stdin=lines(self.once))
-        seqs = [[it["seq"] for it in answers] for answers in (self.receipts, again)]
-        expect(seqs[0] == seqs[1], f"the old release's receipts have changed: {seqs}")
+        for first, later in zip(self.receipts, again, strict=True):
+            expect(first["seq"] == later.get("seq"), f"the receipt {first} has become {later}")
         applied = self.check_data()
         feeds = {f"the feed of {binary}": events for binary, events in self.feeds.items()}
         for binary in (OLD, NEW):
