@@ -8,7 +8,7 @@ scheduled backups go on throughout, half of them through the old binary's client
 `calm` is the manual's loop. No request may fail and no alert fire, so it needs `prometheus`. It
 prints the longest commit, which it judges only with `--timed`, for an idle machine.
 `storm` takes the nodes in a random order among kills and pauses, and has a lone partition too. It
-takes one node back to the old release, and tries that again where it must be refused.
+replaces an old node, takes one back to the old release, and tries that where it must be refused.
 
 It exits as the scripts in `testing/reproductions` do. After a failure it keeps the nodes' logs.
 """

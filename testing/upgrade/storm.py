@@ -62,6 +62,16 @@ class Storm:
         spare.start(NEW)
         expect(within(PATIENCE_S, lambda: state() == "ready"), "an upgraded spare is not ready")
 
+    def replace(self, crew: list[Node], spare: Node) -> None:
+        """An upgraded node takes the place of one in a partition that is all old."""
+        old = crew[0]
+        run(NEW, "cluster", "spare", "remove", spare.addr, *self.pool.at)
+        run(NEW, "cluster", "replace", old.addr, spare.addr, *self.pool.at)
+        old.stop()
+        crew[0] = spare
+        say("replaced", old.addr)
+        self.settle()
+
     def check_no_way_back(self, node: Node) -> None:
         asked = ("cluster", "drain", node.addr, "--to-downgrade", *self.pool.at)
         done = call(NEW, *asked)
@@ -88,12 +98,13 @@ def play(seed: int) -> NoReturn:
     run(OLD, "cluster", "spare", "add", f"z0={spare.addr}", *pool.at)
     number = dice.randrange(2)
     tried, second, _ = dice.sample(pool.partitions[number], 3)
-    for node in [*dice.sample(pool.catalogue, 3), tried, second]:
+    for node in dice.sample([*pool.catalogue, tried, second], 5):
         storm.upgrade(node)
     storm.check_spare(spare)
     for binary in (OLD, NEW):
         traffic.erase(binary)
     storm.take_back(tried, number)
+    storm.replace(pool.partitions[1 - number], spare)
     rest = [node for node in pool.nodes if node.binary == OLD]
     for node in dice.sample(rest, len(rest)):
         storm.upgrade(node)

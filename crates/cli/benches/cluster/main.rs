@@ -42,7 +42,7 @@ enum Benchmark {
     Pinned(pinned::Args),
     /// A lone node grows to three under the standard load
     Growth(migrations::Growth),
-    /// Two busy partitions go from an earlier release to this one, in turn
+    /// Two busy partitions go from the last release to this one, a node at a time
     Upgrade(migrations::Upgrade),
 }
 

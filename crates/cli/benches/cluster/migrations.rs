@@ -80,10 +80,12 @@ impl Upgrade {
         for partition in 0..2 {
             sleep(Duration::from_secs(self.fill));
             let machines = 3 * partition..3 * partition + 3;
-            // A clean stop would first sync every shard, while nothing serves.
-            machines.clone().for_each(|machine| rig.signal(machine, Signal::KILL));
-            machines.clone().for_each(|machine| _ = rig.take(machine).wait());
-            rig.start_all(machines);
+            for machine in machines {
+                let drain = ["cluster", "drain", &rig.addr(machine), "--wait=2m"];
+                rig.call_at(machine, &drain).run().success();
+                assert!(rig.take(machine).stop(Signal::TERM).success());
+                rig.start(machine);
+            }
             let status = rig.healthy();
             let release = |at: usize| &status["partitions"][at]["nodes"][0]["release"];
             println!("{}", json!({"upgraded": partition, "releases": [release(0), release(1)]}));
@@ -97,10 +99,10 @@ impl Upgrade {
 
         rig.kill(0);
         let serve = ["serve", "--cluster=test", "--listen", &rig.addr(0)];
-        binary(&self.old).args(serve).dir(rig.path(0)).run().fails_with("version 3");
+        binary(&self.old).args(serve).dir(rig.path(0)).run().fails_with("version 5");
         rig.start(0);
         rig.healthy();
-        figures.iter().for_each(|figures| check(figures, 3000.0));
+        figures.iter().for_each(|figures| check(figures, 200.0));
     }
 }
 
