@@ -87,6 +87,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [beside-the-node](beside-the-node.md) | Backing up without slowing commits |
 | [first-backups](first-backups.md) | Where a first backup may go |
 | [landmarks](landmarks.md) | Proving that a store went on from its last backup |
+| [mixed-backups](mixed-backups.md) | Backups while a partition's releases are mixed |
 | [scheduled-backups](scheduled-backups.md) | Which copy backs up, and restoring a whole cluster |
 
 ## Replication and clusters

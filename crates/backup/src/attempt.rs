@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use shardroot_store::catalog::Landmark;
-use shardroot_store::format::VERSION;
 use shardroot_store::image::{BlobKind, Image, Source};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{self as store, Seq};
@@ -20,7 +19,7 @@ use crate::record::{self, Contents, History, Numbers, Record, Trailer};
 use crate::work::Meter;
 use crate::{
     Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, ages, descent, history,
-    inherit, made,
+    inherit, level4, made,
 };
 
 /// One in so many backups uses no shared pack that has anything dead, so that deleted values go with
@@ -282,6 +281,7 @@ impl Attempt<'_> {
         let (place, Scene { snapshot, last, line, .. }) = (self.place, scene);
         let source = Source::new(snapshot.clone());
         let (image, number) = (source.image(), scene.number());
+        let (version, pages) = level4::describe(place, last.as_ref(), (snapshot, image))?;
         let named_for = self.name_packs(scene, progress);
         let trailer = self.trailer(scene, named_for)?;
         let held = self.held(scene, image, progress)?;
@@ -311,7 +311,7 @@ impl Attempt<'_> {
             copied => copied?,
         };
         let mut record = Record {
-            version: VERSION,
+            version,
             number,
             info: image.info(),
             head: image.head(),
@@ -321,13 +321,13 @@ impl Attempt<'_> {
             writer_line: image.line(),
             owner: Some(scene.owner),
             store_bytes,
-            image: record::store_image(&packer, image)?,
+            image: record::store_image(&packer, &pages)?,
             index: record::store_index(&packer, &stored)?,
             needs: Needs::default(),
             history: history.clone().and_then(Result::ok),
             trailer: Some(trailer),
             hardware: scene.hardware,
-            landmark: scene.landmark,
+            landmark: scene.landmark.filter(|_| version > 4),
         };
         let blob_chunks = stored.iter().flat_map(|blob| &blob.chunks);
         record.needs = record.description().chain(blob_chunks).collect();

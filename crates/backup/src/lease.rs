@@ -13,7 +13,7 @@ use std::cmp::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use shardroot_store::format::{VERSION, Versioned, is_readable, seal, unseal};
+use shardroot_store::format::{Versioned, is_readable, seal, unseal};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info};
 
@@ -27,6 +27,8 @@ pub(crate) const DIR: &str = "leases";
 /// Where a backup that found the store unchanged says so.
 const CURRENT: &str = "leases/current";
 const MAGIC: &str = "shardroot lease";
+/// Leases name the earliest format that their readers must know, so that those can share a place.
+const VERSION: u32 = 4;
 
 /// What the copy that makes the backups tells the others, and a restore.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardroot_store::catalog::Landmark;
-use shardroot_store::format::{Label, VERSION, Versioned, is_readable, seal, unseal};
+use shardroot_store::format::{Label, Versioned, is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
@@ -232,14 +232,14 @@ impl Record {
     }
 
     pub fn encode(&self, place: &Place) -> Result<Bytes> {
-        assert_eq!(self.version, VERSION, "only the current format is written");
+        assert!(self.version >= 4, "an earlier format has another shape");
         let mut body = if place.is_encrypted() { ENCRYPTED.to_vec() } else { Vec::new() };
         place.encrypt(
-            &site(self.number, VERSION),
+            &site(self.number, self.version),
             &serialized(&(self, self.landmark)),
             &mut body,
         )?;
-        Ok(seal(&(MAGIC, VERSION, body)).into())
+        Ok(seal(&(MAGIC, self.version, body)).into())
     }
 
     /// How its line began. Without a trailer, one that `follows_another` may have begun just then.
@@ -342,9 +342,9 @@ impl Contents {
 }
 
 /// Stores an image's pages. Those that have not changed are found in the place already.
-pub fn store_image(packer: &Packer, image: &Image) -> Result<Vec<Option<Chunk>>> {
+pub fn store_image(packer: &Packer, pages: &[Vec<u8>]) -> Result<Vec<Option<Chunk>>> {
     let store = |page: &Vec<u8>| (!page.is_empty()).then(|| packer.add(Class::Recent, page));
-    image.pages().iter().map(|page| store(page).transpose()).collect()
+    pages.iter().map(|page| store(page).transpose()).collect()
 }
 
 /// Stores the index of `blobs`, which are in shard order.

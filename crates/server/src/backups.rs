@@ -25,7 +25,9 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
-use shardroot_backup::{Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork};
+use shardroot_backup::{
+    Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork, expect_readable_by_peers,
+};
 use shardroot_replication::era;
 use shardroot_store::observer::Snapshot;
 use shardroot_wire::pb;
@@ -380,6 +382,10 @@ impl Schedule {
                 return if is_stuck { Err(Error::Invalid(why)) } else { Ok(()) };
             }
         };
+        if let Err(why) = expect_readable_by_peers(&snapshot) {
+            // An old member takes over once the lease has lapsed.
+            return if self.seen.1.elapsed() >= 2 * self.lapse() { Err(why) } else { Ok(()) };
+        }
         if !(was_mine || is_free) || self.stands_back(&place, covered, &snapshot)? {
             return Ok(());
         }

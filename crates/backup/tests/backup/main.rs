@@ -9,6 +9,7 @@ mod faulty;
 mod forks;
 mod interruptions;
 mod keys;
+mod level4;
 mod lineage;
 mod lines;
 mod moments;
