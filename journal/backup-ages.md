@@ -24,6 +24,7 @@ A stale write, a rival or damage can then only lose time, so there is no lease o
 - A clone has its original's name and may have run for longer. So a take-over counts nothing.
 - A new store's first manifest had a stopwatch that was never started, so readers saw no time pass until a checkpoint. An older test found that.
 - The first version read the stopwatch from the backup's paced snapshot, which sees only the manifest's. A quiet node then counted nothing after a reboot. The simulation found that.
+- A date could keep a backup for as long as its clock had been ahead. One that has yet to come now counts for nothing.
 - A quiet store writes no manifest, so a reboot loses the time since the last backup. The simulation's first bound on lateness did not allow for that.
 
 ## Cost

@@ -100,11 +100,11 @@ fn to_keep(
     let ages =
         keep.within.map(|within| Ok::<_, Error>((within, Ages::read(place)?))).transpose()?;
     // A backup is at least as old as any later one. Dates come from clocks that may be wrong, so they
-    // can only keep one.
+    // can only keep one, and not even that if they have yet to come.
     let mut counted = Duration::ZERO;
     let mut is_recent = |record: &Record| {
         let made = UNIX_EPOCH + Duration::from_micros(record.time);
-        let dated = SystemTime::now().duration_since(made).unwrap_or_default();
+        let dated = SystemTime::now().duration_since(made).unwrap_or(Duration::MAX);
         ages.as_ref().is_some_and(|(within, ages)| {
             counted = counted.max(ages.of(record));
             dated.min(counted) < *within

@@ -48,9 +48,9 @@ struct Rival {
 }
 
 impl Rival {
-    /// Its dates are all long past, so they never keep a backup.
+    /// Its dates are all long past or far ahead, so they never keep a backup.
     fn on(machine: Machine, rng: &mut Rng) -> Self {
-        machine.jump_wall_clock(10 * YEAR - machine.wall_micros() as i64);
+        machine.jump_wall_clock([10, 500][rng.usize(..2)] * YEAR - machine.wall_micros() as i64);
         let mut rival =
             Self { machine, boot: rng.u64(..), dir: TempDir::new().unwrap(), running: None };
         rival.store();
