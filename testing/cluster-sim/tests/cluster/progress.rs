@@ -30,6 +30,19 @@ fn a_leader_whose_entries_reach_nobody_says_so_and_gives_way() {
 }
 
 #[test]
+fn a_follower_that_restarts_is_dialled_again_if_no_entry_reaches_it() {
+    for seed in 0..4 {
+        let (mut cluster, [_, follower, _]) = loaded(seed);
+        cluster.kill(follower);
+        cluster.network.starved.insert(follower);
+        cluster.start(follower);
+        assert!(cluster.run_until(ms(4000), |it| it.counts.contains_key("redials")), "seed {seed}");
+        cluster.network.heal();
+        cluster.finish();
+    }
+}
+
+#[test]
 fn probes_that_pass_do_not_hide_that_entries_do_not() {
     let (mut cluster, [leader, ..]) = loaded(6);
     cluster.network.choked.insert(leader);

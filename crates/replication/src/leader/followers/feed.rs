@@ -38,6 +38,8 @@ const USUAL_COMMIT_BYTES: u64 = 512;
 pub(super) struct Feed {
     id: NodeId,
     verdict: Verdict,
+    /// Where the follower's log ended when it was compared.
+    began: Position,
     /// When the follower last acknowledged more, had nothing to acknowledge, or was asked again.
     moved: Duration,
     /// A job is reading history for it.
@@ -88,6 +90,13 @@ impl Feed {
 
     pub fn is_open(&self) -> bool {
         self.verdict == Verdict::Follow
+    }
+
+    /// Whether `echo` shows entries that have come by this feed, and wait for the follower's disk. Those
+    /// that it had before say nothing of the link.
+    pub fn is_being_written(&self, node: &Node, echo: &Echo) -> bool {
+        let last = echo.last;
+        last.index > node.matched(self.id) && last != self.began && !node.lacks(last)
     }
 
     pub fn check(&self, node: &Node) {
@@ -147,7 +156,7 @@ impl Feed {
             return self.set_verdict(node, Verdict::Behind);
         }
         self.set_verdict(node, Verdict::Follow);
-        self.moved = node.now;
+        (self.moved, self.began) = (node.now, echo.last);
         if let Some(progress) = node.raft.mut_prs().get_mut(self.id) {
             *progress = Progress::new(start.index + 1, MESSAGES_IN_FLIGHT);
             node.raft.send_append(self.id);

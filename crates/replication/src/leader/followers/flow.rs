@@ -85,7 +85,7 @@ impl Flow {
     ) {
         let (now, patience) = (node.now, REDIAL * node.config.timing.election);
         let is_awaited = feed.awaits_word(node);
-        let is_writing = echo.last.index > node.matched(id) && !node.lacks(echo.last);
+        let is_writing = feed.is_being_written(node, echo);
         let received = Some(fitness.received);
         let before = self.fitness.replace(fitness).map(|it| it.received);
         let was_silent = self.echoed.replace(now).is_some_and(|last| now >= last + patience);
