@@ -24,7 +24,7 @@ impl Fleet {
             return Ok(line);
         }
         let _runtime = self.runtime.enter();
-        let line = Line::dial_for_feeds(addr, self.config.tls.as_ref());
+        let line = Line::dial_for_feeds(addr, self.config.tls.as_ref(), &self.names);
         let line = Arc::new(line.map_err(|error| Error::Invalid(error.to_string()))?);
         lines.push(Arc::downgrade(&line));
         Ok(line)

@@ -4,10 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures_util::stream::{self, StreamExt};
+use futures_util::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
-use shardroot_wire::Line;
 use shardroot_wire::pb::{self, store_client::StoreClient};
+use shardroot_wire::{Line, Names};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
@@ -26,8 +26,9 @@ pub(crate) fn rpc(channel: Channel) -> Rpc {
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Fleet {
-    /// The caller's addresses.
+    /// The caller's addresses. One whose name stands for several machines is a seed for each.
     pub seeds: Vec<String>,
+    pub names: Names,
     pub config: Config,
     pub runtime: Handle,
     pub known: Arc<Known>,
@@ -77,6 +78,7 @@ impl Fleet {
         let (feed_lines, task, connections, map_asked, refusing, slow) = Default::default();
         Arc::new(Self {
             seeds,
+            names: Names::default(),
             config,
             runtime,
             known,
@@ -92,7 +94,17 @@ impl Fleet {
 
     /// Addresses that lead into the cluster, and so to any partition.
     pub fn entrances(&self) -> Vec<String> {
-        [self.seeds.clone(), self.known.recent()].concat()
+        [self.seeds.clone(), self.seeds_aliases(), self.known.recent()].concat()
+    }
+
+    /// One for each machine behind a seed that has been found to stand for several.
+    pub fn seeds_aliases(&self) -> Vec<String> {
+        self.seeds.iter().flat_map(|seed| self.names.aliases(seed)).collect()
+    }
+
+    /// Whether `addr` is a seed, or an alias of one.
+    pub fn is_given(&self, addr: &str) -> bool {
+        self.seeds.iter().any(|seed| seed == Names::name_in(addr))
     }
 
     /// Every address that was ever dialled, or is in the map.
@@ -129,13 +141,13 @@ impl Fleet {
     /// would fill the window, and many would use up the calls.
     pub fn dial_for_stream(&self, addr: &str) -> Result<Line> {
         let _runtime = self.runtime.enter();
-        Line::dial_for_stream(addr, self.config.tls.as_ref(), self.config.timeout)
+        Line::dial_for_stream(addr, self.config.tls.as_ref(), &self.names, self.config.timeout)
             .map_err(|error| Error::Invalid(error.to_string()))
     }
 
     fn dial(&self, addr: &str) -> Result<Line> {
         let _runtime = self.runtime.enter();
-        Line::dial(addr, self.config.tls.as_ref())
+        Line::dial(addr, self.config.tls.as_ref(), &self.names)
             .map_err(|error| Error::Invalid(error.to_string()))
     }
 
@@ -149,6 +161,7 @@ impl Fleet {
 
     /// The same for a caller that has something to say of strangers, or that waits for news.
     pub async fn identify(&self, addr: &str, request: pb::LocateRequest) -> Result<Located> {
+        self.names.await_first(addr).await;
         let (hold, asked) = (Duration::from_millis(request.hold_ms.into()), Instant::now());
         let answer =
             ask_within(self.patience(addr) + hold, addr, self.rpc(addr)?.locate(request)).await;
@@ -177,7 +190,9 @@ impl Fleet {
             return answer;
         };
         refusing.insert(addr.to_owned());
-        if self.entrances().iter().all(|addr| refusing.contains(addr)) {
+        let has_refused =
+            |addr: &String| refusing.contains(addr) || !self.names.aliases(addr).is_empty();
+        if self.entrances().iter().all(has_refused) {
             // A later request asks them all again.
             refusing.clear();
             return answer;
@@ -209,7 +224,7 @@ impl Fleet {
             )));
         }
         // A given address may be a tunnel, whatever its name.
-        if is_misdirected && !self.seeds.iter().any(|seed| seed == addr) {
+        if is_misdirected && !self.is_given(addr) {
             check_name(addr, &info)?;
         }
         self.unnamed.note(&self.seeds, addr, &info);
@@ -231,13 +246,23 @@ impl Fleet {
         self.map_asked.lock().is_none_or(|asked| asked.elapsed() > span)
     }
 
+    /// What each seed says that it is, as the answers come. So many are asked `at_once`.
+    pub fn ask_seeds(&self, at_once: usize) -> BoxStream<'_, (String, Result<pb::NodeInfo>)> {
+        let spread =
+            move |seed: String| async move { stream::iter(self.names.spread(&seed).await) };
+        let ask = move |addr: String| async move {
+            let answer = self.locate(&addr).await;
+            (addr, answer)
+        };
+        let addrs = stream::iter(self.seeds.clone()).map(spread).buffer_unordered(at_once);
+        addrs.flatten().map(ask).buffer_unordered(at_once).boxed()
+    }
+
     /// The first seed to answer. Each is asked once.
     pub async fn any_seed(&self) -> Result<String> {
-        let ask = |addr: String| async { self.locate(&addr).await.map(|_| addr) };
-        let mut answers = stream::iter(self.seeds.clone()).map(ask).buffer_unordered(3);
-        let mut reasons = Vec::new();
-        while let Some(answer) = answers.next().await {
-            match answer {
+        let (mut answers, mut reasons) = (self.ask_seeds(3), Vec::new());
+        while let Some((addr, answer)) = answers.next().await {
+            match answer.map(|_| addr) {
                 Err(Error::Unavailable(why)) => reasons.push(why),
                 answer => return answer,
             }

@@ -33,7 +33,7 @@ pub(crate) const MAP_POLL: Duration = Duration::from_secs(1);
 /// How long no node may serve before the search turns to every address that it has heard of.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Want {
     Leader {
         min_term: u64,
@@ -130,11 +130,15 @@ impl<'a> Search<'a> {
             if self.route.fleet.known.map().retired.contains_key(&self.route.partition) {
                 return Err(Error::retired());
             }
+            // The answer may name more machines.
+            let names = &self.route.fleet.names;
+            let awaits_name =
+                self.unheard.iter().chain(self.waiting.front()).any(|it| !names.is_known(it));
             self.widen();
             if let Some(doubt) = self.doubt.take_if(|_| self.unheard.is_empty() && !self.is_there) {
                 return Err(doubt);
             }
-            let more_to_do = !self.waiting.is_empty() || self.fallback.is_some();
+            let more_to_do = !self.waiting.is_empty() || self.fallback.is_some() || awaits_name;
             tokio::select! {
                 Some((addr, found)) = self.asking.next() => {
                     if let Some(node) = self.weigh(addr, found)? {
@@ -151,6 +155,9 @@ impl<'a> Search<'a> {
     }
 
     fn widen(&mut self) {
+        if self.waiting.is_empty() {
+            self.try_next(self.route.fleet.seeds_aliases());
+        }
         while let Some(addr) = self.waiting.pop_front() {
             if self.asked.insert(addr.clone()) {
                 self.unheard.insert(addr.clone());

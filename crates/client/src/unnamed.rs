@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use shardroot_wire::pb;
+use shardroot_wire::{Names, pb};
 
 use crate::fleet::Fleet;
 use crate::search::{MAP_POLL, serves};
@@ -34,14 +34,15 @@ impl Unnamed {
     pub fn note(&self, seeds: &[String], addr: &str, info: &pb::NodeInfo) {
         // A blank node says 0 too, and may yet join any partition.
         if info.partition == 0 && (serves(info) || !info.members.is_empty()) {
-            let is_given = seeds.iter().any(|seed| seed == addr || info.members.contains(seed));
+            let name = Names::name_in(addr);
+            let is_given = seeds.iter().any(|seed| seed == name || info.members.contains(seed));
             self.confirmed.fetch_or(is_given, Relaxed);
         }
     }
 
     /// Whether a search may use the node at `addr`, which answered with `info`.
     pub async fn check(&self, fleet: &Fleet, addr: &str, info: &pb::NodeInfo) -> Result<()> {
-        let is_given = |addr: &str| fleet.seeds.iter().any(|seed| seed == addr);
+        let is_given = |addr: &str| fleet.is_given(addr);
         if self.is_confirmed() || (is_given(addr) && info.partition == 0) {
             return Ok(());
         }
@@ -68,7 +69,12 @@ impl Unnamed {
         let why = format!(
             "{found}, and no partition was named: name one, with --partition or `Config::partition`"
         );
-        match fleet.seeds.iter().all(|seed| elsewhere.contains_key(seed)) {
+        match fleet
+            .seeds
+            .iter()
+            .chain(&fleet.seeds_aliases())
+            .all(|seed| elsewhere.contains_key(seed))
+        {
             _ if self.is_confirmed() => Ok(()),
             true => Err(Error::Invalid(why)),
             false => Err(Error::Unavailable(why)),

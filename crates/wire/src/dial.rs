@@ -16,10 +16,10 @@ use tonic::codegen::StdError;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
-use crate::Tls;
 use crate::target::{
     BULK_PING_TIMEOUT, CONNECT_TIMEOUT, PING_AFTER, PING_TIMEOUT, STREAM_WINDOW, Target, pinging,
 };
+use crate::{Names, Tls};
 
 /// A channel, and the signs of life that its calls do not show until a whole message has come.
 #[derive(Clone)]
@@ -44,16 +44,21 @@ impl Line {
     /// A node lets every connection have this many calls, however crowded it is.
     pub const FEEDS: usize = 16;
 
-    /// As [`dial`].
-    pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Self> {
-        Self::with(addr, tls, Some(CONNECT_TIMEOUT), identity)
+    /// As [`dial`], with lookups that other lines share. It also takes one of their [aliases](Names::aliases).
+    pub fn dial(addr: &str, tls: Option<&Tls>, names: &Names) -> io::Result<Self> {
+        Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), identity)
+    }
+
+    /// The same with no time limits, for a caller that judges for itself how long is too long.
+    pub fn dial_untimed(addr: &str, tls: Option<&Tls>, names: &Names) -> io::Result<Self> {
+        Self::with(addr, tls, names, None, identity)
     }
 
     /// One for [`Line::FEEDS`] calls, any of which may go unread while the others go on.
-    pub fn dial_for_feeds(addr: &str, tls: Option<&Tls>) -> io::Result<Self> {
+    pub fn dial_for_feeds(addr: &str, tls: Option<&Tls>, names: &Names) -> io::Result<Self> {
         let window = 2 * Self::FEEDS as u32 * STREAM_WINDOW;
         let adjust = |it: Endpoint| it.initial_connection_window_size(window);
-        Self::with(addr, tls, Some(CONNECT_TIMEOUT), adjust)
+        Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), adjust)
     }
 
     /// One for an upload, behind which a ping may wait for `patience`. Dropping the guard closes its
@@ -61,24 +66,30 @@ impl Line {
     pub fn dial_patient(
         addr: &str,
         tls: Option<&Tls>,
+        names: &Names,
         patience: Duration,
     ) -> io::Result<(Self, DropGuard)> {
         let cut = CancellationToken::new();
         let adjust = |it: Endpoint| it.keep_alive_timeout(patience).executor(Tasks(cut.clone()));
-        let line = Self::with(addr, tls, Some(CONNECT_TIMEOUT), adjust)?;
+        let line = Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), adjust)?;
         Ok((line, cut.drop_guard()))
     }
 
     /// One for a long answer, which outlives the line. Its connection is closed once the node has
     /// sent no byte for `patience`. A ping's own limit would not do: on a slow link, it waits behind the answer.
-    pub fn dial_for_stream(addr: &str, tls: Option<&Tls>, patience: Duration) -> io::Result<Self> {
+    pub fn dial_for_stream(
+        addr: &str,
+        tls: Option<&Tls>,
+        names: &Names,
+        patience: Duration,
+    ) -> io::Result<Self> {
         let cut = CancellationToken::new();
         let adjust = |it: Endpoint| {
             it.keep_alive_while_idle(true)
                 .keep_alive_timeout(BULK_PING_TIMEOUT)
                 .executor(Tasks(cut.clone()))
         };
-        let line = Self::with(addr, tls, Some(CONNECT_TIMEOUT), adjust)?;
+        let line = Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), adjust)?;
         let received = Arc::downgrade(&line.received);
         tokio::spawn(async move {
             // It counts its own pauses, since the node is not to blame while this side stands still.
@@ -107,17 +118,23 @@ impl Line {
     fn with(
         addr: &str,
         tls: Option<&Tls>,
+        names: &Names,
         limit: Option<Duration>,
         adjust: impl FnOnce(Endpoint) -> Endpoint,
     ) -> io::Result<Self> {
-        let (target, received) = (Target::parse(addr)?, Arc::<AtomicU64>::default());
+        let (target, received) =
+            (Target::parse(Names::name_in(addr))?, Arc::<AtomicU64>::default());
         let endpoint = adjust(match limit {
             Some(_) => pinging(target.endpoint(), PING_TIMEOUT),
             None => target.endpoint(),
         });
         // Its limit is shared among a name's addresses. The endpoint's own would cover the lookup
         // too, so that a slow name server would fail every attempt.
-        let mut tcp = HttpConnector::new();
+        let (names, addr) = (names.clone(), Arc::<str>::from(addr));
+        let mut tcp = HttpConnector::new_with_resolver(tower::service_fn(move |_| {
+            let (names, addr) = (names.clone(), addr.clone());
+            async move { names.look_up(&addr).await.map(Vec::into_iter) }
+        }));
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(limit);
 
@@ -140,10 +157,5 @@ impl Line {
 /// A channel to `addr`, which is `HOST:PORT`. It connects on first use and after each failure, and
 /// fails its calls once the node has been silent for four seconds. Call this within a runtime.
 pub fn dial(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    Ok(Line::dial(addr, tls)?.channel)
-}
-
-/// As [`dial`] with no time limits, for a caller that judges for itself how long is too long.
-pub fn dial_untimed(addr: &str, tls: Option<&Tls>) -> io::Result<Channel> {
-    Ok(Line::with(addr, tls, None, identity)?.channel)
+    Ok(Line::dial(addr, tls, &Names::default())?.channel)
 }

@@ -26,7 +26,7 @@ pub use codec::decode;
 pub use commit::is_undecided;
 pub use commit_batch::{ReceivedBatch, Sender};
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};
-pub use dial::{Line, dial, dial_untimed};
+pub use dial::{Line, dial};
 pub use feed::{parse_positions, parse_site};
 pub use history::parse_cursor;
 pub use names::Names;

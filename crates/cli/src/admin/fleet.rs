@@ -4,13 +4,12 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use futures_util::StreamExt;
 use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use shardroot_server::cluster::map;
 use shardroot_wire::pb::cluster_client::ClusterClient;
 use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
-use shardroot_wire::{CONNECT_TIMEOUT, Tls, dial, dial_untimed};
+use shardroot_wire::{CONNECT_TIMEOUT, Line, Names, Tls};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
@@ -48,6 +47,7 @@ pub struct Patience {
 #[derive(Clone)]
 pub struct Fleet {
     tls: Option<Tls>,
+    names: Names,
 }
 
 /// What one node of a partition said, or why it said nothing.
@@ -94,12 +94,13 @@ impl Seeds {
     /// As [`connect`](Self::connect), but once one has answered the others have only `grace`.
     pub async fn connect_within(&self, grace: Duration) -> Result<(Fleet, ClusterMap)> {
         let fleet = Fleet::new(&self.tls)?;
-        let ask = async |addr| match fleet.map_of(addr).await {
+        let ask = async |addr: String| match fleet.map_of(&addr).await {
             Ok(map) => Ok((addr, map)),
             Err(why) => Err(format!("{addr}: {why}")),
         };
-        let mut answers: FuturesUnordered<_> =
-            self.addr.iter().map(String::as_str).map(ask).collect();
+        let spread: FuturesUnordered<_> =
+            self.addr.iter().map(|it| fleet.names.spread(it)).collect();
+        let mut answers = spread.flat_map(stream::iter).map(ask).buffer_unordered(usize::MAX);
         let mut failures = Vec::new();
         let (first, mut map) = loop {
             match answers.next().await {
@@ -126,10 +127,10 @@ impl Seeds {
 impl Fleet {
     pub fn new(tls: &TlsArgs) -> Result<Self> {
         shardroot_store::env::raise_descriptor_limit();
-        Ok(Self { tls: tls.load()? })
+        Ok(Self { tls: tls.load()?, names: Names::default() })
     }
 
-    /// Makes one call, on a connection of its own.
+    /// Makes one call, on a connection of its own. `within` does not cover the lookup.
     pub async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         addr: &str,
@@ -137,10 +138,11 @@ impl Fleet {
         call: impl FnOnce(ClusterClient<Channel>) -> F,
     ) -> Result<T, Status> {
         // On a short call, the channel's own limits could only fire when this process is slow.
-        let dial = if within <= CONNECT_TIMEOUT { dial_untimed } else { dial };
-        let channel = dial(addr, self.tls.as_ref());
-        let client =
-            ClusterClient::new(channel.map_err(|it| Status::invalid_argument(it.to_string()))?);
+        let dial = if within <= CONNECT_TIMEOUT { Line::dial_untimed } else { Line::dial };
+        let line = dial(addr, self.tls.as_ref(), &self.names);
+        let line = line.map_err(|it| Status::invalid_argument(it.to_string()))?;
+        let client = ClusterClient::new(line.channel);
+        self.names.await_first(addr).await;
         tokio::select! {
             biased;
             answer = call(client) => answer.map(Response::into_inner).map_err(plain),
@@ -152,7 +154,7 @@ impl Fleet {
 
     /// A connection for the calls of another service.
     pub fn channel(&self, addr: &str) -> Result<Channel> {
-        Ok(dial(addr, self.tls.as_ref())?)
+        Ok(Line::dial(addr, self.tls.as_ref(), &self.names)?.channel)
     }
 
     pub async fn describe(&self, addr: &str, within: Duration) -> Result<Description, Status> {

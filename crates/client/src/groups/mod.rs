@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::select_ok;
+use futures_util::StreamExt;
 use shardroot_groups::Position;
 use shardroot_types::{Identity, Origin};
 use shardroot_wire::pb::groups_client::GroupsClient;
@@ -107,13 +107,18 @@ impl Client {
     /// Whether the first of the given addresses that answers with a store is of a pooled partition, or of a
     /// catalogue, which is of use only to find groups.
     pub async fn is_given_a_pool(&self) -> Result<bool> {
-        let fleet = &self.route().fleet;
-        // A blank node says nothing of its cluster.
-        let ask = async |addr: &String| match fleet.locate(addr).await? {
-            info if info.store_id.is_empty() => Err(Error::Unavailable(info.detail).at(addr)),
-            info => Ok(info),
+        let (mut answers, mut trouble) = (self.route().fleet.ask_seeds(usize::MAX), None);
+        let info = loop {
+            trouble = match answers.next().await {
+                // A blank node says nothing of its cluster.
+                Some((addr, Ok(info))) if info.store_id.is_empty() => {
+                    Some(Error::Unavailable(info.detail).at(&addr))
+                }
+                Some((_, Ok(info))) => break info,
+                Some((_, Err(error))) => Some(error),
+                None => return Err(trouble.expect("a client has a seed")),
+            };
         };
-        let (info, _) = select_ok(fleet.seeds.iter().map(|addr| Box::pin(ask(addr)))).await?;
         let id = u128::from_str_radix(&info.store_id, 16).unwrap_or(0);
         Ok(shardroot_types::Info { id, ..<_>::default() }.is_pooled()
             || info.partition == shardroot_groups::CATALOGUE)

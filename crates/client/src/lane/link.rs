@@ -40,7 +40,8 @@ impl Link {
             false => self.has_left.then_some(PING_TIMEOUT)?,
         };
         let tls = route.fleet.config.tls.as_ref();
-        let (line, guard) = Line::dial_patient(&node.addr, tls, patience).ok()?;
+        let (line, guard) =
+            Line::dial_patient(&node.addr, tls, &route.fleet.names, patience).ok()?;
         node.line = line;
         Some(guard)
     }

@@ -4,4 +4,5 @@ use shardroot_store::Level;
 
 const _: () = Level::FOUR.assert_spoken();
 
+pub(crate) mod crowd;
 pub(crate) mod recoveries;

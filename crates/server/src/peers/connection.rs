@@ -23,6 +23,8 @@ use tokio_util::io::InspectReader;
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
+use crate::level4::crowd;
+
 /// TCP ends a connection whose machine has acknowledged nothing for this long, idle or not. Its own
 /// limit is a quarter of an hour. Unlike a ping, an acknowledgement waits behind no large message.
 const SILENCE: Duration = Duration::from_secs(20);
@@ -110,8 +112,16 @@ impl Connection {
     /// none, which is 0. Every release answers this call, whatever state its disk is in.
     pub async fn check_node(&self, addr: &str, cluster: u64) -> Result<(), Status> {
         let mut node = StoreClient::new(self.channel.clone());
-        let answer = timeout(PING_AFTER + PING_TIMEOUT, node.locate(pb::LocateRequest::default()));
-        let answer = answer.await.map_err(|_| Status::unavailable("it did not answer"))?;
+        let ask = async {
+            match node.locate(pb::LocateRequest::default()).await {
+                Err(refusal) if crowd::claim_place(&self.channel, &refusal).await => {
+                    node.locate(pb::LocateRequest::default()).await
+                }
+                answer => answer,
+            }
+        };
+        let answer = timeout(PING_AFTER + PING_TIMEOUT, ask).await;
+        let answer = answer.map_err(|_| Status::unavailable("it did not answer"))?;
         let found = answer.map_err(|it| Status::unavailable(it.message()))?.into_inner();
         if found.addr != addr {
             let other = if found.addr.is_empty() { "a node of no cluster" } else { &found.addr };

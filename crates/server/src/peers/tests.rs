@@ -79,8 +79,10 @@ impl Rig {
         Self { peers, dns, _node }
     }
 
-    fn point_at(&self, places: impl IntoIterator<Item = SocketAddr>) {
+    /// It returns once the last answer is no longer fresh.
+    async fn point_at(&self, places: impl IntoIterator<Item = SocketAddr>) {
         *self.dns.places.lock() = Vec::from_iter(places);
+        sleep(Duration::from_millis(100)).await;
     }
 
     /// The term of whoever answers a call to `addr`, or why none does.
@@ -117,12 +119,12 @@ async fn a_name_that_leads_to_another_node_is_refused_until_it_is_right() {
         (NAME, CLUSTER + 1, "of another cluster"),
     ] {
         let wrong = node(addr, cluster, 0).await;
-        rig.point_at([wrong.addr()]);
+        rig.point_at([wrong.addr()]).await;
         rig.peers.look_up(NAME).await;
         assert!(rig.ask(NAME, AMPLE).await.unwrap_err().contains(why));
         assert!(rig.peers.open(NAME, Purpose::Relayed).await.is_err());
     }
-    rig.point_at([right.addr()]);
+    rig.point_at([right.addr()]).await;
     rig.comes_to_reach(1, AMPLE).await;
 }
 
@@ -130,7 +132,7 @@ async fn a_name_that_leads_to_another_node_is_refused_until_it_is_right() {
 async fn a_channel_does_not_follow_its_address_to_another_node() {
     let (rig, first) = (Rig::start().await, node(NAME, CLUSTER, 1).await);
     let place = first.addr();
-    rig.point_at([place]);
+    rig.point_at([place]).await;
     assert_eq!(rig.ask(NAME, AMPLE).await, Ok(1));
     let mut held = StoreClient::new(rig.peers.open(NAME, Purpose::Calls).await.unwrap());
     first.shutdown().await;
@@ -147,7 +149,7 @@ async fn each_address_of_a_name_is_tried() {
     let (rig, right) = (Rig::start().await, node(NAME, CLUSTER, 1).await);
     let (frozen, wrong) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), node("", 0, 0).await);
     let closed = "127.0.0.1:1".parse().unwrap();
-    rig.point_at([frozen.local_addr().unwrap(), closed, wrong.addr(), right.addr()]);
+    rig.point_at([frozen.local_addr().unwrap(), closed, wrong.addr(), right.addr()]).await;
     assert_eq!(rig.ask(NAME, AMPLE).await, Ok(1));
 }
 
@@ -161,7 +163,7 @@ async fn a_node_answers_itself_with_no_lookup_and_no_socket() {
 #[tokio::test]
 async fn the_first_lookup_is_no_part_of_a_limit() {
     let (rig, right) = (Rig::start().await, node(NAME, CLUSTER, 1).await);
-    rig.point_at([right.addr()]);
+    rig.point_at([right.addr()]).await;
     let (limit, slow) = (Duration::from_secs(20), rig.dns.turnstile.lock().await);
     let answers = async {
         tokio::time::pause();
@@ -176,9 +178,9 @@ async fn the_first_lookup_is_no_part_of_a_limit() {
 async fn a_name_server_that_hangs_or_fails_stops_no_node_that_was_found() {
     let (rig, right) = (Rig::start().await, node(NAME, CLUSTER, 1).await);
     assert!(rig.ask(NAME, AMPLE).await.unwrap_err().contains("no such name"));
-    rig.point_at([right.addr()]);
+    rig.point_at([right.addr()]).await;
     rig.peers.look_up(NAME).await;
-    rig.point_at([]);
+    rig.point_at([]).await;
     rig.peers.open(NAME, Purpose::Calls).await.unwrap();
 
     let (_hung, before) = (rig.dns.turnstile.lock().await, rig.dns.asked.load(Relaxed));
@@ -192,11 +194,11 @@ async fn a_name_server_that_hangs_or_fails_stops_no_node_that_was_found() {
 async fn a_connection_that_works_is_left_once_its_name_has_moved_on() {
     let rig = Rig::start().await;
     let (old, new) = (node(NAME, CLUSTER, 1).await, node(NAME, CLUSTER, 2).await);
-    rig.point_at([old.addr()]);
+    rig.point_at([old.addr()]).await;
     for _ in 0..5 {
         assert_eq!(rig.ask(NAME, AMPLE).await, Ok(1));
     }
-    rig.point_at([new.addr()]);
+    rig.point_at([new.addr()]).await;
     rig.comes_to_reach(2, AMPLE).await;
 }
 
@@ -204,7 +206,7 @@ async fn a_connection_that_works_is_left_once_its_name_has_moved_on() {
 async fn a_connection_that_falls_silent_is_left_by_calls_that_are_shorter_than_a_ping() {
     let (rig, right) = (Rig::start().await, node(NAME, CLUSTER, 1).await);
     let (proxy, place) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), right.addr());
-    rig.point_at([proxy.local_addr().unwrap()]);
+    rig.point_at([proxy.local_addr().unwrap()]).await;
     let carry = async || {
         let (near, far) = (proxy.accept().await.unwrap().0, TcpStream::connect(place).await);
         (near, far.unwrap())
@@ -232,6 +234,6 @@ async fn a_connection_that_falls_silent_is_left_by_calls_that_are_shorter_than_a
 async fn a_crowd_of_clients_keeps_no_node_from_another() {
     let rig = Rig::start().await;
     let full = serve(listener().await.max_connections(0), Peers::new(None), (NAME, CLUSTER, 1));
-    rig.point_at([full.addr()]);
+    rig.point_at([full.addr()]).await;
     rig.comes_to_reach(1, AMPLE).await;
 }

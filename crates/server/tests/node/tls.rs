@@ -308,7 +308,8 @@ async fn accept(
 ) -> io::Result<Trusted<impl AsyncWrite + Unpin + use<>>> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let (addr, caller) = (listener.local_addr()?.to_string(), Tls::load(calling.clone())?);
-    let mut rpc = StoreClient::new(shardroot_wire::dial_untimed(&addr, Some(&caller))?);
+    let line = shardroot_wire::Line::dial_untimed(&addr, Some(&caller), &Default::default())?;
+    let mut rpc = StoreClient::new(line.channel);
     tokio::spawn(async move { rpc.locate(pb::LocateRequest::default()).await });
     Tls::load(serving.clone())?.accept(listener.accept().await?.0).await
 }

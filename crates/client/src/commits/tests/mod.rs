@@ -30,7 +30,7 @@ async fn an_attempt_at_a_deposed_leader_fences_off_no_earlier_one() {
     window.push(slot(Commit::new().put(0, "k", "v")));
     let mut is_sent_in = |term| {
         let info = pb::NodeInfo { term, fence: 100 + term, ..Default::default() };
-        let line = Line::dial("127.0.0.1:1", None).unwrap();
+        let line = Line::dial("127.0.0.1:1", None, &Default::default()).unwrap();
         window.rewind();
         commits.restart(&Node { addr: String::new(), line, info }, &mut window);
         let mut batch = EncodedBatch { head: Default::default(), commits: Vec::new() };
