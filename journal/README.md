@@ -49,6 +49,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [helper-process](helper-process.md) | Mapped logs again, in a process of their own |
 | [feeds](feeds.md) | Reading history once for thousands of feeds |
+| [lagging-feeds](lagging-feeds.md) | Reading it once for those that are behind, too |
 | [checkpoint-rounds](checkpoint-rounds.md) | Logs that share a commit of the journal and a flush |
 | [fewer-bytes](fewer-bytes.md) | Counting bytes at the device, and logs that are flushed before they are synced |
 | [steady-state](steady-state.md) | The stalls that short runs hid |
@@ -118,6 +119,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | Entry | Decision |
 |---|---|
 | [network](network.md) | The memory and cost of a request's path through a node |
+| [connections](connections.md) | One way to reach a node, with limits, lookups and a check of who answers |
 | [packets](packets.md) | The packets and wake-ups of a batch, and where a commit's time goes between machines |
 | [overload](overload.md) | Who refuses under overload, and telling it from a burst |
 | [shares](shares.md) | Keeping a flood outside the store, and counting for `top` |

@@ -177,5 +177,5 @@ async fn open(
         let first = batches.message().await?.ok_or(Error::Unavailable("the feed ended".into()))?;
         Ok((first, (node, batches, place.lock().take().expect("each call follows a connect"))))
     };
-    route.retry_on(route.reader(0), is_named, connect, call).await
+    route.retry_in_crowd(is_named, connect, call).await
 }

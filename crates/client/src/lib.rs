@@ -16,6 +16,7 @@
 mod client;
 mod commits;
 mod compact;
+mod crowd;
 mod error;
 mod feed_lines;
 mod fleet;

@@ -10,6 +10,7 @@ use shardroot_wire::{Line, Malformed, PROTOCOL_VERSION, pb, trailers};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 
+use crate::crowd::Crowd;
 use crate::fleet::{self, Fleet, Rpc};
 use crate::known::Seen;
 use crate::search::{HOLD, Search, Want, serves};
@@ -49,6 +50,7 @@ pub(crate) struct Route {
     pub partition: u32,
     pub seen: Arc<Seen>,
     pub vigils: Vigils,
+    pub crowd: Crowd,
     /// Its caller has waited for room, so it would rather wait than be refused under overload.
     pub is_loader: AtomicBool,
     /// The leader's place among the members, or too high for one.
@@ -74,13 +76,14 @@ impl Route {
     }
 
     fn having_seen(fleet: Arc<Fleet>, partition: u32, seen: Arc<Seen>) -> Arc<Self> {
-        let (vigils, is_loader, has_copies, absent, trouble) = Default::default();
+        let (vigils, crowd, is_loader, has_copies, absent, trouble) = Default::default();
         let leader = usize::MAX.into();
         let route = Arc::new(Self {
             fleet,
             partition,
             seen,
             vigils,
+            crowd,
             is_loader,
             leader,
             has_copies,
@@ -299,7 +302,7 @@ impl Route {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        self.retry_on(want, is_named, Ok, call).await
+        self.retry_on(want, |want| self.find(want, is_named), Ok, call).await
     }
 
     /// The same for the start of a long read, which gets a connection of its own.
@@ -312,14 +315,27 @@ impl Route {
         F: Future<Output = Result<T, Failure>>,
     {
         let apart = |node: Node| Ok(Node { line: self.fleet.dial_for_stream(&node.addr)?, ..node });
-        self.retry_on(self.reader(0), is_named, apart, call).await
+        self.retry_on(self.reader(0), |want| self.find(want, is_named), apart, call).await
     }
 
-    /// As [`retry`](Self::retry), on the line that `connect` gives each node.
-    pub async fn retry_on<T, F>(
+    /// The same for a feed's request, of which there may be thousands, on the line that `connect` gives.
+    pub async fn retry_in_crowd<T, F>(
+        self: &Arc<Self>,
+        is_named: bool,
+        connect: impl Fn(Node) -> Result<Node>,
+        call: impl FnMut(Node) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        self.retry_on(self.reader(0), |want| self.find_in_crowd(want, is_named), connect, call)
+            .await
+    }
+
+    async fn retry_on<T, F, N: Future<Output = Result<Node>>>(
         self: &Arc<Self>,
         mut want: Want,
-        is_named: bool,
+        find: impl Fn(Want) -> N,
         connect: impl Fn(Node) -> Result<Node>,
         mut call: impl FnMut(Node) -> F,
     ) -> Result<T>
@@ -327,7 +343,7 @@ impl Route {
         F: Future<Output = Result<T, Failure>>,
     {
         let attempts = async {
-            let mut node = self.find(want, is_named).await?;
+            let mut node = find(want).await?;
             let (mut pause, mut damaged) = (Backoff::default(), 0);
             loop {
                 node = connect(node)?;
@@ -338,7 +354,7 @@ impl Route {
                             pause.wait().await;
                             // A copy that lags still says that it follows.
                             want = want.next();
-                            self.find(want, is_named).await?
+                            find(want).await?
                         }
                         // Nodes pass only some calls on to a sound copy.
                         Err(error) if error.is_damage()
@@ -346,7 +362,7 @@ impl Route {
                             && damaged + 1 < node.info.members.len() =>
                         {
                             (damaged, want) = (damaged + 1, want.next());
-                            self.find(want, is_named).await?
+                            find(want).await?
                         }
                         result => return result,
                     },

@@ -1,12 +1,14 @@
 //! Clusters of real processes on this machine. See `docs/internals/development.md`.
 //!
 //!     cargo bench -p shardroot --bench cluster -- faults [SECONDS [SCENARIO...]]
+//!     cargo bench -p shardroot --bench cluster -- feeds [kill|drain|reconnect] --help
 //!     cargo bench -p shardroot --bench cluster -- fleet NODES [tls]
 //!     cargo bench -p shardroot --bench cluster -- pinned --help
 //!     cargo bench -p shardroot --bench cluster -- growth [--fill SECONDS] [--client BINARY]
 //!     cargo bench -p shardroot --bench cluster -- upgrade OLD_BINARY
 
 mod faults;
+mod feeds;
 mod fleet;
 mod migrations;
 mod pinned;
@@ -31,6 +33,8 @@ enum Benchmark {
         seconds: u64,
         scenarios: Vec<String>,
     },
+    /// How soon thousands of feeds are current after a fault
+    Feeds(feeds::Args),
     /// Many nodes with little to do
     Fleet {
         #[arg(default_value = "30")]
@@ -53,6 +57,7 @@ fn main() {
     }
     match Benchmark::parse_from(args) {
         Benchmark::Faults { seconds, scenarios } => faults::run(seconds, &scenarios),
+        Benchmark::Feeds(args) => args.run(),
         Benchmark::Fleet { nodes, tls } => fleet::run(nodes, tls.is_some()),
         Benchmark::Growth(args) => args.run(),
         Benchmark::Upgrade(args) => args.run(),

@@ -327,7 +327,7 @@ impl Nodes {
                 let request = pb::LookRequest { header: by.header(), ..request.clone() };
                 Ok(rpc(&node).look(request).await?.into_inner())
             };
-            let sight = route.retry(route.reader(0), true, call).await?;
+            let sight = route.retry_in_crowd(true, Ok, call).await?;
             Ok((route, sight))
         };
         let known = self.client.partition(partition).route().clone();

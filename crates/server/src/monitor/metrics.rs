@@ -27,6 +27,8 @@ pub(crate) struct Metrics {
     pub reads: Counter,
     pub cold_reads: Counter,
     pub relayed_reads: Counter,
+    pub feeds_behind: Gauge,
+    pub feed_commits_read: Counter,
     pub backups: backups::Report,
     pub commit_seconds: Histogram,
     pub read_seconds: Histogram,
@@ -52,6 +54,8 @@ impl Default for Metrics {
             reads: Counter::default(),
             cold_reads: Counter::default(),
             relayed_reads: Counter::default(),
+            feeds_behind: Gauge::default(),
+            feed_commits_read: Counter::default(),
             backups: backups::Report::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
             read_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 15)),
@@ -77,7 +81,9 @@ impl Metrics {
     fn register(&self, registry: &mut Registry) {
         registry.register("commits", "Commit attempts answered", self.commits.clone());
         registry.register("connections", "Open connections", self.connections.clone());
+        registry.register("feeds_behind", "Feeds that are catching up", self.feeds_behind.clone());
         for (name, help, counter) in [
+            ("feed_commits_read", "Commits read from history for feeds", &self.feed_commits_read),
             ("connections_turned_away", "Connections closed at the limit", &self.turned_away),
             ("bad_handshakes", "TLS handshakes that failed", &self.bad_handshakes),
             ("denied_calls", "Calls that lacked their role", &self.denied),

@@ -2,6 +2,7 @@
 
 mod api;
 mod bad_input;
+mod catching_up;
 mod cold;
 mod connections;
 mod damage;

@@ -16,11 +16,11 @@ use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 use crate::support::{Rig, assert_says, eventually, loopback, numbered, open_store, serve};
 
-fn monitored() -> Config {
+pub fn monitored() -> Config {
     Config { metrics: Some("127.0.0.1:0".into()), ..loopback() }
 }
 
-async fn fetch(node: &Node, path: &str) -> String {
+pub async fn fetch(node: &Node, path: &str) -> String {
     let mut socket = TcpStream::connect(node.metrics_addr().unwrap()).await.unwrap();
     socket.write_all(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await.unwrap();
     let mut response = String::new();

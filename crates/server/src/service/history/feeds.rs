@@ -1,27 +1,33 @@
-//! The change feed. Each caller's reads history for itself until it has caught up with the fan.
+//! The change feed. A [fan](super::fan) reads history for it. It reads for itself only while it is given
+//! more than a tray holds, so that its caller sets the pace, or when a fan has met an error.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use prost::Message;
 use shardroot_store::observer::{Cursor, Feed, Sieve};
 use shardroot_store::{Bytes, Memory, Seq, Use};
 use shardroot_wire::{pb, status_of};
-use tokio::time::{Instant, sleep};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use super::fan::{Dealt, Seat};
-use super::{CHUNK_BYTES, HEARTBEAT, View};
+use super::fan::{Card, Dealt, End, Seat};
+use super::{CHUNK_BYTES, View};
 use crate::net::{Framed, frame};
 use crate::pool::Form;
 use crate::service::parcel::Parcel;
 use crate::service::relay::{Copy, is_lack, pass_on};
 use crate::service::{Sender, Service};
 
-/// The pause of a feed that has caught up and has no seat yet.
-const POLL: Duration = Duration::from_millis(5);
+/// A feed that finds less than this in a read of some megabytes goes back to sharing its reads.
+const WORTH_A_READ: usize = CHUNK_BYTES / 16;
+
+/// Where a feed's changes come from.
+enum Source {
+    /// With the first that it was dealt.
+    Fan(Arc<Seat>, Dealt),
+    Own(Box<Feed>),
+}
 
 /// One caller's feed.
 struct Following<'a> {
@@ -47,11 +53,13 @@ impl Service {
             let (view, head) = self.view(&header).await?;
             from.check_reached(head).map_err(status_of)?;
             let store = self.serving(&header)?;
-            from.within(store.info()).map_err(status_of)?;
+            from = from.within(store.info()).map_err(status_of)?;
             if !store.may_have_passed(from.seq, from.line) {
                 return Err(status_of(from.rolled_back()));
             }
-            Ok((self.open_feed(&view, from, sieve).await?, view))
+            sieve.check(store.info().shards).map_err(status_of)?;
+            drop(store);
+            Ok((self.join_fan(&view, (form.clone(), sieve), from, head).await?, view))
         };
         let opened = match opened.await {
             Err(lack) if is_lack(&lack) && self.may_relay(&header) => Err(lack),
@@ -59,10 +67,10 @@ impl Service {
         };
         Ok(self.spawn_stream(async move |service, sender| {
             let ended = match opened {
-                Ok((feed, view)) => {
+                Ok((source, view)) => {
                     let (service, header, sender, sent) = (&service, &header, &sender, &mut from);
                     let Err(ended) =
-                        Following { service, view, form, header, sender, sent }.run(feed).await;
+                        Following { service, view, form, header, sender, sent }.run(source).await;
                     ended
                 }
                 Err(lack) => lack,
@@ -87,9 +95,36 @@ impl Service {
         }))
     }
 
-    async fn open_feed(&self, view: &View, from: Cursor, sieve: Sieve) -> Result<Feed, Status> {
-        let observer = view.observer.clone();
-        self.read_history(move || observer.sifted_feed(Cursor { line: 0, ..from }, sieve)).await
+    /// Fails unless history reaches back to `from`. A caller takes any message for a sign of that.
+    async fn join_fan(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        wanted: (Form, Sieve),
+        from: Cursor,
+        head: Seq,
+    ) -> Result<Source, Status> {
+        let seat = self.take_seat(view, wanted, (from.seq, head));
+        match seat.next().await {
+            Dealt { end: Some(end), through, .. } if through == from.seq => {
+                self.leave_fan(view, &seat, from, end).await
+            }
+            first => Ok(Source::Fan(seat, first)),
+        }
+    }
+
+    async fn leave_fan(
+        &self,
+        view: &View,
+        seat: &Seat,
+        from: Cursor,
+        end: End,
+    ) -> Result<Source, Status> {
+        if let End::Failed(status) = end {
+            return Err(status);
+        }
+        let (observer, sieve) = (view.observer.clone(), seat.sieve.clone());
+        let open = move || observer.sifted_feed(Cursor { line: 0, ..from }, sieve);
+        self.read_history(open).await.map(Box::new).map(Source::Own)
     }
 
     /// The store's memory and head, if `view` still shows it and this copy keeps up. Otherwise a copy
@@ -119,85 +154,85 @@ impl Following<'_> {
         Ok(Cursor { line: self.service.serving(self.header)?.line_of(cursor.seq), ..cursor })
     }
 
+    /// A batch with no changes yet, which goes on from what was sent to `cursor`.
+    fn batch_to(&self, cursor: Cursor) -> pb::ChangeBatch {
+        let (after_seq, line) = (Some(self.sent.seq), cursor.line);
+        pb::ChangeBatch { cursor: text(cursor), line, after_seq, ..<_>::default() }
+    }
+
     /// Sends the feed until it fails.
-    async fn run(mut self, mut feed: Feed) -> Result<Infallible, Status> {
+    async fn run(mut self, mut source: Source) -> Result<Infallible, Status> {
         loop {
-            let seat = self.catch_up(feed).await?;
-            while self.pass_on(seat.next().await).await? {}
-            feed = self.service.open_feed(&self.view, *self.sent, seat.sieve.clone()).await?;
+            source = match source {
+                Source::Fan(seat, mut dealt) => loop {
+                    if let Some(end) = self.pass_on(dealt).await? {
+                        break self.service.leave_fan(&self.view, &seat, *self.sent, end).await?;
+                    }
+                    dealt = seat.next().await;
+                },
+                Source::Own(feed) => {
+                    let wanted = (self.form.clone(), feed.sieve().clone());
+                    let head = self.read_alone(feed).await?;
+                    self.service.join_fan(&self.view, wanted, *self.sent, head).await?
+                }
+            };
         }
     }
 
-    /// Reads for itself, until it has a seat and has sent all that came before that.
-    async fn catch_up(&mut self, mut feed: Feed) -> Result<Arc<Seat>, Status> {
-        let (mut heartbeat, mut seat) = (Instant::now(), None);
+    /// Reads for itself while that is worth it, and sends all that it has read. Gives the store's head.
+    async fn read_alone(&mut self, mut feed: Box<Feed>) -> Result<Seq, Status> {
+        let _behind = self.service.count_as_behind();
         loop {
             let (memory, head) = self.service.vouch_for(&self.view, self.header).await?;
-            let (after_seq, mut news) = (Some(self.sent.seq), None);
-            if head > feed.cursor().seq {
-                let form = self.form.clone();
-                let next = move || {
-                    let batch = form.batch(feed.advance(CHUNK_BYTES)?);
-                    let has_changes = !(batch.changes.is_empty() && batch.notes.is_empty());
-                    let (cursor, line) = (text(feed.cursor()), feed.cursor().line);
-                    Ok((
-                        frame(&pb::ChangeBatch { cursor, line, after_seq, ..batch }),
-                        (has_changes, feed),
-                    ))
-                };
-                let (batch, has_changes);
-                (batch, (has_changes, feed)) = self.service.build(&memory, next).await?;
-                news = has_changes.then_some(batch);
+            let (form, after) = (self.form.clone(), self.sent.seq);
+            let next = move || {
+                let batch = form.batch(feed.advance(CHUNK_BYTES)?);
+                let (cursor, line) = (text(feed.cursor()), feed.cursor().line);
+                let framed =
+                    frame(&pb::ChangeBatch { cursor, line, after_seq: Some(after), ..batch });
+                Ok((framed.clone(), (framed.len(), feed)))
+            };
+            let (batch, bytes);
+            (batch, (bytes, feed)) = self.service.build(&memory, next).await?;
+            self.service.metrics.feed_commits_read.inc_by(feed.cursor().seq - after);
+            // With no commit read it does not know its line.
+            if feed.cursor().seq > after {
+                batch.send(self.sender).await?;
+                *self.sent = Cursor { partition: self.sent.partition, ..feed.cursor() };
             }
-            let cursor = self.at(feed.cursor())?;
-            let is_caught_up = cursor.seq >= head || feed.is_caught_up();
-            let is_seated = seat.as_ref().is_some_and(|&(_, from)| cursor.seq >= from);
-            // A seat goes on from what was sent, so that must not lag.
-            let is_due = Instant::now() >= heartbeat || (is_seated && cursor != *self.sent);
-            if news.is_some() || is_due {
-                let empty = pb::ChangeBatch {
-                    cursor: text(cursor),
-                    line: cursor.line,
-                    after_seq,
-                    ..<_>::default()
-                };
-                news.unwrap_or_else(|| Parcel::of(&empty, &memory)).send(self.sender).await?;
-                (*self.sent, heartbeat) = (cursor, Instant::now() + HEARTBEAT);
-            }
-            match seat {
-                Some((seat, _)) if is_seated => return Ok(seat),
-                _ if !is_caught_up => {}
-                Some(_) => sleep(POLL).await,
-                None => {
-                    let wanted = (self.form.clone(), feed.sieve().clone());
-                    seat = self.service.take_seat(&self.view, wanted, cursor).await;
-                    sleep(if seat.is_some() { Duration::ZERO } else { POLL }).await;
-                }
+            if bytes < WORTH_A_READ || feed.is_caught_up() {
+                return Ok(head);
             }
         }
     }
 
-    /// Sends what it has not read for itself. Says whether more will be dealt.
-    async fn pass_on(&mut self, dealt: Dealt) -> Result<bool, Status> {
-        let Dealt { changes, charge, through, is_last } = dealt;
-        let (after, (memory, _)) =
-            (self.sent.seq, self.service.vouch_for(&self.view, self.header).await?);
-        let cursor = self.at(Cursor { seq: through.max(after), ..*self.sent })?;
-        let rest = pb::ChangeBatch {
-            cursor: text(cursor),
-            line: cursor.line,
-            after_seq: Some(after),
-            ..<_>::default()
+    /// Sends what it was dealt, and says why no more will be, if so.
+    async fn pass_on(&mut self, dealt: Dealt) -> Result<Option<End>, Status> {
+        let Dealt { cards, charge, through, end } = dealt;
+        let (memory, _) = self.service.vouch_for(&self.view, self.header).await?;
+        let last = self.at(Cursor { seq: through, ..*self.sent })?;
+        // A batch's line is that of each of its changes.
+        let batch = |run: &[Card], cursor: Cursor, this: &Self| {
+            let rest = this.batch_to(cursor);
+            let bytes: usize = run.iter().map(|card| card.encoded.len()).sum();
+            let mut framed = Framed::with_capacity(bytes + rest.encoded_len());
+            run.iter().for_each(|card| framed.buffer().extend_from_slice(&card.encoded));
+            rest.encode_raw(framed.buffer());
+            framed.finish()
         };
-        let bytes: usize = changes.iter().map(|(_, change)| change.len()).sum();
-        let mut framed = Framed::with_capacity(bytes + rest.encoded_len());
-        for (_, change) in changes.into_iter().filter(|&(seq, _)| seq > after) {
-            framed.buffer().extend_from_slice(&change);
+        let own = cards.iter().rposition(|card| card.line != last.line).map_or(0, |at| at + 1);
+        for run in cards[..own].chunk_by(|a, b| a.line == b.line) {
+            let Card { seq, line, .. } = run[run.len() - 1];
+            let cursor = Cursor { seq, line, ..last };
+            let framed = batch(run, cursor, self);
+            Parcel::new(framed, &memory, memory.force(Use::Watchers, 0)).send(self.sender).await?;
+            *self.sent = cursor;
         }
-        rest.encode_raw(framed.buffer());
+        let framed = batch(&cards[own..], last, self);
+        drop(cards);
         let charge = charge.unwrap_or_else(|| memory.force(Use::Watchers, 0));
-        Parcel::new(framed.finish(), &memory, charge).send(self.sender).await?;
-        *self.sent = cursor;
-        Ok(!is_last)
+        Parcel::new(framed, &memory, charge).send(self.sender).await?;
+        *self.sent = last;
+        Ok(end)
     }
 }
