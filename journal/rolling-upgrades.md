@@ -28,6 +28,21 @@ At floor 5 a membership is plain postcard, without the marks that each release h
 
 **A node that goes back just as the floor rises** is not prevented, since the leader cannot know. It is made harmless: a node whose log has the floor neither hears an old start nor sends it an entry. A drain's reservation holds the floor down, so the manual's way back never meets this.
 
+## The checks
+
+`testing/upgrade` starts a pool on the real 0.5.0. Its first calm run passed, and the longest commit took 103 ms on a loaded machine.
+
+The cluster's simulation lets a replica say that it speaks only level 4, and strikes the last upgrade between the floor's proposal and its saving. 2,000 seeds passed. Four faults were then planted:
+
+| Fault | Caught by |
+|---|---|
+| The floor ignores a member that is away | A story. The storm never left one away for that long |
+| It ignores a drain | Nothing at first, since the storm looked only at the moment of the rise. It now also looks when the drained node goes back |
+| A hello from below the floor is taken, and its sender is then fed | The storm, and a story |
+| A start that was met before the floor rose is still fed | Nothing at first. It needs a follower that has met the old start, a leader that has not, and then a handover, so it got a story |
+
+**A wrong guess.** `drain --to-downgrade` looked at the other voters once, right after its drain. When the drained node had led, they were still electing, and it refused. It now waits for them.
+
 ## Where it differs from the plan
 
 - **An upgraded catalogue passes over every old spare,** and the command lets only upgraded nodes join. The plan allowed them until the level rose. But the missing node may be its partition's last old one, and an old spare could then copy nobody.

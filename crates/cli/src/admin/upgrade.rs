@@ -53,24 +53,29 @@ pub fn problems(map: &ClusterMap, surveys: &[Vec<Report>]) -> Vec<Problem> {
 }
 
 /// Refuses to let `node` go back to the last release, unless it can be filled again from a voter of
-/// that release. The leader's drain sees to the health of the others.
-pub fn check_way_back(partition: u32, node: &Host, reports: &[Report]) -> Result<()> {
+/// that release. The inner error may pass, as it does just after a drained leader has handed over.
+pub fn check_way_back(
+    partition: u32,
+    node: &Host,
+    reports: &[Report],
+) -> Result<Result<(), String>> {
     let (name, addr) = (map::name(partition), &node.addr);
     let members = super::fleet::leader(reports).map_or(&[][..], |(_, leader)| &leader.members);
     let votes = |host: &Host| members.iter().any(|it| it.voter && it.host.as_ref() == Some(host));
     let others = reports.iter().filter(|it| it.host != *node && it.serves() && votes(&it.host));
     let others = Vec::from_iter(others.flat_map(|report| &report.answer));
     let is_final = answers(reports).any(|node| !node.levels().may_have_old_peers());
-    ensure!(
-        is_final || others.len() >= 2,
-        "{addr} must not be emptied, since {name} lacks two other voters that serve"
-    );
+    if !is_final && others.len() < 2 {
+        return Ok(Err(format!(
+            "it lacks two other voters that serve, so {addr} must not be emptied"
+        )));
+    }
     ensure!(
         !is_final && others.iter().any(|node| node.is_old()),
         "{addr} cannot go back, since no other voter of {name} runs the earlier release. Going \
          back now takes a restore, from a backup that that release made"
     );
-    Ok(())
+    Ok(Ok(()))
 }
 
 #[cfg(test)]
@@ -104,16 +109,19 @@ mod tests {
 
     #[test]
     fn a_node_goes_back_only_beside_two_voters_of_which_one_is_old() {
-        let refusal = |nodes| {
+        let judge = |nodes| {
             let reports = crew(nodes);
-            check_way_back(0, &reports[0].host, &reports).err().map(|why| why.to_string())
+            check_way_back(0, &reports[0].host, &reports)
         };
-        assert_eq!(["noo", "nno", "non"].map(refusal), [None, None, None]);
-        for nodes in ["nnn", "onn", "ffo", "ff-"] {
-            assert!(refusal(nodes).unwrap().contains("takes a restore"), "{nodes}");
+        for nodes in ["noo", "nno", "non"] {
+            assert_eq!(judge(nodes).unwrap(), Ok(()), "{nodes}");
         }
-        for nodes in ["no-", "nol", "nnl"] {
-            assert!(refusal(nodes).unwrap().contains("must not be emptied"), "{nodes}");
+        for nodes in ["nnn", "onn", "ffo", "ff-"] {
+            assert!(judge(nodes).unwrap_err().to_string().contains("takes a restore"), "{nodes}");
+        }
+        // The last has no leader yet.
+        for nodes in ["no-", "nol", "nnl", "-oo"] {
+            assert!(judge(nodes).unwrap().unwrap_err().contains("must not be emptied"), "{nodes}");
         }
     }
 

@@ -12,8 +12,6 @@
 //! | `hello`, `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip`, `generations` | Where every partition lives |
-//! | `level` | When an upgrade has reached them all |
-//! | `map`, `gossip` | Where every partition lives |
 //! | `level`, `releases` | When an upgrade has reached them all, and whose calls are refused from then on |
 //! | `catalogue`, `lone_listing` | Who may vote in each |
 //! | `control`, `relay`, `claims` | The operator's requests |

@@ -73,9 +73,10 @@ async fn drain(args: &Args) -> Result<u32> {
     let patience = Patience { timeout };
     fleet.until(placement, patience, async |it| ask(request, it).await).await?;
     // Only now can no other node be drained, and then upgraded or emptied.
+    let way_back = async |it: &[Report]| upgrade::check_way_back(placement.partition, host, it);
+    let after_handover = Patience { timeout: Span(timeout.0.max(ASKING)) };
     if args.to_downgrade
-        && let reports = fleet.survey(placement, ASKING).await
-        && let Err(refusal) = upgrade::check_way_back(placement.partition, host, &reports)
+        && let Err(refusal) = fleet.until(placement, after_handover, way_back).await
     {
         let request = DrainRequest { cancel: true, ..request };
         fleet.until(placement, patience, async |it| ask(request, it).await).await.ok();
