@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use futures_util::future::join_all;
 use shardroot_wire::pb::{self, groups_client::GroupsClient};
 use tokio::time::Instant;
+use tonic::Code;
 
 use crate::fleet::check_name;
 use crate::route::{Backoff, Node};
@@ -24,20 +25,28 @@ fn check_serves(addr: &str, info: &pb::NodeInfo) -> Result<()> {
 impl Client {
     /// Removes deleted values from one shard or all, on every replica, and gives each one's address
     /// and report. It takes as long as it takes. A copy that is down or catching up is reported as
-    /// still holding them. One that fails does not stop the others: its error comes once they are done.
+    /// `away`, and compacts once it is back. One that fails does not stop the others: its error comes once they are done.
     pub async fn compact(
         &self,
         shard: Option<ShardId>,
     ) -> Result<Vec<(String, pb::CompactResponse)>> {
+        let is_ordered = self.order_compaction(shard).await?;
         let calls = self.members().await?.into_iter().map(|addr| async move {
             let info = self.route().fleet.locate(&addr).await;
             info.iter().try_for_each(|info| check_name(&addr, info))?;
             let report = match info.and_then(|info| check_serves(&addr, &info)) {
                 Ok(()) => {
-                    self.compact_copy(&addr, pb::CompactRequest { shard, ..<_>::default() }).await?
+                    self.compact_copy(
+                        &addr,
+                        pb::CompactRequest { shard, is_ordered, ..<_>::default() },
+                    )
+                    .await?
                 }
                 Err(Error::Unavailable(why)) => {
-                    let held_by = vec![format!("copy: it was not compacted: {why}")];
+                    let held_by = vec![match is_ordered {
+                        true => format!("away: it compacts once it is back: {why}"),
+                        false => format!("copy: it was not compacted: {why}"),
+                    }];
                     pb::CompactResponse { held_by, ..Default::default() }
                 }
                 Err(error) => return Err(error),
@@ -82,11 +91,26 @@ impl Client {
         Ok(response.map_err(|status| route.failure(status).at(&node.addr))?.into_inner())
     }
 
+    /// Says whether the partition has logged it. One of release 0.5.0 cannot.
+    async fn order_compaction(&self, shard: Option<ShardId>) -> Result<bool> {
+        let call = |node: Node| async move {
+            let request =
+                pb::CompactRequest { header: self.route().header(), shard, ..<_>::default() };
+            match node.rpc().order_compaction(request).await {
+                Err(status) if status.code() == Code::Unimplemented => Ok(false),
+                order => Ok(order?.into_inner().is_logged),
+            }
+        };
+        self.retry(Want::LEADER, call).await
+    }
+
     async fn purge_copies(
         &self,
         shard: Option<ShardId>,
         spares_letters: bool,
     ) -> Result<Vec<(String, Report)>> {
+        // A copy may later start on an old disk.
+        let is_ordered = self.order_compaction(shard).await?;
         // Each copy's report, and the fence that it had before its purge began.
         let mut purged: HashMap<String, (u64, Report)> = HashMap::new();
         let (mut members, mut rounds) = (self.members().await?, 0);
@@ -111,8 +135,13 @@ impl Client {
                 return Ok(reports);
             }
             let calls = due.into_iter().map(|(addr, fence)| async move {
-                let request =
-                    pb::CompactRequest { header: None, shard, purge: true, spares_letters };
+                let request = pb::CompactRequest {
+                    header: None,
+                    shard,
+                    purge: true,
+                    spares_letters,
+                    is_ordered,
+                };
                 let report = self.compact_copy(&addr, request).await;
                 (addr, (fence, report))
             });

@@ -43,7 +43,7 @@ pub enum Name {
     Label,
     /// Empty. Its name marks the latest purge.
     Purged(u64),
-    /// Empty. Says that a replica has been compacted on request.
+    /// Empty. Says that a replica was compacted on request before its log could say so.
     Compacted,
     /// A file being written, before it is renamed into place.
     Draft(Dir),

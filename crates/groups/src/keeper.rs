@@ -273,7 +273,7 @@ impl<F: Fleet> Pool<F> {
         all.map(|it| Ok((it.key.clone(), records::saved(&it.value, it.version)?))).collect()
     }
 
-    /// Notes that every replica has compacted one of those.
+    /// Notes that every replica has compacted one of those, or is bound to.
     pub async fn compacted(&self, site: Site, (key, copy): &(Bytes, Saved<Copy>)) -> Result<()> {
         let commit = Commit::new().unchanged(key.clone(), Some(copy));
         self.commit(site, commit.delete(DEEDS_SHARD, key.clone()), Carry::Nothing).await.map(drop)

@@ -135,6 +135,8 @@ impl Listener {
         tokio::spawn(
             cut.clone().run_until_cancelled_owned(pool::keep(service.clone(), is_backed_up)),
         );
+        let deferrals = crate::service::compact::defer_during_fetches(service.clone());
+        tokio::spawn(cut.clone().run_until_cancelled_owned(deferrals));
         tokio::spawn(cut.clone().run_until_cancelled_owned(pool::control(service.clone())));
         let metrics_addr = self.metrics.map(|Port { socket, addr }| {
             let monitor = monitor::serve(socket, service.clone());

@@ -1,6 +1,7 @@
 //! Owns an open store's parts, and drives their background work. Only this knows them all.
 
 mod close;
+mod compaction;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use self::close::Closer;
+use self::compaction::Debts;
 use crate::Recovery;
 use crate::checkpoint::Checkpointer;
 use crate::disk::Handle;
@@ -34,6 +36,7 @@ pub(crate) struct Core {
     /// The lock that keeps out a second writer.
     pub writer_lock: Mutex<Option<Handle>>,
     pub closer: Mutex<Closer>,
+    pub debts: Mutex<Debts>,
 }
 
 /// The parts' state is behind their own methods, and the rest is shared.
@@ -68,6 +71,7 @@ impl Core {
             self.spawn(Pool::Background, |core| core.maintenance.flush_unreadable(&[error]));
         }
         self.maintenance.tick();
+        self.pay_debts_if_due();
         self.expirer.tick();
         self.health.tick();
         self.shared.reread_if_due();

@@ -49,13 +49,15 @@ pub struct LogEntry {
     pub term: u64,
     /// Replication's own data. The latest note outlives its record, in the manifest.
     pub note: Option<Bytes>,
-    /// The encoded batch; empty if the entry has no commits and lists no client.
+    /// The encoded batch; empty if the entry has no commits, lists no client and orders no compaction.
     pub batch: Bytes,
 }
 
 impl LogEntry {
     pub(crate) fn of(index: u64, term: u64, note: Option<Bytes>, batch: &Batch) -> Self {
-        let is_empty = batch.summary.commits == 0 && batch.summary.clients.is_empty();
+        let summary = &batch.summary;
+        let is_empty =
+            summary.commits == 0 && summary.clients.is_empty() && summary.compacts().is_none();
         Self { index, term, note, batch: if is_empty { Bytes::new() } else { batch.encode() } }
     }
 

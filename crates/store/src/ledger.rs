@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardroot_tree::retention::RULES_SHARD;
 
-use crate::catalog::{Ages, Catalog, Clients, Unsaved};
+use crate::catalog::{Ages, Catalog, Clients, Compaction, Unsaved};
 use crate::env::Clock;
 use crate::format::batch::{ClientCommits, Summary};
 use crate::format::record::{Place, Position, Record};
@@ -50,6 +50,8 @@ pub(crate) struct Ledger {
     /// Files that have left the catalog since the last checkpoint began.
     pub retired: Vec<Garbage>,
     pub retired_bytes: u64,
+    /// The index of the last order to compact that is saved, or 0.
+    pub last_compaction: u64,
     /// Counts the catalog's changes.
     pub version: u64,
     /// Pages that were written before this `version` must not be used again.
@@ -77,6 +79,7 @@ impl Ledger {
         Self {
             returned: catalog.overview.returned().seq,
             ahead_since: catalog.overview.last_returned.map(|_| now),
+            last_compaction: catalog.written().map(|it| it.1.compaction.index).max().unwrap_or(0),
             catalog,
             unreturned: VecDeque::new(),
             arrivals: VecDeque::new(),
@@ -128,6 +131,9 @@ impl Ledger {
     /// Takes in a record that was saved at the time `at`.
     pub fn save(&mut self, record: Record, at: Duration) {
         self.returned = self.returned.max(record.summary.returned_seq);
+        if record.summary.compacts().is_some() {
+            self.last_compaction = record.header.index;
+        }
         self.arrivals.push_back((at, record.position().end));
         self.unreturned.push_back(record);
     }
@@ -262,6 +268,19 @@ impl Ledger {
             .rev()
             .filter_map(|record| Some((record.header.index, record.note.clone()?)));
         notes.next().or_else(|| self.catalog.overview.note.clone())
+    }
+
+    /// Whether the catalog's shards know of every order to compact that is saved.
+    pub fn has_absorbed_compactions(&self) -> bool {
+        self.catalog.position().index >= self.last_compaction
+    }
+
+    /// Says that `shard` has been compacted since `order` was its last.
+    pub fn note_paid(&mut self, shard: ShardId, order: Compaction) {
+        if order.is_owed && self.catalog.shard(shard).compaction == order {
+            self.catalog.shard_mut(shard).compaction.is_owed = false;
+            self.version += 1;
+        }
     }
 
     /// Retires the log files that `tables` have absorbed, and the tables that they replace.

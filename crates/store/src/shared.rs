@@ -40,6 +40,8 @@ pub(crate) struct Shared {
     pub segments: Arc<Segments>,
     /// The first record that history has.
     pub first_index: AtomicU64,
+    /// The ledger's [`last_compaction`](Ledger::last_compaction), as of the last tick.
+    pub last_compaction: AtomicU64,
     pub logs: ShardLogs,
     pub space: Arc<SpaceGuard>,
     /// How many shard logs may be synced at once.

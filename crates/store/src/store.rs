@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering;
 use futures_channel::oneshot;
 
 pub use delivery::{Delivery, Sending};
-pub use erasure::Compacted;
+pub use erasure::{Compacted, CompactionOrder};
 pub use retention::Sweep;
 pub use stream::{Breaker, Stream, Unbound};
 
@@ -387,9 +387,7 @@ impl Store {
     pub fn checkpoint(&self) -> Result<()> {
         may_wait()?;
         self.core.maintenance.wait_for_answers()?;
-        let (sender, receiver) = oneshot::channel();
-        self.core.checkpointer.request(Box::new(|result| drop(sender.send(result))));
-        self.core.env.wait(receiver).unwrap_or_else(|| Err(Error::closed()))
+        self.core.env.block_on(self.core.checkpoint())
     }
 
     /// Answers the commits in flight, checkpoints, and frees the directory, for every clone. An

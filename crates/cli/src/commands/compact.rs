@@ -108,7 +108,7 @@ pub async fn group(
         is_missed |= lines.iter().flat_map(|it| &it.held_by).any(|it| it.starts_with("copy:"));
     }
     end(purges, is_done)?;
-    // History and readers let go by themselves, but such a copy may never merge those tables.
+    // All else lets go by itself. Only a partition that is being upgraded from 0.5.0 has such a copy.
     ensure!(!is_missed, "a copy was not compacted, and keeps the values: bring it back first");
     ensure!(!is_early, "a move's target may keep the values: let it end, or cancel it, first");
     Ok(())

@@ -10,7 +10,9 @@ mod slices;
 mod threads;
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -121,13 +123,20 @@ impl Env {
 
     /// Blocks until `receiver` has its value, or gives `None` if its sender is dropped. Never call
     /// this from a job.
-    pub fn wait<T>(&self, mut receiver: oneshot::Receiver<T>) -> Option<T> {
+    pub fn wait<T>(&self, receiver: oneshot::Receiver<T>) -> Option<T> {
+        self.block_on(receiver).ok()
+    }
+
+    /// The same for any `work` that only jobs bring on.
+    pub fn block_on<F: Future>(&self, work: F) -> F::Output {
+        let mut work = pin!(work);
         loop {
-            if let Some(value) = receiver.try_recv().ok()? {
-                return Some(value);
+            if let Poll::Ready(value) = work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+            {
+                return value;
             }
             if !self.scheduler.run_one() {
-                return pollster::block_on(receiver).ok();
+                return pollster::block_on(work);
             }
         }
     }

@@ -6,3 +6,4 @@ const _: () = Level::FOUR.assert_spoken();
 
 pub(crate) mod crowd;
 pub(crate) mod recoveries;
+pub(crate) mod scour;

@@ -20,7 +20,7 @@ const AUDIT: &str = "audit";
 /// An operator's calls that change nothing.
 const LOOKS: [&str; 5] = ["Describe", "Letters", "Oversee", "Relay", "Top"];
 /// Those whose handlers log their arguments. Any other is logged by its name.
-const LOGS_ITSELF: [&str; 13] = [
+const LOGS_ITSELF: [&str; 14] = [
     "ChangeSpares",
     "Claim",
     "Compact",
@@ -29,6 +29,7 @@ const LOGS_ITSELF: [&str; 13] = [
     "Found",
     "Grow",
     "Move",
+    "OrderCompaction",
     "Reconcile",
     "Replace",
     "Restore",

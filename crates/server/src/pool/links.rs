@@ -26,10 +26,10 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// By partition, who answered last.
 pub(super) type Leaders = Mutex<HashMap<u32, String>>;
 
-pub(super) struct Links(pub Arc<Service>);
+pub(crate) struct Links(pub Arc<Service>);
 
 impl Service {
-    pub(super) fn pool(self: &Arc<Self>) -> Pool<Links> {
+    pub(crate) fn pool(self: &Arc<Self>) -> Pool<Links> {
         Pool(Links(self.clone()))
     }
 

@@ -1,77 +1,55 @@
-//! Has every replica compact the shards of a dropped part, since no later erasure will look there.
+//! Orders a compaction of the shards of each dropped part, since no later erasure will look there.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_groups::Fault;
-use shardroot_groups::keys::Copy;
 use shardroot_groups::records::Site;
-use shardroot_store::Seq;
-use shardroot_wire::pb::{self, store_client::StoreClient};
+use shardroot_store::Store;
 use tokio::time::sleep;
-use tonic::Status;
 
 use super::keeper::{led, note};
-use crate::peers::NO_LIMIT;
-use crate::service::Service;
+use crate::level4;
+use crate::service::{Service, blocking, compact};
 
-/// How often it looks for new drops, and tries the replicas that it has missed.
+/// How often it looks for new drops, and tries again after a failure.
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
 
 /// Runs for as long as the node does.
 pub(super) async fn scour(service: &Arc<Service>) {
-    let (mut clean_at, mut done) = (None, HashSet::new());
+    let (mut clean_at, mut done) = (None, level4::scour::Done::new());
     loop {
         sleep(PAUSES[0]).await;
-        let Some(view) = led(service).await else { continue };
+        let (Some(view), Some(store)) = (led(service).await, service.replica.store()) else {
+            continue;
+        };
         let (site, seq) = (view.survey.site, view.survey.seq);
-        // A peer that fetches this store would have to fetch the new tables too.
-        if clean_at == Some((site, seq)) || service.replica.is_source() {
+        if clean_at == Some((site, seq)) {
             continue;
         }
-        match note("a dropped range is still on disk", round(service, site, &mut done).await) {
-            Some(()) => (clean_at, done) = (Some((site, seq)), HashSet::new()),
+        let scoured = match store.levels().may_have_old_peers() {
+            true => level4::scour::round(service, site, &mut done).await,
+            false => round(service, &store, site).await,
+        };
+        match note("a dropped range is still on disk", scoured) {
+            Some(()) => clean_at = Some((site, seq)),
             None => sleep(PAUSES[1]).await,
         }
     }
 }
 
-/// `done` has each replica with the drops, by copy and version, that it has compacted.
-async fn round(
-    service: &Arc<Service>,
-    site: Site,
-    done: &mut HashSet<(String, u32, Seq)>,
-) -> Result<(), Fault> {
-    let mut result = Ok(());
+async fn round(service: &Arc<Service>, store: &Store, site: Site) -> Result<(), Fault> {
     for dropped @ (_, copy) in &service.pool().dropped(site).await? {
-        let task = |addr: &String| (addr.clone(), copy.value.number, copy.version);
-        for addr in service.standing().members.iter() {
-            if !done.contains(&task(addr)) {
-                match compact(service, addr, site, copy.value).await {
-                    Ok(()) => _ = done.insert(task(addr)),
-                    Err(why) => {
-                        result = Err(Fault::Unavailable(format!("{addr}: {}", why.message())))
-                    }
-                }
+        let (own, mut shards) = (store.clone(), copy.value.all_shards());
+        let work = async {
+            if compact::order(store, shards.clone()).await? {
+                return Ok(());
             }
-        }
-        // One may have been added meanwhile, from files that still had the keys.
-        if service.standing().members.iter().all(|addr| done.contains(&task(addr))) {
-            service.pool().compacted(site, dropped).await?;
-        } else {
-            result = result.and(Err(Fault::Changed("its members have changed".into())));
-        }
-    }
-    result
-}
-
-async fn compact(service: &Service, addr: &str, site: Site, copy: Copy) -> Result<(), Status> {
-    for shard in copy.all_shards().map(Some) {
-        let header = Some(pb::Header { partition: Some(site.partition), ..<_>::default() });
-        let request = pb::CompactRequest { header, shard, ..<_>::default() };
-        let call = |channel| async { StoreClient::new(channel).compact(request).await };
-        service.peers.call(addr, NO_LIMIT, call).await?;
+            // A lone store has no log that it shares.
+            blocking(move || shards.try_for_each(|it| own.compact(Some(it)).map(drop))).await
+        };
+        work.await.map_err(|why| Fault::Unavailable(why.message().into()))?;
+        service.pool().compacted(site, dropped).await?;
     }
     Ok(())
 }

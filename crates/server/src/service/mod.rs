@@ -3,6 +3,7 @@
 mod admit;
 mod answerer;
 mod commits;
+pub(crate) mod compact;
 mod dump;
 mod health;
 mod history;

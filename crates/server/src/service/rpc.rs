@@ -4,13 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::Empty;
-use shardroot_groups::Host;
-use shardroot_store::{Compacted, Store};
 use shardroot_wire::pb::{self, answer, read, store_server};
 use shardroot_wire::repeated;
 use tonic::{Request, Response, Result, Status, Streaming};
 
-use super::{Service, blocking, blocking_in_turn, stopped};
+use super::{Service, compact, stopped};
 use crate::net::Who;
 use crate::shares::Share;
 use crate::top::Asked;
@@ -137,38 +135,32 @@ impl store_server::Store for Rpc {
         look.await.ok_or_else(stopped)?.map(Response::new)
     }
 
+    async fn order_compaction(
+        &self,
+        request: Request<pb::CompactRequest>,
+    ) -> Result<Response<pb::CompactionOrder>> {
+        let pb::CompactRequest { header, shard, .. } = logged(request, "order a compaction of");
+        let store = self.0.for_commits(&header.unwrap_or_default()).await?;
+        let is_logged = compact::order(&store, compact::shards(&store, shard)?).await?;
+        Ok(Response::new(pb::CompactionOrder { is_logged }))
+    }
+
     async fn compact(
         &self,
         request: Request<pb::CompactRequest>,
     ) -> Result<Response<pb::CompactResponse>> {
-        let (_, extensions, pb::CompactRequest { header, shard, purge, spares_letters }) =
-            request.into_parts();
-        let shards = shard.map_or("all shards".into(), |shard| format!("shard {shard}"));
-        if let Some((who, _)) = extensions.get::<(Who, Share)>() {
-            who.asks(&format!("{} {shards}", if purge { "purge" } else { "compact" }));
-        }
-        let header = header.unwrap_or_default();
-        let (mut store, mut letters) = (self.0.for_reads(&header).await?, None);
-        if purge && !spares_letters && store.info().is_pooled() {
-            letters = self.0.release_all(&store).await?;
-            store = self.0.for_reads(&header).await?;
-        }
-        // The fetch could build on none of the new tables, and its pin keeps the old ones anyway.
-        if shard.is_none() && self.0.replica.is_source() {
-            return Err(Status::unavailable(
-                "a peer is fetching this node's store, and would have to start again: compact \
-                 when it has caught up",
-            ));
-        }
-        let compact = if purge { Store::purge } else { Store::compact };
-        let (own, surveyed) = (store.clone(), store.clone());
-        let copies = blocking(move || Host::holders(&surveyed)).await?;
-        let compaction = blocking_in_turn(&self.0.compactions, move || compact(&own, shard));
-        let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } =
-            self.0.unless_disk_hangs(&store, compaction).await?;
-        held_by.extend(copies.into_iter().chain(letters));
-        Ok(Response::new(pb::CompactResponse { shards, bytes_before, bytes_after, held_by }))
+        let verb = if request.get_ref().purge { "purge" } else { "compact" };
+        self.0.compact(logged(request, verb)).await.map(Response::new)
     }
+}
+
+fn logged(request: Request<pb::CompactRequest>, verb: &str) -> pb::CompactRequest {
+    let (_, extensions, request) = request.into_parts();
+    if let Some((who, _)) = extensions.get::<(Who, Share)>() {
+        let shards = request.shard.map_or("all shards".into(), |shard| format!("shard {shard}"));
+        who.asks(&format!("{verb} {shards}"));
+    }
+    request
 }
 
 /// `net::streams` serves every stream, before a call gets here.

@@ -20,7 +20,7 @@ use super::describe::{check_log, log_blob, shard_blobs};
 use super::install::{staged_as, staged_name};
 use super::stock::{Base, Kinship, Stock};
 use super::{Blob, BlobKind, Image};
-use crate::catalog::{Catalog, LogFile, ShardState};
+use crate::catalog::{Catalog, Compaction, LogFile, ShardState};
 use crate::disk::Files;
 use crate::format::{Extent, Name, entry, sectors};
 use crate::tree::TableSet;
@@ -77,7 +77,8 @@ impl Plan {
         let mut planner = Planner { files, stock, slack, plan };
         for (shard, theirs) in image.catalog.written() {
             let (base, wants_before) = (stock.base(shard), planner.plan.wants.len());
-            let state = planner.shard(shard, base.as_ref(), theirs)?;
+            let mut state = planner.shard(shard, base.as_ref(), theirs)?;
+            state.compaction = compaction_of(&state, base.as_ref(), theirs);
             if planner.plan.wants.len() > wants_before {
                 planner.plan.behind.insert((base.map_or(0, |base| base.seq), shard));
             }
@@ -228,6 +229,20 @@ impl Planner<'_> {
         self.plan.places.insert(staged_name(&want.target));
         self.plan.wants.insert((want.source.shard, want.source.id), want);
     }
+}
+
+/// What a shard owes once it is in the `planned` state. Whatever it keeps of its `base` may have missed
+/// the image's last compaction.
+fn compaction_of(planned: &ShardState, base: Option<&Base>, theirs: &ShardState) -> Compaction {
+    let hashes = |it: &ShardState| Vec::from_iter(it.tables.tables().map(|table| table.hash));
+    let is_theirs = planned.flushed_seq == theirs.flushed_seq && hashes(planned) == hashes(theirs);
+    let Compaction { index, is_owed } = theirs.compaction;
+    let has_missed = |base: &Base| {
+        base.kinship != Kinship::Proven
+            || base.state.compaction != Compaction { index, is_owed: false }
+    };
+    let is_stale = index > 0 && !is_theirs && base.is_some_and(has_missed);
+    Compaction { index, is_owed: is_owed || is_stale }
 }
 
 fn all_differ(tables: &TableSet) -> bool {

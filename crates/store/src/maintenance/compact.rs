@@ -8,7 +8,6 @@ use futures_channel::oneshot;
 
 use super::Maintenance;
 use super::planner::Planner;
-use crate::catalog::ShardState;
 use crate::shared::Part;
 use crate::{Error, Result, Seq, ShardId};
 
@@ -38,8 +37,13 @@ pub(super) enum Progress {
 }
 
 impl Maintenance {
+    /// Until it has the commits up to `seq`, and the orders to compact that are saved now.
     pub fn wait_for_catalog(&self, seq: Seq) -> Result<()> {
-        let has_it = || Ok(self.shared.ledger.lock().catalog.position().head.seq >= seq);
+        let index = self.shared.ledger.lock().last_compaction;
+        let has_it = || {
+            let position = *self.shared.ledger.lock().catalog.position();
+            Ok(position.head.seq >= seq && position.index >= index)
+        };
         if !self.shared.poll(CATALOG_WAIT, CATALOG_POLL, has_it)? {
             return Err(Error::Unavailable(format!("seq {seq} is not confirmed yet; try again")));
         }
@@ -51,17 +55,6 @@ impl Maintenance {
         let answering = || self.shared.ledger.lock().answering;
         let Some(batch) = answering() else { return Ok(()) };
         self.shared.poll(CATALOG_WAIT, CATALOG_POLL, || Ok(answering() != Some(batch))).map(drop)
-    }
-
-    /// Each written shard that `only` allows, with the `seq` of its last change and its size.
-    pub fn sizes(&self, only: Option<ShardId>) -> Vec<(ShardId, Seq, u64)> {
-        let catalog = self.shared.ledger.lock().catalog.clone();
-        let size = |(shard, state): (ShardId, &ShardState)| {
-            let last = state.logs.last().map_or(state.flushed_seq, |log| log.last_seq);
-            (shard, last, state.tables.bytes() + state.logs.iter().map(|log| log.len).sum::<u64>())
-        };
-        let chosen = catalog.written().filter(|&(shard, _)| only.is_none_or(|only| only == shard));
-        chosen.map(size).filter(|size| size.2 > 0).collect()
     }
 
     pub fn start_compaction(

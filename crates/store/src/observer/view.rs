@@ -1,5 +1,6 @@
 //! The catalog at the root being shown, and the shard logs that it names.
 
+use std::cmp::max_by_key;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -71,7 +72,8 @@ impl View {
             let state = catalog.shard_mut(shard);
             let mut logs = std::mem::take(&mut state.logs);
             logs.retain(|log| log.first_seq > saved.flushed_seq);
-            *state = ShardState { root: state.root, logs, ..saved.clone() };
+            let compaction = max_by_key(state.compaction, saved.compaction, |it| it.index);
+            *state = ShardState { root: state.root, logs, compaction, ..saved.clone() };
         }
         catalog
     }

@@ -70,6 +70,7 @@ impl Opening {
             levels: levels.into(),
             segments,
             first_index: AtomicU64::new(first_index),
+            last_compaction: AtomicU64::new(ledger.last_compaction),
             logs,
             space,
             sync_width: descriptors.syncs,
@@ -121,6 +122,7 @@ impl Opening {
             maintenance,
             writer_lock: Mutex::new(Some(writer_lock)),
             closer: Mutex::default(),
+            debts: Mutex::default(),
         });
         // Before any reclaim, which would take the logs' parts for unneeded.
         core.reclaimer.survey_history(&tail.durable);

@@ -20,10 +20,8 @@ pub(crate) struct Recent {
     pub terms: Vec<(u64, u64)>,
     /// Terms are known from this index on.
     pub known_from: u64,
-    /// A purge has ended the history before this entry.
+    /// See [`Bounds::purged_below`](crate::Bounds::purged_below).
     pub purged_below: u64,
-    /// See [`Store::was_compacted`](crate::Store::was_compacted).
-    pub was_compacted: bool,
     /// The last saved record that was read from history. The next read usually follows it, and
     /// finding its place anew would take a read of every header before it in its segment.
     pub last_read: Option<Position>,
@@ -40,7 +38,6 @@ impl Recent {
             terms,
             known_from,
             purged_below: 0,
-            was_compacted: false,
             last_read: None,
         };
         later.for_each(|record| recent.extend_terms(record.header.term));
@@ -67,7 +64,7 @@ impl Recent {
         }
     }
 
-    /// Lets go of the entries before `index`, which a purge has taken off the disk.
+    /// Lets go of the entries before `index`, which have left the disk.
     pub fn purge(&mut self, index: u64) {
         self.purged_below = self.purged_below.max(index);
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.index < index) {

@@ -22,6 +22,7 @@ impl Pipeline {
             state.truncate(proposed);
         }
         state.notes.clear();
+        state.compactions.clear();
         state.is_winding_down = false;
         let answer = state.give_up_replies(cause, "this replica stopped leading".into());
         self.wake(state);

@@ -1,7 +1,8 @@
 //! Where each batch is, and which stage runs next. It does no I/O.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use super::{Flight, Peers, joined};
 use crate::env::Pool;
 use crate::event::LogEntry;
 use crate::format::batch::Batch;
-use crate::{Cause, Error};
+use crate::{Cause, Error, ShardId};
 
 /// Finishing this many parts and commits takes about a tenth of a millisecond.
 const BRIEF_FINISH: usize = 1024;
@@ -95,6 +96,8 @@ pub(crate) struct State {
     pub appends: VecDeque<LogEntry>,
     /// Notes that a leader has yet to make entries of.
     pub notes: VecDeque<Bytes>,
+    /// Compactions that wait to become entries, each with where to put its index.
+    pub compactions: VecDeque<(Range<ShardId>, Arc<OnceLock<u64>>)>,
     /// A cold read has finished, so a parked commit can go on.
     pub(super) warmed: bool,
     /// Commits that wait for cold reads, or behind one that does.
@@ -162,6 +165,7 @@ impl State {
             batching: Batching::new(cores),
             appends: VecDeque::new(),
             notes: VecDeque::new(),
+            compactions: VecDeque::new(),
             warmed: false,
             parked: Load::default(),
             held: false,
@@ -431,7 +435,7 @@ impl State {
             unconfirmed: self.durable_index.saturating_sub(self.commit_index) as usize,
         };
         let is_held = self.held || self.awaits_room;
-        !self.notes.is_empty()
+        !(self.notes.is_empty() && self.compactions.is_empty())
             || (has_commits && !is_held && self.batching.is_due(self.queue.len(), under_way, now))
     }
 }

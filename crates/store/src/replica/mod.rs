@@ -23,7 +23,7 @@ pub struct Bounds {
     pub first_index: u64,
     /// The first entry that can be read without the disk.
     pub memory_index: u64,
-    /// A purge has ended the history before this entry, and no earlier one may go to a peer.
+    /// The entries before this one may have erased values, and have left history. None may go to a peer.
     pub purged_below: u64,
     /// The last entry, durable or not.
     pub last_index: u64,
@@ -40,16 +40,14 @@ pub struct ReplicaLog(pub(crate) Arc<Pipeline>);
 impl ReplicaLog {
     /// How far the log reaches.
     pub fn bounds(&self) -> Bounds {
-        let state = self.0.state.lock();
+        let shared = &self.0.shared;
+        let on_disk = shared.first_index.load(Ordering::SeqCst);
+        let mut state = self.0.state.lock();
+        // What a compaction has removed leaves memory when it leaves history.
+        state.recent.purge(on_disk.min(shared.last_compaction.load(Ordering::SeqCst)));
         let memory_index = state.recent.memory_index();
         Bounds {
-            first_index: self
-                .0
-                .shared
-                .first_index
-                .load(Ordering::SeqCst)
-                .min(memory_index)
-                .max(state.recent.known_from + 1),
+            first_index: on_disk.min(memory_index).max(state.recent.known_from + 1),
             memory_index,
             purged_below: state.recent.purged_below,
             last_index: state.recent.last_index,

@@ -1,17 +1,22 @@
-//! Compaction on request and purges: the order in which the parts take their steps.
+//! Compaction on request, and purges.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_channel::oneshot;
 use shardroot_tree::retention::RULES_SHARD;
 
 use super::{Store, may_wait};
-use crate::disk::Mode;
-use crate::format::{Dir, Name, purge_mark};
+use crate::format::purge_mark;
+use crate::pipeline::{Pipeline, Role};
 use crate::shared::Part;
-use crate::{Error, Result, Seq, ShardId};
+use crate::{Error, Result, ShardId};
 
+/// A compaction takes as long as it takes.
+const NO_LIMIT: Duration = Duration::from_secs(1 << 32);
+const CLAIM_POLL: Duration = Duration::from_millis(50);
 /// How long the log gets to leave its segment. Under load it fills one, and otherwise it pauses.
 const ROLL_WAIT: Duration = Duration::from_secs(30);
 /// How long readers get to let go of their pins. One that follows the node does so at once.
@@ -36,6 +41,30 @@ pub struct Compacted {
     pub held_by: Vec<String>,
 }
 
+/// A compaction on its way into the log.
+#[doc(hidden)]
+pub struct CompactionOrder {
+    pipeline: Arc<Pipeline>,
+    /// That of the leader which took it.
+    role: Role,
+    index: Arc<OnceLock<u64>>,
+}
+
+impl CompactionOrder {
+    /// After an error it may never be, so order it again.
+    pub fn is_saved(&self) -> Result<bool> {
+        let state = self.pipeline.state.lock();
+        if state.role != self.role {
+            return Err(not_leading());
+        }
+        Ok(self.index.get().is_some_and(|index| *index <= state.saved_index))
+    }
+}
+
+fn not_leading() -> Error {
+    Error::Unavailable("only a leader orders a compaction: ask the one that leads now".into())
+}
+
 impl Store {
     /// Removes what was deleted or overwritten before this call from the tables and logs of one
     /// shard, or of all, and waits for that. Commits and reads go on meanwhile.
@@ -45,68 +74,97 @@ impl Store {
     /// If the last root was not returned, as after a crash or an expiry, observers can no longer
     /// read the one before it.
     pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
-        may_wait()?;
-        let (core, maintenance) = (&self.core, &self.core.maintenance);
-        if let Some(shard) = shard {
-            crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
-        }
-        maintenance.wait_for_catalog(self.head().seq)?;
-        let before = maintenance.sizes(shard);
-        core.pipeline.state.lock().recent.was_compacted |= self.is_replica() && !before.is_empty();
-        let (done, finished) = oneshot::channel();
-        maintenance.start_compaction(before.iter().map(|&(shard, seq, _)| (shard, seq)), done)?;
-        core.env.wait(finished).unwrap_or_else(|| Err(Error::closed()))?;
-        // Once the store has closed, the commit log may be another writer's. Closing waits for
-        // these guards, so none is held while this waits for a checkpoint.
-        let open = || core.enter().ok_or_else(Error::closed);
-        open()?.reclaimer.end_segment()?;
-        // Outdated pages have the first and last keys of the tables that have gone.
-        if !before.is_empty() {
-            core.checkpointer.renew_pages();
-        }
-        self.checkpoint()?;
-        // Only now, since a root may have gone unreturned meanwhile.
-        if core.reclaimer.end_own_pin_before(core.published().manifest.generation) {
-            self.checkpoint()?;
-        }
-        // Segments that wait to be reused still have their old records.
-        open()?.segments.drop_reusable()?;
-        open()?.reclaimer.blank_spares()?;
-        // Only now may a full disk have room for it.
-        if self.was_compacted() {
-            let _open = open()?;
-            if !self.has_compaction_mark()? {
-                core.files.open(Name::Compacted, Mode::Create)?;
-            }
-            core.files.sync_dir(Dir::Top)?;
-        }
-
-        let total = |sizes: &[(ShardId, Seq, u64)]| sizes.iter().map(|size| size.2).sum();
-        Ok(Compacted {
-            shards: before.len() as u64,
-            bytes_before: total(&before),
-            bytes_after: total(&maintenance.sizes(shard)),
-            held_by: self.holders(),
+        self.reporting(shard, |is_chosen| {
+            self.core.env.block_on(self.core.claim(usize::MAX, |it, _, _| is_chosen(it)).compact())
         })
     }
 
-    /// Whether this replica has been asked to [`compact`](Self::compact). That is no entry, so a peer
-    /// that replayed its log would get back the deleted values, and keep them.
+    /// While leading: has every copy compact `shards`, also one that is down or starts on an old disk.
+    /// It gives `None` for a store that has no copies, and for one whose peers may not know such orders.
+    #[doc(hidden)]
+    pub fn order_compaction(&self, shards: Range<ShardId>) -> Result<Option<CompactionOrder>> {
+        if !self.is_replica() || self.levels().may_have_old_peers() {
+            return Ok(None);
+        }
+        let (pipeline, index) = (self.core.pipeline.clone(), Arc::<OnceLock<_>>::default());
+        let mut state = pipeline.state.lock();
+        let role = Some(state.role).filter(|it| *it != Role::Following).ok_or_else(not_leading)?;
+        state.compactions.push_back((shards, index.clone()));
+        pipeline.wake(state);
+        Ok(Some(CompactionOrder { pipeline, role, index }))
+    }
+
+    /// As [`compact`](Self::compact), but only as far as the orders that are saved here ask for.
+    #[doc(hidden)]
+    pub fn compact_as_ordered(&self, shard: Option<ShardId>) -> Result<Compacted> {
+        let core = &self.core;
+        self.reporting(shard, |is_chosen| {
+            // A later order may replace one that it waits for. Then it pays that one itself.
+            let mut left: Option<BTreeSet<ShardId>> = None;
+            let pay = || {
+                let mut others = BTreeSet::new();
+                let claim = core.claim(usize::MAX, |it, state, is_claimed| {
+                    let is_left = left.as_ref().map_or(is_chosen(it), |left| left.contains(&it));
+                    let is_owed = is_left && state.compaction.is_owed;
+                    others.extend((is_owed && is_claimed).then_some(it));
+                    is_owed && !is_claimed
+                });
+                if !claim.is_empty() {
+                    core.env.block_on(claim.compact())?;
+                }
+                Ok(left.insert(others).is_empty())
+            };
+            core.poll(NO_LIMIT, CLAIM_POLL, pay).map(drop)
+        })
+    }
+
+    /// While this is set, it begins no ordered compaction by itself.
+    #[doc(hidden)]
+    pub fn defer_compactions(&self, defers: bool) {
+        self.core.debts.lock().are_deferred = defers;
+    }
+
+    /// Whether an order to compact has yet to be carried out here.
+    #[doc(hidden)]
+    pub fn owes_compaction(&self) -> bool {
+        let ledger = self.core.ledger.lock();
+        !ledger.has_absorbed_compactions()
+            || ledger.catalog.written().any(|it| it.1.compaction.is_owed)
+    }
+
+    /// Whether this replica has ever been asked to compact. A replay of its whole log would then write
+    /// the deleted values again.
     #[doc(hidden)]
     pub fn was_compacted(&self) -> bool {
-        self.core.pipeline.state.lock().recent.was_compacted
+        self.core.ledger.lock().last_compaction > 0 || self.core.debts.lock().has_unlogged
     }
 
-    /// Has [`was_compacted`](Self::was_compacted) cover earlier openings too. It reads the disk.
-    #[doc(hidden)]
-    pub fn recall_compactions(&self) -> Result<()> {
-        let has_mark = self.has_compaction_mark()?;
-        self.core.pipeline.state.lock().recent.was_compacted |= has_mark;
-        Ok(())
-    }
-
-    fn has_compaction_mark(&self) -> Result<bool> {
-        Ok(self.core.files.list(Dir::Top)?.contains(&Name::Compacted))
+    /// Runs a `compaction`, which is told what shards `only` means, and says what came of it.
+    fn reporting(
+        &self,
+        only: Option<ShardId>,
+        compaction: impl FnOnce(&dyn Fn(ShardId) -> bool) -> Result<()>,
+    ) -> Result<Compacted> {
+        may_wait()?;
+        let (core, is_chosen) = (&self.core, |shard| only.is_none_or(|only| only == shard));
+        if let Some(shard) = only {
+            crate::commit::check_key(shard, 0, core.info.shards).map_err(Error::Invalid)?;
+        }
+        core.maintenance.wait_for_catalog(self.head().seq)?;
+        core.maintenance.wait_for_answers()?;
+        let sizes = || {
+            let catalog = core.ledger.lock().catalog.clone();
+            let chosen = catalog.written().filter(|it| is_chosen(it.0));
+            Vec::from_iter(chosen.map(|it| it.1.bytes()).filter(|bytes| *bytes > 0))
+        };
+        let before = sizes();
+        self.marking_unlogged(!before.is_empty(), || compaction(&is_chosen))?;
+        Ok(Compacted {
+            shards: before.len() as u64,
+            bytes_before: before.iter().sum(),
+            bytes_after: sizes().iter().sum(),
+            held_by: self.holders(),
+        })
     }
 
     fn holders(&self) -> Vec<String> {

@@ -33,7 +33,7 @@ pub use lines::{Lineage, Lines};
 pub use page::ShardPage;
 pub use points::Points;
 pub use rule_changes::RuleChanges;
-pub use shard::{LogFile, ShardState};
+pub use shard::{Compaction, LogFile, ShardState};
 pub use stalls::Stalls;
 pub use stopwatch::Stopwatch;
 pub use timeline::PATIENCE_MICROS;
@@ -183,6 +183,13 @@ impl Catalog {
         record.parts.iter().flat_map(|part| self.shard(part.shard).logs.last()).for_each(prefetch);
         for part in &record.parts {
             self.shard_mut(part.shard).apply(part, &position);
+        }
+        if let Some(shards) = record.summary.compacts() {
+            let written = self.written().map(|(shard, _)| shard);
+            for shard in Vec::from_iter(written.filter(|it| shards.contains(it))) {
+                self.shard_mut(shard).compaction =
+                    Compaction { index: position.index, is_owed: true };
+            }
         }
         let mut rules = std::mem::take(&mut self.overview.rules);
         rules.follow(record, self.shard(RULES_SHARD));

@@ -20,6 +20,17 @@ pub struct ShardState {
     pub tables: TableSet,
     /// The log files that hold later commits, oldest first.
     pub logs: Vec<LogFile>,
+    /// The last compaction that the log has ordered of it.
+    pub compaction: Compaction,
+}
+
+/// An order to compact a shard. It lies beside the shard's files, so it goes wherever those do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    /// That of its entry, or 0 if there has been none. It is the same on every copy.
+    pub index: u64,
+    /// These files may still have what was deleted before that entry.
+    pub is_owed: bool,
 }
 
 /// One file of a shard's log.
@@ -51,6 +62,11 @@ impl ShardState {
     /// The log file that begins at `first_seq`.
     pub fn log(&self, first_seq: Seq) -> Option<&LogFile> {
         self.logs.iter().rfind(|log| log.first_seq == first_seq)
+    }
+
+    /// Bytes in its tables and logs.
+    pub fn bytes(&self) -> u64 {
+        self.tables.bytes() + self.logs.iter().map(|log| log.len).sum::<u64>()
     }
 
     /// No batch after this `seq` changed the shard.

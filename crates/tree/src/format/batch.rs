@@ -41,7 +41,8 @@ pub struct Summary {
     /// What its commits took over of the clients of other stores. These apply after `clients`.
     pub handovers: Vec<Handover>,
     /// Varints: for each commit its count of operations, then each one's shard. The shard logs
-    /// alone do not say how a commit's operations were interleaved.
+    /// alone do not say how a commit's operations were interleaved. With no commits, it may instead
+    /// have the two ends of what the batch [`compacts`](Self::compacts).
     pub op_shards: Bytes,
 }
 
@@ -145,8 +146,23 @@ impl Summary {
 
     /// For each commit in turn, the shards of its operations, in the caller's order.
     pub fn op_order(&self) -> impl Iterator<Item = Vec<ShardId>> {
-        let mut input = &self.op_shards[..];
+        let mut input = if self.commits > 0 { &self.op_shards[..] } else { &[] };
         std::iter::from_fn(move || take_op_order(&mut input))
+    }
+
+    /// The shards that every copy must compact, if this batch is such an order.
+    pub fn compacts(&self) -> Option<Range<ShardId>> {
+        let mut input = (self.commits == 0).then_some(&self.op_shards[..])?;
+        let mut take = || take_varint(&mut input)?.try_into().ok();
+        Some(take()?..take()?)
+    }
+
+    /// Makes it one. It must have no commits.
+    pub fn order_compaction(&mut self, shards: Range<ShardId>) {
+        assert_eq!(self.commits, 0, "an order is a batch of its own");
+        let mut ends = Vec::new();
+        [shards.start, shards.end].into_iter().for_each(|it| put_varint(&mut ends, it.into()));
+        self.op_shards = ends.into();
     }
 }
 

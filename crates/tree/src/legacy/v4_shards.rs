@@ -46,7 +46,8 @@ impl<Tables: Upgrade<tree::TableSet>> Upgrade<catalog::ShardPage> for ShardPage<
 impl<Tables: Upgrade<tree::TableSet>> Upgrade<catalog::ShardState> for ShardState<Tables> {
     fn upgrade(self) -> catalog::ShardState {
         let Self { root, flushed_seq, flushed_root, tables, logs } = self;
-        catalog::ShardState { root, flushed_seq, flushed_root, tables: tables.upgrade(), logs }
+        let (tables, compaction) = (tables.upgrade(), <_>::default());
+        catalog::ShardState { root, flushed_seq, flushed_root, tables, logs, compaction }
     }
 }
 

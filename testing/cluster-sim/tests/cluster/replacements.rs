@@ -66,6 +66,8 @@ fn nor_what_was_compacted_away_though_history_has_it_and_all_have_restarted() {
             cluster.nodes[leader].store().unwrap().submit(commit, drop);
             cluster.run_for(ms(300));
         }
+        cluster.nodes[leader].store().unwrap().order_compaction(0..1).unwrap();
+        cluster.run_for(ms(300));
         for node in 0..3 {
             cluster.nodes[node].store().unwrap().compact(Some(0)).unwrap();
             if restarts {

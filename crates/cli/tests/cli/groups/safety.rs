@@ -65,16 +65,18 @@ fn a_moved_copy_stays_until_every_replica_has_the_new_one() {
 }
 
 #[test]
-fn an_erasure_fails_if_it_misses_a_copy() {
-    let pool = Pool::start(3);
-    pool.last("put --group=a k v");
-    let follower = pool.kill_a_follower(pool.home_of("a"));
-    for command in ["erase --group=a", "compact --group=a"] {
-        pool.call(command).run().fails_with("a copy was not compacted");
-    }
+fn a_copy_that_misses_an_erasure_compacts_by_itself_when_it_is_back() {
+    let (pool, secret) = (Pool::start(3), "q7Xw2Kp9Zr4");
+    pool.last(&format!("put --group=a k {secret}"));
+    let partition = pool.home_of("a");
+    pool.last(&format!("compact --partition={partition}"));
+    let tables = || pool.files_with(secret).lines().filter(|it| it.contains("/tables/")).count();
+    assert_eq!(tables(), 3);
+    let follower = pool.kill_a_follower(partition);
+    let erased = pool.call("erase --group=a").run().success();
+    assert!(erased.stdout.contains("away: it compacts once it is back"), "{erased:?}");
     let _node = pool.cluster.restart(follower);
-    let compact = || pool.call("compact --group=a").run().status.success();
-    eventually("every copy is compacted", || compact().then_some(()));
+    eventually("every copy is compacted", || (tables() == 0).then_some(()));
 }
 
 #[test]

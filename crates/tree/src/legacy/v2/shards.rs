@@ -49,6 +49,7 @@ impl Upgrade<catalog::ShardState> for ShardState {
             flushed_root: self.flushed_root,
             tables: self.tables.upgrade(),
             logs: self.logs.upgrade(),
+            compaction: <_>::default(),
         }
     }
 }
