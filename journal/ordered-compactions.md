@@ -21,6 +21,14 @@ The leader logs an order that names a range of shards. `Catalog::apply` marks ea
 - **The old file does not become an order.** It names no shards, so the upgrade would rewrite every partition that was ever compacted, on all copies at once. It keeps its old effect, in the `level4` module.
 - **An empty node still fetches** once there has been an order. A replay would be safe in the end, but would first write the values again.
 
+## An erased sender's name
+
+For bug 1032 the plan put every outbox under the pair's hash, with the sender's name in one more key, and merged old and new outboxes by id. That adds a write to each commit with letters, and changes the layout while commits are in flight: one that is placed at level 4 can be ordered after one at level 5, so neither outbox is a prefix of the other.
+
+Instead only an erasure rewrites keys, and only of letters that have arrived. So the disowned ones are always the older, and nothing changes for a group that is never erased.
+
+The two outboxes share their marks. If the receiver goes back and the name is used again, a new letter would move the mark past the disowned ones. So a named round first delivers any of those, and reads both outboxes at one root, since a step of the erasure may lie between two reads.
+
 ## What is left
 
 A backup's history has only batches with commits. A store that is restored by replaying history past an erasure thus has the deleted values in its files, and owes nothing. One that is restored from a later backup does not have them, or owes the compaction.

@@ -1,6 +1,6 @@
 # 1032. With no purge, an erased group's name stays on disk if it has just sent a letter (new with 905)
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of letters
 
 **Promise.** retention.md: "An erased group's name goes too". guides.md, for erasing with no purge: "For a whole group, `erase` does both". The first lies in the section on purges, so this is a weak find.
@@ -17,6 +17,8 @@ The short wait cannot hold beside 1019: a kept letter has its sender's name, and
 
 With `long`, the script now holds (1 of 1), so the name does go with the letter. To let those letters go sooner would lose them to a lone receiver that starts on an older disk.
 
-**The fix to try.** Outboxes could lie under a hash of their sender, as marks do, with the name in one key that an erasure takes. A letter that is set aside after that could not name its sender. It is not built: a pair would have two outboxes beside 0.4.0, with no order between them.
+**Fix.** `erase` *disowns* the letters that the group keeps: they go, with their ids, to an outbox that has only the pair's hash. [The decision](../ordered-compactions.md#an-erased-senders-name) says why not every outbox lies there.
 
-Expected to fail: secure/erased-senders-name-stays-in-its-letters
+**Test.** `an_erased_senders_name_leaves_its_tables_though_its_letters_can_come_again`, `a_receiver_that_goes_back_gets_an_erased_senders_letters_before_its_later_ones`, and the storm `so_it_does_while_its_sender_is_erased`. `secure/erased-senders-name-stays-in-its-letters` holds.
+
+**Cost.** An erasure writes the group's kept letters once more. Each round of a courier makes one more scan, which is nearly always empty. A disowned letter that comes again and cannot apply names its sender by position. Below level 5, and for a letter that 0.4.0 posted, the name stays until the letter goes.

@@ -135,7 +135,7 @@ impl Host {
         group: Option<&[u8]>,
     ) -> shardroot_store::Result<Vec<Outbox>> {
         let letters = Letters::new(part.copy, |scan| store.scan(scan));
-        let is_wanted = |it: &Outbox| group.is_none_or(|name| it.from == name || it.to == name);
+        let is_wanted = |it: &Outbox| group.is_none_or(|name| it.is_from(name) || it.to == name);
         letters.outboxes(&part.positions).filter(|it| it.as_ref().map_or(true, is_wanted)).collect()
     }
 

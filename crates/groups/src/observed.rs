@@ -155,7 +155,7 @@ impl Observed {
     /// Whether it shows that the letters of `outbox` up to the id `last` have arrived. A restored store
     /// can only if it has their receiver too, since any other may have gone further back.
     pub fn has_delivered(&self, outbox: &Outbox, last: Seq) -> Result<bool> {
-        let part = self.part_at(Position::of(&outbox.from)).map(|it| &it.value);
+        let part = self.part_at(outbox.position()).map(|it| &it.value);
         let Some(part) = part else { return Ok(false) };
         let letters_of = |part: &Part| Letters::new(part.copy, |it| self.snapshot.scan(it));
         let letters = letters_of(part);
@@ -170,7 +170,7 @@ impl Observed {
 
     /// Whether the receiver of `outbox` may have gone back since it was seen to have those letters.
     pub fn doubts(&self, outbox: &Outbox) -> Result<bool> {
-        let Some(part) = self.part_at(Position::of(&outbox.from)) else { return Ok(false) };
+        let Some(part) = self.part_at(outbox.position()) else { return Ok(false) };
         Letters::new(part.value.copy, |it| self.snapshot.scan(it)).are_in_doubt(outbox)
     }
 

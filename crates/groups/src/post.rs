@@ -17,6 +17,7 @@
 //! |---|---|---|
 //! | `oRECEIVER-ID` | The sender | An [`Envelope`] |
 //! | `pRECEIVER-` | The sender | What has been [`Delivered`]. With none, every letter waits |
+//! | `oPAIRRECEIVER-ID`, `pPAIRRECEIVER-` | Nobody | The same for a sender that was [erased](Letters::disown), at its position |
 //! | `hPOSITION-PAIR-COURSE` | Nobody | The last id of that course that came from the sender at that position |
 //! | `nPAIR-STAMP` | Nobody | A stub: the letter's course |
 //! | `mSENDER-REVIVED` | The receiver | A *named* mark, for the letters that release 0.4.0 posted and may deliver |
@@ -27,6 +28,7 @@
 mod arrived;
 mod book;
 mod courier;
+mod disown;
 mod gone;
 mod recall;
 mod search;
@@ -37,8 +39,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
-use shardroot_types::commit::NUMBER_DIGITS;
-use shardroot_types::{Commit, Identity, Letter, Op, Scan, Seq, limits};
+use shardroot_types::commit::{NUMBER_DIGITS, split_number};
+use shardroot_types::{Commit, Identity, Item, Letter, Op, Scan, Seq, limits};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::courier::{Courier, ROUND_BYTES, Round};
@@ -55,6 +57,8 @@ const STUB: u8 = b'n';
 const OUTBOX: u8 = b'o';
 const DELIVERED: u8 = b'p';
 
+const PAIR_DIGITS: usize = 32;
+
 /// The first byte of an envelope. Release 0.4.0 refuses it, as it must: it would look for a named mark.
 const FORMAT: u8 = 2;
 /// A stub stays at least this long.
@@ -65,10 +69,16 @@ const LETTER_BYTES: usize = limits::VALUE_BYTES / 8;
 /// One group's letters to one other.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Outbox {
-    /// The sender's name.
-    pub from: Bytes,
-    /// The receiver's.
+    from: Sender,
+    /// The receiver's name.
     pub to: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Sender {
+    Named(Bytes),
+    /// Its position and its pair. All of these letters are older than any under its name.
+    Erased(u64, u128),
 }
 
 /// The run of a writer that is to save a commit with letters.
@@ -148,16 +158,65 @@ impl Envelope {
 impl Outbox {
     /// It copies the names, which may be slices of large buffers.
     pub fn new(from: &[u8], to: &[u8]) -> Self {
-        Self { from: Bytes::copy_from_slice(from), to: Bytes::copy_from_slice(to) }
+        Self { from: Sender::Named(Bytes::copy_from_slice(from)), to: Bytes::copy_from_slice(to) }
+    }
+
+    /// The one that has `key`, a letter's or a record's.
+    fn of_key(key: &Bytes) -> Option<Self> {
+        let (_, owner, other) = names_in(key)?;
+        if !owner.is_empty() {
+            return Some(Self::new(&owner, &other));
+        }
+        let (pair, to) = other.split_at_checked(PAIR_DIGITS)?;
+        let pair = u128::from_str_radix(str::from_utf8(pair).ok()?, 16).ok()?;
+        let from = Sender::Erased(keys::split(key)?.1.position.0, pair);
+        Some(Self { from, to: Bytes::copy_from_slice(to) })
+    }
+
+    /// Its sender's, which is where it lies.
+    pub fn position(&self) -> Position {
+        match &self.from {
+            Sender::Named(name) => Position::of(name),
+            Sender::Erased(position, _) => Position(*position),
+        }
+    }
+
+    /// Whether the group `name` has sent its letters, before an erasure or since.
+    pub fn is_from(&self, name: &[u8]) -> bool {
+        match &self.from {
+            Sender::Named(own) => own == name,
+            Sender::Erased(..) => Self::new(name, &self.to).disowned() == *self,
+        }
+    }
+
+    /// The one that has the letters which its sender kept when it was erased.
+    pub fn disowned(&self) -> Self {
+        Self { from: Sender::Erased(self.position().0, self.pair()), to: self.to.clone() }
+    }
+
+    fn sender_name(&self) -> Option<&Bytes> {
+        if let Sender::Named(name) = &self.from { Some(name) } else { None }
+    }
+
+    /// One of its keys in the sender's `copy`.
+    fn key(&self, copy: Copy, kind: u8, tail: &str) -> Bytes {
+        match &self.from {
+            Sender::Named(name) => own_key(copy, (self.position(), name), kind, &self.to, tail),
+            Sender::Erased(_, pair) => {
+                let both = [format!("{pair:0PAIR_DIGITS$x}").as_bytes(), &self.to].concat();
+                own_key(copy, (self.position(), b""), kind, &both, tail)
+            }
+        }
+    }
+
+    fn letter(&self, copy: Copy, id: Seq) -> Bytes {
+        self.key(copy, OUTBOX, &format!("{id:0NUMBER_DIGITS$}"))
     }
 
     /// Its letters after `id`, in the sender's `copy`.
     fn after(&self, copy: Copy, id: Seq) -> Scan {
-        let key = |tail: &str| own_key(copy, &self.from, OUTBOX, &self.to, tail);
-        Scan {
-            start: key(&format!("{:0NUMBER_DIGITS$}", id + 1)),
-            ..Scan::prefix(copy.first_shard, key(""))
-        }
+        let all = Scan::prefix(copy.first_shard, self.key(copy, OUTBOX, ""));
+        Scan { start: self.letter(copy, id + 1), ..all }
     }
 
     /// Deletes the others.
@@ -168,17 +227,18 @@ impl Outbox {
 
     /// The key of its [`Delivered`].
     fn record(&self, copy: Copy) -> Bytes {
-        own_key(copy, &self.from, DELIVERED, &self.to, "")
+        self.key(copy, DELIVERED, "")
     }
 
     /// In the receiver's `copy`, as all that follow are.
     fn mark(&self, copy: Copy, course: u64) -> Bytes {
-        let from = Position::of(&self.from);
+        let from = self.position();
         self.nameless(copy, MARK, &format!("{from}-{:032x}-{course:x}", self.pair()))
     }
 
-    fn named_mark(&self, copy: Copy, revived: Seq) -> Bytes {
-        own_key(copy, &self.to, NAMED_MARK, &self.from, &format!("{revived:x}"))
+    fn named_mark(&self, copy: Copy, revived: Seq) -> Option<Bytes> {
+        let to = (Position::of(&self.to), &self.to[..]);
+        Some(own_key(copy, to, NAMED_MARK, self.sender_name()?, &format!("{revived:x}")))
     }
 
     fn stub(&self, copy: Copy, stamp: u128) -> Bytes {
@@ -191,15 +251,33 @@ impl Outbox {
 
     /// Stored keys depend on it, so it may never change.
     fn pair(&self) -> u128 {
-        let hash = digest(&SHA256, &[&[self.to.len() as u8], &self.to[..], &self.from].concat());
+        let from = match &self.from {
+            Sender::Named(name) => name,
+            Sender::Erased(_, pair) => return *pair,
+        };
+        let hash = digest(&SHA256, &[&[self.to.len() as u8], &self.to[..], from].concat());
         u128::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"))
     }
 }
 
 impl fmt::Display for Outbox {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "from \"{}\" to \"{}\"", self.from.escape_ascii(), self.to.escape_ascii())
+        write!(out, "from {} to \"{}\"", self.from, self.to.escape_ascii())
     }
+}
+
+impl fmt::Display for Sender {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Named(name) => write!(out, "\"{}\"", name.escape_ascii()),
+            Self::Erased(position, _) => write!(out, "an erased group at {}", Position(*position)),
+        }
+    }
+}
+
+/// The id of a stored letter. Its version is that too, unless it was [disowned](Letters::disown).
+fn id_of(letter: &Item) -> Seq {
+    split_number(&letter.key).and_then(|it| it.1.try_into().ok()).unwrap_or(letter.version)
 }
 
 /// The kind, the owner and the other group of an [`own_key`].
@@ -212,10 +290,16 @@ fn names_in(key: &Bytes) -> Option<(u8, Bytes, Bytes)> {
 }
 
 /// An own key of `owner` that is about `other`.
-fn own_key(copy: Copy, owner: &[u8], kind: u8, other: &[u8], tail: &str) -> Bytes {
+fn own_key(
+    copy: Copy,
+    (position, owner): (Position, &[u8]),
+    kind: u8,
+    other: &[u8],
+    tail: &str,
+) -> Bytes {
     let mut rest = vec![kind];
     keys::put_name(&mut rest, other);
-    copy.own_key(Position::of(owner), owner, &[&rest, &b"-"[..], tail.as_bytes()].concat())
+    copy.own_key(position, owner, &[&rest, &b"-"[..], tail.as_bytes()].concat())
 }
 
 /// The operation that puts `letter` in an outbox of `sender`, and its digest. It fails if no receiver
@@ -240,7 +324,7 @@ pub(crate) fn post(
         let bytes = trial.bytes();
         return Err(format!("letter too large: {bytes} bytes, and the limit is {LETTER_BYTES}"));
     }
-    let prefix = own_key(copy, sender, OUTBOX, &to.name, "");
+    let prefix = own_key(copy, (Position::of(sender), sender), OUTBOX, &to.name, "");
     let is_bare = |id: &Identity| id.born.is_none_or(|born| born == Identity::FINDS_OUT);
     // A group's `born` lets a commit run in one course alone. A client moves its own on as it retries.
     let stamp = id

@@ -11,7 +11,7 @@ use shardroot_types::{
 
 use super::book::Book;
 use super::recall::SETBACKS;
-use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox};
+use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, id_of};
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};
@@ -103,15 +103,26 @@ impl<F: Fleet> Round<'_, F> {
     /// Reads the first letters that the receiver may lack.
     pub async fn collect(&self) -> Result<Page> {
         let ((site, seat), pool) = (self.from, &self.courier.pool);
-        let scan = self.outbox.after(seat.copy, self.delivered.map_or(0, |it| it.last.id));
-        let read = vec![Read::Scan(Scan { limit: ROUND.0, max_bytes: ROUND.1, ..scan })];
-        let (_, mut reads) = pool.read(site.partition, Some(site.origin), read).await?;
-        Ok(reply!(reads.answers.pop(), Some(Answer::Page(page)) => page))
+        let after = |outbox: &Outbox| {
+            let scan = outbox.after(seat.copy, self.delivered.map_or(0, |it| it.last.id));
+            Read::Scan(Scan { limit: ROUND.0, max_bytes: ROUND.1, ..scan })
+        };
+        // Disowned letters share its marks, so none may be passed. One read shows each in one place.
+        let disowned = self.outbox.sender_name().map(|_| after(&self.outbox.disowned()));
+        let reads = disowned.into_iter().chain([after(self.outbox)]).collect();
+        let (_, mut reads) = pool.read(site.partition, Some(site.origin), reads).await?;
+        let own = reply!(reads.answers.pop(), Some(Answer::Page(page)) => page);
+        Ok(match (reads.answers.pop(), own.entries.first()) {
+            (Some(Answer::Page(earlier)), Some(next)) if !earlier.entries.is_empty() => {
+                Page { cursor: Some(next.key.clone()), ..earlier }
+            }
+            _ => own,
+        })
     }
 
     /// Delivers what was collected. It says whether more may be there.
     pub async fn deliver(mut self, letters: Page) -> Result<bool> {
-        let open = |Item { value, version, .. }| Ok((version, Envelope::decode(&value)?));
+        let open = |letter: Item| Ok((id_of(&letter), Envelope::decode(&letter.value)?));
         let opened = letters.entries.into_iter().map(open).collect::<Result<Vec<_>>>()?;
         let last = opened.last().map(|(id, letter)| (letter.course, *id));
         self.learn(opened.iter().flat_map(|it| self.keys_of(&it.1)).flatten().collect()).await?;
@@ -128,7 +139,7 @@ impl<F: Fleet> Round<'_, F> {
         let may_have_double = letter.may_repeat || letter.revived != self.from.1.revived;
         [
             Some(outbox.mark(copy, letter.course)),
-            letter.is_named.then(|| outbox.named_mark(copy, letter.revived)),
+            letter.is_named.then(|| outbox.named_mark(copy, letter.revived)).flatten(),
             letter.stamp.filter(|_| may_have_double).map(|it| outbox.stub(copy, it)),
         ]
     }
@@ -157,7 +168,7 @@ impl<F: Fleet> Round<'_, F> {
             saved = self.apply(&group, aside, &notes).await;
             // The receiver's keys may leave no number for an append.
             if let Err(Fault::Changed(_)) = saved {
-                let from = Position::of(&self.outbox.from);
+                let from = self.outbox.position();
                 let key = format!("{UNDELIVERED}from-{from}-{course:x}-{id:x}");
                 saved = self.apply(&group, Commit::new().put(0, key, text), &notes).await;
             }
@@ -248,7 +259,7 @@ impl<F: Fleet> Round<'_, F> {
 /// A letter as text: its sender, why it failed, and a line for each operation.
 fn describe(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> String {
     let quote = |bytes: &Bytes| format!("\"{}\"", bytes.escape_ascii());
-    let mut text = format!("from {}: {why}", quote(&outbox.from));
+    let mut text = format!("from {}: {why}", outbox.from);
     for op in ops {
         let (name, rest) = match op {
             Op::Put { value, .. } => ("put", quote(value)),

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use shardroot_types::{Commit, DEEDS_SHARD, Expect, Item, Op, Page, Result, Scan, Seq};
 
 use super::recall::SETBACKS;
-use super::{DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, STUB, STUBS_LAST, names_in};
+use super::{
+    DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, STUB, STUBS_LAST, id_of, names_in,
+};
 use crate::keys::{self, Copy};
 use crate::records::{Saved, Site};
 use crate::{Ages, Position, Positions, records};
@@ -23,15 +25,15 @@ pub struct Kept {
     /// The `seq` by which they had come there.
     pub seq: Seq,
     /// What deletes them, and their record unless more have come.
-    pub release: [Op; 2],
+    pub release: [Op; 3],
     /// That of the last.
     pub(super) course: u64,
 }
 
 /// The letters of one copy, through a function that scans its store.
 pub struct Letters<S> {
-    copy: Copy,
-    scan: S,
+    pub(super) copy: Copy,
+    pub(super) scan: S,
 }
 
 impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
@@ -50,7 +52,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
     pub fn outboxes_of(&self, sender: &[u8]) -> Result<Vec<Outbox>> {
         let own = Position::of(sender).into();
         let mut all = self.outboxes(&own).collect::<Result<Vec<_>>>()?;
-        all.retain(|it| it.from == sender);
+        all.retain(|it| it.is_from(sender));
         all.sort_unstable();
         all.dedup();
         Ok(all)
@@ -62,7 +64,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
             return Ok(None);
         };
         *start = past_names(&key);
-        Ok(names_in(&key).map(|(_, from, to)| Outbox::new(&from, &to)))
+        Ok(Outbox::of_key(&key))
     }
 
     /// What replaces each named mark at `positions` that has the name `group` with a mark.
@@ -148,7 +150,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
     /// The id of the first letter in `outbox` that may not have arrived.
     pub fn first_waiting(&self, outbox: &Outbox) -> Result<Option<Seq>> {
         let last = self.delivered(outbox)?.map_or(0, |it| it.value.last.id);
-        Ok(self.first(outbox.after(self.copy, last))?.map(|it| it.version))
+        Ok(self.first(outbox.after(self.copy, last))?.as_ref().map(id_of))
     }
 
     /// Whether its receiver may have gone back since it was seen to have the kept letters of `outbox`.
@@ -168,11 +170,14 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
                 let Scan { shard, start, end, .. } =
                     Scan::prefix(self.copy.first_shard, outbox.record(self.copy));
                 let forget = Op::DeleteRange { shard, start, end, before_seq: Some(version + 1) };
+                // They may be disowned before this is used.
+                let [own, disowned] =
+                    [outbox, &outbox.disowned()].map(|it| it.release(self.copy, last.id));
                 Kept {
                     last: last.id,
                     site,
                     seq: last.seq,
-                    release: [outbox.release(self.copy, last.id), forget],
+                    release: [own, disowned, forget],
                     course,
                 }
             },
@@ -216,7 +221,7 @@ impl<S: Fn(Scan) -> Result<Page>> Letters<S> {
         Ok(all)
     }
 
-    fn delivered(&self, outbox: &Outbox) -> Result<Option<Saved<Delivered>>> {
+    pub(super) fn delivered(&self, outbox: &Outbox) -> Result<Option<Saved<Delivered>>> {
         self.get(outbox.record(self.copy))
     }
 

@@ -122,9 +122,12 @@ impl View {
         Ok((position, seat))
     }
 
+    pub fn seat_at(&self, position: Position) -> Option<&(Seat, Arc<Deed>)> {
+        Some(&self.seats[*self.positions.get(&position.0)?])
+    }
+
     fn find(&self, group: &Group, position: Position) -> Option<&(Seat, Arc<Deed>)> {
-        let found = &self.seats[*self.positions.get(&position.0)?];
-        [0, found.0.tenure].contains(&group.tenure).then_some(found)
+        self.seat_at(position).filter(|it| [0, it.0.tenure].contains(&group.tenure))
     }
 }
 

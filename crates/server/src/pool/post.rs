@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{CATALOGUE, Courier, Host, Letters, Outbox, ROUND_BYTES};
-use shardroot_store::{Bytes, Commit, Group};
+use shardroot_store::{Bytes, Commit};
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
 
@@ -248,9 +248,7 @@ async fn round(
         let is_deposed = service.standing().role == shardroot_wire::pb::Role::Follower;
         return is_deposed.then_some(false);
     };
-    let Ok((_, (seat, ..))) = view.seat(&Group::new(outbox.from.clone())) else {
-        return Some(false);
-    };
+    let Some((seat, _)) = view.seat_at(outbox.position()) else { return Some(false) };
     let delivered = async {
         let round = courier.begin(view.survey.site, seat, outbox).await?;
         let mut share = carried.take(Some(round.partition()), ROUND_BYTES).await;

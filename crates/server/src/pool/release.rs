@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{Gone, Host, Kept, Letters, Outbox, Position, Positions};
-use shardroot_store::{Bytes, Commit, Store};
+use shardroot_store::{Bytes, Commit, Level, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -67,7 +67,8 @@ impl Service {
         })
     }
 
-    /// Has the kept letters from and to `group` leave the files when they go.
+    /// Has the kept letters from and to `group` leave the files when they go, and takes its name from
+    /// those that it has sent.
     async fn condemn(
         self: &Arc<Self>,
         store: &Store,
@@ -79,7 +80,9 @@ impl Service {
             let (own, part, name) = (under(store, deed), deed.value.clone(), group.clone());
             let found = blocking(move || Host::outboxes(&own, &part, Some(&name))).await?;
             let found = BTreeSet::from_iter(found).into_iter();
-            tasks.extend(found.map(|it| self.condemn_one(store, (site, deed), it)));
+            // Any partition may come to have them, by a move.
+            let disowns = |it: &Outbox| store.levels().level >= Level::FIVE && it.is_from(&group);
+            tasks.extend(found.map(|it| self.condemn_one(store, (site, deed), disowns(&it), it)));
         }
         stream::iter(tasks).buffer_unordered(AT_ONCE).try_collect().await
     }
@@ -88,20 +91,30 @@ impl Service {
         self: &Arc<Self>,
         store: &Store,
         (site, deed): (Site, &Saved<Part>),
+        disowns: bool,
         outbox: Outbox,
     ) -> Result<(), Status> {
-        let mut result = Ok(());
-        for _ in 0..TRIES {
+        let mut failures = 0;
+        let result = loop {
             let (own, copy, outbox) = (under(store, deed), deed.value.copy, outbox.clone());
-            let find = blocking(move || Letters::new(copy, |it| own.scan(it)).condemn(&outbox));
-            let Some(commit) = find.await? else { return Ok(()) };
-            result = self.commit_under(site, deed, commit).await;
-            if result.is_ok() {
-                break;
+            let find = blocking(move || {
+                let letters = Letters::new(copy, |it| own.scan(it));
+                match if disowns { letters.disown(&outbox)? } else { None } {
+                    None => Ok(letters.condemn(&outbox)?.map(|commit| (commit, true))),
+                    step => Ok(step),
+                }
+            });
+            let Some((commit, is_last)) = find.await? else { return Ok(()) };
+            match self.commit_under(site, deed, commit).await {
+                Ok(()) if !is_last => failures = 0,
+                Err(_) if failures + 1 < TRIES => failures += 1,
+                result => break result,
             }
-        }
+        };
         // If the receiver has moved, their time counts only from the round that records that.
-        self.pooling.due.add(vec![outbox]);
+        self.pooling
+            .due
+            .add(disowns.then(|| outbox.disowned()).into_iter().chain([outbox]).collect());
         result
     }
 

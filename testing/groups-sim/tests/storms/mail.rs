@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shardroot_groups::{Courier, Host, Letters, Outbox, Pool, Translator};
+use shardroot_groups::fleet::Carry;
+use shardroot_groups::{Courier, Host, Letters, Outbox, Pool, Position, Translator};
 use shardroot_store::{Answer, Commit, CommitError, Group, Read, Scan};
 
 use crate::network::Network;
@@ -19,6 +20,7 @@ pub struct Mail {
     sent: BTreeMap<(usize, usize), BTreeMap<u64, bool>>,
     count: u64,
     has_restores: bool,
+    pub has_erasures: bool,
     rng: Rng,
 }
 
@@ -33,6 +35,7 @@ impl Mail {
             sent: BTreeMap::new(),
             count: 0,
             has_restores: false,
+            has_erasures: false,
             rng: Rng::with_seed(!seed),
         }
     }
@@ -52,13 +55,24 @@ impl Storm {
     pub fn stir_mail(&mut self) {
         let Some(mail) = &mut self.mail else { return };
         let [from, to] = [(); 2].map(|()| mail.rng.usize(..self.tenants.len()));
+        let outbox = Outbox::new(&self.tenants[from].group.name, &self.tenants[to].group.name);
         match mail.rng.u8(..8) {
             0 => self.post(from, to),
-            1..4 => self.start_courier(&Outbox::new(
-                &self.tenants[from].group.name,
-                &self.tenants[to].group.name,
-            )),
+            1..4 => self.start_courier(&outbox),
+            4 if mail.has_erasures => self.start_courier(&outbox.disowned()),
+            5 if mail.has_erasures => self.disown(from, &outbox),
             _ => {}
+        }
+    }
+
+    /// As an erasure of the sender does. Its commit may be late, or lost.
+    fn disown(&mut self, from: usize, outbox: &Outbox) {
+        let (site, seat) = self.routes[from].last().unwrap().clone();
+        let store = self.partitions[site.partition as usize].store.clone();
+        if let Ok(Some((commit, _))) = Letters::new(seat.copy, |it| store.scan(it)).disown(outbox) {
+            self.count("disowned");
+            let commit = commit.under(seat.deed, seat.tenure);
+            self.command(async move |pool| drop(pool.commit(site, commit, Carry::Nothing).await));
         }
     }
 
@@ -93,7 +107,7 @@ impl Storm {
 
     fn start_courier(&mut self, outbox: &Outbox) {
         let (mail, outbox) = (self.mail.as_mut().unwrap(), outbox.clone());
-        let from = self.tenants.iter().position(|it| it.group.name == outbox.from).unwrap();
+        let from = self.tenants.iter().position(|it| outbox.is_from(&it.group.name)).unwrap();
         let (site, seat) = self.routes[from].last().unwrap().clone();
         let courier = mail.rng.choice(&mail.couriers).unwrap().clone();
         self.command(async move |_| {
@@ -153,14 +167,14 @@ impl Storm {
 
     /// The outboxes with letters that their receivers lack, or that their senders count as waiting.
     fn undelivered(&self) -> Vec<Outbox> {
-        let letters_of = |name| {
-            let at = self.tenants.iter().position(|it| it.group.name == name).unwrap();
+        let letters_of = |position| {
+            let at = self.tenants.iter().position(|it| it.position == position).unwrap();
             let (site, seat) = self.routes[at].last().unwrap();
             Letters::new(seat.copy, |it| self.partitions[site.partition as usize].store.scan(it))
         };
         let mut all = self.outboxes();
         all.retain(|it| {
-            let [from, to] = [it.from.clone(), it.to.clone()].map(letters_of);
+            let [from, to] = [it.position(), Position::of(&it.to)].map(letters_of);
             from.first_waiting(it).unwrap().is_some() || !from.are_in(it, &to).unwrap()
         });
         all

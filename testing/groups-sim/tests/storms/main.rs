@@ -73,14 +73,25 @@ fn controllers_split_balance_and_retire_with_no_loss() {
 
 #[test]
 fn each_letter_applies_once_through_moves_and_restores() {
+    blow_on(with_mail, 12, &["delivered", "set aside", "taken", "revived"]);
+}
+
+#[test]
+fn so_it_does_while_its_sender_is_erased() {
     let storm = |seed| {
-        let mut storm =
-            Storm::new(seed, Weather { restores: seed % 2 == 1, loses_catalogue: seed % 2 == 1 });
-        storm.tenants.iter_mut().for_each(|it| it.first_lane = 1);
-        storm.mail = Some(mail::Mail::new(&storm.network, seed));
+        let mut storm = with_mail(seed);
+        storm.mail.as_mut().unwrap().has_erasures = true;
         storm
     };
-    blow_on(storm, 12, &["delivered", "set aside", "taken", "revived"]);
+    blow_on(storm, 12, &["delivered", "disowned", "taken", "revived"]);
+}
+
+fn with_mail(seed: u64) -> Storm {
+    let mut storm =
+        Storm::new(seed, Weather { restores: seed % 2 == 1, loses_catalogue: seed % 2 == 1 });
+    storm.tenants.iter_mut().for_each(|it| it.first_lane = 1);
+    storm.mail = Some(mail::Mail::new(&storm.network, seed));
+    storm
 }
 
 #[test]

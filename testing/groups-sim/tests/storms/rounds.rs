@@ -131,6 +131,36 @@ fn an_erased_groups_letters_leave_the_files_when_they_go() {
     assert_eq!(letters.outboxes_of(b"a").unwrap(), []);
 }
 
+/// The sender's name is used again, and only the courier of its new letters runs.
+#[test]
+fn a_receiver_that_goes_back_gets_an_erased_senders_letters_before_its_later_ones() {
+    let (mut storm, outbox) = (founded(), Outbox::new(b"a", b"b"));
+    storm.keep_apart();
+    let ((sender, _, seat), to) = (storm.home_of(b"a"), storm.home_of(b"b").1.partition as usize);
+    storm.partitions[to].back_up();
+    let send = |text: &'static str| {
+        let letter = Commit::new().send(Group::new("b"), Commit::new().append(0, "m", text).ops);
+        Tenant::new("a".into()).send(&sender, &seat, letter).unwrap();
+    };
+    ["1", "2"].into_iter().for_each(send);
+    storm.run_round();
+    let letters = Letters::new(seat.copy, |it| sender.scan(it));
+    sender.commit(letters.disown(&outbox).unwrap().unwrap().0).unwrap();
+    storm.run_round();
+    assert_eq!(letters.outboxes_of(b"a").unwrap(), [outbox.disowned()]);
+
+    storm.partitions[to].restore();
+    storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+    send("3");
+    (0..2).for_each(|_| storm.run_round());
+    let (receiver, _, Seat { copy, .. }) = storm.home_of(b"b");
+    let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
+    assert_eq!(
+        Vec::from_iter(copy.all_shards().flat_map(keys).map(|it| it.value)),
+        ["1", "2", "3"]
+    );
+}
+
 #[test]
 fn they_go_in_the_first_search_that_could_know_them_secured() {
     let (mut storm, outbox) = (founded(), Outbox::new(b"a", b"b"));

@@ -208,6 +208,22 @@ fn a_purge_leaves_the_name_of_no_erased_sender_or_receiver() {
     }
 }
 
+/// It keeps more letters than one commit disowns.
+#[test]
+fn an_erased_senders_name_leaves_its_tables_though_its_letters_can_come_again() {
+    let (pool, _, to) = two_groups();
+    let names = (0..).map(|it| format!("q7Xw2Kp9r4n{it}"));
+    let from = names.into_iter().find(|it| pool.home_of(it) == 0).unwrap();
+    pool.last(&format!("put --group={to} k v"));
+    let go_back = pool.save_point(1);
+    pool.apply(&vec![Pool::letter(&from, &to, "n"); 1100]);
+    pool.last(&format!("erase --group={from}"));
+    let is_gone = || !["/tables/", "/logs/"].iter().any(|it| pool.files_with(&from).contains(it));
+    eventually("only history has the name", || is_gone().then_some(()));
+    let _node = go_back();
+    pool.counts(&to, "n", "1100");
+}
+
 #[test]
 fn a_purge_takes_no_letter_that_a_copy_of_its_receiver_lacks() {
     let pool = Pool::start(3);
