@@ -211,6 +211,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [born-in-groups](born-in-groups.md) | Where an identity is judged, and when it needs `born` |
 | [reruns](reruns.md) | How a command shuts out what an interrupted run has left on its way |
 | [ordered-compactions](ordered-compactions.md) | How a compaction reaches every copy, and an erased sender's name leaves its letters |
+| [safe-dumps-and-scans](safe-dumps-and-scans.md) | Ages in a whole dump, one root for a long scan, and `erase` of an unused name |
 | [kept-letters](kept-letters.md) | A sender keeps a letter until its receiver cannot lose it |
 | [copied-stores](copied-stores.md) | What an open does about a store that was copied or linked |
 | [proof-of-no-effect](proof-of-no-effect.md) | When a commit that applied nothing may be called refused |

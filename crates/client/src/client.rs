@@ -16,14 +16,12 @@ use crate::lane::Lane;
 use crate::readers::Readers;
 use crate::reads::Query;
 use crate::route::{Failure, Node, Route};
+use crate::scan;
 use crate::search::Want;
 use crate::{
     Answer, Bytes, Cause, Commit, CommitError, Config, Error, Identity, Outcome, Page, Read, Reads,
     Result, Scan, ShardId, Versioned,
 };
-
-/// The size of the pages that a long scan is fetched in.
-const PAGE_BYTES: usize = 1 << 20;
 
 /// Sends requests to one partition. Clones are cheap, and share one ordered stream of commits.
 #[derive(Clone)]
@@ -170,10 +168,15 @@ impl Client {
         }
     }
 
-    /// Reads a range up to the scan's limits. Past 1 MiB it takes several requests, each at the
-    /// latest root; [`read`](Self::read) and [`dump`](Self::dump) stay at one.
+    /// Reads a range up to the scan's limits, all at one root.
     pub async fn scan(&self, scan: Scan) -> Result<Page> {
-        scan_in_pages(scan, |reads| self.read(reads)).await
+        let route = self.route();
+        let pin = |scan: Scan| {
+            route.stream(self.is_named, move |node| {
+                scan::pin(node, route.header().unwrap_or_default(), scan.clone())
+            })
+        };
+        scan::at_one_root(scan, route.fleet.config.timeout, |reads| self.read(reads), pin).await
     }
 
     pub(crate) fn route(&self) -> &Arc<Route> {
@@ -214,28 +217,6 @@ impl Client {
 
 fn lost() -> Outcome {
     Err(CommitError::Unknown(Cause::Closed, Error::stopped().to_string()))
-}
-
-pub(crate) async fn scan_in_pages<F: Future<Output = Result<Reads>>>(
-    mut rest: Scan,
-    read: impl Fn(Vec<Read>) -> F,
-) -> Result<Page> {
-    let mut entries = Vec::new();
-    loop {
-        let next = Scan { max_bytes: rest.max_bytes.min(PAGE_BYTES), ..rest.clone() };
-        let Some(Answer::Page(page)) = read(vec![Read::Scan(next)]).await?.answers.pop() else {
-            return Err(Malformed("a scan needs a page").into());
-        };
-        let bytes = page.entries.iter().map(|item| item.key.len() + item.value.len()).sum();
-        let full = page.entries.len() >= rest.limit || bytes > rest.max_bytes;
-        rest.limit = rest.limit.saturating_sub(page.entries.len());
-        rest.max_bytes = rest.max_bytes.saturating_sub(bytes);
-        entries.extend(page.entries);
-        match page.cursor {
-            Some(cursor) if !full => rest = rest.resume(cursor),
-            cursor => return Ok(Page { entries, cursor }),
-        }
-    }
 }
 
 /// A callback runs on the task that all of a lane's callers share, so its panic must end there.

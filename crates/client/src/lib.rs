@@ -30,6 +30,7 @@ mod lane;
 mod readers;
 mod reads;
 mod route;
+mod scan;
 mod search;
 mod spread;
 mod succession;

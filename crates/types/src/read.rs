@@ -128,6 +128,14 @@ impl Scan {
             Self { start: cursor.max(self.start), ..self }
         }
     }
+
+    /// What is left of its range and its limits after its first `page`, if anything is.
+    pub fn after(self, page: &Page) -> Option<Self> {
+        let bytes = page.entries.iter().map(|item| item.key.len() + item.value.len()).sum();
+        let limit = self.limit.checked_sub(page.entries.len()).filter(|left| *left > 0)?;
+        let max_bytes = self.max_bytes.checked_sub(bytes)?;
+        Some(Self { limit, max_bytes, ..self }.resume(page.cursor.clone()?))
+    }
 }
 
 impl Read {

@@ -2,16 +2,16 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
-use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
+use shardroot_client::Client;
 use shardroot_store::observer::{Cursor, Observer, Selection, Snapshot, give_way};
 use shardroot_store::{Bytes, Item, Seq, ShardId};
 
 use super::restore::{InFlightArg, parse_time};
-use crate::args::{BackupKey, Place, Remote, Span, Target};
+use crate::args::{BackupKey, Place, Span, Target};
 use crate::groups::dump::OBSERVER_LAG;
 use crate::groups::{self, GroupArgs, Sealed};
 use crate::json::{DumpSource, Field, HeadLine, key_mark};
@@ -29,9 +29,15 @@ pub struct Args {
     /// Only keys that begin with this; it may be given more than once
     #[arg(long)]
     prefix: Vec<OsString>,
-    /// Give each key's `age_s`, which `load` keeps [default: with --shard or --prefix]
+    /// Give each key's `age_s`, which `load` keeps [default: with --shard or --prefix, and in a
+    /// plain store that has a retention rule]
     #[arg(long)]
     ages: bool,
+    /// Give no ages, so that two dumps of one root are the same bytes. Loaded keys then count as new
+    // It gains no speed. Off, because a load of such a dump postpones expiry. Turn it on to compare
+    // dumps: journal/safe-dumps-and-scans.md.
+    #[arg(long, conflicts_with_all = ["ages", "shard", "prefix", "group", "groups"])]
+    no_ages: bool,
     /// Dump a directory even if its node may have saved more since
     // It gains no speed. Off, because an old root would pass for the present one. Turn it on when
     // any past root will do: journal/observers.md.
@@ -108,7 +114,11 @@ impl Args {
         Selection { shards: self.shard.clone(), prefixes: prefixes.collect() }
     }
 
-    /// A whole dump has none unless asked, so that two of one root are the same.
+    /// Gives a whole dump ages if its keys expire. Other stores' stay the same for one root.
+    fn heeding_rules(self, has_rules: impl FnOnce() -> bool) -> Self {
+        Self { ages: self.has_ages() || (!self.no_ages && has_rules()), ..self }
+    }
+
     fn has_ages(&self) -> bool {
         self.ages || self.selection() != Selection::default()
     }
@@ -184,8 +194,13 @@ fn print(args: Args, out: Output) -> Result<()> {
                 (within, started),
             )
         }
-        Place::Dir(dir) => dump_dir(dir, &args, out),
-        Place::Remote(remote) => runtime::block_on(dump_cluster(remote, &args, out)),
+        Place::Dir(dir) => dump_dir(Observer::open(dir)?, args, out),
+        Place::Remote(remote) => {
+            let client = runtime::block_on(remote.connect())?;
+            // If the rules cannot be read, the keys are still given.
+            let rules = || runtime::block_on(client.retention()).is_ok_and(|it| !it.is_empty());
+            runtime::block_on(dump_cluster(&client, &args.heeding_rules(rules), out))
+        }
     }
 }
 
@@ -199,9 +214,9 @@ fn observe(observer: &Observer, args: &Args) -> Result<Snapshot> {
     Ok(snapshot)
 }
 
-fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
-    let observer = Observer::open(dir)?;
-    let snapshot = &observe(&observer, args)?;
+fn dump_dir(observer: Observer, args: Args, out: Output) -> Result<()> {
+    let snapshot = &observe(&observer, &args)?;
+    let args = &args.heeding_rules(|| snapshot.may_have_rules());
     let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
     let last = snapshot.last_key(&args.selection());
@@ -241,8 +256,7 @@ fn dump_dir(dir: &Path, args: &Args, out: Output) -> Result<()> {
     })
 }
 
-async fn dump_cluster(remote: &Remote, args: &Args, out: Output) -> Result<()> {
-    let client = remote.connect().await?;
+async fn dump_cluster(client: &Client, args: &Args, out: Output) -> Result<()> {
     let mut dump = match args.has_ages() {
         true => client.dump_with_ages(&args.selection()).await?,
         false => client.dump().await?,

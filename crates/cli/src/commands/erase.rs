@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 
 use anyhow::{Context, Result};
+use serde::Serialize;
 use shardroot_store::{Commit, Group};
 
 use super::compact;
@@ -24,6 +25,15 @@ pub struct Args {
     remote: Remote,
 }
 
+#[derive(Serialize)]
+struct Line {
+    #[serde(flatten)]
+    saved: ResultLine,
+    /// Whether the group had any key, unless its node could not say.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    found: Option<bool>,
+}
+
 pub fn run(args: Args, out: Output) -> Result<()> {
     let group = Group::new(args.group.into_vec());
     runtime::block_on(async {
@@ -36,7 +46,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             drained => drained,
         };
         let receipt = client.commit(Commit::erasing(group.clone())).await.map_err(Failure::from)?;
-        out.line(&ResultLine::Saved(receipt, <_>::default()))?;
+        let found = drained.as_ref().ok().copied().flatten();
+        out.line(&Line { saved: ResultLine::Saved(receipt, <_>::default()), found })?;
+        // It is no failure, since the same is true of a rerun, and of a group that is to be restored.
+        if found == Some(false) {
+            tracing::warn!("group \"{}\" had no key: check its name", group.name.escape_ascii());
+        }
         drained.context("its keys are deleted, but more may arrive: run `erase` again")?;
         let compacted = async {
             let senders = release(&client, &group, true).await?;

@@ -27,10 +27,10 @@ impl std::fmt::Display for NotUpgraded {
 }
 
 /// Returns once each such letter that was sent before now has arrived, or fails after a timeout in
-/// which none did.
-pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<()> {
+/// which none did. It says whether the group then had any key, if that is known.
+pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<Option<bool>> {
     let patience = remote.timeout.map_or(Config::default().timeout, |span| span.0);
-    let mut rest = Positions::all();
+    let (mut rest, mut has_keys) = (Positions::all(), None);
     // By partition, the `seq` that its letters count up to, and how far they had come.
     let (mut heard, mut stirred) = (BTreeMap::<u32, (u64, u64)>::new(), Instant::now());
     loop {
@@ -44,6 +44,7 @@ pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<()
             match reply {
                 Ok(reply) => {
                     rest = rest.without(&reply.positions.parse().unwrap_or_default());
+                    has_keys = has_keys.max(reply.has_keys);
                     let now = (reply.up_to, reply.progress);
                     if heard.insert(at, now).is_some_and(|before| before != now) {
                         stirred = Instant::now();
@@ -59,7 +60,7 @@ pub async fn drain(client: &Client, group: &Group, remote: &Remote) -> Result<()
             }
         }
         if rest.is_empty() {
-            return Ok(());
+            return Ok(has_keys);
         }
         if stirred.elapsed() >= patience {
             causes.extend(causes.is_empty().then(|| format!("no partition serves {rest}")));

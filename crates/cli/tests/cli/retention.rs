@@ -36,6 +36,21 @@ fn rules_are_set_listed_and_removed() {
 }
 
 #[test]
+fn a_whole_dump_has_ages_once_its_keys_expire() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(&dir, &[]);
+    node.call(["apply"]).input(CHAT).run().success();
+    let have_ages = |flags: &[&str]| {
+        let dumps = [node.call(["dump"]), shardroot(["dump"]).dir(&dir)];
+        dumps.map(|it| it.args(flags).run().lines().get(1).map(|it| it["age_s"].is_u64()))
+    };
+    eventually("neither has", || (have_ages(&[]) == [Some(false); 2]).then_some(()));
+    node.call(["retention", "set", "--keys=c/", "--after=1h"]).run().success();
+    eventually("both have", || (have_ages(&[]) == [Some(true); 2]).then_some(()));
+    eventually("unless told", || (have_ages(&["--no-ages"]) == [Some(false); 2]).then_some(()));
+}
+
+#[test]
 fn a_rule_outlives_its_leader_and_reaches_an_emptied_copy() {
     let dir = tempdir().unwrap();
     let cluster = Cluster::start(&dir, 1, 3, &["--shards=8", "--history=0"]);

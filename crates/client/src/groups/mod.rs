@@ -24,11 +24,12 @@ use tonic::transport::Channel;
 pub use self::dump::{GroupDump, LaneEntries};
 pub use self::feed::GroupWatch;
 use self::router::Router;
-use crate::client::{contained, scan_in_pages};
+use crate::client::contained;
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::identity::{Home, finding_out};
 use crate::lane::TICK;
 use crate::route::{Failure, Node};
+use crate::scan;
 use crate::search::Want;
 use crate::{
     Answer, Bytes, Client, Commit, CommitError, Error, Group, Outcome, Page, Read, Reads, Receipt,
@@ -210,7 +211,14 @@ impl GroupReader {
 
     /// As [`Client::scan`].
     pub async fn scan(&self, scan: Scan) -> Result<Page> {
-        scan_in_pages(scan, |reads| self.read(reads)).await
+        let pin = |scan: Scan| async move {
+            let open = |node, header, group| {
+                scan::pin(node, pb::Header { group: Some(group), ..header }, scan.clone())
+            };
+            Ok(self.call(true, open).await?.0)
+        };
+        let timeout = self.router.client.route().fleet.config.timeout;
+        scan::at_one_root(scan, timeout, |reads| self.read(reads), pin).await
     }
 
     /// Where the group is served now.

@@ -39,8 +39,8 @@ impl Access {
             ("/shardroot.v1.Store", "/Commit" | "/CommitStream") => Access::Write,
             (
                 "/shardroot.v1.Store",
-                "/Get" | "/Scan" | "/Read" | "/ReadStream" | "/Dump" | "/Watch" | "/Prove"
-                | "/SeqAt" | "/ListRetention" | "/Locate" | "/Map" | "/Status",
+                "/Get" | "/Scan" | "/ScanStream" | "/Read" | "/ReadStream" | "/Dump" | "/Watch"
+                | "/Prove" | "/SeqAt" | "/ListRetention" | "/Locate" | "/Map" | "/Status",
             ) => Access::Read,
             ("/shardroot.v1.Groups", "/Routes" | "/Ranges" | "/Dump") => Access::Read,
             ("/shardroot.v1.Feeds", "/Look" | "/Snapshot") => Access::Read,

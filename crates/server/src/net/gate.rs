@@ -45,7 +45,12 @@ impl Gate {
             Some("Store/Commit" | "Store/CommitStream") => Shape::Requests(Right::Write),
             Some("Store/ReadStream") => Shape::Requests(Right::Read),
             Some(
-                "Store/Get" | "Store/Scan" | "Store/Read" | "Store/SeqAt" | "Store/ListRetention",
+                "Store/Get"
+                | "Store/Scan"
+                | "Store/ScanStream"
+                | "Store/Read"
+                | "Store/SeqAt"
+                | "Store/ListRetention",
             ) => Shape::Reads(&[HEADER, GROUP, NAME]),
             Some("Store/Watch") => Shape::Reads(&[5, 1, NAME]),
             Some("Feeds/Look") => Shape::Looks,

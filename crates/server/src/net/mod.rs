@@ -222,6 +222,11 @@ impl Front {
                 let open = |request| async move { service.dump(request).await }.boxed();
                 return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
+            "/shardroot.v1.Store/ScanStream" => {
+                let service = self.service.clone();
+                let open = |request| async move { service.scan_stream(request).await }.boxed();
+                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+            }
             "/shardroot.v1.Groups/Dump" => {
                 let service = self.service.clone();
                 let open = |request| async move { service.dump_group(request).await }.boxed();

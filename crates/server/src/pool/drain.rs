@@ -7,7 +7,7 @@ use std::time::Duration;
 use shardroot_groups::keys::Copy;
 use shardroot_groups::records::{Part, Saved};
 use shardroot_groups::{Fleet, Host, Kept, Letters, Outbox, Position, Positions};
-use shardroot_store::{Deed, Seq, Store};
+use shardroot_store::{Deed, Group, Seq, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
@@ -43,6 +43,10 @@ impl Service {
             // Letters that came with a move are older than its deed.
             let waiting =
                 self.await_letters(&own, copy, found, up_to.max(deed.version), deadline).await?;
+            if positions.contains(Position::of(&group)) {
+                let (reader, group) = (own.clone(), Group::new(group.clone()));
+                reply.has_keys = blocking(move || has_keys(&reader, copy, &group)).await.ok();
+            }
             if self.awaits_letters(&group) && positions.contains(Position::of(&group)) {
                 reply.waiting.push("that its lone node may have lost before it started".into());
             } else if waiting.is_empty() {
@@ -133,6 +137,18 @@ impl Service {
         kept.extend(placed.into_values().flatten());
         lacking.into_iter().map(|(outbox, it)| (outbox, it.last)).collect()
     }
+}
+
+fn has_keys(store: &Store, copy: Copy, group: &Group) -> shardroot_store::Result<bool> {
+    let mut left = copy.scans(group);
+    while let Some(scan) = left.pop() {
+        let page = store.scan(scan.clone().limit(1))?;
+        if !page.entries.is_empty() {
+            return Ok(true);
+        }
+        left.extend(scan.after(&page));
+    }
+    Ok(false)
 }
 
 /// For [`Service::await_letters`].

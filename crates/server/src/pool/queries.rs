@@ -144,7 +144,7 @@ impl Service {
     }
 
     /// The copy that serves `group`, and a handle whose reads require that it still does.
-    pub(super) fn copy_of(&self, store: Store, group: &Group) -> Result<(Copy, Store), Status> {
+    pub(crate) fn copy_of(&self, store: Store, group: &Group) -> Result<(Copy, Store), Status> {
         let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
         let (_, (seat, deed)) = view.seat(group).map_err(status_of)?;
         Ok((seat.copy, store.under_deed(deed.clone())))

@@ -21,6 +21,7 @@ mod reads;
 mod relay;
 mod replies;
 mod rpc;
+mod scan_stream;
 mod status;
 mod tasks;
 

@@ -19,6 +19,7 @@ pub(super) struct Rpc(pub Arc<Service>);
 impl store_server::Store for Rpc {
     type CommitStreamStream = Empty<Result<pb::OutcomeBatch>>;
     type ReadStreamStream = Empty<Result<pb::AnswerBatch>>;
+    type ScanStreamStream = Empty<Result<pb::ScanResponse>>;
     type DumpStream = Empty<Result<pb::DumpChunk>>;
     type WatchStream = Empty<Result<pb::ChangeBatch>>;
 
@@ -53,6 +54,13 @@ impl store_server::Store for Rpc {
             }
             _ => Err(Status::internal("a scan gave no page")),
         }
+    }
+
+    async fn scan_stream(
+        &self,
+        _: Request<pb::ScanRequest>,
+    ) -> Result<Response<Self::ScanStreamStream>> {
+        Err(misrouted())
     }
 
     async fn read(&self, request: Request<pb::ReadRequest>) -> Result<Response<pb::ReadResponse>> {

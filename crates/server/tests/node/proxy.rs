@@ -40,6 +40,8 @@ struct Tap {
     alteration: Mutex<Option<(&'static [u8], u8)>>,
     /// Bytes at which it freezes.
     trap: Mutex<Option<(&'static [u8], watch::Sender<Flow>)>>,
+    /// It runs before any bytes go to a client.
+    hook: Mutex<Option<Box<dyn Fn() + Send>>>,
     carried: AtomicU64,
 }
 
@@ -71,6 +73,10 @@ impl Proxy {
 
     pub fn flow(&self) -> Flow {
         *self.flow.borrow()
+    }
+
+    pub fn before_replies(&self, hook: impl Fn() + Send + 'static) {
+        *self.tap.hook.lock() = Some(Box::new(hook));
     }
 
     /// Freezes just before `bytes` next pass.
@@ -133,6 +139,7 @@ async fn copy(
             flow.send_replace(Flow::Frozen);
         }
         let now = *flow.wait_for(passes).await.ok()?;
+        tap.hook.lock().iter().filter(|_| !passes(&Flow::Deaf)).for_each(|hook| hook());
         match now {
             Flow::Slow => sleep(Duration::from_millis(20)).await,
             Flow::Narrow => sleep(Duration::from_micros(3 * count as u64)).await,

@@ -35,3 +35,23 @@ async fn scans_past_the_size_of_one_read_get_a_cursor_at_their_first_key() {
         assert_eq!(Vec::from_iter(pages), expected);
     }
 }
+
+/// Each commit changes both ends of the range, and one is saved before every reply.
+#[tokio::test]
+async fn a_long_scan_has_one_root_and_keeps_to_its_limits() {
+    let rig = Rig::start().await;
+    let fill = |commit: Commit, at| commit.put(0, format!("k{at:02}"), vec![at; 100 << 10]);
+    rig.store.commit((0..40).fold(Commit::new(), fill)).unwrap();
+    let (store, client) = (rig.store.clone(), rig.client());
+    let both_ends = move || _ = store.commit(Commit::new().add(0, "a", 1).add(0, "z", 1)).unwrap();
+    both_ends();
+    rig.proxy.before_replies(both_ends);
+
+    let whole = client.scan(Scan::all(0)).await.unwrap();
+    assert_eq!((whole.entries.len(), whole.cursor), (42, None));
+    assert_eq!(whole.entries[0].value, whole.entries[41].value);
+    let middle = Scan::prefix(0, "k");
+    for scan in [middle.clone().reverse().limit(25), Scan { max_bytes: 3 << 20, ..middle }] {
+        assert!(client.scan(scan.clone()).await.unwrap() == rig.store.scan(scan).unwrap());
+    }
+}

@@ -249,6 +249,13 @@ impl Snapshot {
         starts.zip(ends).map(|(start, end)| Scan { start, end, ..Scan::all(shard) }).collect()
     }
 
+    /// False only if it is known to have no retention rule.
+    pub fn may_have_rules(&self) -> bool {
+        let catalog = self.catalog();
+        let known = catalog.overview.rules.onto(catalog.shard(RULES_SHARD));
+        known.is_none_or(|it| !it.rules().is_empty())
+    }
+
     /// How old its keys are now, at least. Unless it is [the store's own](super::Observer::of_saved),
     /// those written since the node's last checkpoint count as new.
     pub fn ages(&self) -> Result<KeyAges> {

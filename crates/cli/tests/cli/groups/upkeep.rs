@@ -3,6 +3,7 @@
 mod saved;
 
 use std::fs;
+use std::io::Write;
 use std::time::Instant;
 
 use serde_json::{Value, json};
@@ -73,6 +74,39 @@ fn a_groups_rules_move_with_it_and_the_pools_hold_for_all() {
     assert_eq!(pool.last("retention list --group=a")["keys"], "name");
     pool.call("retention set --groups --keys=*:m --after=1s").run().fails_with("leading `*`");
     pool.call("retention set --groups --keys=m --after=0s").run().fails_with("above zero");
+}
+
+#[test]
+fn an_erasure_says_whether_it_found_any_key() {
+    let pool = Pool::start(1);
+    pool.last("put --group=acme --lane=l k v");
+    for (name, found) in [("amce", false), ("acme", true), ("acme", false)] {
+        let erased = pool.call(&format!("erase --group={name}")).run().success();
+        assert_eq!(erased.lines()[0]["found"], found);
+        assert_eq!(erased.stderr.contains("had no key"), !found, "{erased:?}");
+    }
+}
+
+#[test]
+fn a_long_scan_of_a_group_has_one_root_while_it_is_written() {
+    let pool = Pool::start(1);
+    let put = |at| json!({"op": "put", "lane": "l", "key": format!("k{at:02}"), "value": "v".repeat(100 << 10)});
+    let ends = ["a", "z"].map(|key| json!({"op": "add", "lane": "l", "key": key, "by": 1}));
+    let both_ends = json!({"group": "g", "ops": ends});
+    pool.apply(&[
+        json!({"group": "g", "ops": Vec::from_iter((0..40).map(put))}),
+        both_ends.clone(),
+    ]);
+    let mut writer = pool.call("apply --in-flight=1").spawn();
+    let mut input = writer.stdin();
+    std::thread::spawn(move || while writeln!(input, "{both_ends}").is_ok() {});
+    writer.line();
+    for _ in 0..5 {
+        let found = pool.apply(&[json!({"group": "g", "scan": {"lane": "l", "limit": 100}})]);
+        let entries = found[0]["entries"].as_array().unwrap();
+        assert_eq!((entries.len(), &entries[41]["key"]), (42, &json!("z")));
+        assert_eq!(entries[0]["value"], entries[41]["value"]);
+    }
 }
 
 #[test]
