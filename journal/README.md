@@ -206,6 +206,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [closing-losses](closing-losses.md) | What format 3 and its fixes cost, their records under faults, and the tests that got weaker |
 | [second-reading](second-reading.md) | The tests and promises that got weaker since then, by a reader who wrote none |
 | [accepted-losses](accepted-losses.md) | What `--accept-data-loss` accepts |
+| [confirm-as-recovery](confirm-as-recovery.md) | Why `cluster confirm` starts no epoch |
 | [sides](sides.md) | Which of two forced recoveries stands, with no clock |
 | [leases](leases.md) | How nodes that are cut off stop before a forced recovery serves |
 | [born-in-groups](born-in-groups.md) | Where an identity is judged, and when it needs `born` |
