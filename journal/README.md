@@ -161,6 +161,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | Patch | Applies to | Entry |
 |---|---|---|
 | [beside-the-node.patch](beside-the-node.patch) | `ce9a70f` | beside-the-node |
+| [confirm-as-recovery.patch](confirm-as-recovery.patch) | `0d1df4e` | confirm-as-recovery |
 | [compaction.patch](compaction.patch) | `b6eace5` | compaction |
 | [windows.patch](windows.patch) | `ef0a97e` | windows |
 | [directory-zstd.patch](directory-zstd.patch) | `f0e6d17` | directory |
