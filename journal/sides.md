@@ -37,6 +37,8 @@ A recreation has no log in common with the one before, so it names generations i
 | 1190 | The command had to be run twice. A recovery that knew only another's era dropped, for a moment, what that other had ended | A side that is ended ends no other |
 | 602, 686, 1422, 1450 | The same. A side's removals were forgotten once it was ended, so the next survivor's own removal was news again | A removal that the survivor has heard of from anyone is no news |
 
+With those cures 2,000 seeds pass. Without the roll call, or if the higher era stands, the 60 of CI fail. The script of 1240 held 20 of 20 runs, five of them with a catalogue that was down.
+
 The older scripts found two wrong guesses. I removed the rule that passes over a lost node which has returned to a running recovery, and an ordinary second recovery then needed `--keep`. And a recovery that had waited out the leases was disputed by the nodes that it had fenced.
 
 ## Cost
