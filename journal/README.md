@@ -99,6 +99,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [untrusted-start](untrusted-start.md) | Surviving a disk that was emptied or rolled back |
 | [failover](failover.md) | Closed connections as evidence, patience that follows the link, and warm heirs |
 | [catalogue](catalogue.md) | Elections that an old disk could win, and whom they ask |
+| [notes](notes.md) | Noting each partition's position, so that an old disk shows |
 | [replication-speed](replication-speed.md) | Making three copies fast |
 | [catching-up](catching-up.md) | The pace of a replay or a fetch, and what it costs commits and reads |
 | [slow-fetch](slow-fetch.md) | A fetch that waited once for each file, or each part of one |
@@ -210,6 +211,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [confirm-as-recovery](confirm-as-recovery.md) | Why `cluster confirm` starts no epoch |
 | [sides](sides.md) | Which of two forced recoveries stands, with no clock |
 | [leases](leases.md) | How nodes that are cut off stop before a forced recovery serves |
+| [waiting-requests](waiting-requests.md) | Requests that wait for a partition |
 | [born-in-groups](born-in-groups.md) | Where an identity is judged, and when it needs `born` |
 | [reruns](reruns.md) | How a command shuts out what an interrupted run has left on its way |
 | [ordered-compactions](ordered-compactions.md) | How a compaction reaches every copy, and an erased sender's name leaves its letters |

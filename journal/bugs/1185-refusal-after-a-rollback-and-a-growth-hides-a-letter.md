@@ -26,3 +26,5 @@ A gRPC caller that names it too is told *refused* where it was told *unknown*. T
 **Test.** `retries::conditions_need_born_whatever_the_caller_calls_itself`, and `test_only_a_named_tenure_makes_a_streams_moved_a_refusal` in Python, each under several headers. Script in CI: wrong/conflict-with-no-born-hides-a-lone-nodes-letter
 
 **Cost.** Clients from before 0.5.0 lose those commits (1033, 1152). Each message of a stream allocates a byte for each commit.
+
+**Since then** a lone node [notes its position](../notes.md), so the ranges and `s/lone` above speak only of what 0.5.0 has run. A commit that a lone node of 0.4.0 left *unknown* cannot be told from others, so the changelog asks to settle those before the upgrade.

@@ -1,6 +1,6 @@
 # 1257. REGRESSION from 1185's fix (mild): an identity made after a growth stays *unknown*
 
-Status: open
+Status: fixed
 Found by: the tester of the fixes of identities and numbers
 
 **Promise.** clients.md: after its `born` ends, a commit "gets its receipt or is refused". The exception is for "an identity made at a lone node".
@@ -9,10 +9,10 @@ Found by: the tester of the fixes of identities and numbers
 
 **Seen.** Every attempt is *unknown*, in 2 of 2 runs on 3239b04d. fd5f8b51 refuses it (2 of 2), as does a partition that always had three nodes. Commits under `apply`'s own identities were not affected. No answer is wrong.
 
-**Cause.** The leader keeps its lone fence through the growth, so every `born` looks lone until the first election, which may be months later. To try: draw a new fence, or step down, once the growth ends.
+**Cause.** The leader keeps its lone fence through the growth, so every `born` looks lone until the first election, which may be months later.
 
-The fix of 1185 stays, since a wrong refusal is worse. Nothing was built for this.
+**Fix.** A lone node [notes its position](../notes.md), so its rollback is a revival like any other, and its fences are drawn like any other's. Only those that 0.5.0 drew are still doubted.
 
-Known issue: after a lone node grows, and until its first election, new identities count as a lone node's. An unsaved commit with letters can then stay *unknown*. Drain that node once after the growth.
+**Test.** The script heard *unknown* three times before, and is now refused. Script in CI: promise/identity-made-after-a-growth-stays-unknown
 
-Expected to fail: promise/identity-made-after-a-growth-stays-unknown
+**Cost.** That of the notes.

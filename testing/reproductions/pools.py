@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import itertools
 import subprocess
+import sys
 
+import rig
 from rig import (
     TMP,
     Json,
+    accept_old_disks,
     await_listening,
     free_addrs,
     kill,
@@ -53,6 +56,11 @@ class Pool:
             flags = (*where, "--memory", "32MiB", *self.flags)
             self.children[n] = spawn("serve", *flags, stderr=self.stderr)
 
+    def start_lone(self, partition: int) -> bool:
+        """Starts a lone node, and gives up what it is found to lack. It says whether it was."""
+        self.start(partition)
+        return accept_old_disks(self.addrs[partition], partition)
+
     def kill(self, *nodes: int) -> None:
         """All of them, if none is named."""
         for n in nodes or self.children:
@@ -90,6 +98,25 @@ class Pool:
         run("cluster", "retire", *self.at, "--partition", partition)
         own = [self.children[n] for n in self.nodes(partition)]
         need(within(120, lambda: all(it.poll() is not None for it in own)), "its nodes go on")
+
+
+class UpgradedPool(Pool):
+    """One of the previous release, which takes no notes. Nodes that start later run this one."""
+
+    def __init__(self, *flags: object, partitions: int = 2) -> None:
+        self.own = rig.use_previous_release()
+        super().__init__(*flags, partitions=partitions)
+
+    def form(self, linger: str = "0s") -> Pool:
+        super().form(linger)
+        rig.BIN = self.own
+        return self
+
+
+def chosen_pool(*flags: object, partitions: int = 2) -> Pool:
+    """With `upgraded`, a script's rollback meets a disk and a catalogue that have had no note."""
+    kind = UpgradedPool if "upgraded" in sys.argv else Pool
+    return kind(*flags, partitions=partitions).form()
 
 
 class Caller:

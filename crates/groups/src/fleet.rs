@@ -120,10 +120,10 @@ pub enum Ask {
     HighestCount(Range<ShardId>),
     /// The shards with damage that no peer can repair.
     Damaged,
-    /// Has `senders` deliver again what `receivers` lack, since their lone node has begun this `run`.
+    /// Has `senders` deliver again what `receivers` lack, since a lone node that 0.5.0 ran has begun this `run`.
     /// That goes too for receivers that have left its partition, `of`, since they had their letters.
     Recall { of: u32, run: u64, senders: Positions, receivers: Positions },
-    /// Whether a lone node may have had any of its ranges, and gone back unnoticed.
+    /// Whether a lone node of 0.5.0 may have had any of its ranges, and gone back unnoticed.
     WasLone,
     /// Up to `limit` of the highest numbers that prefixes have had in `positions` of `copy`.
     Numbers { copy: Copy, positions: Positions, from: Bookmark, limit: u16 },

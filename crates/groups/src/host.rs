@@ -78,7 +78,7 @@ impl Host {
             Ask::Ahead(copy) => Reply::Ahead(numbers::shards_ahead(store, copy)?),
             Ask::WasLone => {
                 let took = store.get(DEEDS_SHARD, records::LONE)?.is_some();
-                Reply::WasLone(took || store.was_lone())
+                Reply::WasLone(took || crate::level4::doubts::was_lone(store))
             }
             Ask::Damaged => Reply::Damaged(Self::damaged(store)),
             Ask::Weigh { rest, large } => {

@@ -9,6 +9,8 @@
 //! 4. A group's `seq`s and appended keys rise across moves and recoveries.
 //! 5. The catalogue lists a store before it gets a copy, and until it has dropped or cancelled it.
 //! 6. A copy from an earlier epoch of its store does nothing until it is reconciled.
+//! 7. A sole voter shows no other partition more than the catalogue has noted of it. So it can lose what
+//!    they have seen only by starting a new epoch.
 
 mod ages;
 mod catalogue;
@@ -26,8 +28,10 @@ pub mod fleet;
 mod host;
 mod keeper;
 pub mod keys;
-mod level4;
+pub mod level4;
 mod mover;
+#[cfg(feature = "host")]
+pub mod notes;
 mod numbers;
 #[cfg(feature = "host")]
 mod observed;

@@ -30,7 +30,6 @@ mod book;
 mod courier;
 mod disown;
 mod gone;
-mod recall;
 mod search;
 
 use std::fmt;
@@ -46,6 +45,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::courier::{Courier, ROUND_BYTES, Round};
 pub use self::gone::{Gone, letters_gone};
 pub use self::search::{Kept, Letters};
+use crate::catalogue::REVIVED;
 use crate::keys::{self, Copy};
 use crate::records::{self, Site};
 use crate::{Position, Result, Seat, Translator};
@@ -58,6 +58,11 @@ const OUTBOX: u8 = b'o';
 const DELIVERED: u8 = b'p';
 
 const PAIR_DIGITS: usize = 32;
+
+pub(crate) const RECALLED: &str = "pool/recalled";
+/// The numbers among a store's records that change when a receiver of its letters may have gone back.
+/// They are summed by XOR.
+const SETBACKS: [&str; 2] = [REVIVED, RECALLED];
 
 /// The first byte of an envelope. Release 0.4.0 refuses it, as it must: it would look for a named mark.
 const FORMAT: u8 = 2;
@@ -118,7 +123,7 @@ struct Delivered {
     last: Arrival,
     /// The receiver was erased after it had the letters up to this id, so those must leave the files too.
     erased: Option<Seq>,
-    /// The sum of the [`SETBACKS`](recall::SETBACKS) in the sender's store, before the receiver was last asked.
+    /// The sum of the [`SETBACKS`] in the sender's store, before the receiver was last asked.
     setbacks: u64,
 }
 
@@ -131,11 +136,11 @@ struct Arrival {
 
 #[cfg(feature = "host")]
 impl Author {
-    /// That of `store`, for a commit with this identity.
-    pub fn of(store: &shardroot_store::Store, is_lone: bool, id: Option<&Identity>) -> Self {
+    /// That of `store`, for a commit with this identity. If that `is_in_doubt`, its `since` may be of a
+    /// history that was undone with no revival.
+    pub fn of(store: &shardroot_store::Store, is_in_doubt: bool, id: Option<&Identity>) -> Self {
         let (line, since) = (store.own_line(), id.and_then(|id| id.since));
-        // A node that votes alone can go back to an old disk with no revival.
-        let is_first = !is_lone && since.is_some_and(|seq| store.line_of(seq) == line);
+        let is_first = !is_in_doubt && since.is_some_and(|seq| store.line_of(seq) == line);
         Self { line, may_repeat: !is_first }
     }
 }

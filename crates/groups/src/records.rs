@@ -8,7 +8,7 @@
 //! | `s/copies` | The highest number that it has given to a copy |
 //! | `s/founders` | The stores among which the pool's positions were first shared |
 //! | `s/retirement` | Its [`Retirement`] |
-//! | `s/lone` | Nothing. It has taken a range that a lone node may have had |
+//! | `s/lone` | Nothing. It has taken a range that a lone node of 0.5.0 may have had |
 //! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
@@ -221,7 +221,7 @@ pub struct Survey {
     pub founders: Option<Saved<Vec<Site>>>,
     /// Set if it is leaving the pool.
     pub retirement: Option<Saved<Retirement>>,
-    /// Whether it has taken a range that a lone node may have had, and lost commits of unnoticed.
+    /// Whether it has taken a range that a lone node of 0.5.0 may have had, and lost commits of unnoticed.
     pub took_from_lone: bool,
 }
 

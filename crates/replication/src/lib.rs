@@ -53,6 +53,7 @@ pub use message::{Message, Traffic};
 pub use node::MESSAGE_BYTES;
 pub use node::epoch::era;
 pub use node::lease::LEASE_WAIT;
+pub use node::milestone::{Milestone, how_to_leave_old_disks};
 pub use process::Process;
 pub use promise::CLUSTER_NAME_BYTES;
 pub use replica::Replica;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use shardroot_store::{Error, Level, Result};
 
+use crate::Milestone;
 use crate::Sides;
 use crate::log::Position;
 
@@ -32,6 +33,7 @@ pub struct Process {
     lease: Arc<Mutex<Duration>>,
     /// The term and the end of the log, when a trusted replica last closed to fetch an image.
     left: Arc<Mutex<Option<(u64, Position)>>>,
+    milestone: Arc<Mutex<Option<Milestone>>>,
     /// Since when every opening has met a file that it could not read.
     unreadable_since: Arc<Mutex<Option<Duration>>>,
 }
@@ -49,6 +51,7 @@ impl Process {
             sides: Arc::default(),
             lease: Arc::default(),
             left: Arc::default(),
+            milestone: Arc::default(),
             unreadable_since: Arc::default(),
         }
     }
@@ -96,6 +99,15 @@ impl Process {
 
     pub(crate) fn era(&self) -> u64 {
         self.era.load(Ordering::Relaxed)
+    }
+
+    /// Tells its replica of a commit without which it must not lead.
+    pub fn require(&self, milestone: Milestone) {
+        *self.milestone.lock() = Some(milestone);
+    }
+
+    pub(crate) fn milestone(&self) -> MutexGuard<'_, Option<Milestone>> {
+        self.milestone.lock()
     }
 
     pub(crate) fn lease(&self) -> Duration {

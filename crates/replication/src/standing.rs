@@ -14,7 +14,7 @@ use crate::peers::Peer;
 use crate::reads::Reads;
 use crate::{
     FIRST_GEAR, LEASE_WAIT, Member, MemberStatus, NodeId, Refusal, Role, Status, TOP_GEAR,
-    how_to_confirm,
+    how_to_confirm, how_to_leave_old_disks,
 };
 
 const FORCE: &str = "`cluster force-recover` goes on without them, and may lose saved commits";
@@ -178,7 +178,9 @@ impl Standing<'_> {
         let seats = node.members.seats.iter().filter(|it| it.votes() && it.id() != node.me());
         let behind = seats.filter(|seat| node.matched(seat.id()) < first_index);
         let behind: Vec<_> = behind.map(|seat| seat.member.to_string()).collect();
-        if node.members.forming && self.inquiry.answer().is_some() {
+        if let Some(missed) = self.leader.and_then(|it| it.missed(node)) {
+            return how_to_leave_old_disks(node.config.partition, missed.seq);
+        } else if node.members.forming && self.inquiry.answer().is_some() {
             return format!(
                 "the partition is new and must be listed, but {}",
                 self.inquiry.why_no_list(self.node)

@@ -22,6 +22,12 @@ pub trait Replica: Send + Sync + 'static {
     /// that cannot be known.
     async fn read_barrier(&self) -> Result<(), String>;
 
+    /// Returns once other partitions may be shown all that the store has now, or soon says why they
+    /// may not. Nothing but the catalogue's note would show that a sole voter's disk had gone back.
+    async fn await_note(&self) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Why callers' commits must wait, even if it leads.
     fn bar_to_commits(&self) -> Option<&'static str> {
         None

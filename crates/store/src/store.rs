@@ -302,11 +302,14 @@ impl Store {
         self.core.pipeline.state.lock().first_fence.max(1)
     }
 
-    /// Whether it may have gone back unnoticed: it has had an earlier run, and has voted alone.
-    pub fn was_lone(&self) -> bool {
-        let own = self.own_line();
-        let lines = self.core.lines.read();
-        lines.of(1) != own && (crate::catalog::Lines::is_lone(own, 0) || lines.has_lone())
+    /// Whether `line` is that one, or one that the same run has begun since by voiding a record.
+    pub fn is_own_line(&self, line: u64) -> bool {
+        line.wrapping_sub(self.own_line()) <= u32::MAX.into()
+    }
+
+    /// Whether any of its recent commits is in a line that `is_wanted`.
+    pub fn has_line(&self, is_wanted: impl Fn(u64) -> bool) -> bool {
+        self.core.lines.read().has(is_wanted)
     }
 
     /// False if it lacks commit `seq`, or gave that `seq` anew after a copy in `line` had.

@@ -10,8 +10,8 @@ const POOLED: u128 = 0x6772_6f75_7073;
 const POOLED_SHIFT: u32 = 80;
 
 impl Identity {
-    /// The [`revived`](Self::revived) of one that a lone node may have run. No range has it, since that
-    /// node can go back with no revival.
+    /// The [`revived`](Self::revived) of one that a lone node of 0.5.0 may have run. No range has it,
+    /// since that node can go back with no revival.
     pub const OF_LONE_NODE: Seq = Seq::MAX;
 }
 

@@ -1,6 +1,7 @@
 """A group moves from one lone node to another, and is written there. While that node is paused, the
 first comes back on a copy of its disk from before the move, and another group leaves the same range.
 The group's own partition has lost nothing, so its value must last. With `control` no other group moves.
+With `upgraded` the previous release wrote that disk, so no note shows its age.
 """
 
 import os
@@ -10,8 +11,10 @@ import subprocess
 import sys
 import time
 
+import rig
 from rig import TMP, call, cleanup, kill, need, next_line, run, spawn, verdict, within
 
+own = rig.use_previous_release() if "upgraded" in sys.argv else rig.BIN
 flags = ("--partitions", 3, "--replicas", 1, "--groups", "--shards", 8)
 up = next_line(spawn("cluster", "up", "--dir", TMP / "c", *flags, stdout=subprocess.PIPE))
 need(up, "the cluster did not start")
@@ -26,10 +29,13 @@ def stop(node):
     need(within(30, lambda: not os.path.exists(f"/proc/{node['pid']}/fd/0")), "it did not stop")
 
 
-def start(node):
-    child = subprocess.Popen(node["argv"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+def start(node, old_partition=None):
+    argv = node["argv"] if old_partition is None else [own, *node["argv"][1:]]
+    child = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     cleanup.callback(kill, child)
     node["pid"] = child.pid
+    if old_partition is not None:
+        rig.accept_old_disks(node["addr"], old_partition)
     next_line(child)
 
 
@@ -47,7 +53,7 @@ shutil.rmtree(source["dir"])
 shutil.copytree(TMP / "copy", source["dir"])
 os.kill(target["pid"], signal.SIGSTOP)
 cleanup.callback(os.kill, target["pid"], signal.SIGCONT)
-start(source)
+start(source, home)
 for _ in range(20):
     call("put", *at(source, "g3208"), "k", "v", "--timeout", "1s")
 if "control" not in sys.argv:

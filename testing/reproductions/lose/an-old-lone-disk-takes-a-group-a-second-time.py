@@ -1,6 +1,7 @@
 """A lone node's disk is copied while a group is moving to it. The move ends, and the group moves on
 and is written there. While that node is paused, the first comes back on the copy. Nobody may be given
 the old value, and the new one must last. With `control` the disk is not old.
+With `upgraded` the previous release wrote that disk, so no note shows its age.
 """
 
 import os
@@ -10,8 +11,10 @@ import subprocess
 import sys
 import time
 
+import rig
 from rig import TMP, call, cleanup, kill, need, next_line, parse, run, spawn, verdict, within
 
+own = rig.use_previous_release() if "upgraded" in sys.argv else rig.BIN
 flags = ("--partitions", 3, "--replicas", 1, "--groups", "--shards", 8)
 up = next_line(spawn("cluster", "up", "--dir", TMP / "c", *flags, stdout=subprocess.PIPE))
 need(up, "the cluster did not start")
@@ -26,10 +29,13 @@ def stop(node):
     need(within(30, lambda: not os.path.exists(f"/proc/{node['pid']}/fd/0")), "it did not stop")
 
 
-def start(node):
-    child = subprocess.Popen(node["argv"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+def start(node, old_partition=None):
+    argv = node["argv"] if old_partition is None else [own, *node["argv"][1:]]
+    child = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     cleanup.callback(kill, child)
     node["pid"] = child.pid
+    if old_partition is not None:
+        rig.accept_old_disks(node["addr"], old_partition)
     next_line(child)
 
 
@@ -55,7 +61,7 @@ if "control" not in sys.argv:
     shutil.copytree(TMP / "copy", middle["dir"])
 os.kill(owner["pid"], signal.SIGSTOP)
 cleanup.callback(os.kill, owner["pid"], signal.SIGCONT)
-start(middle)
+start(middle, between)
 # Its other groups go on, and raise its `seq`.
 groups = [f"g{it}" for it in range(40)]
 for group in groups * 2:

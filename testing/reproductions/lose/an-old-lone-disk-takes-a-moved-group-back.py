@@ -1,6 +1,7 @@
 """A group moves from one lone node to another. The first then comes back on a copy of its disk from
 before the move. The group's own partition has had no fault, and the catalogue knows of the move, so
 nobody may be given the old value. With `control` the disk is not old.
+With `upgraded` the previous release wrote that disk, so no note shows its age.
 """
 
 import os
@@ -10,8 +11,10 @@ import subprocess
 import sys
 import time
 
+import rig
 from rig import TMP, call, cleanup, kill, lines, need, next_line, run, spawn, verdict, within
 
+own = rig.use_previous_release() if "upgraded" in sys.argv else rig.BIN
 flags = ("--partitions", 2, "--replicas", 1, "--groups", "--shards", 32)
 up = next_line(spawn("cluster", "up", "--dir", TMP / "c", *flags, stdout=subprocess.PIPE))
 need(up, "the cluster did not start")
@@ -26,10 +29,13 @@ def stop(node):
     need(within(30, lambda: not os.path.exists(f"/proc/{node['pid']}/fd/0")), "it did not stop")
 
 
-def start(node):
-    child = subprocess.Popen(node["argv"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+def start(node, old_partition=None):
+    argv = node["argv"] if old_partition is None else [own, *node["argv"][1:]]
+    child = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     cleanup.callback(kill, child)
     node["pid"] = child.pid
+    if old_partition is not None:
+        rig.accept_old_disks(node["addr"], old_partition)
     next_line(child)
 
 
@@ -57,7 +63,7 @@ need("seq" in saved, f"the put failed: {saved}")
 if "control" not in sys.argv:
     shutil.rmtree(source["dir"])
     shutil.copytree(TMP / "copy", source["dir"])
-start(source)
+start(source, home)
 time.sleep(3)  # for the node to tell the catalogue what it serves
 call("cluster", "reconcile", "--addr", target["addr"])
 # Some of these are at the source, so the client hears of its ranges.

@@ -33,7 +33,7 @@ time.sleep(5)
 stop(pool.children[1])
 shutil.rmtree(pool.dirs[1])
 (TMP / "copy").rename(pool.dirs[1])
-pool.start(1)
+pool.start_lone(1)
 if "control" in sys.argv:
     stop(pool.children[0])
     pool.start(0)

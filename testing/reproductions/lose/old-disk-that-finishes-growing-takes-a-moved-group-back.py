@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from pools import Caller, Pool
+from pools import Caller, chosen_pool
 
 from rig import (
     TMP,
@@ -51,7 +51,7 @@ def has_grown():
     return sum(node["role"] == "follower" for it in found for node in it.get("nodes", [])) == 2
 
 
-pool = Pool("--history", "1s").form()
+pool = chosen_pool("--history", "1s")
 group, bulk, first = pool.group_in(0), pool.group_in(0, "bulk"), ("--addr", pool.addrs[0])
 ballast = (put(f"k{n}", os.urandom(50_000).hex()) | {"group": bulk} for n in range(300))
 run("apply", *pool.at, stdin=lines([*ballast, put("k", "old")]))
@@ -73,7 +73,7 @@ shutil.rmtree(pool.dirs[0])
 (TMP / "snapshot").rename(pool.dirs[0])
 if "control" not in sys.argv:
     pool.children[1].send_signal(signal.SIGSTOP)
-pool.start(0)
+pool.start_lone(0)
 if "growing" not in sys.argv:
     start_new()
     await_listening(pool.addrs[0])

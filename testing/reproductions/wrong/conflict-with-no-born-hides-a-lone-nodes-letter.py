@@ -10,12 +10,12 @@ import signal
 import sys
 
 import grpc
-from pools import Pool
+from pools import chosen_pool
 
 from rig import TMP, need, run, verdict, within
 from shardroot.v1 import commit_pb2
 
-pool = Pool().form()
+pool = chosen_pool()
 sender, receiver = pool.group_in(1, "s"), pool.group_in(0, "r")
 commit = commit_pb2.Commit(
     id=dict(client=b"a", number=1),
@@ -45,7 +45,7 @@ pool.kill(1)
 if "control" not in sys.argv:
     shutil.rmtree(pool.dirs[1])
     (TMP / "snapshot").rename(pool.dirs[1])
-pool.start(1)
+pool.start_lone(1)
 run("put", *pool.at, "--group", sender, "k", "v")
 heard = send()
 verdict(heard in ("saved", "unknown"), f"the letter came, and the repeat heard {heard}")

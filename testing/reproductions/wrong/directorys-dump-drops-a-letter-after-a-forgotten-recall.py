@@ -3,6 +3,7 @@
 A lone receiver starts on a snapshot from before a letter, while the sender's partition is paused. The
 node grows to three, and is lost. With `emptied`, all its ranges leave and it restarts. Nothing asks
 the sender for a dump, so only a recall can bring the letter before its next search, in 300 s.
+The previous release wrote that disk, so no note shows the rollback.
 """
 
 import shutil
@@ -10,11 +11,11 @@ import signal
 import sys
 import time
 
-from pools import Pool
+from pools import UpgradedPool
 
 from rig import TMP, call, lines, need, run, stop, verdict, within
 
-pool = Pool(partitions=3).form()
+pool = UpgradedPool(partitions=3).form()
 sender, receiver = pool.group_in(2, "s"), pool.group_in(1, "r")
 ops = [{"op": "add", "key": "n", "by": 1}]
 

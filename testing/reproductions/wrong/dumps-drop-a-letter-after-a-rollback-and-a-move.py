@@ -3,6 +3,7 @@
 A lone receiver starts on a snapshot from before a letter, while the sender's partition is paused.
 The operator moves the group off that node, and restarts the node. Then all is well again, and both
 groups are dumped. With `control` the group stays.
+The previous release wrote that disk, so no note shows the rollback.
 """
 
 import shutil
@@ -10,11 +11,11 @@ import signal
 import sys
 import time
 
-from pools import Pool
+from pools import UpgradedPool
 
 from rig import TMP, call, lines, need, parse, run, stop, verdict, within
 
-pool = Pool(partitions=3).form()
+pool = UpgradedPool(partitions=3).form()
 sender, receiver = pool.group_in(2, "s"), pool.group_in(1, "r")
 ops = [{"op": "add", "key": "n", "by": 1}]
 

@@ -75,7 +75,7 @@ pool.kill(1)
 need(not answer.done(), "the reply came")
 shutil.rmtree(pool.dirs[1])
 (TMP / "snapshot").rename(pool.dirs[1])
-pool.start(1)
+pool.start_lone(1)
 heard = answer.result()
 is_doubled = within(5, lambda: value(receiver, "credit") == "2", 0.2)
 verdict(

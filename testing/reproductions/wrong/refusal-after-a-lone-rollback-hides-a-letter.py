@@ -16,7 +16,7 @@ import subprocess
 import sys
 import time
 
-from pools import Pool
+from pools import chosen_pool
 
 from rig import TMP, call, need, parse, system, verdict, within
 from shardroot import Client, Commit, Refused, Unknown
@@ -35,7 +35,7 @@ def attempt(client, identity):
 
 
 system("ip", "link", "set", "lo", "up")
-pool = Pool().form()
+pool = chosen_pool()
 sender, receiver = pool.group_in(1, "s"), pool.group_in(0, "r")
 first = Client(pool.at[1], timeout=1).group(sender)
 first.commit(Commit().put("", "k", "v"))
@@ -55,7 +55,7 @@ pool.kill(1)
 if "control" not in sys.argv:
     shutil.rmtree(pool.dirs[1])
     (TMP / "snapshot").rename(pool.dirs[1])
-pool.start(1)
+pool.start_lone(1)
 if "grown" in sys.argv:
     pool.grow(1)
 second = Client(pool.at[1]).group(sender)

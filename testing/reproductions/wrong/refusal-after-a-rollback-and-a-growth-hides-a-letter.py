@@ -9,11 +9,12 @@ import shutil
 import signal
 import sys
 
-from pools import Caller, Pool
+from pools import Caller, chosen_pool
 
 from rig import TMP, free_addrs, need, run, spawn, verdict, within
+from shardroot import Client, Commit, Refused, Unknown
 
-pool = Pool().form()
+pool = chosen_pool()
 sender, receiver = pool.group_in(1, "s"), pool.group_in(0, "r")
 letter = {"group": receiver, "ops": [{"op": "add", "key": "n", "by": 1}]}
 
@@ -21,6 +22,13 @@ letter = {"group": receiver, "ops": [{"op": "add", "key": "n", "by": 1}]}
 def ask(client, n=1, send=(letter,), **id):
     commit = {"group": sender, "ops": [{"op": "put", "key": "k", "value": "v"}], "send": send}
     return Caller(*pool.at).ask(commit | {"id": {"client": client, "n": n, **id}})
+
+
+def ask_under(group, identity):
+    try:
+        group.commit(Commit().put("", "k", "v").send(receiver, Commit().add("", "n", 1)), identity)
+    except (Refused, Unknown) as error:
+        return type(error).__name__.lower()
 
 
 def born():
@@ -40,7 +48,7 @@ need(within(20, lambda: letters() == ["2"]), "the letters did not come")
 pool.kill(1)
 shutil.rmtree(pool.dirs[1])
 (TMP / "snapshot").rename(pool.dirs[1])
-pool.start(1)
+is_revived = pool.start_lone(1)
 need("seq" in ask("bare", n=2, send=()), "the later commit was not saved")
 if "moved" in sys.argv:
     for partition in (2, 3):
@@ -56,8 +64,12 @@ heard = [ask("by-hand", born=first), ask("by-hand", born="0"), ask("bare"), ask(
 heard, due = [it.get("error") for it in heard], ["unknown"] * 4
 if "moved" in sys.argv:
     # No lone node can have run this one.
-    later = born()
+    later, group = born(), Client(pool.at[1]).group(sender)
+    # After a revival, as after a restore, only an identity with a `home` shows that it is later.
+    identity = group.identity("later", 1)
     pool.move(sender, 2)
-    heard.append(ask("later", born=later).get("error"))
+    heard.append(
+        ask_under(group, identity) if is_revived else ask("later", born=later).get("error")
+    )
     due.append("refused")
 verdict(heard == due, f"the letters came, and the repeats heard {heard}")

@@ -17,7 +17,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from pools import Caller, Pool
+from pools import Caller, chosen_pool
 
 from rig import TMP, call, need, parse, run, system, verdict, within
 
@@ -31,7 +31,7 @@ def add(key):
 
 
 system("ip", "link", "set", "lo", "up")
-pool = Pool().form()
+pool = chosen_pool()
 sender, receiver = pool.group_in(1, "s"), pool.group_in(0, "r")
 caller = Caller(*pool.at)
 need("seq" in caller.ask({"group": sender, "ops": add("k")}), "nothing is saved")
@@ -57,7 +57,7 @@ need(not answer.done(), "the reply came")
 if "control" not in sys.argv:
     shutil.rmtree(pool.dirs[1])
     (TMP / "snapshot").rename(pool.dirs[1])
-pool.start(1)
+pool.start_lone(1)
 heard = answer.result()
 if "conflict" in sys.argv:
     verdict(heard.get("error") == "unknown", f"the letter came, and the retry heard {heard}")

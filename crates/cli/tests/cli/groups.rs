@@ -48,11 +48,16 @@ impl Pool {
         apply.input(r#"{"ops":[]}"#).run();
     }
 
-    /// Waits until the node has let go of its port.
     fn kill(&self, index: usize) {
-        self.cluster.signal(index, Signal::KILL);
-        let process = format!("/proc/{}", self.cluster.nodes[index]["pid"]);
-        eventually("it ends", || (!Path::new(&process).exists()).then_some(()));
+        crate::support::kill(&self.cluster.nodes[index]);
+    }
+
+    /// Gives up what the lone node of `partition` finds that its disk lacks.
+    fn accept_old_disk(&self, partition: usize) {
+        let force = format!("cluster force-recover --partition={partition}");
+        let asks = || self.call(&force).run().stderr.contains("old copy of its disk");
+        eventually("it finds that its disk is old", || asks().then_some(()));
+        self.last(&format!("{force} --accept-data-loss"));
     }
 
     fn home_of(&self, group: &str) -> usize {
@@ -275,6 +280,7 @@ fn a_lone_node_on_an_old_disk_takes_no_commit_for_a_group_that_has_left() {
 
     pool.cluster.signal(1 - home, Signal::STOP);
     let _source = pool.cluster.restart(home);
+    pool.accept_old_disk(home);
     let at = |node: &Value, words: &str| {
         shardroot(words.split(' ')).args(["--group=g", "--addr", node["addr"].as_str().unwrap()])
     };

@@ -283,7 +283,19 @@ impl Cluster {
 
     /// Runs node `index`'s `argv` again. It may not be able to serve yet.
     pub fn restart(&self, index: usize) -> Running {
-        let argv = self.nodes[index]["argv"].as_array().unwrap();
-        shardroot(argv[1..].iter().map(|arg| arg.as_str().unwrap())).spawn()
+        restart(&self.nodes[index])
     }
+}
+
+/// Runs the `argv` of a node that `cluster up` started.
+pub fn restart(node: &Value) -> Running {
+    let argv = node["argv"].as_array().unwrap();
+    shardroot(argv[1..].iter().map(|arg| arg.as_str().unwrap())).spawn()
+}
+
+/// Kills such a node, and waits until it has let go of its port.
+pub fn kill(node: &Value) {
+    let pid = node["pid"].as_u64().unwrap() as u32;
+    signal(pid, Signal::KILL);
+    eventually("it ends", || (!Path::new(&format!("/proc/{pid}")).exists()).then_some(()));
 }

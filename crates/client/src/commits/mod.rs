@@ -46,7 +46,7 @@ pub(crate) struct Commits {
     under: (u64, u64),
     /// The fence of the last stream that had an answer.
     answered_under: Option<u64>,
-    /// Its node votes alone.
+    /// Its node votes alone, and runs 0.5.0.
     is_lone: bool,
     /// The first so many callers who left have no attempt on its way.
     settled_departures: u64,

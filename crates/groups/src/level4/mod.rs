@@ -4,4 +4,7 @@ use shardroot_types::Level;
 
 const _: () = Level::FOUR.assert_spoken();
 
+#[cfg(feature = "host")]
+pub mod doubts;
 pub(crate) mod numbers;
+pub(crate) mod recall;

@@ -10,8 +10,7 @@ use shardroot_types::{
 };
 
 use super::book::Book;
-use super::recall::SETBACKS;
-use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, id_of};
+use super::{Arrival, Delivered, Envelope, LETTER_BYTES, Outbox, SETBACKS, id_of};
 use crate::edits::Edits;
 use crate::fleet::{Carry, reply};
 use crate::records::{self, Site};

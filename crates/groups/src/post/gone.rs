@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, HashMap};
 use shardroot_types::{Commit, DEEDS_SHARD, Item, Read, Scan, Seq};
 
 use crate::edits::Edits;
-use crate::fleet::{Ask, Carry, Reply, reply};
+use crate::fleet::Carry;
 use crate::keys::Copy;
-use crate::records::{self, LONE, Site, TAKES};
+use crate::records::{self, Site, TAKES};
 use crate::{Ages, Fault, Fleet, Pool, Result};
 
 const GONE: &str = "g/";
@@ -82,16 +82,6 @@ impl<F: Fleet> Pool<F> {
             if known.get(&partition) < Some(&seq) {
                 self.let_go(target, partition, seq, seq).await?;
             }
-        }
-        Ok(())
-    }
-
-    /// Has `target` note that a lone node may have posted letters of its groups, and lost their commits.
-    async fn pass_lone(&self, source: Site, target: Site) -> Result<()> {
-        if reply!(self.ask(source, Ask::WasLone).await?, Reply::WasLone(it) => it)
-            && !self.survey(target.partition).await?.took_from_lone
-        {
-            self.commit(target, Commit::new().record(LONE, &()), Carry::Nothing).await?;
         }
         Ok(())
     }

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use shardroot_types::{Commit, DEEDS_SHARD, Expect, Item, Op, Page, Result, Scan, Seq};
 
-use super::recall::SETBACKS;
 use super::{
-    DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, STUB, STUBS_LAST, id_of, names_in,
+    DELIVERED, Delivered, MARK, NAMED_MARK, OUTBOX, Outbox, SETBACKS, STUB, STUBS_LAST, id_of,
+    names_in,
 };
 use crate::keys::{self, Copy};
 use crate::records::{Saved, Site};

@@ -56,7 +56,10 @@ impl Leader {
 
     fn answer(&mut self, node: &mut Node, reads: &mut Reads, ask: Ask) {
         // Its node asks again with each heartbeat.
-        if !node.has_lease() || node.members.guards.awaits_leases {
+        if !node.has_lease()
+            || node.members.guards.awaits_leases
+            || (!self.serving && node.milestone_ahead().is_some())
+        {
             return;
         }
         let returned = node.log().last_returned();

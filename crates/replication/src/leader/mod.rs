@@ -27,6 +27,7 @@ use crate::inquiry::Inquiry;
 use crate::membership::{Guards, Membership};
 use crate::message::Body;
 use crate::node::Node;
+use crate::node::milestone::Milestone;
 use crate::reads::{Ask, Reads};
 use crate::{LEASE_WAIT, NodeId};
 
@@ -203,6 +204,11 @@ impl Leader {
         }
     }
 
+    /// The saved commit that it lacks, though its store has all that it was elected with.
+    pub fn missed(&self, node: &Node) -> Option<Milestone> {
+        node.milestone_ahead().filter(|_| node.log().bounds().saved_index >= self.first_index)
+    }
+
     /// Lets the store take commits, once this term's first entry is saved.
     pub fn start_serving(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
         if self.serving
@@ -210,6 +216,10 @@ impl Leader {
             || node.log().bounds().saved_index < self.first_index
         {
             return;
+        }
+        if self.missed(node).is_some() {
+            // The recovery that ends this needs the list. An offer would shut out the newer disks.
+            return inquiry.ask_if_due(node);
         }
         let Membership { forming, catalogued, guards, .. } = *node.members;
         if forming || guards.awaits_leases || !node.has_lease() {

@@ -10,6 +10,7 @@ mod inbox;
 pub mod lease;
 mod mail;
 mod memory_disk;
+pub mod milestone;
 mod outbox;
 pub mod outgrown;
 mod roster;

@@ -185,6 +185,15 @@ impl Replica {
                 tracing::warn!("its lease has ended; standing down");
                 self.stand_down(self.node.raft.term);
             }
+            if self
+                .leader
+                .as_ref()
+                .is_some_and(|it| it.is_serving() && it.missed(&self.node).is_some())
+            {
+                tracing::error!("its disk is an old one; it serves no more");
+                // The next leader may not know yet.
+                self.lead_anew();
+            }
             self.follow_the_disk();
             self.advance_requests();
             self.campaign_if_due();

@@ -147,7 +147,9 @@ impl Replica {
                 self.adopt_charter(charter);
             }
             return done_if(self.standing().is_serving());
-        } else if let Some(leader) = self.standing().leading_member() {
+        } else if let Some(leader) = self.standing().leading_member()
+            && self.leader.as_ref().is_none_or(|it| it.missed(node).is_none())
+        {
             return Err(Refusal::Invalid(format!(
                 "nothing to force: {leader} leads the partition"
             )));

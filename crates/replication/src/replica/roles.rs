@@ -106,14 +106,18 @@ impl Replica {
         }
     }
 
+    /// Bids for the next term. The store leads once in each: batches that it gave up must not pass for new ones.
+    pub(super) fn lead_anew(&mut self) {
+        self.stand_down(self.node.raft.term);
+        self.election.take_over(self.node.raft.term);
+        self.campaign_if_due();
+    }
+
     /// Stands down if no heir has taken over in time, its entries reach nobody, or no quorum answers.
     pub(super) fn give_way_if_due(&mut self) {
         let now = self.node.now;
         if self.leader.as_ref().is_some_and(|it| it.has_handover_failed(now)) {
-            // The store leads once in a term: batches that it gave up must not pass for new ones.
-            self.stand_down(self.node.raft.term);
-            self.election.take_over(self.node.raft.term);
-            self.campaign_if_due();
+            self.lead_anew();
         }
         let (Some(leader), term) = (&self.leader, self.node.raft.term) else { return };
         if leader.followers().are_out_of_reach(&self.node, self.election.times_given_way(now)) {

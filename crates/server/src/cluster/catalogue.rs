@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use prost::Message;
 use shardroot_replication::{Listing, Request, VoterList, era};
+use shardroot_store::observer::Origin;
 use shardroot_store::{Commit, Expect};
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Seat, VotersRequest};
@@ -38,12 +39,28 @@ pub async fn ask(
     seat: &Seat,
     offer: Option<&VoterList>,
 ) -> Listing {
+    ask_after(shared, map, seat, offer, None).await
+}
+
+/// The same, of no catalogue but one that the partition's root was `noted_in`.
+pub async fn ask_after(
+    shared: &Shared,
+    map: &ClusterMap,
+    seat: &Seat,
+    offer: Option<&VoterList>,
+    noted_in: Option<Origin>,
+) -> Listing {
     let list = offer.map(VoterList::encode).unwrap_or_default();
     let term = offer.map_or(0, VoterList::term);
     let proof = (term > 0).then_some(0);
     let offer = Some(pb::Voters { generation: seat.generation, list, challenge: 0 });
-    let request =
-        VotersRequest { cluster: seat.cluster.clone(), partition: seat.partition, offer, proof };
+    let request = VotersRequest {
+        cluster: seat.cluster.clone(),
+        partition: seat.partition,
+        offer,
+        proof,
+        noted_in: noted_in.map(challenge_of),
+    };
     let exchange = |channel| async {
         let (mut node, mut request) = (PeerClient::new(channel), request.clone());
         loop {
@@ -75,7 +92,7 @@ pub async fn ask(
 
 /// The other side of [`ask`].
 pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::Voters, Status> {
-    let VotersRequest { cluster, partition, offer, proof } = request;
+    let VotersRequest { cluster, partition, offer, proof, noted_in } = request;
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, partition: CATALOGUE, ..seat.clone() })?;
     let offer = offer.ok_or(Malformed("a request for voters names a generation"))?;
@@ -83,7 +100,10 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
     let store = shared.view.borrow().serving().cloned();
     let store = store.ok_or_else(|| Status::unavailable("it has stopped serving"))?;
 
-    let epoch = store.info().epoch;
+    let (epoch, challenge) = (store.info().epoch, challenge_of(store.info().into()));
+    if noted_in.is_some_and(|it| it != challenge) {
+        return Err(Status::unavailable("the catalogue has been recovered since it took the note"));
+    }
     let (store, key) = (store.in_epoch(epoch), format!("voters/{epoch}/{partition}"));
     let shard = partition % store.shards();
     let (reader, wanted) = (store.clone(), key.clone());
@@ -98,7 +118,6 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
         // With no list to outrank it, a deposed leader's would pass for the latest.
         if held.list.is_empty() {
             check_not_over(&shared.map.load(), partition, &offer)?;
-            let challenge = (store.info().id as u64).wrapping_add(epoch).max(1);
             if proof.is_some_and(|proof| proof != challenge) {
                 return Ok(pb::Voters { challenge, ..pb::Voters::default() });
             }
@@ -108,6 +127,11 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
         saved.map_err(|error| Status::unavailable(error.to_string()))?;
     }
     Ok(latest.clone())
+}
+
+/// Tells a catalogue from those before and after it.
+fn challenge_of(Origin { id, epoch }: Origin) -> u64 {
+    (id as u64).wrapping_add(epoch).max(1)
 }
 
 /// Refuses the offer of nodes that a recovery or a recreation in `map` has gone on without.

@@ -155,6 +155,9 @@ impl Cluster for Service {
     }
 
     async fn force_recover(&self, request: Request<pb::ForceRecoverRequest>) -> Answer {
+        if self.0.old_disk.accept() {
+            return Ok(Response::new(Done {}));
+        }
         let pb::ForceRecoverRequest { others_are_off, one_copy, keeps_its_side } =
             *request.get_ref();
         self.request(replication::Request::ForceRecover {
@@ -232,7 +235,9 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     })
     .await;
     damage.extend(shared.damage_while_closed().into_iter().filter(|_| store.is_none()));
-    let head = store.as_ref().map(Store::head).or(found.as_ref().map(|it| it.returned));
+    let old_head = shared.old_disk.head();
+    let head =
+        store.as_ref().map(Store::head).or(found.as_ref().map(|it| it.returned)).or(old_head);
     let last_head = status.as_ref().map(|it| it.last_head).or(found.as_ref().map(|it| it.last));
     let unlisted = status
         .as_ref()
@@ -274,6 +279,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         unreadable: unreadable.unwrap_or_default(),
         stall: standing.stall.as_deref().unwrap_or_default().into(),
         bar_to_commits: shared.bar_to_commits().unwrap_or_default().into(),
+        is_old_disk: old_head.is_some(),
         last_term,
         kept_in_era,
         restoring,

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Accepted, Links};
 use super::sync_watch::SyncWatch;
-use super::{Shared, View, blocking, catalogue, lone, map, seat};
+use super::{Shared, View, blocking, lone, map, notes, seat};
 use crate::Standing;
 
 /// The most inputs in one turn.
@@ -222,7 +222,7 @@ impl Driver {
         let (shared, inbox) = (self.shared.clone(), self.inbox.clone());
         tokio::spawn(async move {
             let (map, seat) = (shared.load_map().await, shared.seat.wait().await);
-            let listing = catalogue::ask(&shared, &map, seat, question.offer.as_ref()).await;
+            let listing = notes::ask_voters(&shared, &map, seat, question.offer.as_ref()).await;
             inbox.post(question.answer(listing));
         });
     }

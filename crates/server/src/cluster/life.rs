@@ -15,7 +15,7 @@ use shardroot_wire::pb::Seat;
 
 use super::driver::{Driver, member};
 use super::transfer::Line;
-use super::{Shared, blocking, gossip, level, lone, map, seat};
+use super::{Shared, blocking, gossip, level, lone, map, notes, seat};
 
 /// The size of one request for part of an image.
 const REQUEST_BYTES: u64 = 512 << 10;
@@ -54,6 +54,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
             tokio::join!(stop, store).1.and(Err(shared.give_up(superseded)))
         }
         ended = &mut store => ended,
+        never = notes::keep(shared, seat) => match never {},
         never = gossip::run(shared, seat) => match never {},
         never = level::keep(shared, seat) => match never {},
         never = gossip::seek_witness(shared, seat) => match never {},
@@ -98,6 +99,7 @@ async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<()> {
     if is_alone && enrolled.is_none() {
         return Ok(());
     }
+    notes::prepare(shared, seat).await;
     let fetching = Fetching { rate: shared.settings.fetch_rate, request_bytes: REQUEST_BYTES };
     life::live(&Server { shared, seat, enrolled: enrolled.into() }, &shared.env, fetching).await
 }

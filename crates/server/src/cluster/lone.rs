@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use shardroot_groups::notes::Note;
 use shardroot_replication::{Replica, Request};
 use shardroot_store::{Head, Level, Result, Store};
 use shardroot_wire::pb::{self, ClusterMap, Placement, Role, Seat};
@@ -14,7 +15,7 @@ use tonic::Status;
 
 use super::control::refusal_status;
 use super::driver::member;
-use super::{Shared, View, blocking, founding, gossip, lone_listing, map, seat};
+use super::{Shared, View, blocking, founding, gossip, lone_listing, map, notes, old_disk, seat};
 use crate::Standing;
 use crate::hang;
 
@@ -24,8 +25,7 @@ pub const STOPPING: &str = "it is stopping";
 pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
     check_map(seat, map::placement(&shared.map.load(), seat.partition))
         .map_err(|why| shared.give_up(why))?;
-    let (env, options) = (shared.env.clone(), shared.options.clone());
-    let store = match shared.lone_store() {
+    let mut store = match shared.lone_store() {
         Some(store) => store,
         None => {
             let cleared = async {
@@ -38,11 +38,41 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
             cleared.map_err(|why| shared.give_up(why))?;
             seat::settle_in(shared, seat).await;
             // It was made before the seat was taken.
-            let store = blocking(move || Store::open_in(env, options)).await?;
-            store.set_lone_level(shared.map.load().level());
-            store
+            open(shared).await?
         }
     };
+    loop {
+        let lacked = match notes::lacked_by(shared, seat, &store).await {
+            Some(note) => note,
+            None => match serve(shared, seat, &store).await? {
+                End::Enrolled => return Ok(Some(store)),
+                End::Stopped => return Ok(None),
+                End::Lacks(note) => note,
+            },
+        };
+        if !old_disk::give_up(shared, seat, store, lacked).await? {
+            return Ok(None);
+        }
+        store = open(shared).await?;
+    }
+}
+
+/// Why a store is no longer served alone.
+enum End {
+    Enrolled,
+    Stopped,
+    Lacks(Note),
+}
+
+async fn open(shared: &Shared) -> Result<Store> {
+    let (env, options) = (shared.env.clone(), shared.options.clone());
+    let store = blocking(move || Store::open_in(env, options)).await?;
+    store.set_lone_level(shared.map.load().level());
+    Ok(store)
+}
+
+async fn serve(shared: &Arc<Shared>, seat: &Seat, store: &Store) -> Result<End> {
+    let mut lacked = shared.notes.lacked.subscribe();
     let leader = Some(seat.addr.as_str().into());
     shared.view.send_replace(View {
         standing: Standing { role: Role::Leader, leader, ..shared.standing_by() },
@@ -51,20 +81,21 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         leads: Some(vec![host_of(seat)]),
         ..View::default()
     });
-    let enrolled = async {
+    let served = async {
         tokio::select! {
             biased;
-            () = shared.enrolled.wait() => Ok(()),
-            outgrown = lone_listing::keep(shared, seat) => Err(outgrown),
+            () = shared.enrolled.wait() => Ok(End::Enrolled),
+            outgrown = lone_listing::keep(shared, seat, true) => Err(outgrown),
+            Ok(()) = lacked.changed() => Ok(End::Lacks(lacked.borrow().expect("none is withdrawn"))),
         }
     };
-    match shared.until_stopped(enrolled).await {
-        Some(Ok(())) => Ok(Some(store)),
+    match shared.until_stopped(served).await {
+        Some(Ok(end)) => Ok(end),
         Some(Err(outgrown)) => close(shared, &outgrown).await.and(Err(shared.give_up(outgrown))),
         None => {
             close(shared, STOPPING).await?;
             note_stop(shared, store.head()).await;
-            Ok(None)
+            Ok(End::Stopped)
         }
     }
 }

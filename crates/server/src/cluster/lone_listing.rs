@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::driver::member;
-use super::{Shared, catalogue, lone, map, seat};
+use super::{Shared, catalogue, lone, map, notes, seat};
 
 /// How long to wait before asking again, after no answer and after a list was taken.
 const RETRY: Duration = Duration::from_millis(250);
@@ -57,7 +57,7 @@ impl From<Doubt> for Status {
 pub async fn check(shared: &Arc<Shared>, seat: &Seat, is_sure: bool) -> Result<(), Doubt> {
     let (map, own) = (shared.load_map().await, VoterList::alone(member(lone::host_of(seat))));
     let Some(catalogue) = catalogue::find(&map, seat) else { return Ok(()) };
-    match catalogue::ask(shared, &map, seat, is_sure.then_some(&own)).await {
+    match notes::ask_voters(shared, &map, seat, is_sure.then_some(&own)).await {
         Listing::Listed(list) if list == own => {
             *shared.lone_listing.listed_in.lock() = Some(catalogue.generation);
             Ok(())
@@ -119,11 +119,11 @@ pub fn confirm(shared: &Shared, seat: &Seat) -> Result<bool, Doubt> {
     Ok(waiting.take().is_some_and(|wait| wait.send(()).is_ok()))
 }
 
-/// Keeps a node that serves listed. It ends, with the reason, only if the partition has grown without it.
-pub async fn keep(shared: &Arc<Shared>, seat: &Seat) -> String {
+/// Keeps a node listed if it `serves`. It ends, with the reason, only if the partition has grown without it.
+pub async fn keep(shared: &Arc<Shared>, seat: &Seat, serves: bool) -> String {
     let mut digests = shared.map.digest.subscribe();
     loop {
-        let pause = match check(shared, seat, true).await {
+        let pause = match check(shared, seat, serves).await {
             Ok(()) => REFRESH,
             Err(Doubt::NoList(_)) => RETRY * 4,
             Err(Doubt::Outgrown(why)) => return why,

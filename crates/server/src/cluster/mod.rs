@@ -14,6 +14,7 @@
 //! | `map`, `gossip`, `generations` | Where every partition lives |
 //! | `level`, `releases` | When an upgrade has reached them all, and whose calls are refused from then on |
 //! | `catalogue`, `lone_listing` | Who may vote in each |
+//! | `notes`, `old_disk` | How far each has come, and a lone store that has gone back |
 //! | `control`, `relay`, `claims` | The operator's requests |
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
 
@@ -34,6 +35,8 @@ mod lone;
 mod lone_listing;
 pub mod map;
 mod metered;
+mod notes;
+mod old_disk;
 mod peer;
 mod relay;
 pub(crate) mod releases;
@@ -104,6 +107,8 @@ struct Shared {
     /// Set once a lone store is ready for a replica to adopt it.
     enrolled: SetOnce<()>,
     lone_listing: lone_listing::LoneListing,
+    notes: notes::Notes,
+    old_disk: old_disk::OldDisk,
     /// Why a store in no cluster is no longer served. The process stays, since a supervisor would
     /// start it again, and it would serve until the next call.
     outgrown: SetOnce<String>,
@@ -162,6 +167,8 @@ impl Member {
             founding: RwLock::default(),
             enrolled: SetOnce::new(),
             lone_listing: lone_listing::LoneListing::default(),
+            notes: notes::Notes::default(),
+            old_disk: old_disk::OldDisk::default(),
             outgrown: SetOnce::new(),
             left_over: SetOnce::new(),
             witnessed: SetOnce::new(),
@@ -267,6 +274,10 @@ impl Replica for Member {
         }
         let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
         inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
+    }
+
+    async fn await_note(&self) -> Result<(), String> {
+        notes::await_note(&self.0).await
     }
 
     fn awaits_copy(&self) -> bool {

@@ -5,5 +5,6 @@ use shardroot_store::Level;
 const _: () = Level::FOUR.assert_spoken();
 
 pub(crate) mod crowd;
+pub(crate) mod recall;
 pub(crate) mod recoveries;
 pub(crate) mod scour;

@@ -8,12 +8,11 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use rangemap::RangeMap;
+use shardroot_groups::level4::doubts::may_lack_attempt;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Author, Position, Seat, Translator, keys};
-use shardroot_store::catalog::Lines;
 use shardroot_store::{
-    Answer, Cause, Commit, CommitError, Deed, Error, Group, Identity, Page, Read, Reads, Result,
-    Store,
+    Answer, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
 };
 use shardroot_wire::status_of;
 use tonic::Status;
@@ -44,10 +43,7 @@ pub(crate) struct View {
 }
 
 /// The same for the commits of one message. A plain store has none.
-pub(crate) struct Placer {
-    deeds: Option<(Arc<View>, Store)>,
-    is_lone: bool,
-}
+pub(crate) struct Placer(Option<(Arc<View>, Store)>);
 
 impl Deeds {
     /// Those of a pooled `store`, at its latest root.
@@ -74,8 +70,8 @@ impl Deeds {
     }
 
     /// Call it after [`refresh`](Self::refresh), and as late as may be.
-    pub fn placer(&self, store: &Store, is_lone: bool) -> Placer {
-        Placer { deeds: self.last(store).map(|view| (view, store.clone())), is_lone }
+    pub fn placer(&self, store: &Store) -> Placer {
+        Placer(self.last(store).map(|view| (view, store.clone())))
     }
 
     /// Places `reads`. Those of a group get the handle to make them with.
@@ -137,7 +133,7 @@ impl Placer {
         // Its retry may have been saved elsewhere, and no receipt of that comes back with the group.
         // So it must not run under a tenure that began after it was sent.
         let stays = commit.id.as_ref().is_some_and(|id| !id.follows_group());
-        let placed = match (&self.deeds, commit.group.take()) {
+        let placed = match (&self.0, commit.group.take()) {
             (None, None) => Ok(()),
             (Some(_), None) if commit.parts() == 0 => Ok(()),
             (Some(_), None) => Err(POOLED.into()),
@@ -158,10 +154,10 @@ impl Placer {
                 }
                 seat.inspect(|_| view.meter.count(position));
                 let is_in_doubt =
-                    seat.is_some_and(|it| self.may_lack_attempt((view, store), it, commit));
+                    seat.is_some_and(|it| may_lack_attempt((&view.survey, store), it, commit));
                 let placed = TRANSLATOR.with_borrow_mut(|it| {
                     if !commit.letters.is_empty() {
-                        it.author = Author::of(store, self.is_lone, commit.id.as_ref());
+                        it.author = Author::of(store, is_in_doubt, commit.id.as_ref());
                     }
                     it.commit((&group, position), seat, commit)
                 });
@@ -170,30 +166,6 @@ impl Placer {
             }
         };
         placed.map_err(CommitError::Invalid)
-    }
-
-    /// Whether an earlier run of a lone node may have posted the letters of `commit`, on a disk that is gone.
-    fn may_lack_attempt(
-        &self,
-        (view, store): (&View, &Store),
-        seat: &Seat,
-        commit: &Commit,
-    ) -> bool {
-        let Some(id) = commit.id.as_ref().filter(|_| !commit.letters.is_empty()) else {
-            return false;
-        };
-        let was_lone = || view.survey.took_from_lone || store.was_lone();
-        id.revived == Identity::OF_LONE_NODE
-            || match id.born {
-                None | Some(Identity::FINDS_OUT) => was_lone(),
-                // A client has put that in the place of one that it could not send.
-                Some(0) => self.is_lone || was_lone(),
-                // The store knows a group's `born` that still holds.
-                Some(born) => {
-                    (id.is_born_in_group || id.born != id.fence)
-                        && (self.is_lone || Lines::is_lone(born, seat.tenure))
-                }
-            }
     }
 }
 

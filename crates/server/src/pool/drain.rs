@@ -62,7 +62,7 @@ impl Service {
 
     /// Gives the letters of `outboxes` up to the id `last` time to arrive. It returns those that still
     /// have any, each with its first. One counts as arrived only if its receiver shows it now.
-    pub(super) async fn await_letters(
+    pub(crate) async fn await_letters(
         self: &Arc<Self>,
         store: &Store,
         copy: Copy,
@@ -152,11 +152,11 @@ fn has_keys(store: &Store, copy: Copy, group: &Group) -> shardroot_store::Result
 }
 
 /// For [`Service::await_letters`].
-pub(super) fn deadline() -> Instant {
+pub(crate) fn deadline() -> Instant {
     Instant::now() + PATIENCE[0]
 }
 
 /// A copy that has been dropped would seem to have no letters.
-pub(super) fn under(store: &Store, deed: &Saved<Part>) -> Store {
+pub(crate) fn under(store: &Store, deed: &Saved<Part>) -> Store {
     store.clone().under_deed(Arc::new(Deed::new(deed.value.key(), deed.version)))
 }

@@ -48,7 +48,7 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
     }
     tokio::join!(
         vouch(&service),
-        super::recall::recall(&service),
+        crate::level4::recall::recall(&service),
         carry_on(&service),
         thaw(&service),
         tidy(&service),
@@ -189,7 +189,7 @@ async fn incoming(service: &Service) -> Option<(u32, u64)> {
 }
 
 /// Its store's deeds, if this node leads.
-pub(super) async fn led(service: &Service) -> Option<Arc<View>> {
+pub(crate) async fn led(service: &Service) -> Option<Arc<View>> {
     let standing = Some(service.standing()).filter(|it| it.role == pb::Role::Leader)?;
     let store = service.serving(&pb::Header::default()).ok()?;
     service.deeds.refresh(&store, standing.partition).await.ok()

@@ -100,6 +100,9 @@ impl Fleet for Links {
         if placement.retired.is_some() {
             return Err(Fault::Plain(partition));
         }
+        if matches!(call.ask, Ask::Commit { .. }) {
+            service.replica.await_note().await.map_err(Fault::Unavailable)?;
+        }
         let (generation, leaders) = (placement.generation, &service.pooling.leaders);
         let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });
         let caller = Some(pb::PoolCaller {

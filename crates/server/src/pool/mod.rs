@@ -13,7 +13,6 @@
 //! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
 //! | `posted` | Tells those tasks of new letters and rules |
 //! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |
-//! | `recall` | Has senders deliver again what a lone node lacks when it starts |
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
@@ -28,7 +27,6 @@ mod meter;
 mod post;
 mod posted;
 mod queries;
-mod recall;
 mod release;
 mod rpc;
 mod scour;
@@ -43,8 +41,9 @@ use tokio::sync::{SetOnce, watch};
 
 pub(crate) use controller::control;
 pub(crate) use deeds::{Deeds, check_plain};
+pub(crate) use drain::{deadline, under};
 pub(crate) use feed::Form;
-pub(crate) use keeper::keep;
+pub(crate) use keeper::{keep, led};
 pub(crate) use posted::Posted;
 pub(crate) use rpc::add_services;
 
@@ -53,7 +52,7 @@ pub(crate) use rpc::add_services;
 pub(crate) struct Pooling {
     host: Host,
     desk: controller::Desk,
-    due: std::sync::Arc<post::Due>,
+    pub due: std::sync::Arc<post::Due>,
     expiry: std::sync::Arc<expiry::News>,
     leaders: links::Leaders,
     hints: queries::Hints,
@@ -65,6 +64,6 @@ pub(crate) struct Pooling {
     is_unsecured: AtomicBool,
     has_led_alone: OnceLock<()>,
     /// Set once this node has no deed that its disk's age could have brought back.
-    vouched: SetOnce<()>,
-    recalls: recall::Recalls,
+    pub vouched: SetOnce<()>,
+    pub recalls: crate::level4::recall::Recalls,
 }

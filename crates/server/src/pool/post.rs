@@ -47,7 +47,7 @@ const SWEPT: usize = 256;
 
 /// The outboxes that may have new letters.
 #[derive(Default)]
-pub(super) struct Due {
+pub(crate) struct Due {
     outboxes: Mutex<HashSet<Outbox>>,
     news: Notify,
     /// When it last had any.

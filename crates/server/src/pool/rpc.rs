@@ -195,6 +195,7 @@ impl Pool for Rpc {
         let pb::PoolCall { header, call, .. } = request.into_inner();
         let call = records::decode(&call).map_err(status_of)?;
         let answer = self.0.answer_call(&header.unwrap_or_default(), call).await?;
+        self.0.replica.await_note().await.map_err(Status::unavailable)?;
         Ok(Response::new(pb::PoolReply { reply: records::encode(&answer) }))
     }
 }

@@ -148,10 +148,7 @@ impl Service {
         };
         taken.posted.note(&commit);
         let follows = receipt_moves(&commit);
-        self.deeds
-            .placer(store, self.replica.standing().is_lone())
-            .place(&mut commit, seen_seq)
-            .map_err(unknown_if_moved)?;
+        self.deeds.placer(store).place(&mut commit, seen_seq).map_err(unknown_if_moved)?;
         let (reply, outcome) = oneshot::channel();
         store.forward(commit, move |outcome| {
             reply.send(outcome).ok();
@@ -221,10 +218,7 @@ impl Service {
             };
             let taken = self.take(&store, pass, at).await;
 
-            let (first, placer) = (
-                outbox.expect(count),
-                self.deeds.placer(&store, self.replica.standing().is_lone()),
-            );
+            let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
             let follow = (0..count).map(|_| false.into()).collect();
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));

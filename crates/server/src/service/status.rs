@@ -20,7 +20,6 @@ impl Service {
             generation: standing.generation,
             role: standing.role.into(),
             term: standing.term,
-            lone: standing.is_lone(),
             addr: standing.addr.to_string(),
             leader: standing.leader.unwrap_or_default().to_string(),
             members: standing.members.to_vec(),

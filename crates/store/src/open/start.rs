@@ -153,7 +153,7 @@ impl Opening {
         let saved_index = tail.saved.position().index;
         State::new(
             role,
-            Lines::draw((self.env.random)(), role == Role::Alone),
+            Lines::draw((self.env.random)()),
             saved_index,
             tail.flights(),
             recent,

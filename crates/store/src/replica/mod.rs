@@ -109,7 +109,7 @@ impl ReplicaLog {
         let random = (self.0.shared.env.random)();
         self.change(|state| {
             if !self.0.shared.is_closing() {
-                let fence = Lines::draw(random, state.votes_alone);
+                let fence = Lines::draw(random);
                 (state.role, state.fence) =
                     (Role::Leading { term, inherited: state.recent.last_index }, fence);
                 (state.first_fence, state.peers) = (fence, Peers::default());

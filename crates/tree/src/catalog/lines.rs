@@ -4,8 +4,7 @@
 //! records. So does a writer that has voided a record. A line thus only grows, and two copies whose
 //! commit `seq` is in one line agree up to `seq`.
 //!
-//! A line is also its run's first fence. A writer that votes alone can go back to an old disk unnoticed,
-//! so it draws from a range of its own. Its history, and each `born` that it gave, then show that for good.
+//! A line is also its run's first fence.
 
 use std::sync::Arc;
 
@@ -15,9 +14,6 @@ use crate::{Head, Seq};
 
 /// How many lines are remembered: one every eight minutes for a year, in 1.5 MB with their landmarks.
 pub(super) const KEPT: usize = 1 << 16;
-/// A lone writer draws one of `LONE_LINES`, from here on. Few lines of earlier releases lie there.
-const FIRST_LONE: u64 = 0xa10e << 48;
-const LONE_LINES: u64 = 1 << 48;
 
 /// The lines that a store has followed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,19 +36,14 @@ pub enum Lineage {
 }
 
 impl Lines {
-    /// The line of a new run.
-    pub fn draw(random: u64, is_lone: bool) -> u64 {
-        if is_lone { FIRST_LONE + random % LONE_LINES } else { random >> 1 }
+    /// The line of a new run. The upper half is left to the lone runs of release 0.5.0.
+    pub fn draw(random: u64) -> u64 {
+        random >> 1
     }
 
-    /// Whether `sum` may be a lone writer's line or fence, plus a `seq` that is not far beyond `most`.
-    pub fn is_lone(sum: u64, most: Seq) -> bool {
-        sum.wrapping_sub(FIRST_LONE) < most.saturating_add(2 * LONE_LINES)
-    }
-
-    /// Whether a lone writer has made any of them.
-    pub fn has_lone(&self) -> bool {
-        self.recent.iter().any(|&(_, line)| Self::is_lone(line, 0))
+    /// Whether it remembers a line that `is_wanted`.
+    pub fn has(&self, is_wanted: impl Fn(u64) -> bool) -> bool {
+        self.recent.iter().any(|&(_, line)| is_wanted(line))
     }
 
     /// Notes that the commits after `last` are in `line`.

@@ -12,6 +12,7 @@ mod interrupted;
 mod limits;
 mod mail;
 mod network;
+mod notes;
 mod outrun;
 mod partition;
 mod races;
@@ -21,6 +22,7 @@ mod storm;
 mod tenant;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
 
@@ -37,12 +39,18 @@ fn blow(weather: Weather, usual_seeds: u64, expected: &[&str]) {
 }
 
 fn blow_on(storm: impl Fn(u64) -> Storm + Sync, usual_seeds: u64, expected: &[&str]) {
-    let seeds = std::env::var("SEEDS").map_or(0..=usual_seeds - 1, |text| {
+    expect(seeds(usual_seeds).into_par_iter().map(|seed| storm(seed).run()).collect(), expected);
+}
+
+fn seeds(usual: u64) -> RangeInclusive<u64> {
+    std::env::var("SEEDS").map_or(0..=usual - 1, |text| {
         let (first, last) = text.split_once('-').unwrap_or((&text, &text));
         first.parse().unwrap()..=last.parse().unwrap()
-    });
+    })
+}
+
+fn expect(all: Vec<BTreeMap<&'static str, u64>>, expected: &[&str]) {
     let mut tally = BTreeMap::new();
-    let all: Vec<_> = seeds.into_par_iter().map(|seed| storm(seed).run()).collect();
     all.into_iter().flatten().for_each(|(what, count)| *tally.entry(what).or_insert(0) += count);
     println!("{tally:?}");
     let missed = Vec::from_iter(expected.iter().filter(|what| !tally.contains_key(*what)));

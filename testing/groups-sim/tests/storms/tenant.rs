@@ -137,7 +137,7 @@ impl Tenant {
 
     pub fn send(&self, store: &Store, seat: &Seat, mut commit: Commit) -> Outcome {
         let mut translator = Translator::default();
-        translator.author = Author::of(store, true, commit.id.as_ref());
+        translator.author = Author::of(store, false, commit.id.as_ref());
         translator.commit((&self.group, self.position), Some(seat), &mut commit).unwrap();
         store.commit(commit)
     }

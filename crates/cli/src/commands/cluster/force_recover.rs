@@ -45,7 +45,7 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let (leader, seq) = crate::runtime::block_on(recover(&args))?;
     out.line_as(&json!({"partition": Number(args.partition), "leader": leader, "seq": seq}), || {
-        format!("{leader} leads, from seq {seq}. Now replace the lost nodes: `cluster replace`")
+        format!("{leader} leads, from seq {seq}. Now replace any lost nodes: `cluster replace`")
     })
 }
 
@@ -73,6 +73,13 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         let advice =
             if args.keep.is_some() { ". To go on from another side, stop this one" } else { "" };
         bail!("{name} needs no recovery: {} leads it{advice}", leader.addr);
+    }
+    if let [report @ Report { answer: Ok(node), .. }] = &reports[..]
+        && node.is_old_disk
+    {
+        args.consent.accept(&[format!("{report}. It is at seq {}", seq_of(node))])?;
+        force(&fleet, &[node], ForceRecoverRequest::default()).await?;
+        return fleet.await_leader(&placement, args.patience).await;
     }
     if let Some(closed) = reports.iter().find(|report| report.is_closed()) {
         bail!(

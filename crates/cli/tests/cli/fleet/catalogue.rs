@@ -97,13 +97,15 @@ fn the_catalogue_is_confirmed_recovered_and_recreated_and_is_filled_again_each_t
         traffic.flows();
         rig.healthy();
     };
-    // Taken first, since a leader may list itself again before the command has ended.
-    let seq = rig.healthy()["catalogue"][0]["seq"].as_u64();
+    rig.healthy();
     CATALOGUE[1..].iter().for_each(|&machine| rig.destroy(machine));
     let force = ["cluster", "force-recover", "--partition=catalogue", "--accept-data-loss"];
     eventually("a recovery", || rig.call(&force).run().lines().pop());
     rig.start_all([CATALOGUE[1], CATALOGUE[2]]);
-    rig.status_when("it is filled", |it| it["catalogue"][0]["seq"].as_u64() > seq);
+    // Each epoch of the catalogue has lists of its own.
+    let lists = ["scan", "--partition=catalogue", "--shard=0", "--prefix=voters/"];
+    let count = || Some(rig.call(&lists).run().lines().pop()?["entries"].as_array()?.len());
+    eventually("it is filled", || count().filter(|&it| it == 2));
     heals(&mut rig);
 
     CATALOGUE.into_iter().for_each(|machine| rig.destroy(machine));
@@ -269,7 +271,7 @@ fn the_catalogue_takes_a_first_list_only_from_one_that_has_led_since_it_asked() 
     let cluster = seat_of(&rig.path(0)).unwrap().cluster;
     let exchange = |partition, offer: &pb::Voters, proof| {
         let (cluster, offer, proof) = (cluster.clone(), Some(offer.clone()), Some(proof));
-        let request = pb::VotersRequest { cluster, partition, offer, proof };
+        let request = pb::VotersRequest { cluster, partition, offer, proof, noted_in: None };
         let ask = |machine| {
             shardroot_server::runtime().unwrap().block_on(async {
                 let channel = shardroot_wire::dial(&rig.addr(machine), None).unwrap();

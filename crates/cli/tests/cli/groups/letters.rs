@@ -80,7 +80,9 @@ impl Pool {
             self.kill(at);
             eventually("its directory goes", || std::fs::remove_dir_all(dir).ok());
             std::fs::rename(copy, dir).unwrap();
-            self.cluster.restart(at)
+            let node = self.cluster.restart(at);
+            self.accept_old_disk(at);
+            node
         }
     }
 
@@ -273,10 +275,12 @@ fn a_lone_receiver_on_an_old_disk_is_dumped_only_once_its_letters_have_come_agai
     pool.deliver(&from, &to);
     pool.cluster.signal(0, Signal::STOP);
     let _node = go_back();
-    pool.last(&format!("put --group={to} k v"));
     let refused = pool.call(&format!("dump --group={to} --timeout=3s")).run();
     pool.cluster.signal(0, Signal::CONT);
-    refused.fails_with("--without-letters");
+    assert!(!refused.status.success(), "it was dumped without its letter: {refused:?}");
+    // As after a restore, a sender's dump waits for its letters to come again.
+    pool.last(&format!("put --group={to} k v"));
+    pool.last(&format!("dump --group={from}"));
     assert_eq!(pool.last(&format!("dump --group={to}"))["key"], "n");
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use super::Pool;
-use crate::support::{Running, Signal, eventually, shardroot};
+use crate::support::{Running, Signal, eventually, kill, restart, shardroot};
 
 /// Several times what a drop takes once nothing holds it back.
 const DROP: Duration = Duration::from_secs(6);
@@ -112,23 +112,32 @@ fn a_feed_resumes_past_no_rollback() {
     save(1);
     pool.kill(0);
     crate::support::program("cp").args(["-a", dir]).args([&copy]).run().success();
+    let cursors = || {
+        [&group, "--groups"].map(|scope| {
+            let last = pool.last(&format!("watch {scope} --no-follow"));
+            format!("watch {scope} --no-follow --from={}", last["cursor"].as_str().unwrap())
+        })
+    };
     let mut node = pool.cluster.restart(0);
+    // The catalogue must have no note of these, or the rollback would start an epoch.
+    pool.last(&format!("get {group} k"));
+    pool.cluster.catalogue.iter().for_each(kill);
     save(10);
-    let resumes = [&group, "--groups"].map(|scope| {
-        let last = pool.last(&format!("watch {scope} --no-follow"));
-        format!("watch {scope} --no-follow --from={}", last["cursor"].as_str().unwrap())
-    });
-    node.stop(Signal::TERM);
-    node = pool.cluster.restart(0);
-    save(1);
-    resumes.iter().for_each(|it| drop(pool.last(it)));
+    let resumes = cursors();
 
     node.stop(Signal::TERM);
     std::fs::remove_dir_all(dir).unwrap();
     std::fs::rename(copy, dir).unwrap();
-    let _node = pool.cluster.restart(0);
+    let _catalogue = Vec::from_iter(pool.cluster.catalogue.iter().map(restart));
+    node = pool.cluster.restart(0);
     for count in [1, 20] {
         save(count);
         resumes.iter().for_each(|it| drop(pool.call(it).run().fails_with("rolled back")));
     }
+
+    let resumes = cursors();
+    node.stop(Signal::TERM);
+    let _node = pool.cluster.restart(0);
+    save(1);
+    resumes.iter().for_each(|it| drop(pool.last(it)));
 }

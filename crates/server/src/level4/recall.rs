@@ -1,4 +1,5 @@
-//! Has senders deliver again what a lone node lacks when it starts, since its disk may be an old copy.
+//! Has senders deliver again what a lone node may lack, when it starts on a disk that 0.5.0 has served
+//! from. That release takes no notes, so the disk may be an old copy. Its own lone nodes ask the same.
 //!
 //! The node serves meanwhile, as letters may always be late. Only dumps and erasures of its groups wait.
 //! If its partition grows meanwhile, a record has each later leader do the same, until one has ended.
@@ -11,14 +12,14 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::fleet::Carry;
+use shardroot_groups::level4::doubts::was_lone;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Fleet, Host, Letters, Position, Positions};
 use shardroot_store::{Seq, Store};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use super::drain::{deadline, under};
-use super::keeper::led;
+use crate::pool::{deadline, led, under};
 use crate::service::{Service, blocking};
 
 /// The least and the most time between two calls to one partition.
@@ -27,7 +28,7 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(3
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Recalls {
+pub(crate) struct Recalls {
     /// The receivers for which this node's has not ended, once it has begun.
     left: Mutex<Option<Positions>>,
     /// For the run of each other's, the `seq` at which this store doubted its arrivals.
@@ -35,34 +36,41 @@ pub(super) struct Recalls {
 }
 
 /// Runs for as long as the node does.
-pub(super) async fn recall(service: &Arc<Service>) {
+pub(crate) async fn recall(service: &Arc<Service>) {
     tokio::join!(recall_own(service), recall_owed(service));
 }
 
 /// Never begins on a node that is not lone.
 async fn recall_own(service: &Arc<Service>) {
     service.pooling.vouched.wait().await;
-    let view = loop {
-        match led(service).await {
-            Some(view) => break view,
-            None => sleep(PAUSES[0]).await,
+    let (pool, show) = (service.pool(), |left| *service.pooling.recalls.left.lock() = Some(left));
+    let (view, end) = loop {
+        if let Some(view) = led(service).await
+            && let Ok(end) = pool.last_recall(view.survey.site.partition).await
+        {
+            break (view, end);
         }
+        sleep(PAUSES[0]).await;
+    };
+    let Some(end) = end.filter(|_| service.may_be_from_old_release()) else {
+        return show(Positions::default());
     };
     let bequeath = async {
         loop {
             sleep(PAUSES[0]).await;
             if service.standing().members.len() > 1
-                && service.pool().owe_recall(view.survey.site).await.is_ok()
+                && pool.owe_recall(view.survey.site).await.is_ok()
             {
                 std::future::pending::<()>().await;
             }
         }
     };
-    let show = |left| *service.pooling.recalls.left.lock() = Some(left);
     tokio::select! {
         () = ask_senders(service, &view.survey, show) => {}
         () = bequeath => {}
     }
+    // If this fails, the next start only asks again.
+    pool.commit(view.survey.site, end, Carry::Nothing).await.ok();
 }
 
 /// Looks for the record once in each term that this node leads. No dump waits for this recall, since
@@ -137,14 +145,19 @@ async fn ask_senders(service: &Arc<Service>, survey: &Survey, show: impl Fn(Posi
 
 impl Service {
     /// Whether the group `name` may lack letters that their senders count as arrived.
-    pub(super) fn awaits_letters(&self, name: &[u8]) -> bool {
+    pub(crate) fn awaits_letters(&self, name: &[u8]) -> bool {
         let left = &self.pooling.recalls.left;
         self.has_led_alone()
             && left.lock().as_ref().is_none_or(|it| it.contains(Position::of(name)))
+            && self.may_be_from_old_release()
+    }
+
+    fn may_be_from_old_release(&self) -> bool {
+        self.replica.store().is_none_or(|store| was_lone(&store))
     }
 
     /// Answers `Ask::Recall`. It writes only if it has letters for those `receivers`.
-    pub(super) async fn deliver_again(
+    pub(crate) async fn deliver_again(
         self: &Arc<Self>,
         store: &Store,
         (of, run): (u32, u64),
