@@ -32,6 +32,8 @@ At floor 5 a membership is plain postcard, without the marks that each release h
 
 `testing/upgrade` starts a pool on the real 0.5.0. Its first calm run passed, and the longest commit took 103 ms on a loaded machine.
 
+`cargo bench -p shardroot --bench cluster -- upgrade OLD --rate 3000`, as a debug build on four cores of a shared machine, had no errors, and its longest commit took 42 ms.
+
 The cluster's simulation lets a replica say that it speaks only level 4, and strikes the last upgrade between the floor's proposal and its saving. 2,000 seeds passed. Four faults were then planted:
 
 | Fault | Caught by |
@@ -48,4 +50,4 @@ The cluster's simulation lets a replica say that it speaks only level 4, and str
 - **An upgraded catalogue passes over every old spare,** and the command lets only upgraded nodes join. The plan allowed them until the level rose. But the missing node may be its partition's last old one, and an old spare could then copy nobody.
 - **A sender does not look up its receiver's level.** At level 5 every node can read its call, and one that has not saved the level answers "unavailable".
 - **The feed's separate `line` stays.** It began as a concession to 0.4.0, but 0.5.0's clients and gRPC callers read it there.
-- **A client does not refuse a node of 0.4.0 or earlier,** since nothing in `NodeInfo` tells one from 0.5.0. The changelog says that they do not work together.
+- **A client does not refuse a node of 0.4.0 or earlier,** since nothing in `NodeInfo` tells one from 0.5.0. The `cluster` commands do, by its `Description`, and the changelog says that they do not work together.

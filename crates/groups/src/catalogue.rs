@@ -235,7 +235,7 @@ impl<F: Fleet> Pool<F> {
     }
 
     /// Differs from the last time if any group may have been revived since, or is about to be.
-    /// Release 0.4.0 tells only the catalogue, and later ones each `partition` too.
+    /// The catalogue is told of that, and so is each `partition`.
     pub async fn last_revival(&self, partition: u32) -> Result<(Site, Option<Saved<Seq>>)> {
         self.record(partition, REVIVED.into()).await
     }

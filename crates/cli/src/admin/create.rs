@@ -430,9 +430,7 @@ pub async fn settled(
         };
         let current = |it: &&Placement| {
             let listed = |report: &Report| it.hosts.contains(&report.host);
-            // An earlier release writes no era.
-            let is_of_era = it.era >= node.era;
-            is_of_era
+            it.era >= node.era
                 && it.version > 0
                 && it.hosts.len() == reports.len()
                 && reports.iter().all(listed)

@@ -319,9 +319,14 @@ fn add_members(known: &mut Placement, reports: &[Report]) {
     }
 }
 
-/// A description, unless it comes from another node than the one that should be at that address.
+/// A description, unless it comes from another node than the one that should be at that address, or
+/// from too old a release.
 fn if_expected(description: Description, host: &Host) -> Result<Description, String> {
     match &description.seat {
+        _ if !description.guards_recoveries => Err(format!(
+            "it runs release {}, which this one does not work with: upgrade it to 0.5.0 first",
+            description.release
+        )),
         Some(seat) if seat.id != host.id => Err(format!(
             "another node answers there, of cluster \"{}\", partition {}",
             description.cluster, seat.partition

@@ -125,8 +125,7 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
             let has_catalogue =
                 number != map::CATALOGUE && map::placement(&map, map::CATALOGUE).is_some();
             // Another side may renew its leases without this one.
-            let has_leases = holders.iter().all(|node| node.guards_recoveries);
-            ensure!(has_catalogue && has_leases && args.keep.is_none(), unnamed);
+            ensure!(has_catalogue && args.keep.is_none(), unnamed);
             false
         }
     };
@@ -149,7 +148,7 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     fleet.await_leader(&placement, args.patience).await
 }
 
-/// Only the node with the most complete log accepts. An old release does not say which that is.
+/// Only the node with the most complete log accepts. It judges that by the peers that it can reach.
 async fn force(
     fleet: &Fleet,
     holders: &[&Description],
