@@ -56,6 +56,9 @@ No revival can know of an import that was itself lost.
 To scan at the open would keep a large store closed for minutes. So a shard is scanned in the background, or by its first flush, which is the first moment at which a new delete could take a key out of a table.
 Until then an append searches the tables, ignoring the log's deletes. The order stage's ceilings, which bounded that search, are gone.
 
+**What stays open.** 0.5.0 listed a prefix by a hash with its copy's number in it. If no key is left to give that prefix an id, the entry holds where it is, but a move can carry it only by a leap, and so only below 10^9.
+To carry the others, every shard of every later copy would need the whole list, and each of its appends a second lookup under the old copy's number. That was not built.
+
 ## Erasure
 
 An id holds hashes and a position, as a letter's marks do. The number itself stays after an `erase`, as it did in 0.5.0, since a group of the same name must not repeat it. The manual says so.
@@ -64,4 +67,18 @@ An id holds hashes and a position, as a letter's marks do. The number itself sta
 
 - `tree::tests::numbers` checks one shard against a map, through failed flushes, merges, rollbacks, markers and an upgrade.
 - The storms have an importer. Its appends must be exactly the next without a revival, and above all lost ones with one. No `seq` may follow a number.
+  Seeds 0 to 311 passed, with 900,000 appends after a move and 220,000 after a revival. So did a million prefixes through an expiry, a move and two revivals, in stores of 16 MiB. Three planted bugs were each caught.
 - An older test's random keys found a panic in the parser of stored keys, which until then had seen only a pool's own.
+
+## What ordinary commits pay
+
+Three copies of 2 cores each took the `crowd` workload, in which most commits append, at 25,000 a second for 30 s. Each build had three runs, in turn, on a quiet machine with thin LTO. No key there is ahead.
+
+| | Before, 97bec23a | After, d1423abb |
+|---|---|---|
+| Steady median, ms | 8.3, 4.4, 4.2 | 4.7, 4.2, 4.1 |
+| Steady p99, ms | 167, 86, 83 | 107, 79, 85 |
+| The first copy's share of its cores, % | 70, 68, 68 | 68, 64, 64 |
+| CPU seconds of the whole run | 230, 219, 217 | 225, 217, 217 |
+
+So they cost no more. The differences are too small to claim as a gain. Appends to prefixes that are ahead were not timed on that machine.

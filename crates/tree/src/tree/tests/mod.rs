@@ -93,7 +93,9 @@ fn key(number: u16) -> Bytes {
 
 impl Rig {
     fn new(memory: u64, table_bytes: u64) -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        // These tests sync thousands of small files, and cut no power.
+        crate::disk::accept_power_loss();
+        let dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 16));
         [Dir::Logs, Dir::Tables].into_iter().for_each(|dir| files.create_dir(dir).unwrap());
         let (forest, tree) =
