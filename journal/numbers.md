@@ -56,7 +56,7 @@ No revival can know of an import that was itself lost.
 To scan at the open would keep a large store closed for minutes. So a shard is scanned in the background, or by its first flush, which is the first moment at which a new delete could take a key out of a table.
 Until then an append searches the tables, ignoring the log's deletes. The order stage's ceilings, which bounded that search, are gone.
 
-**What stays open.** 0.5.0 listed a prefix by a hash with its copy's number in it. If no key is left to give that prefix an id, the entry holds where it is, but a move can carry it only by a leap, and so only below 10^9.
+**What stays open** is bug 1290. 0.5.0 listed a prefix by a hash with its copy's number in it. If no key is left to give that prefix an id, the entry holds where it is, but a move can carry it only by a leap, and so only below 10^9.
 To carry the others, every shard of every later copy would need the whole list, and each of its appends a second lookup under the old copy's number. That was not built.
 
 ## Erasure
@@ -68,6 +68,7 @@ An id holds hashes and a position, as a letter's marks do. The number itself sta
 - `tree::tests::numbers` checks one shard against a map, through failed flushes, merges, rollbacks, markers and an upgrade.
 - The storms have an importer. Its appends must be exactly the next without a revival, and above all lost ones with one. No `seq` may follow a number.
   Seeds 0 to 311 passed, with 900,000 appends after a move and 220,000 after a revival. So did a million prefixes through an expiry, a move and two revivals, in stores of 16 MiB. Three planted bugs were each caught.
+- A pool of 0.5.0 imported 1,000 prefixes and was upgraded node by node, with emptied nodes that fetched from each release. No number was reused under any leader, or after a move. The first appends of 883 skipped to 0.5.0's floor, as they would have there.
 - An older test's random keys found a panic in the parser of stored keys, which until then had seen only a pool's own.
 
 ## What ordinary commits pay
