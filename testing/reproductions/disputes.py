@@ -2,17 +2,20 @@
 
 from __future__ import annotations
 
-from rig import call, verdict, within
+from rig import call, parse, verdict, within
 
 COMMAND = "`cluster force-recover --keep NODE`"
 
 
 def expect_stop(node: str) -> None:
-    """It is a fault unless `node` soon stops, and `cluster status` names the way out."""
+    """It is a fault unless `node` soon stops, and it and `cluster status` name the way out."""
 
     def says_so() -> bool:
-        said = call("cluster", "status", "--addr", node).stdout.split(f'"{node} is ')
-        return any(COMMAND in it.split('"')[0] for it in said[1:])
+        # `cluster status` lists only the nodes of the side that the map has kept.
+        statuses = parse(call("status", "--addr", node, "--timeout", "2s").stdout)
+        own = [it for status in statuses for it in status["nodes"] if it["addr"] == node]
+        is_named = COMMAND in call("cluster", "status", "--addr", node).stdout
+        return is_named and any(COMMAND in (it.get("detail") or "") for it in own)
 
     if not within(40, says_so, 0.5):
         verdict(False, f"{node} has met another history, and does not ask which to keep")
