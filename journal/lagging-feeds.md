@@ -21,3 +21,15 @@ A feed still reads for itself when its tray overflows, until a read brings it un
 **Opening.** To find a cursor's record takes a walk along a segment, so a feed no longer does that. Its call returns once a pass has read past its cursor, which proves the same.
 
 **A wrong guess.** The node was not the only cause. The client's 10,000 searches for the leader took longer than the passes: bug 1347.
+
+**Measured,** with `cargo bench -p shardroot --bench cluster -- feeds FAULT --seconds 12`: 10,000 feeds, 1,000 messages/s and 25,000 other commits/s, in a thin-LTO build. Six nodes, the gateway and the load shared four cores of a
+machine whose load was 40 to 65 on 32 cores, so these are not figures of a quiet one. Every run is listed. A star marks those in which commits were already slow before the fault.
+
+| Fault | Seconds until the feeds were current |
+|---|---|
+| The leader is killed | 3.4, 3.9, 4.7*, 7.7, 8.7* |
+| It is drained, from the start of that command, which hands over some seconds later | 6.5, 6.6, 8.8 |
+| The gateway is away for 2 s, from when it left | 8.1, and twice over 14, once* |
+
+So the target of 5 s held in three failovers of five. In the two best, other commits' p99 was 60 and 76 ms in the second of the election, and at most 19 after it.
+A profile puts the thread of the passes at about 270,000 commits/s, by estimate, with a third of its time in cloning and freeing changes that no feed wants. The next step is to ask the index before the clone.
