@@ -48,6 +48,7 @@ The cluster's simulation lets a replica say that it speaks only level 4, and str
 ## Where it differs from the plan
 
 - **An upgraded catalogue passes over every old spare,** and the command lets only upgraded nodes join. The plan allowed them until the level rose. But the missing node may be its partition's last old one, and an old spare could then copy nobody.
+- **A move between the two releases is cancelled,** since 0.5.0 neither gives nor takes [a group's numbers](numbers.md). At first such moves ended, and the calm test required that. It now accepts that one cause, until the level has risen.
 - **A sender does not look up its receiver's level.** At level 5 every node can read its call, and one that has not saved the level answers "unavailable".
 - **The feed's separate `line` stays.** It began as a concession to 0.4.0, but 0.5.0's clients and gRPC callers read it there.
 - **A client does not refuse a node of 0.4.0 or earlier,** since nothing in `NodeInfo` tells one from 0.5.0. The `cluster` commands do, by its `Description`, and the changelog says that they do not work together.

@@ -84,6 +84,7 @@ class Mixed:
 
     def __init__(self, has_lone: bool) -> None:
         BACKUPS.mkdir()
+        self.has_risen = False
         self.catalogue, *self.partitions = ([Node(zone) for zone in range(3)] for _ in range(3))
         self.at = ("--addr", ",".join(it.addr for crew in self.partitions for it in crew))
         run(OLD, "cluster", "init", self.topology(), "--groups")
@@ -136,6 +137,7 @@ class Mixed:
     def await_rise(self) -> None:
         has_risen = within(PATIENCE_S, lambda: self.levels() == {NEW_LEVEL}, 0.2)
         expect(has_risen, f"the levels stay at {self.levels()}")
+        self.has_risen = True
         say("the level has risen")
 
     def await_backups(self) -> None:

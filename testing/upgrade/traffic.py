@@ -4,6 +4,7 @@ import collections
 import itertools
 import json
 import random
+import re
 import subprocess
 import threading
 import time
@@ -17,6 +18,8 @@ from rig import TMP, Json, lines, within
 
 GROUPS = [f"g{n}" for n in range(8)]
 BULK_PER_S = 400
+# The only way that a move may fail with no fault, and only until the level has risen.
+BETWEEN_RELEASES = re.compile("was cancelled: .*(runs an older release|finish the upgrade first)")
 
 
 @dataclass
@@ -60,6 +63,7 @@ class Traffic:
         self.names, self.ended = itertools.count(), threading.Event()
         self.sent: dict[str, list[Sent]] = {group: [] for group in GROUPS}
         self.moves, self.failed_moves, self.bulk = 0, [], collections.Counter()
+        self.late_moves = 0
         self.crashes: list[str] = []
         self.feeds = {binary: self.follow(binary) for binary in (OLD, NEW)}
         expect(within(PATIENCE_S, lambda: all(self.feeds.values())), "a feed does not start")
@@ -131,9 +135,12 @@ class Traffic:
         for _, binary in zip(self.ticks(1), itertools.cycle((OLD, NEW))):
             to = self.dice.randrange(len(self.pool.partitions))
             where = ("--group", self.dice.choice(GROUPS), "--to", to)
+            has_risen = self.pool.has_risen
             done = call(binary, "cluster", "move", *self.flags, *where)
             self.moves += '"tenure"' in done.stdout
-            self.failed_moves += [done.stderr] * bool(done.returncode)
+            self.late_moves += has_risen and '"tenure"' in done.stdout
+            is_excused = not has_risen and BETWEEN_RELEASES.search(done.stderr)
+            self.failed_moves += [done.stderr] * bool(done.returncode and not is_excused)
 
     def await_progress(self) -> None:
         """Until every group has saved a few more commits."""
@@ -150,6 +157,7 @@ class Traffic:
         expect(not self.keys(group), f"{group} outlives its erasure")
 
     def stop(self) -> None:
+        expect(within(PATIENCE_S, lambda: self.late_moves), "no move ends after the upgrade")
         self.ended.set()
         for thread in self.threads:
             thread.join()
@@ -208,7 +216,6 @@ class Traffic:
             within(PATIENCE_S, lambda: not differing(), 0.2)
             expect(not differing(), f"{what} differs from the commits of {differing()}")
             expect(not any("reset" in it for it in events), f"{what} was reset")
-        expect(self.moves > 0, "no move has ended")
 
     def summary(self) -> str:
         return f"{len(self.all_sent())} letters, {self.bulk.total()} puts, {self.moves} moves"
