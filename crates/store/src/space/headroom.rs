@@ -32,6 +32,11 @@ impl Headroom {
         self.room(Purpose::Put).covers(Room::file(1))
     }
 
+    /// Whether that room is more than equal disks differ by, through the timing of their flushes.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.room(Purpose::Put).covers(Room::file(1 << 20))
+    }
+
     /// Whether it has room for a small commit that only deletes.
     pub fn takes_deletes(&self) -> bool {
         self.room(Purpose::Delete).covers(Room::file(1))

@@ -91,3 +91,13 @@ fn a_partition_elects_and_reads_on_disks_that_another_program_keeps_full() {
         assert_eq!(cluster.ask(leader, Input::Read), Ok(()));
     }
 }
+
+#[test]
+fn equal_disks_that_fill_keep_their_leader() {
+    let elections = (14..18).map(|seed| {
+        let mut cluster = Cluster::new(seed);
+        fill([16, 16, 16], &mut cluster);
+        cluster.counts["elections"]
+    });
+    assert_eq!(Vec::from_iter(elections), [1; 4]);
+}

@@ -11,9 +11,9 @@ use super::Followers;
 use crate::NodeId;
 use crate::node::Node;
 
-/// Orders disks by the kinds of commit that they still take.
+/// Orders disks by the kinds of commit that they still take. Room for a few puts is worth no election.
 fn rank(room: &Headroom) -> (bool, bool) {
-    (room.takes_puts(), room.takes_deletes())
+    (room.has_room_to_spare(), room.takes_deletes())
 }
 
 impl Followers {
@@ -62,7 +62,7 @@ impl Followers {
     pub fn have_others_more_room(&self, node: &Node) -> bool {
         let own = rank(&node.log().headroom());
         let has_more = |room: &Option<Headroom>| {
-            room.as_ref().is_none_or(|room| room.takes_puts() || rank(room) > own)
+            room.as_ref().is_none_or(|room| room.has_room_to_spare() || rank(room) > own)
         };
         self.voters_rooms(node).iter().filter(|room| has_more(room)).count() >= 2
     }
