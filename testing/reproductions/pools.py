@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import itertools
+import re
 import subprocess
 import sys
+from pathlib import Path
 
 import rig
 from rig import (
+    BIN,
     TMP,
     Json,
     accept_old_disks,
@@ -84,6 +87,14 @@ class Pool:
 
     def move(self, group: str, to: int) -> None:
         run("cluster", "move", *self.at, "--group", group, "--to", to)
+
+    def recipe_for_one_group(self, backups: Path, moment: str) -> str:
+        """The manual's, which returns the group `acme` to that moment."""
+        manual = (Path(__file__).parents[2] / "docs/operating/restore.md").read_text()
+        recipe = re.findall(r"## One group.*?```sh\n(.*?)```", manual, re.S)[0]
+        for old, new in ("shardroot", BIN), ("s3://backups/prod", backups), ("ANY", self.at[1]):
+            recipe = recipe.replace(old, str(new))
+        return recipe.replace("2027-01-04 13:30", moment)
 
     def grow(self, partition: int) -> None:
         """Gives a lone node two more."""

@@ -5,17 +5,15 @@ runs the recipe again. With `letters`, all nodes run, and another group sends th
 increments during the first run. With `control` there is neither.
 """
 
-import re
 import sys
 import threading
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
 from pools import Caller, Pool
 
 import rig
-from rig import BIN, TMP, call, need, run, verdict, within
+from rig import TMP, call, need, run, verdict, within
 
 (backups := TMP / "backups").mkdir()
 pool = Pool("--backup-to", backups, "--backup-every", "1s", partitions=1, replicas=3).form()
@@ -26,11 +24,7 @@ moment = datetime.now(UTC).isoformat()
 time.sleep(2)
 run("put", *pool.at, "--group", "acme", "late", "saved-later")
 time.sleep(3)
-manual = (Path(rig.__file__).parents[2] / "docs/operating/restore.md").read_text()
-recipe = re.search(r"## One group.*?```sh\n(.*?)```", manual, re.S)[1]
-for old, new in ("shardroot", BIN), ("s3://backups/prod", backups), ("ANY", pool.at[1]):
-    recipe = recipe.replace(old, str(new))
-recipe = recipe.replace("2027-01-04 13:30", moment)
+recipe = pool.recipe_for_one_group(backups, moment)
 
 
 def follow():

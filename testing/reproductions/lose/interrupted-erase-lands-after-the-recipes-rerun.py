@@ -17,7 +17,6 @@ import subprocess
 import sys
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
 from pools import Pool
 
@@ -43,11 +42,7 @@ moment = datetime.now(UTC).isoformat()
 time.sleep(2)
 run("put", *pool.at, "--group", "acme", "k", "spoilt")
 time.sleep(3)
-manual = Path("docs/operating/restore.md").read_text()
-recipe = re.search(r"## One group.*?```sh\n(.*?)```", manual, re.S)[1]
-for old, new in ("shardroot", BIN), ("s3://backups/prod", backups), ("ANY", pool.at[1]):
-    recipe = recipe.replace(old, str(new))
-recipe = recipe.replace("2027-01-04 13:30", moment)
+recipe = pool.recipe_for_one_group(backups, moment)
 marked = recipe.replace(f"{BIN} erase", f"setpriv --regid={OPERATOR} --clear-groups {BIN} erase")
 
 # The commit is its first packet of this size after its questions. From then on all are lost.

@@ -3,16 +3,14 @@
 Backups have their default period. With `control` the group has sent no letter.
 """
 
-import re
 import sys
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
 from pools import Pool
 
 import rig
-from rig import BIN, TMP, lines, run, stop, verdict
+from rig import TMP, lines, run, stop, verdict
 
 (backups := TMP / "backups").mkdir()
 pool = Pool("--backup-to", backups, "--backup-every", "1s", partitions=1).form(linger="5m")
@@ -30,11 +28,7 @@ if "control" not in sys.argv:
     letter = {"group": "zeta", "ops": [{"op": "add", "key": "n", "by": 1}]}
     run("apply", *pool.at, "--group", "acme", stdin=lines([{"ops": [], "send": [letter]}]))
 time.sleep(1)
-manual = (Path(rig.__file__).parents[2] / "docs/operating/restore.md").read_text()
-recipe = re.search(r"## One group.*?```sh\n(.*?)```", manual, re.S)[1]
-for old, new in ("shardroot", BIN), ("s3://backups/prod", backups), ("ANY", pool.at[1]):
-    recipe = recipe.replace(old, str(new))
-recipe = recipe.replace("2027-01-04 13:30", moment)
+recipe = pool.recipe_for_one_group(backups, moment)
 done = rig.launch.call(["timeout", "40", "sh", "-c", f"cd {TMP}\n{recipe}"], timeout=60)
 value = run("get", *pool.at, "--group", "acme", "k")[0].get("value")
 verdict(value == "backed-up", f"within 40 s the recipe gave {done.returncode}, and left {value}")
