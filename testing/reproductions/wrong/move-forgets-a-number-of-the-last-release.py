@@ -10,7 +10,7 @@ import sys
 from pools import Pool
 
 import rig
-from rig import lines, need, run, verdict
+from rig import await_listening, lines, need, run, verdict
 
 KEY = f"m/{1_512_085_950:020}"
 
@@ -26,6 +26,7 @@ run("compact", *group)
 pool.kill()
 rig.BIN = present
 pool.start(*pool.children)
+await_listening(*pool.addrs)
 if "control" not in sys.argv:
     pool.move(name, 1)
 append = {"op": "append", "prefix": "m/", "value": "new"}
