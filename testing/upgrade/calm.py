@@ -8,12 +8,10 @@ from pathlib import Path
 from typing import NoReturn
 
 from mixed import NEW, PATIENCE_S, Mixed, expect, say
-from traffic import Traffic
+from traffic import LONGEST_COMMIT_S, Traffic
 
 import rig
 from rig import TMP, Json, free_addrs, need, within
-
-LONGEST_COMMIT_S = 0.2
 
 
 class Prometheus:

@@ -18,6 +18,7 @@ from rig import TMP, Json, lines, within
 
 GROUPS = [f"g{n}" for n in range(8)]
 BULK_PER_S = 400
+LONGEST_COMMIT_S = 0.2
 # The only way that a move may fail with no fault, and only until the level has risen.
 BETWEEN_RELEASES = re.compile("was cancelled: .*(runs an older release|finish the upgrade first)")
 
@@ -109,9 +110,9 @@ class Traffic:
             client.stdin.write(lines([request(group, name)]))
             client.stdin.flush()
             answer = json.loads(client.stdout.readline())
-            self.sent[group].append(Sent(name, answer, time.monotonic() - began))
-            if "error" in answer:
-                say(group, name, answer)
+            self.sent[group].append(sent := Sent(name, answer, time.monotonic() - began))
+            if not sent.is_saved or sent.took_s > LONGEST_COMMIT_S:
+                say(group, f"waited {sent.took_s:.2f} s for", answer.get("seq", answer))
 
     def fill(self) -> None:
         """Enough bytes that each release flushes and merges the other's commits."""
@@ -138,6 +139,7 @@ class Traffic:
             has_risen = self.pool.has_risen
             done = call(binary, "cluster", "move", *self.flags, *where)
             self.moves += '"tenure"' in done.stdout
+            say("moving", *where, done.stdout.strip() or done.stderr.strip())
             self.late_moves += has_risen and '"tenure"' in done.stdout
             is_excused = not has_risen and BETWEEN_RELEASES.search(done.stderr)
             self.failed_moves += [done.stderr] * bool(done.returncode and not is_excused)
