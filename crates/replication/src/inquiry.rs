@@ -65,7 +65,7 @@ impl Inquiry {
 
     /// On a leader: the list that the catalogue holds in place of its own.
     pub fn outranked_by(&self) -> Option<&VoterList> {
-        self.list().filter(|&list| self.offer.as_ref() != Some(list))
+        self.list().filter(|&list| self.offer.as_ref().is_some_and(|offer| offer != list))
     }
 
     pub fn ask_if_due(&mut self, node: &mut Node) {

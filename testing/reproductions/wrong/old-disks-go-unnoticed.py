@@ -37,6 +37,10 @@ def tell(which, word):
         pool.children[n].send_signal(word)
 
 
+def log_bytes(n):
+    return [it.read_bytes() for it in sorted(pool.dirs[n].glob("commits/*"))]
+
+
 def noted():
     return run("status", "--addr", pool.addrs[-1], "--partition", "catalogue")[0]["seq"]
 
@@ -71,6 +75,11 @@ else:
     pool.start(*nodes)
 if early := value() or value():
     verdict(False, f"it serves {early!r}")
+time.sleep(2)
+before = [log_bytes(n) for n in nodes]
+time.sleep(3)
+if before != [log_bytes(n) for n in nodes]:
+    verdict(False, "it goes on writing while it waits")
 need(call("cluster", "force-recover", "--partition", 0, *pool.at).returncode, "no word is needed")
 need(accept_old_disks(pool.addrs[0], 0), "it does not say how to go on")
 need("seq" in Caller(*pool.at).ask({"ops": [put(1, "other", "v")]}), "it takes no commit")
