@@ -130,6 +130,23 @@ def chosen_pool(*flags: object, partitions: int = 2) -> Pool:
     return kind(*flags, partitions=partitions).form()
 
 
+def tls_flags(certs: Path, name: str) -> tuple[object, ...]:
+    own = "--tls-cert", certs / f"{name}.pem", "--tls-key", certs / f"{name}.key"
+    return "--tls-ca", certs / "ca.pem", *own
+
+
+def start_secure_pool(certs: Path) -> str:
+    """Gives the address of a new pool's one lone node, under the authority in `certs`."""
+    addrs = free_addrs(4)
+    for n, addr in enumerate(addrs):
+        where = "--cluster", "c", "--dir", TMP / f"n{n}", "--listen", addr
+        spawn("serve", *where, "--memory", "32MiB", *tls_flags(certs, "peer"))
+    settings = dict(cluster="c", replicas=1, shards=32, catalogue=addrs[1:])
+    (TMP / "topology.toml").write_text(topology({"z": addrs[:1]}, **settings))
+    run("cluster", "init", TMP / "topology.toml", "--groups", *tls_flags(certs, "admin"))
+    return addrs[0]
+
+
 class Caller:
     """One `apply`, and so one client, that stays open."""
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::moves::SCOPED;
+use crate::moves::{INHERITED, SCOPED};
 use crate::retention::{self, RULES_SHARD, pattern};
 use crate::{CommitError, Group, Root, Scope, Seq, ShardId};
 
@@ -109,8 +109,8 @@ pub struct Identity {
     /// Set by a node, if the commit has letters and its group has another `revived` now. A restore may
     /// then have taken back an attempt and its receipt, but not its letters.
     pub may_have_posted: bool,
-    /// Set by a node: see [`Commit::needs_born`]. Unless it is a retry, the commit is then invalid.
-    pub lacks_born: bool,
+    /// Set by a node. Unless it is a retry, the commit is invalid for this reason, and uses up no number.
+    pub flaw: Option<&'static str>,
     /// Set by a node, if the sender may write only some groups. Its numbers then count in this one alone.
     pub is_confined: bool,
     /// Set by the process that has the store, if the commit's keys may move. It does not travel.
@@ -242,6 +242,15 @@ impl Identity {
     /// The `born` that asks about a commit which was first sent with none. It starts no commit, and
     /// proves nothing of that one's repeats, so it is told only what a bare identity would be.
     pub const FINDS_OUT: u64 = 1;
+
+    /// The random bytes that a client of this project draws for its own name, which spells them in hex.
+    pub const DRAWN_BYTES: usize = 12;
+
+    /// Whether `name` has the form of such a one, as a store may have [inherited](Scope::inherited_name) it.
+    pub fn is_drawn(name: &[u8]) -> bool {
+        let name = name.strip_suffix(INHERITED).unwrap_or(name);
+        name.len() == 2 * Self::DRAWN_BYTES && name.iter().all(u8::is_ascii_hexdigit)
+    }
 
     /// Commit `number` of `client`.
     pub fn new(client: impl Into<Bytes>, number: u64) -> Self {

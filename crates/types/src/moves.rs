@@ -13,6 +13,8 @@ pub const COPIED: &str = "h/";
 
 /// What the names of scoped clients begin with in a store's table, and no other name may.
 pub(crate) const SCOPED: &[u8] = b"\0copy ";
+/// What an inherited name ends with.
+pub(crate) const INHERITED: &[u8] = b"\0retired";
 
 /// Ties an identity to one store's copy of a range, so that its receipts can follow the range. The
 /// commit must name that copy's tenure. Its `since` is ignored.
@@ -55,8 +57,7 @@ impl Scope {
 
     /// The name under which a store knows a `client` that stayed in a partition until that was retired.
     pub fn inherited_name(client: &[u8]) -> Bytes {
-        const MARK: &[u8] = b"\0retired";
-        [client.strip_suffix(MARK).unwrap_or(client), MARK].concat().into()
+        [client.strip_suffix(INHERITED).unwrap_or(client), INHERITED].concat().into()
     }
 }
 

@@ -31,8 +31,6 @@ use crate::route::{Node, Route};
 use crate::window::{Slot, Window};
 use crate::{Bytes, Cause, Commit, CommitError, Error, Identity, Receipt, Result, Seq};
 
-const NAME_BYTES: usize = 12;
-
 const OUTRUN: &str =
     "so many other clients came at once that the store forgot this one; send it anew";
 
@@ -378,13 +376,8 @@ impl Traffic for Commits {
     }
 }
 
-/// Whether `name` has the form of a lane's own.
-pub(crate) fn is_lane_name(name: &str) -> bool {
-    hex::decode_to_slice(name, &mut [0; NAME_BYTES]).is_ok()
-}
-
 fn random_name() -> Bytes {
-    let mut random = [0; NAME_BYTES];
+    let mut random = [0; Identity::DRAWN_BYTES];
     getrandom::fill(&mut random).expect("the system gives random bytes");
     hex::encode(random).into()
 }

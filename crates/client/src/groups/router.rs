@@ -15,7 +15,7 @@ use super::restraint::{OVER_SHARE, Restraint};
 use super::routes::{Fate, Out, Routes};
 use super::seeker::{self, Knowledge};
 use super::waiting::{Ticket, WayId};
-use crate::commits::{Caller, Prepared, Unsaved, is_lane_name};
+use crate::commits::{Caller, Prepared, Unsaved};
 use crate::identity::{Home, finding_out};
 use crate::lane::{TOO_FAST, stranded};
 use crate::reads::Query;
@@ -337,8 +337,10 @@ fn bind_to_tenure(unsaved: Unsaved, tenure: Seq) -> Unsaved {
 }
 
 fn unpin(id: &mut Identity) -> Option<(u32, Seq)> {
-    let (name, way) =
-        str::from_utf8(&id.client).ok()?.rsplit_once('@').filter(|it| is_lane_name(it.0))?;
+    let (name, way) = str::from_utf8(&id.client)
+        .ok()?
+        .rsplit_once('@')
+        .filter(|it| Identity::is_drawn(it.0.as_bytes()))?;
     let (partition, tenure) = way.split_once('.')?;
     let (length, way) = (name.len(), (partition.parse().ok()?, tenure.parse().ok()?));
     id.client.truncate(length);

@@ -103,11 +103,7 @@ pub async fn await_note(shared: &Shared) -> Result<(), String> {
     let leading = match leading(shared) {
         Some(leading @ (_, true, _)) => leading,
         // It may have led when its caller read from it.
-        None if shared.seat.get().is_some_and(|seat| seat.partition != CATALOGUE)
-            && shared.view.borrow().standing.is_lone() =>
-        {
-            return Err("its only voter has stopped serving".into());
-        }
+        None if may_have_led_alone(shared) => return Err("its only voter does not serve".into()),
         _ => return Ok(()),
     };
     if is_noted(shared, &leading) {
@@ -118,6 +114,13 @@ pub async fn await_note(shared: &Shared) -> Result<(), String> {
     noted.map(drop).map_err(|fault| {
         format!("a lone node's letters and moves wait for the catalogue to note them: {fault}")
     })
+}
+
+/// A learner has not, and what it reads comes through its leader's replies.
+fn may_have_led_alone(shared: &Shared) -> bool {
+    let standing = &shared.view.borrow().standing;
+    let follows = standing.leader.as_ref().is_some_and(|leader| *leader != standing.addr);
+    standing.partition != CATALOGUE && !standing.is_blank && standing.is_lone() && !follows
 }
 
 fn is_noted(shared: &Shared, (store, is_sole, seat): &(Store, bool, &Seat)) -> bool {

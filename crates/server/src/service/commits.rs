@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Response, Status};
 
+use super::identities::{mark_identity, receipt_moves};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
@@ -265,18 +266,6 @@ fn over_share(who: &str, wait: Duration) -> String {
 fn not_run(commit: &Commit, cause: Cause, why: &str) -> CommitError {
     let error = if commit.id.is_some() { CommitError::Unknown } else { CommitError::Refused };
     error(cause, why.into())
-}
-
-/// Adds what the store must know of an identity that came over the network.
-fn mark_identity(commit: &mut Commit, who: &Who) {
-    let is_needed = commit.needs_born();
-    if let Some(id) = &mut commit.id {
-        (id.lacks_born, id.is_confined) = (is_needed && id.born.is_none(), who.is_confined());
-    }
-}
-
-fn receipt_moves(commit: &Commit) -> bool {
-    commit.group.is_some() && commit.id.as_ref().is_some_and(|id| id.follows_group())
 }
 
 /// A store that a group has left cannot tell what was saved elsewhere.

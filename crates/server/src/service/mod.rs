@@ -7,6 +7,7 @@ pub(crate) mod compact;
 mod dump;
 mod health;
 mod history;
+mod identities;
 mod locate;
 mod outbox;
 mod pages;
