@@ -31,7 +31,7 @@ At floor 5 a membership is plain postcard, without the marks that each release h
 ## The checks
 
 `testing/upgrade` starts a pool on the real 0.5.0. Its first calm run passed, and the longest commit took 103 ms on a loaded machine.
-With all of the release's cures, seven more runs by themselves on four cores gave 47, 49, 62, 104, 112, 156 and 979 ms. The last was under a load average of 250, and took 35 s to set up. Its cause was not traced, so the test now prints each long wait beside the moves and restarts.
+With all of the release's cures, seven more runs by themselves on four cores gave 47, 49, 62, 104, 112, 156 and 979 ms. The last was under a load average of 250, and took 35 s to set up. Its cause was not traced, so the test now prints each long wait beside the moves and restarts. With three storms on the same cores, the longest, 1,150 ms, was a move's own pause.
 
 `cargo bench -p shardroot --bench cluster -- upgrade OLD --rate 3000`, as a debug build on four cores of a shared machine, had no errors, and its longest commit took 42 ms.
 
