@@ -23,7 +23,8 @@ pub fn how_to_leave_old_disks(partition: u32, seq: Seq) -> String {
     let reached = if seq == Seq::MAX { String::new() } else { format!(", up to seq {seq}") };
     format!(
         "the catalogue has noted saved commits{reached}, and this node lacks some, so it is on an old copy \
-         of its disk. Start it on the newer one. If that is gone, `cluster force-recover --partition \
+         of its disk. Stop all of the partition's nodes, and then start them on the newer \
+         ones. If those are gone, `cluster force-recover --partition \
          {partition} --accept-data-loss` goes on without them, in a new epoch"
     )
 }
