@@ -20,7 +20,7 @@ All were compared on paper, but where a test is named.
 | The way on | `force-recover`, for one node or three | A flag of `confirm`, which says that nothing is lost |
 | A note that a recovered catalogue has lost | The list of voters is lost with it, so the node waits for `confirm`. No catalogue takes the list before the note | To ask for `confirm` whenever the note is missing would stop every upgrade. To write the note first, with no check, leaves a gap if the catalogue is recovered in between |
 | Several voters | The leader checks a note that it fetched as it started, and later ones as they come | To wait for the catalogue would make every cold start depend on it |
-| A leader on old disks | It is elected, answers nobody, and only reads the list | To offer its list would make the newer disk look outdated |
+| Old disks of a replica | They do not bid. One that was elected before it had the note answers nobody, and only reads the list | To elect them and then stop, as first built, made the newer disks look diverged (1283). To offer the list would make those look outdated |
 
 **A machine that returns with its memory** keeps its line, and may pass the noted `seq` with other commits. A note of a commit in the run's own line, which the run does not remember offering, shows that.
 The first sketch named the writer in the note. That missed a twin which had restarted, and noted the old run's last commits under a new name.

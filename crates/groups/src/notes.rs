@@ -30,6 +30,8 @@ pub struct Note {
     pub head: Head,
     /// The line of its last commit.
     pub line: u64,
+    /// The term and the index of a saved record that has that commit, or follows it.
+    pub record: (u64, u64),
 }
 
 /// A leader's store.
@@ -74,7 +76,7 @@ impl Note {
     /// That of the last saved root.
     pub fn of(Led { store, generation, .. }: Led<'_>) -> Self {
         let (epoch, head) = (store.info().epoch, store.head());
-        Self { generation, epoch, head, line: store.line_of(head.seq) }
+        Self { generation, epoch, head, line: store.line_of(head.seq), record: store.last_saved() }
     }
 
     /// Whether it proves that `led` is on an old disk.
@@ -184,6 +186,9 @@ impl Notary {
     /// that. Its machine was then put back with its memory, and may have given that `seq` anew.
     fn is_a_twins(&self, note: &Note, led: Led<'_>) -> bool {
         let is_known = self.offered == Some(*note) || self.taken.is_some_and(|it| it.covers(note));
-        led.is_sole && led.store.is_own_line(note.line) && !is_known && *note != Note::of(led)
+        led.is_sole
+            && led.store.is_own_line(note.line)
+            && !is_known
+            && note.head != led.store.head()
     }
 }

@@ -205,6 +205,17 @@ impl Standing<'_> {
 
     fn waiting_on(&self, leader: &Member) -> String {
         match self.follower.beat() {
+            Some(Beat { verdict: Verdict::Diverged, .. })
+                if self.node.has_catalogue()
+                    && era(self.node.last().term) == era(self.node.raft.term) =>
+            {
+                format!(
+                    "this node holds saved commits that {leader} lacks, and no recovery was forced, so \
+                     that node's disk may be an old one. Keep this directory. To go on from it, stop \
+                     the nodes that are on old disks, and start them on newer ones or run `cluster \
+                     force-recover`"
+                )
+            }
             Some(Beat { verdict: Verdict::Diverged, .. }) => format!(
                 "this node holds saved commits that {leader} lacks, as after a forced recovery: \
                  {RESCUE}"
@@ -273,6 +284,10 @@ impl Standing<'_> {
                 .into()
         } else if node.members.is_empty() && !missing.is_empty() {
             format!("creating the partition needs every member: start {missing}")
+        } else if let Some(missed) = node.milestone_beyond(longest)
+            && ((missing.is_empty() && blank.len() < 2) || node.has_trusted_quorum())
+        {
+            how_to_leave_old_disks(node.config.partition, missed.seq)
         } else if node.members.is_empty() || node.has_trusted_quorum() {
             "electing a leader".into()
         } else if node.now < node.started + node.config.timing.election {

@@ -292,6 +292,12 @@ impl Store {
         self.core.visible.load()
     }
 
+    /// The term and the index of the last saved record.
+    pub fn last_saved(&self) -> (u64, u64) {
+        let saved = self.core.ledger.lock().saved();
+        (saved.term, saved.index)
+    }
+
     /// The [line](crate::catalog::Lines) of the saved commit `seq`, or 0 if that is not known.
     pub fn line_of(&self, seq: Seq) -> u64 {
         if seq <= self.head().seq { self.core.lines.read().of(seq) } else { 0 }

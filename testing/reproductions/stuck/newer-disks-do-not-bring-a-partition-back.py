@@ -2,10 +2,12 @@
 
 Three nodes start on snapshots, and stop. Each is then restarted on its newer disk, one at a time.
 None may be told to empty the only disks that have the commits, and the partition must then serve.
-With `control` all three are restarted together.
+With `control` all three are restarted together. With `late` the old disks first elect a leader,
+while the catalogue is paused.
 """
 
 import shutil
+import signal
 import sys
 import time
 
@@ -46,10 +48,18 @@ for n in nodes:
 pool.start(*nodes)
 run("put", *pool.at, "--shard", 1, "k", "new")
 time.sleep(3)
-names_it = "the catalogue has noted" in swap(*nodes)
+catalogue = [pool.children[n] for n in (3, 4, 5) if "late" in sys.argv]
+for child in catalogue:
+    child.send_signal(signal.SIGSTOP)
+swap(*nodes)
+for child in catalogue:
+    child.send_signal(signal.SIGCONT)
+names_it = within(
+    15, lambda: "the catalogue has noted" in call("cluster", "status", *pool.at).stdout
+)
 need(value() is None, "it serves from the old disks")
 said = swap(*nodes) if "control" in sys.argv else " ".join(map(swap, nodes))
 is_back = within(30, lambda: value() == "new")
 is_told = "empty its directory" in said
 figure = f"serves again: {is_back}, told to empty a newer disk: {is_told}"
-verdict(is_back and not is_told, f"{figure}, status named the old disks: {names_it}")
+verdict(is_back and names_it and not is_told, f"{figure}, status named the old disks: {names_it}")

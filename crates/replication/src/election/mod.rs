@@ -190,11 +190,13 @@ impl Election {
 
     pub fn may_bid(&self, node: &Node, doubt: &Doubt<'_>) -> bool {
         let is_barred = node.is_removed() || node.is_left_behind() || is_sole_no_more(node);
+        let is_old =
+            node.members.charter().is_none() && node.milestone_beyond(node.last()).is_some();
         // A sole voter wins by bidding, so it is judged now.
         let is_premature = doubt.objection(false).is_some()
             || (node.votes_alone() && witness_against(node, node.last()).is_some());
         let is_held_back = is_premature || self.is_sitting_out(node);
-        node.members.electorate().may_lead(node.me()) && !is_barred && !is_held_back
+        node.members.electorate().may_lead(node.me()) && !is_barred && !is_old && !is_held_back
     }
 
     /// Counts a vote, if it is for the present round, and gives Raft's name for such votes.

@@ -66,7 +66,8 @@ async fn learn(shared: &Shared, seat: &Seat) -> Result<()> {
 
 fn tell_replica(shared: &Shared, seat: &Seat, note: &Note, seq: Seq) {
     if note.generation == seat.generation {
-        shared.process.require(Milestone { epoch: note.epoch, seq, line: note.line });
+        let Note { epoch, line, record, .. } = *note;
+        shared.process.require(Milestone { epoch, seq, line, record });
     }
 }
 
