@@ -26,6 +26,7 @@ A survivor that had been replaced *before* its recovery looks the same, and so s
 Backups never meet the other side, but they read its map in the lease. If that is disputed with their own they fork, whichever epoch is higher.
 
 A recreation has no log in common with the one before, so it names generations in the map (`bugs/1263`). Its number still comes from the clock. Clients and backups compare generations, and with random ones half of the second recreations would be refused by both, though the first never returns.
+I took it that the clock would at least keep the numbers apart. It does not, so each recreation also has a random *birth*, which is what later ones name (`bugs/1266`).
 
 ## What the attack found
 

@@ -50,6 +50,7 @@ impl Standing<'_> {
             last_index: self.node.raft.raft_log.last_index(),
             last_term: self.node.last().term,
             kept_in_era: self.node.promise.durable().era,
+            is_replaced: self.node.is_removed_by_its_side(),
             last_head: self.node.raft.store().last_head().unwrap_or_else(|| self.node.store.head()),
             saved_index: self.node.log().bounds().saved_index,
             gear: self.gear(),

@@ -42,6 +42,8 @@ pub struct Status {
     pub last_term: u64,
     /// The latest [era](crate::era) whose log is known to have all of its saved commits.
     pub kept_in_era: u64,
+    /// Whether its own history has replaced it, so that no recovery can be forced on it.
+    pub is_replaced: bool,
     /// The root of the last commit in its log. After a crash its store's may be short of that, though
     /// the commit was saved.
     pub last_head: Head,

@@ -294,6 +294,8 @@ impl Schedule {
     ) -> Option<Claim> {
         if both[0].generation != theirs.generation {
             return None;
+        } else if generations::are_unrelated(both) {
+            return Some(Claim::Rival);
         } else if is_ahead && level4::recoveries::has_abandoned(both) {
             return Some(Claim::Heir);
         } else if map::sides_of(both).are_disputed() {

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use shardroot_server::cluster::generations;
 use shardroot_server::cluster::map::{self, CATALOGUE};
 use shardroot_wire::pb::{ClusterMap, Description, Placement};
 
 use super::census;
-use super::create::{self, Shards};
+use super::create::{self, Recreation, Shards};
 use super::fleet::{self, ASKING, Fleet, Patience, Report};
 use super::judges::Judges;
 use super::topology::{Machine, Topology};
@@ -87,14 +88,17 @@ async fn plan(
     let old = map::placement(map, CATALOGUE);
     if let Some(old) = old {
         ensure!(
-            recreate && fleet::leader(&fleet.survey(old, ASKING).await).is_none(),
+            recreate
+                && (generations::dispute(old).is_some()
+                    || fleet::leader(&fleet.survey(old, ASKING).await).is_none()),
             "the cluster already has {}. Swap its nodes with `cluster replace`. If it is lost, stop \
              them, and run `cluster add-catalogue --recreate`",
             create::placement_text(old)
         );
     }
-    let generation = create::generation_after(old.map_or(0, |old| old.generation));
-    Ok(create::plan(CATALOGUE, generation, machines))
+    // After a restore only the partitions name the catalogues that were there before.
+    let known = old.map_or_else(|| Vec::from_iter(&map.placements), |old| vec![old]);
+    Ok(Recreation::after(&known, &[], map.level()).of(create::plan(CATALOGUE, machines)))
 }
 
 async fn await_lists(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Result<()> {

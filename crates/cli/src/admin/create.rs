@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use shardroot_server::cluster::map;
+use shardroot_server::cluster::{generations, map};
+use shardroot_store::Level;
 use shardroot_wire::pb::{
     ClusterMap, CreateRequest, Description, Expected, Host, Placement, Seat, StoreId,
 };
@@ -28,17 +29,48 @@ pub fn draw() -> u64 {
 }
 
 /// A plan for `machines` to hold a partition.
-pub fn plan(partition: u32, generation: u64, machines: &[Machine]) -> Placement {
+pub fn plan(partition: u32, machines: &[Machine]) -> Placement {
     let host = |it: &Machine| Host { id: draw(), addr: it.addr.clone(), zone: it.zone.clone() };
     let hosts = machines.iter().map(host).collect();
-    Placement { partition, generation, hosts, ..Placement::default() }
+    Placement { partition, hosts, ..Placement::default() }
 }
 
-/// The generation for a partition that takes the place of one in generation `lost`. It goes by the
-/// clock only so that a command with an old map does not repeat an earlier one's. Which of two may serve
-/// is for [`generations`](shardroot_server::cluster::generations) to say.
-pub fn generation_after(lost: u64) -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().max(lost + 1)
+/// What sets a recreation or a restore apart from those before it, and from any that it has missed.
+pub struct Recreation {
+    pub generation: u64,
+    succeeds: Vec<u64>,
+    birth: u64,
+}
+
+impl Recreation {
+    /// How far past a number that is ahead of the clock the next may be.
+    const LONGEST_STEP: u64 = 1 << 20;
+
+    /// One that comes after the `known` placements and these `other` generations, in a cluster at `level`.
+    pub fn after(known: &[&Placement], others: &[u64], level: Level) -> Self {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let last = known.iter().map(|it| &it.generation).chain(others).max();
+        let generation = Self::number(last.copied().unwrap_or(0), now);
+        let succeeds = generations::named(known.iter().copied(), others.iter().copied());
+        // Release 0.5.0 would drop the rest.
+        let (succeeds, birth) =
+            if level >= Level::FIVE { (succeeds, draw()) } else { <_>::default() };
+        Self { generation, succeeds, birth }
+    }
+
+    /// The clock only makes it likely that a command with an old map takes a higher number than one
+    /// that it has missed, which spares a stop for clients that knew that. Which of two may serve is for
+    /// [`generations`] to say.
+    fn number(last: u64, now: u64) -> u64 {
+        let step = if now < last { rand::random_range(1..=Self::LONGEST_STEP) } else { 1 };
+        now.max(last + step)
+    }
+
+    /// `plan`, as a part of it.
+    pub fn of(&self, plan: Placement) -> Placement {
+        let Self { generation, birth, .. } = *self;
+        Placement { generation, birth, succeeds: self.succeeds.clone(), ..plan }
+    }
 }
 
 /// Whether `placement` is on exactly `machines`.
@@ -188,7 +220,7 @@ pub async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> R
         let is_blank = node.seat.is_none() && node.head.is_none();
         ensure!(is_blank, "{} holds a store: start it on an empty directory", node.addr);
     }
-    Ok(plan(0, 0, machines).hosts)
+    Ok(plan(0, machines).hosts)
 }
 
 fn check_not_restoring(node: &Description) -> Result<()> {
@@ -464,6 +496,13 @@ pub fn placement_text(placement: &Placement) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn recreations_after_one_whose_clock_was_fast_do_not_all_take_the_next_number() {
+        let numbers = [(); 8].map(|()| Recreation::number(5000, 1400));
+        assert!(numbers.iter().all(|&it| it > 5000) && numbers.iter().any(|&it| it != numbers[0]));
+        assert_eq!([1000, 1400].map(|last| Recreation::number(last, 1400)), [1400, 1401]);
+    }
 
     #[test]
     fn a_partition_whose_founder_lost_its_disk_is_not_founded_again() {

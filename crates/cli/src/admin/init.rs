@@ -116,14 +116,14 @@ pub fn plan(topology: &Topology) -> ClusterMap {
     let numbered = (0..).zip(&topology.partitions);
     ClusterMap {
         cluster: Some(ClusterId { name: topology.cluster.clone(), nonce: create::draw() }),
-        placements: numbered.map(|(number, machines)| create::plan(number, 0, machines)).collect(),
+        placements: numbered.map(|(number, machines)| create::plan(number, machines)).collect(),
         level: Level::HIGHEST.number(),
     }
 }
 
 /// Adds to a `planned` map the catalogue that would follow its partitions, for a dry run to show.
 pub fn with_catalogue(mut planned: ClusterMap, topology: &Topology) -> ClusterMap {
-    let catalogue = create::plan(CATALOGUE, 0, &topology.catalogue);
+    let catalogue = create::plan(CATALOGUE, &topology.catalogue);
     planned.placements.extend(Some(catalogue).filter(|it| !it.hosts.is_empty()));
     planned
 }

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
-use shardroot_server::cluster::{generations, map};
+use shardroot_server::cluster::map;
+use shardroot_store::Level;
 use shardroot_wire::pb::{
     ClusterMap, Description, Intent, Placement, RestoreRequest, Role, Seat, StoreId,
 };
@@ -303,14 +304,13 @@ impl Restore<'_> {
             map.cluster.clone_from(&old.cluster);
         }
         let noted = self.archive.restarts.values().flatten().map(|it| it.generation);
-        let succeeds = generations::named(&old.placements, noted);
-        let generation = create::generation_after(succeeds.iter().copied().max().unwrap_or(0));
+        let known = Vec::from_iter(old.placements.iter().chain(&self.archive.catalogue));
+        let restore = create::Recreation::after(&known, &Vec::from_iter(noted), Level::HIGHEST);
         for plan in &mut map.placements {
-            (plan.generation, plan.intent) = (generation, Some(self.intent()));
-            plan.succeeds.clone_from(&succeeds);
+            *plan = restore.of(Placement { intent: Some(self.intent()), ..plan.clone() });
             let retired = map::placement(old, plan.partition).and_then(|old| old.retired);
             if let Some(last) = retired.filter(|_| plan.hosts.is_empty()) {
-                *plan = map::retired(plan.partition, generation, last);
+                *plan = map::retired(plan.partition, restore.generation, last);
             }
         }
         map

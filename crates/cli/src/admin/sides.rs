@@ -96,8 +96,10 @@ impl<'a> Sides<'a> {
             });
         }
         let side = self.0.first().map_or(&[][..], Vec::as_slice);
+        let is_disputed = map::are_disputed(self.nodes().map(|node| &node.sides[..]));
+        let is_ended = |node| !is_disputed && was_given_up(node, side[0]);
         ensure!(
-            self.nodes().all(|node| is_kept_by(node, side[0]) || was_given_up(node, side[0])),
+            self.nodes().all(|node| is_kept_by(node, side[0]) || is_ended(node)),
             "nothing was changed, since these nodes hold {name} from different forced recoveries, or \
              from none, one side on each line. They cannot prove which went on last:{list}\nChoose \
              the side to go on from, with `cluster force-recover --keep NODE`"
@@ -119,6 +121,19 @@ impl<'a> Sides<'a> {
     }
 }
 
+/// The nodes of `side` that a recovery may be forced on, in turn. The first is the one to explain the
+/// loss by. Unless `any` loss is accepted, the others have exactly its commits.
+pub fn candidates<'a>(side: &[&'a Description], any: bool) -> Vec<&'a Description> {
+    let mut nodes = side.to_vec();
+    // If all refuse, their reasons are the answer.
+    if nodes.iter().any(|node| !node.is_replaced) {
+        nodes.retain(|node| !node.is_replaced);
+    }
+    let first = nodes.first().map(|node| &node.last_head);
+    nodes.retain(|node| any || Some(&node.last_head) == first);
+    nodes
+}
+
 /// Whether the side of `best` has all that `node` has saved.
 fn is_kept_by(node: &Description, best: &Description) -> bool {
     [era(node.last_term), node.kept_in_era].contains(&era(best.last_term))
@@ -129,7 +144,7 @@ fn is_kept_by(node: &Description, best: &Description) -> bool {
 /// vote or a leader takes a node past an era's first term.
 fn was_given_up(node: &Description, best: &Description) -> bool {
     era(node.last_term) == 0
-        && era(node.term.saturating_sub(1)) == era(best.last_term)
+        && [node.term, node.term.saturating_sub(1)].map(era) == [era(best.last_term); 2]
         && best.members.iter().filter(|it| it.voter).count() > 1
 }
 
@@ -170,6 +185,31 @@ mod tests {
         let nodes = ending_in(&[HIGH, LOW, LOW - 1]);
         assert_eq!(choice(&nodes, Some("n2")).unwrap(), ["n1", "n2"]);
         assert!(choice(&nodes, Some("n3")).is_err());
+    }
+
+    #[test]
+    fn a_loss_is_explained_by_a_node_that_can_be_forced_and_no_greater_one_follows() {
+        let mut nodes = ending_in(&[4, 3, 2, 1]);
+        for (node, seq) in nodes.iter_mut().zip([9, 6, 6, 1]) {
+            (node.last_head, node.is_replaced) = (Some(Head { seq, ..Head::default() }), seq == 9);
+        }
+        let side = Vec::from_iter(&nodes);
+        assert_eq!(candidates(&side, false), side[1..3]);
+        assert_eq!(candidates(&side, true), side[1..]);
+        assert_eq!(candidates(&side[..1], false), side[..1]);
+    }
+
+    #[test]
+    fn a_log_that_a_dispute_has_stopped_was_not_given_up() {
+        let mut nodes = ending_in(&[LOW, 2]);
+        nodes[0].members = vec![HostStatus { voter: true, ..<_>::default() }; 2];
+        nodes[1].term = LOW + 1;
+        assert_eq!(
+            era(LOW + 1),
+            era(LOW) + 1,
+            "a dispute leaves every node at the next era's dawn"
+        );
+        assert!(choice(&nodes, None).is_err());
     }
 
     #[test]

@@ -2,10 +2,9 @@
 
 use anyhow::{Result, bail, ensure};
 use shardroot_server::cluster::{generations, map};
-use shardroot_store::Level;
 use shardroot_wire::pb::{ClusterMap, Description, Placement, Seed};
 
-use super::create;
+use super::create::{self, Recreation};
 use super::fleet::{self, ASKING, Fleet, Report};
 use super::topology::Machine;
 use crate::args::Consent;
@@ -96,11 +95,8 @@ pub fn plan(
     new: &[Description],
 ) -> Placement {
     let seeds = new.iter().flat_map(|it| it.seed).filter(|it| it.partition == Some(lost.partition));
-    let succeeds = generations::named([lost], seeds.filter_map(|seed| seed.generation));
-    let generation = create::generation_after(succeeds.iter().copied().max().unwrap_or(0));
-    // Release 0.5.0 would drop the names.
-    let succeeds = if map.level() >= Level::FIVE { succeeds } else { Vec::new() };
-    Placement { succeeds, ..create::plan(lost.partition, generation, machines) }
+    let seeds = Vec::from_iter(seeds.filter_map(|seed| seed.generation));
+    Recreation::after(&[lost], &seeds, map.level()).of(create::plan(lost.partition, machines))
 }
 
 /// The loss if `new` nodes hold nothing, unless the partition was never more than planned.
@@ -122,6 +118,10 @@ pub async fn keep(
     consent: &Consent,
 ) -> Result<()> {
     let held = map::placement(map, partition).expect("it has rivals").clone();
+    if let Some(dispute) = generations::dispute(&held).filter(|_| !generations::can_be_kept(&held))
+    {
+        bail!("nothing was changed, since {dispute}");
+    }
     let addrs = Vec::from_iter(held.hosts.iter().map(|host| host.addr.as_str()));
     ensure!(
         keep.is_some_and(|keep| addrs.contains(&keep)),
@@ -130,7 +130,7 @@ pub async fn keep(
          go on from the others, stop these, and recreate it from a copy of theirs",
         addrs.join(", ")
     );
-    let loss = |rival| format!("all that partition {partition} saved in generation {rival}");
+    let loss = |rival| format!("all that partition {partition} saved in its recreation {rival:x}");
     consent.accept(&Vec::from_iter(generations::rivals(&held).map(loss)))?;
     map::merge(map, [Placement { succeeds: generations::named([&held], []), ..held }]);
     fleet.spread(map).await;

@@ -50,6 +50,10 @@ pub async fn ask_after(
     offer: Option<&VoterList>,
     noted_in: Option<Origin>,
 ) -> Listing {
+    // Its nodes may have yet to hear of that.
+    if let Some(dispute) = shared.map.dispute(CATALOGUE) {
+        return Listing::Unreachable(dispute.into());
+    }
     let list = offer.map(VoterList::encode).unwrap_or_default();
     let term = offer.map_or(0, VoterList::term);
     let proof = (term > 0).then_some(0);
@@ -96,6 +100,9 @@ pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, partition: CATALOGUE, ..seat.clone() })?;
     let offer = offer.ok_or(Malformed("a request for voters names a generation"))?;
+    if let Some(dispute) = shared.dispute() {
+        return Err(Status::failed_precondition(dispute));
+    }
     shared.inbox()?.read_barrier().await.map_err(refusal_status)?;
     let store = shared.view.borrow().serving().cloned();
     let store = store.ok_or_else(|| Status::unavailable("it has stopped serving"))?;

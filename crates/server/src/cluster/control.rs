@@ -93,7 +93,7 @@ impl Cluster for Service {
     async fn create(&self, request: Request<pb::CreateRequest>) -> Answer {
         let request = request.into_inner();
         let (map, partition) = (request.map.clone().unwrap_or_default(), request.partition);
-        let pb::Placement { generation, hosts, .. } = map::placement(&map, partition)
+        let pb::Placement { generation, birth, hosts, .. } = map::placement(&map, partition)
             .ok_or(Malformed("the map lacks the partition"))?
             .clone();
         let ids: BTreeSet<u64> = hosts.iter().map(|host| host.id).filter(|&id| id != 0).collect();
@@ -103,7 +103,8 @@ impl Cluster for Service {
         let me = hosts.iter().find(|host| host.addr == self.0.addr()).cloned();
         let pb::Host { id, addr, zone } = me.ok_or(Malformed("the placement lacks this node"))?;
         let (cluster, lone) = (map.cluster.clone(), hosts.len() == 1);
-        let seat = Seat { cluster, partition, generation, id, addr, zone, lone, ..Seat::default() };
+        let seat =
+            Seat { cluster, partition, generation, birth, id, addr, zone, lone, ..Seat::default() };
         if !self.0.seat.initialized() {
             let head = shardroot_wire::parse_head(describe(&self.0).await.last_head.as_ref()).ok();
             restore::note_restart(&self.0, &seat, head, &request).await?;
@@ -245,6 +246,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         .or_else(|| lone_listing::unlisted(shared))
         .unwrap_or_default();
     let kept_in_era = status.as_ref().map_or(0, |it| it.kept_in_era);
+    let is_replaced = status.as_ref().is_some_and(|it| it.is_replaced);
     let (last_index, last_term, members, changing) =
         status.map(|it| (it.last_index, it.last_term, it.members, it.changing)).unwrap_or_default();
     let levels = store.as_ref().map(Store::levels).unwrap_or_default();
@@ -282,6 +284,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         is_old_disk: old_head.is_some(),
         last_term,
         kept_in_era,
+        is_replaced,
+        sides: shared.process.sides().encode(),
         restoring,
         disk_fault: if disk == DiskHealth::Sound { String::new() } else { disk.to_string() },
         backup_fault: shared.backup_fault.lock().clone().unwrap_or_default(),

@@ -3,6 +3,8 @@
 //! As with [forced recoveries](shardroot_replication::Sides), one ends only those that it names. The
 //! map keeps the higher generation, so the other's nodes exit. But a number cannot show that it came
 //! later, so unless it names the other it serves nothing either, until an operator says to keep it.
+//!
+//! Nor does an equal number show that two placements are of one recreation. Each has its own `birth`.
 
 use std::collections::BTreeSet;
 
@@ -10,14 +12,47 @@ use shardroot_wire::pb::Placement;
 
 use super::map::CATALOGUE;
 
-/// What the nodes of a generation with [`rivals`] say.
-pub(super) const DISPUTE: &str = "this partition was created again twice, by commands that knew nothing of \
-    each other, and either may have gone on last. To go on from these nodes, run `cluster force-recover \
-    --keep NODE`. To go on from the others, stop these, and recreate it from a copy of theirs";
+/// Why `placement` may not serve, if it has [`rivals`], and the way out.
+pub fn dispute(placement: &Placement) -> Option<&'static str> {
+    rivals(placement).next()?;
+    Some(if placement.partition == CATALOGUE {
+        "the catalogue was created twice, by commands that knew nothing of each other, so either may \
+         be out of date. Run `cluster add-catalogue --recreate` on blank nodes"
+    } else if has_twin(placement) {
+        "this partition was created again twice in one generation, by commands that knew nothing of \
+         each other. Stop the nodes of both, and run `cluster add-partition --recreate` from a copy of \
+         the one to go on from"
+    } else {
+        "this partition was created again twice, by commands that knew nothing of each other, and \
+         either may have gone on last. To go on from these nodes, run `cluster force-recover --keep \
+         NODE`. To go on from the others, stop these, and recreate it from a copy of theirs"
+    })
+}
 
-/// The generations that have served, and that `placement` has heard of and does not name.
+/// Whether an operator can give up the [`rivals`] of `placement`, and go on from its nodes. Nothing
+/// would stop a twin, and a catalogue's leaders can fill a new one with no loss.
+pub fn can_be_kept(placement: &Placement) -> bool {
+    placement.partition != CATALOGUE && !has_twin(placement)
+}
+
+/// Whether another recreation has served in the same generation.
+pub(super) fn has_twin(placement: &Placement) -> bool {
+    placement.rivals.contains(&placement.generation)
+}
+
+/// Whether two births are of different recreations.
+pub(super) fn differ(births: [u64; 2]) -> bool {
+    births[0] != births[1] && !births.contains(&0)
+}
+
+/// The recreations that have served, and that `placement` has heard of and does not name.
 pub fn rivals(placement: &Placement) -> impl Iterator<Item = u64> {
     placement.rivals.iter().copied().filter(|rival| !placement.succeeds.contains(rival))
+}
+
+/// What other placements call its recreation. A bare generation stands for all that have had it.
+fn name_of(placement: &Placement) -> u64 {
+    if placement.birth == 0 { placement.generation } else { placement.birth }
 }
 
 /// The `succeeds` of a recreation whose command knows of `placements`, and of these `others`.
@@ -25,8 +60,11 @@ pub fn named<'a>(
     placements: impl IntoIterator<Item = &'a Placement>,
     others: impl IntoIterator<Item = u64>,
 ) -> Vec<u64> {
-    let known = |it: &'a Placement| it.succeeds.iter().chain(&it.rivals).chain([&it.generation]);
-    sorted(placements.into_iter().flat_map(known).copied().chain(others).chain([0]))
+    let placements = Vec::from_iter(placements);
+    let is_news = |other: &u64| placements.iter().all(|it| it.generation != *other);
+    let earlier = placements.iter().flat_map(|it| it.succeeds.iter().chain(&it.rivals)).copied();
+    let own = placements.iter().copied().map(name_of);
+    sorted(earlier.chain(own).chain(others.into_iter().filter(is_news)).chain([0]))
 }
 
 /// The `succeeds` and the `rivals` of the placement that ranks `high`, once it has met one that is `low`.
@@ -34,18 +72,22 @@ pub(super) fn meet(high: &Placement, low: &Placement) -> (Vec<u64>, Vec<u64>) {
     let is_same = high.generation == low.generation;
     let succeeds =
         sorted(high.succeeds.iter().chain(low.succeeds.iter().filter(|_| is_same)).copied());
-    // Those of level 4 name none, and go by their numbers. A catalogue holds nothing of its own.
-    let may_dispute = !succeeds.is_empty() && high.partition != CATALOGUE;
-    let has_served = !is_same && low.version > 0 && !low.succeeds.is_empty();
-    let all = rivals(high).chain(rivals(low)).chain(has_served.then_some(low.generation));
-    let rivals = sorted(all.filter(|rival| may_dispute && !succeeds.contains(rival)));
+    let other = match is_same {
+        true => differ([high.birth, low.birth]).then_some(low.generation),
+        false => (!succeeds.contains(&low.generation)).then_some(name_of(low)),
+    };
+    // Those of level 4 name none, and go by their numbers.
+    let has_served = low.version > 0 && !low.succeeds.is_empty();
+    let all = rivals(high).chain(rivals(low)).chain(other.filter(|_| has_served));
+    let rivals = sorted(all.filter(|rival| !succeeds.is_empty() && !succeeds.contains(rival)));
     (succeeds, rivals)
 }
 
 /// Whether two placements are of recreations that know nothing of each other.
 pub(crate) fn are_unrelated(mut both: [&Placement; 2]) -> bool {
     both.sort_by_key(|placement| placement.generation);
-    meet(both[1], both[0]).1.contains(&both[0].generation)
+    let [low, high] = both;
+    meet(high, low).1.iter().any(|rival| [low.generation, name_of(low)].contains(rival))
 }
 
 fn sorted(generations: impl Iterator<Item = u64>) -> Vec<u64> {
@@ -54,7 +96,7 @@ fn sorted(generations: impl Iterator<Item = u64>) -> Vec<u64> {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_wire::pb::ClusterMap;
+    use shardroot_wire::pb::{ClusterMap, Host};
 
     use super::super::map;
     use super::*;
@@ -87,6 +129,53 @@ mod tests {
         assert_eq!(merged(&[&a, &b, &after(&disputed, 20)]).rivals, [0; 0]);
         let kept = Placement { succeeds: vec![0, 5], ..b.clone() };
         assert_eq!(merged(&[&disputed, &kept, &a]).rivals, [0; 0]);
+    }
+
+    #[test]
+    fn two_that_took_one_number_are_disputed_until_a_third_names_it() {
+        let born = |birth| Placement {
+            birth,
+            hosts: vec![Host { id: birth, ..Host::default() }],
+            ..after(&Placement::default(), 5)
+        };
+        let (a, b) = (born(1), born(2));
+        assert_eq!(dispute(&merged(&[&a, &Placement { version: 2, ..a.clone() }])), None);
+        assert_eq!(dispute(&merged(&[&a, &Placement { version: 0, ..b.clone() }])), None);
+        let both = merged(&[&a, &b, &Placement { version: 2, ..a.clone() }]);
+        assert!(dispute(&both).is_some() && !can_be_kept(&both) && are_unrelated([&a, &b]));
+        assert_eq!(dispute(&merged(&[&a, &b, &after(&both, 6)])), None);
+    }
+
+    /// Commands with old maps draw few numbers, and the news then meets in any order.
+    #[test]
+    fn no_recreation_serves_beside_one_that_it_had_not_heard_of() {
+        for seed in 0..3000 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut all = vec![(Placement { version: 1, ..Placement::default() }, BTreeSet::new())];
+            for id in 1..rng.u64(2..6) {
+                let (lost, knew) = rng.choice(&all).unwrap();
+                let (birth, hosts) = (1000 + id, vec![Host { id, ..Host::default() }]);
+                let new = after(lost, lost.generation + rng.u64(1..4));
+                let knows = knew.iter().copied().chain([lost.birth, birth]).collect();
+                all.push((Placement { birth, hosts, ..new }, knows));
+            }
+            rng.shuffle(&mut all);
+            let mut map = ClusterMap::default();
+            map::merge(&mut map, all.iter().map(|it| it.0.clone()));
+            let stands = &map.placements[0];
+            let knows = &all.iter().find(|it| it.0.birth == stands.birth).unwrap().1;
+            let knew_all = all.iter().all(|it| knows.contains(&it.0.birth));
+            assert_eq!(dispute(stands).is_none(), knew_all, "seed {seed}");
+            assert_eq!(dispute(&merged(&[stands, &after(stands, 99)])), None, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn two_catalogues_that_never_met_are_disputed_too() {
+        let first = Placement { partition: CATALOGUE, ..after(&Placement::default(), 5) };
+        let both = merged(&[&first, &Placement { generation: 9, ..first.clone() }]);
+        assert!(dispute(&both).is_some_and(|it| it.contains("add-catalogue --recreate")));
+        assert!(!can_be_kept(&both));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use shardroot_wire::{PROTOCOL_VERSION, check_version};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 
-use super::{Shared, blocking, catalogue, lone, map, seat};
+use super::{Shared, blocking, catalogue, generations, lone, map, seat};
 use crate::level4;
 
 /// The mean time between a node's calls.
@@ -43,7 +43,12 @@ pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
     join_all(addrs.iter().take(WITNESSES).map(|addr| shared.peers.look_up(addr))).await;
     let calls = addrs.iter().map(|addr| exchange(shared, seat, addr));
     timeout(WITNESS_TIMEOUT, successes(calls, WITNESSES - 1)).await.ok();
-    check_generation(seat, map::placement(&shared.load_map().await, seat.partition))
+    let verdict = check_generation(seat, map::placement(&shared.load_map().await, seat.partition));
+    // A node that is only taking its seat has no commits to tell of.
+    if verdict.is_err() && shared.seat.initialized() {
+        tell_rival(shared, seat).await;
+    }
+    verdict
 }
 
 /// Waits until a node that has lost its map is given one, and then [checks in](check_in). The lost
@@ -109,6 +114,40 @@ fn check_generation(seat: &Seat, held: Option<&Placement>) -> Result<(), String>
     Ok(())
 }
 
+/// Puts off the exit of a node whose generation a rival has outranked, until a node of that one knows
+/// of it. No other map may, and the rival would serve without its commits. The dispute bars requests
+/// meanwhile, so this ends as soon as that does.
+async fn tell_rival(shared: &Arc<Shared>, seat: &Seat) {
+    let rival = || {
+        let held = map::placement(&shared.map.load(), seat.partition).cloned();
+        held.filter(|held| {
+            generations::rivals(held).any(|it| [seat.birth, seat.generation].contains(&it))
+        })
+    };
+    let tell = async {
+        while let Some(rival) = rival() {
+            let calls = rival.hosts.iter().map(|host| exchange(shared, seat, &host.addr));
+            if join_all(calls).await.iter().any(Result::is_ok) {
+                return;
+            }
+            tracing::warn!(
+                "it serves nothing, and exits once it has told another recreation of itself"
+            );
+            if let Some(addr) = pick(shared, seat).await {
+                exchange_or_log(shared, seat, &addr).await;
+            }
+            sleep(PERIOD / 2).await;
+        }
+    };
+    let mut digests = shared.map.digest.subscribe();
+    let is_settled = async { while rival().is_some() && digests.changed().await.is_ok() {} };
+    tokio::select! {
+        () = tell => {}
+        () = is_settled => {}
+        _ = shared.stopping.wait() => {}
+    }
+}
+
 /// Compares maps for as long as the node runs, starting within a second.
 pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> ! {
     let mut next = Instant::now() + shared.draw(Duration::from_secs(1));
@@ -147,6 +186,7 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
         let map = shared.load_map().await;
         let held = map::placement(&map, seat.partition);
         if let Err(superseded) = check_generation(seat, held) {
+            tell_rival(shared, seat).await;
             return superseded;
         }
         if shared.lone_store().is_some()
@@ -194,6 +234,12 @@ fn correction(
     held: Option<Placement>,
 ) -> Option<Placement> {
     let held = held.unwrap_or_default();
+    if generations::has_twin(&held) {
+        return None;
+    } else if held.version > 0 && generations::differ([seat.birth, held.birth]) {
+        let rivals = held.rivals.iter().copied().chain([held.generation]).collect();
+        return Some(Placement { rivals, ..held });
+    }
     let same = hosts.len() == held.hosts.len() && hosts.iter().all(|it| held.hosts.contains(it));
     let gone = held.hosts.iter().filter(|it| !hosts.contains(it)).map(|it| it.addr.clone());
     let former = gone.chain(held.former.iter().cloned()).take(FORMER_NODES).collect();
@@ -208,6 +254,7 @@ fn correction(
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
         unwitnessed: held.unwitnessed,
         succeeds: held.succeeds,
+        birth: if seat.birth == 0 { held.birth } else { seat.birth },
         ..Placement::default()
     })
 }
@@ -461,22 +508,49 @@ mod tests {
         }
     }
 
+    fn blank(dir: &std::path::Path, addr: &str) -> Arc<Shared> {
+        let cluster = Some("c".into());
+        let settings = Settings { cluster, advertise: addr.into(), tls: None, fetch_rate: 1 };
+        Member::open(shardroot_store::env::Env::os(dir), Default::default(), settings).unwrap().0
+    }
+
+    /// A [`Late`] that runs, and the count of its calls.
+    async fn late(seat: &Seat) -> (crate::Node, Arc<AtomicUsize>) {
+        let config = Config { listen: "127.0.0.1:0".parse().unwrap(), ..Config::default() };
+        let (listener, calls) = (Listener::bind(config).await.unwrap(), Arc::default());
+        let late = Late(seat.clone(), Arc::clone(&calls), listener.addr().to_string());
+        (listener.serve(Arc::new(late)), calls)
+    }
+
     #[tokio::test]
     async fn a_node_takes_its_seat_with_a_map_that_names_it() {
         let (dir, addr) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".to_owned());
-        let cluster = Some("c".into());
-        let settings = Settings { cluster, advertise: addr.clone(), tls: None, fetch_rate: 1 };
-        let env = shardroot_store::env::Env::os(dir.path());
-        let shared = Member::open(env, Default::default(), settings).unwrap().0;
+        let shared = blank(dir.path(), &addr);
         let cluster = Some(pb::ClusterId { name: "c".into(), nonce: 1 });
         let seat = Seat { cluster, addr, id: 1, ..Seat::default() };
-        let config = Config { listen: "127.0.0.1:0".parse().unwrap(), ..Config::default() };
-        let listener = Listener::bind(config).await.unwrap();
-        let late = Late(seat.clone(), Arc::default(), listener.addr().to_string());
-        let leader = listener.serve(Arc::new(late));
+        let leader = late(&seat).await.0;
 
         shared.join(&leader.addr().to_string(), seat.clone(), true).await.unwrap();
         assert!(map::host(&shared.load_map().await, &seat).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_recreation_that_is_outranked_exits_only_once_the_other_knows_of_it() {
+        let (dir, cluster) = (tempfile::tempdir().unwrap(), Some(pb::ClusterId::default()));
+        let shared = blank(dir.path(), "127.0.0.1:1");
+        let seat = Seat { cluster: cluster.clone(), generation: 5, ..Seat::default() };
+        let (other, calls) = late(&seat).await;
+        let hosts = vec![pb::Host { addr: other.addr().to_string(), ..<_>::default() }];
+        let own = Placement { generation: 5, version: 1, succeeds: vec![0], ..<_>::default() };
+        let placements = vec![Placement { generation: 9, hosts, ..own.clone() }, own];
+        shared.absorb_map(ClusterMap { cluster, placements, level: 5 }).await.unwrap();
+
+        assert!(publish(&shared, &seat).await.contains("created again"));
+        assert_eq!(
+            calls.load(Ordering::Relaxed),
+            2,
+            "one call fetches its map, and one gives it ours"
+        );
     }
 
     fn hosts(ids: [u64; 3]) -> Vec<pb::Host> {
@@ -492,6 +566,18 @@ mod tests {
         let mut map = ClusterMap::default();
         map::merge(&mut map, [recovered.clone(), lost]);
         assert_eq!(map.placements, [recovered]);
+    }
+
+    #[test]
+    fn a_leader_disputes_another_recreation_of_its_generation_and_does_not_overwrite_it() {
+        let seat = |birth| Seat { generation: 5, birth, ..Seat::default() };
+        let plan = Placement { generation: 5, succeeds: vec![0], ..Placement::default() };
+        let theirs = correction(&seat(1), 7, hosts([1, 2, 3]), Some(plan)).unwrap();
+        let ours = correction(&seat(2), 0, hosts([4, 5, 6]), Some(theirs.clone())).unwrap();
+        let mut map = ClusterMap::default();
+        map::merge(&mut map, [theirs, ours]);
+        assert!(map::is_over(&map, 0, (5, 7)));
+        assert_eq!(correction(&seat(2), 9, hosts([4, 5, 6]), map.placements.pop()), None);
     }
 
     #[test]

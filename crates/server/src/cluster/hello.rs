@@ -8,9 +8,10 @@ use tonic::Status;
 
 /// What the node in `seat` says to a peer, which must speak `floor`.
 pub fn to(seat: &Seat, id: NodeId, addr: &str, floor: Level) -> Hello {
-    let Seat { cluster, partition, generation, store, origin, .. } = seat.clone();
+    let Seat { cluster, partition, generation, birth, store, origin, .. } = seat.clone();
     let addr = addr.into();
-    let to = Seat { cluster, partition, generation, store, origin, id, addr, ..Seat::default() };
+    let to =
+        Seat { cluster, partition, generation, birth, store, origin, id, addr, ..Seat::default() };
     Hello {
         version: floor.number(),
         highest: Level::HIGHEST.number(),

@@ -99,6 +99,13 @@ pub(crate) fn sides_of<'a>(placements: impl IntoIterator<Item = &'a Placement>) 
     sides
 }
 
+/// Whether nodes that have heard of these encoded sides know, between them, of two that stand.
+pub fn are_disputed<'a>(heard: impl Iterator<Item = &'a [u8]>) -> bool {
+    let mut sides = Sides::default();
+    heard.for_each(|bytes| sides.merge(Sides::decode(bytes)));
+    sides.are_disputed()
+}
+
 /// The lowest era that may serve. After a dispute only a new recovery reaches it.
 fn open_era(placement: &Placement) -> u64 {
     sides_of([placement]).open_era().max(level4::recoveries::open_era(placement))
@@ -248,11 +255,10 @@ impl MapFile {
         Ok(Self { disk, is_behind, held: Mutex::new(map), digest, has_rivals, was_lost })
     }
 
-    /// Whether `partition` has been recreated twice, and neither may serve.
-    pub fn has_rival_generation(&self, partition: u32) -> bool {
-        let is_disputed = |it: &Placement| generations::rivals(it).next().is_some();
-        self.has_rivals.load(Ordering::Relaxed)
-            && placement(&self.held.lock(), partition).is_some_and(is_disputed)
+    /// Why `partition` may not serve, if it has been recreated twice.
+    pub fn dispute(&self, partition: u32) -> Option<&'static str> {
+        let find = || generations::dispute(placement(&self.held.lock(), partition)?);
+        self.has_rivals.load(Ordering::Relaxed).then(find)?
     }
 
     /// Whether it [was lost](Self::was_lost), and no node has given it another yet.

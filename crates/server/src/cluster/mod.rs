@@ -267,8 +267,8 @@ impl Replica for Member {
     }
 
     async fn read_barrier(&self) -> Result<(), String> {
-        if self.0.has_rival_generation() {
-            return Err(generations::DISPUTE.into());
+        if let Some(dispute) = self.0.dispute() {
+            return Err(dispute.into());
         } else if self.is_alone() {
             return Ok(());
         }
@@ -348,13 +348,13 @@ impl View {
 }
 
 impl Shared {
-    fn has_rival_generation(&self) -> bool {
-        self.seat.get().is_some_and(|seat| self.map.has_rival_generation(seat.partition))
+    fn dispute(&self) -> Option<&'static str> {
+        self.map.dispute(self.seat.get()?.partition)
     }
 
     fn bar_to_commits(&self) -> Option<&'static str> {
-        if self.has_rival_generation() {
-            return Some(generations::DISPUTE);
+        if let Some(dispute) = self.dispute() {
+            return Some(dispute);
         } else if self.view.borrow().awaits_copy {
             return Some(
                 "a forced recovery has left one copy, so commits wait for a second: `cluster \

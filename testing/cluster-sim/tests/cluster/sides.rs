@@ -365,7 +365,14 @@ impl Trial {
         }
         let mut nodes = Vec::from_iter(self.nodes());
         self.rng.shuffle(&mut nodes);
-        let kept = nodes.into_iter().find(|&node| self.cluster.request(node, KEEP).is_ok());
+        // A command explains the loss by the first node that does not say that it was replaced.
+        let kept = nodes.into_iter().find(|&node| {
+            let answer = self.cluster.request(node, KEEP).map_err(|it| it.to_string());
+            let status = self.cluster.nodes[node].status().filter(|it| !it.members.is_empty());
+            let is_unfit = answer.as_ref().is_err_and(|it| it.contains("does not hold"));
+            assert!(status.is_none_or(|it| it.is_replaced || !is_unfit), "seed {}", self.seed);
+            answer.is_ok()
+        });
         let (seed, kept) = (self.seed, kept.expect("some node can be kept"));
         self.spread_news();
         let side = side_of(&self.cluster, kept);

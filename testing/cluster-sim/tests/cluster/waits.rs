@@ -201,6 +201,7 @@ impl Host for Counting {
             last_index: 0,
             last_term: 0,
             kept_in_era: 0,
+            is_replaced: false,
             last_head: Default::default(),
             stall: None,
             saved_index: 0,

@@ -148,7 +148,7 @@ async fn add_before(
     judges.hear(&fleet, &mut map).await;
     let placement = map::placement(&map, number).expect("it was just created");
     ensure!(
-        placement.generation == plan.generation,
+        (placement.generation, placement.birth) == (plan.generation, plan.birth),
         "another command has recreated partition {number} meanwhile, so these nodes stop. It is now {}",
         create::placement_text(placement)
     );
@@ -170,5 +170,5 @@ fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
         create::placement_text(last),
         last.partition
     );
-    Ok(Placement { unwitnessed: true, ..create::plan(last.partition + 1, 0, machines) })
+    Ok(Placement { unwitnessed: true, ..create::plan(last.partition + 1, machines) })
 }

@@ -91,7 +91,7 @@ async fn new_cluster(fleet: &Fleet, args: &Args) -> Result<ClusterMap> {
     let lone = Machine { addr: args.addr.clone(), zone, line: None };
     Ok(ClusterMap {
         cluster: Some(ClusterId { name: node.cluster, nonce: create::draw() }),
-        placements: vec![create::plan(0, 0, &[lone])],
+        placements: vec![create::plan(0, &[lone])],
         ..ClusterMap::default()
     })
 }

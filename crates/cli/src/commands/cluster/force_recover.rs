@@ -89,7 +89,8 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
     }
     let nodes = fleet::list(&reports.iter().map(Report::to_string).collect::<Vec<_>>());
     let sides = Sides::among(&reports);
-    let holders = sides.choose(number, args.keep.as_deref())?;
+    let side = sides.choose(number, args.keep.as_deref())?;
+    let holders = &sides::candidates(side, args.consent.is_to_any());
     let is_parted = sides.foremost().count() > 1;
     let remedy = match number {
         map::CATALOGUE => "run `cluster add-catalogue --recreate`".into(),
@@ -101,17 +102,30 @@ async fn recover(args: &Args) -> Result<(String, u64)> {
         !holders.is_empty(),
         "no node that answers holds {name}:{nodes}\nIf it is lost, {remedy}"
     );
+    let passed_over = (seq_of(side[0]) > seq_of(holders[0])).then(|| {
+        format!(
+            "\n{} is at seq {}, but has been replaced and cannot lead, so its further commits are lost \
+             too. To keep them, stop it, restore a `backup --durable` of it on a blank node, and \
+             recreate {name} from that",
+            side[0].addr,
+            seq_of(side[0])
+        )
+    });
     if let Some(flag) = args.consent.lacking(&sides.facts(holders[0])) {
         let (from, seq) = (&holders[0].addr, seq_of(holders[0]));
         let others =
             is_parted.then(|| format!(" Of these sides only its own is kept:{}\n", sides.list()));
         bail!(
-            "{name} waits:{nodes}\nForcing it on from {from}, at seq {seq}, LOSES every saved commit \
+            "{name} waits:{nodes}{}\nForcing it on from {from}, at seq {seq}, LOSES every saved commit \
              that only the missing or emptied nodes had, and clients may have been told of those.{}If a \
              node's disk can still be read, start that node instead. Otherwise make sure that the \
              missing nodes are off, name them with --off, and run this again with {flag}",
+            passed_over.unwrap_or_default(),
             others.as_deref().unwrap_or(" ")
         );
+    }
+    if let Some(loss) = passed_over {
+        tracing::warn!("{}", loss.trim_start());
     }
     // The log of a node that was replaced long ago names others that were, too.
     let listed = map::placement(&map, number).into_iter().flat_map(|it| &it.hosts);
