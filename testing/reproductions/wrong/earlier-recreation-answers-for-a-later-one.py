@@ -10,43 +10,24 @@ import shutil
 import sys
 
 from disputes import COMMAND
+from recreations import addrs, at, form, nodes, recreate, start
 
-from rig import TMP, call, free_addrs, kill, need, run, spawn, verdict, within
+from rig import TMP, call, kill, need, run, verdict, within
 
 from harness.clock import Clock
-from harness.launch import three_zones, topology
 
 ZERO, LOST, TWO, FIRST, SECOND, THIRD = range(6)
-addrs, nodes = free_addrs(6), {}
 is_slow = "right-clock" not in sys.argv
 
 
-def start(*numbers: int) -> None:
-    for n in numbers:
-        nodes[n] = spawn("serve", "--cluster", "c", "--dir", TMP / f"n{n}", "--listen", addrs[n])
-
-
-def recreate(node: int, seed: int, wrap: object = ()) -> None:
-    start(node)
-    words = "cluster", "add-partition", "--recreate", 1, f"a={addrs[node]}", "--accept-data-loss"
-    need(
-        within(30, lambda: not call(*words, "--addr", addrs[seed], wrap=wrap).returncode), "failed"
-    )
-
-
 def read(node: int) -> str:
-    at = "--addr", addrs[node], "--partition", 1, "--shard", 0, "--timeout", "2s"
-    done = call("get", *at, "later")
+    done = call("get", *at(node), "later")
     if '"value":null' in done.stdout:
         verdict(False, f"a confirmed key reads as absent: {done.stdout}")
     return done.stdout
 
 
-crews = [[addr] for addr in addrs[:3]]
-plan = topology(three_zones(addrs[:3]), crews, cluster="c", replicas=1, shards=8)
-(TMP / "topology.toml").write_text(plan)
-start(ZERO, LOST, TWO)
-run("cluster", "init", TMP / "topology.toml")
+form()
 for n in LOST, TWO:
     kill(nodes[n])
 recreate(FIRST, ZERO)

@@ -9,38 +9,17 @@ import signal
 import sys
 import time
 
-from rig import TMP, call, free_addrs, kill, need, run, spawn, verdict, within
+from recreations import at, form, nodes, recreate, start
+
+from rig import TMP, call, kill, need, run, verdict, within
 
 from harness.clock import Clock
-from harness.launch import three_zones, topology
 
 ZERO, LOST, TWO, FIRST, SECOND = range(5)
-addrs, nodes = free_addrs(5), {}
 is_slow = "right-clock" not in sys.argv
 
 
-def start(*numbers: int) -> None:
-    for n in numbers:
-        nodes[n] = spawn("serve", "--cluster", "c", "--dir", TMP / f"n{n}", "--listen", addrs[n])
-
-
-def recreate(node: int, seed: int, wrap: object = ()) -> None:
-    start(node)
-    words = "cluster", "add-partition", "--recreate", 1, f"a={addrs[node]}", "--accept-data-loss"
-    need(
-        within(30, lambda: not call(*words, "--addr", addrs[seed], wrap=wrap).returncode), "failed"
-    )
-
-
-def at(node: int) -> tuple[object, ...]:
-    return "--addr", addrs[node], "--partition", 1, "--shard", 0, "--timeout", "2s"
-
-
-crews = [[addr] for addr in addrs[:3]]
-plan = topology(three_zones(addrs[:3]), crews, cluster="c", replicas=1, shards=8)
-(TMP / "topology.toml").write_text(plan)
-start(ZERO, LOST, TWO)
-run("cluster", "init", TMP / "topology.toml")
+form()
 for n in LOST, TWO:
     kill(nodes[n])
 recreate(FIRST, ZERO)

@@ -10,31 +10,14 @@ import sys
 import threading
 import time
 
-from rig import TMP, call, free_addrs, kill, need, run, spawn, verdict, within
+from recreations import addrs, at, form, nodes, recreate, start
+
+from rig import TMP, call, kill, need, run, verdict, within
 
 from harness.clock import Clock
-from harness.launch import three_zones, topology
 
 ZERO, ORIGINAL, TWO, LOST, FIRST, SECOND, THIRD = range(7)
-addrs, nodes = free_addrs(7), {}
 are_twins, are_made = "twins" in sys.argv, threading.Event()
-
-
-def start(*numbers: int) -> None:
-    for n in numbers:
-        nodes[n] = spawn("serve", "--cluster", "c", "--dir", TMP / f"n{n}", "--listen", addrs[n])
-
-
-def recreate(node: int, seed: int, wrap: object = ()) -> None:
-    start(node)
-    words = "cluster", "add-partition", "--recreate", 1, f"a={addrs[node]}", "--accept-data-loss"
-    need(
-        within(30, lambda: not call(*words, "--addr", addrs[seed], wrap=wrap).returncode), "failed"
-    )
-
-
-def at(node: int) -> tuple[object, ...]:
-    return "--addr", addrs[node], "--partition", 1, "--shard", 0, "--timeout", "2s"
 
 
 def hold(clock: Clock, second: int) -> None:
@@ -42,11 +25,7 @@ def hold(clock: Clock, second: int) -> None:
         clock.shift(second - int(time.time()))
 
 
-crews = [[addr] for addr in addrs[:3]]
-plan = topology(three_zones(addrs[:3]), crews, cluster="c", replicas=1, shards=8)
-(TMP / "topology.toml").write_text(plan)
-start(ZERO, ORIGINAL, TWO)
-run("cluster", "init", TMP / "topology.toml")
+form()
 kill(nodes[ORIGINAL])
 clock, wrap = Clock(TMP, 0 if "control" in sys.argv else 3600), ()
 if are_twins:
