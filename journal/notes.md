@@ -42,5 +42,5 @@ Two cases get through, and are in the guarantees. If every disk of the catalogue
 
 ## Cost
 
-A lone partition's letters and moves wait for one commit of the catalogue at each end, and stop while that is down. After a rollback, an identity that was put together by hand stays *unknown* where it was refused, as after a restore.
+A lone partition's letters and moves wait for one commit of the catalogue at each end, and stop while that is down. After a rollback, an identity that was put together by hand stays *unknown* where it was refused, as after a restore. And a dump of a receiver alone can lack a letter for the two seconds until it comes again, where the recall made it wait.
 Between two lone nodes, one pair of groups passed 220 and 353 letters a second, against 758 and 835 before. Those were debug builds on a busy machine.

@@ -79,6 +79,11 @@ impl Note {
         Self { generation, epoch, head, line: store.line_of(head.seq), record: store.last_saved() }
     }
 
+    /// The one that the catalogue's own `store` has of `partition`. It may wait for the disk.
+    pub fn held_in(store: &Store, partition: u32) -> shardroot_store::Result<Option<Self>> {
+        store.get(DEEDS_SHARD, key(partition))?.map(|it| records::decode(&it.value)).transpose()
+    }
+
     /// Whether it proves that `led` is on an old disk.
     pub fn outdates(&self, Led { store, generation, .. }: Led<'_>) -> bool {
         match self.history().cmp(&(generation, store.info().epoch)) {
@@ -122,7 +127,7 @@ impl Note {
 impl Notary {
     /// One for a node of `partition`.
     pub fn new(partition: u32) -> Self {
-        Self { key: format!("note/{partition}"), held: None, taken: None, offered: None }
+        Self { key: key(partition), held: None, taken: None, offered: None }
     }
 
     /// Asks the catalogue for the partition's note.
@@ -191,4 +196,8 @@ impl Notary {
             && !is_known
             && note.head != led.store.head()
     }
+}
+
+fn key(partition: u32) -> String {
+    format!("note/{partition}")
 }

@@ -64,6 +64,7 @@ pub async fn ask_after(
         offer,
         proof,
         noted_in: noted_in.map(challenge_of),
+        highest: shardroot_store::Level::HIGHEST.number(),
     };
     let exchange = |channel| async {
         let (mut node, mut request) = (PeerClient::new(channel), request.clone());
@@ -96,7 +97,7 @@ pub async fn ask_after(
 
 /// The other side of [`ask`].
 pub async fn answer(shared: &Arc<Shared>, request: VotersRequest) -> Result<pb::Voters, Status> {
-    let VotersRequest { cluster, partition, offer, proof, noted_in } = request;
+    let VotersRequest { cluster, partition, offer, proof, noted_in, .. } = request;
     let seat = shared.seat()?;
     seat::check(seat, &Seat { cluster, partition: CATALOGUE, ..seat.clone() })?;
     let offer = offer.ok_or(Malformed("a request for voters names a generation"))?;

@@ -10,7 +10,9 @@ use shardroot_wire::pb::peer_server::Peer;
 use shardroot_wire::pb::{self, Chunk, Envelope, FetchRequest};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::{Shared, catalogue, gossip, hello, link, seat, source};
+use super::control::refusal_status;
+use super::{Shared, blocking, catalogue, gossip, hello, link, seat, source};
+use crate::level4::old_disks::check_release;
 
 type Answers<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -69,7 +71,13 @@ impl Peer for Service {
         &self,
         request: Request<pb::VotersRequest>,
     ) -> Result<Response<pb::Voters>, Status> {
-        catalogue::answer(&self.0, request.into_inner()).await.map(Response::new)
+        let (request, store) = (request.into_inner(), self.0.view.borrow().store.clone());
+        if let Some(store) = store.filter(|_| request.highest == 0) {
+            self.0.inbox()?.read_barrier().await.map_err(refusal_status)?;
+            let request = request.clone();
+            blocking(move || check_release(&store, &request)).await?;
+        }
+        catalogue::answer(&self.0, request).await.map(Response::new)
     }
 
     async fn gossip(

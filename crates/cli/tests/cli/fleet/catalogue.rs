@@ -271,7 +271,7 @@ fn the_catalogue_takes_a_first_list_only_from_one_that_has_led_since_it_asked() 
     let cluster = seat_of(&rig.path(0)).unwrap().cluster;
     let exchange = |partition, offer: &pb::Voters, proof| {
         let (cluster, offer, proof) = (cluster.clone(), Some(offer.clone()), Some(proof));
-        let request = pb::VotersRequest { cluster, partition, offer, proof, noted_in: None };
+        let request = pb::VotersRequest { cluster, partition, offer, proof, ..<_>::default() };
         let ask = |machine| {
             shardroot_server::runtime().unwrap().block_on(async {
                 let channel = shardroot_wire::dial(&rig.addr(machine), None).unwrap();
