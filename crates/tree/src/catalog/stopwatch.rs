@@ -40,18 +40,23 @@ impl Stopwatch {
         let monotonic = (clock.boot() >> 1) + uptime;
         let wall = clock.wall_micros();
         let ticked = monotonic.saturating_sub(self.monotonic);
-        let passed = match wall.checked_sub(self.wall) {
-            _ if self.is_running => ticked,
-            Some(dated) if dated.abs_diff(ticked) <= TOLERANCE_MICROS => {
-                Duration::from_micros(dated.min(ticked)).min(most).as_micros() as u64
-            }
-            _ => 0,
+        let passed = match self.is_running {
+            true => ticked,
+            false => self.agreed_pause(monotonic, wall).min(most).as_micros() as u64,
         };
         let in_this_boot =
             monotonic.checked_sub(self.monotonic).map_or(uptime, |it| it.min(uptime));
         let (elapsed, slack) =
             (self.elapsed.saturating_add(passed), in_this_boot.saturating_sub(passed));
         Self { elapsed, monotonic, wall, is_running: true, slack }
+    }
+
+    /// The time from this reading until the clocks said so, if they agree on it, and otherwise none.
+    fn agreed_pause(self, monotonic: u64, wall: u64) -> Duration {
+        let ticked = monotonic.saturating_sub(self.monotonic);
+        let dated =
+            wall.checked_sub(self.wall).filter(|it| it.abs_diff(ticked) <= TOLERANCE_MICROS);
+        Duration::from_micros(dated.map_or(0, |dated| dated.min(ticked)))
     }
 
     /// The time counted since `earlier`, a reading that this one was resumed from.
@@ -67,10 +72,13 @@ impl Stopwatch {
 
     /// Time that has passed since an `earlier` reading of the same store's, taken [`at_most`](Self::at_most).
     /// A replica's count leaps when it adopts its leader's ages, so the clocks must allow it too.
+    /// A quiet store's count stands still for its readers after a clock has stepped, so a pause on
+    /// which the clocks agree counts by itself.
     pub fn surely_since(self, earlier: Self) -> Duration {
         let dated = self.wall.saturating_sub(earlier.wall);
         let ticked = self.monotonic.checked_sub(earlier.monotonic).unwrap_or(u64::MAX);
-        self.since(earlier).min(Duration::from_micros(dated.min(ticked)))
+        let counted = self.since(earlier).min(Duration::from_micros(dated.min(ticked)));
+        counted.max(earlier.agreed_pause(self.monotonic, self.wall))
     }
 
     /// The same reading, from which no pause counts.
@@ -110,6 +118,18 @@ mod tests {
         fn wall_micros(&self) -> u64 {
             (Duration::from_hours(500_000) + self.uptime).as_micros() as u64
         }
+    }
+
+    #[test]
+    fn time_passes_between_two_readers_of_a_count_that_was_saved_in_another_boot() {
+        let read = |saved: Stopwatch, boot, seconds| {
+            let machine = Machine { boot, uptime: Duration::from_secs(seconds) };
+            Stopwatch { is_running: false, ..saved }.resume(&machine, Duration::MAX)
+        };
+        let saved = read(Stopwatch::default(), 1 << 60, 10);
+        let first = read(saved, 1 << 61, 20).at_most();
+        assert_eq!(read(saved, 1 << 61, 50).surely_since(first), Duration::from_secs(30));
+        assert_eq!(read(saved, 1 << 62, 50).surely_since(first), Duration::ZERO);
     }
 
     #[test]
