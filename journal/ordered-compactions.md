@@ -31,6 +31,6 @@ The two outboxes share their marks. If the receiver goes back and the name is us
 
 ## What is left
 
-A backup's history has only batches with commits. A store that is restored by replaying history past an erasure thus has the deleted values in its files, and owes nothing. One that is restored from a later backup does not have them, or owes the compaction.
+A backup's history has only batches with commits. A store that is restored by replaying history past an erasure thus has the deleted values in its files, and owes nothing. One that is restored from a later backup does not have them, or owes the compaction. That was then fixed as [bug 1374](bugs/1374-restore-between-two-backups-keeps-an-erased-value.md).
 
 `Store::owes_compaction` and each shard's `Compaction` say what a copy has yet to do, but no command prints that yet.

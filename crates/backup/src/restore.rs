@@ -1,6 +1,6 @@
 //! Rebuilds a store: installs a backup's image, then replays history up to the root that is wanted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -133,13 +133,20 @@ impl Route {
         let site = Site::claim(dir)?;
         let options = Options { memory: work.memory, ..Options::default() };
         let env = site.env();
+        // Without that image the replayed commits count as new, which only delays their expiry.
+        let later = history.as_ref().map(|_| covering.contents(place, stock).map(|it| it.image));
+        // History has no compactions, so a replay brings back what those have removed from the files.
+        let erased = match &later {
+            Some(Ok(later)) => later.compacted_since(contents.image.index()).collect(),
+            Some(Err(_)) => (0..covering.info.shards).collect(),
+            None => BTreeSet::new(),
+        };
         work.run(|meter| {
             let runs = history.iter().flat_map(|history| history.runs_to(head.seq));
             meter.expect(runs.map(|(_, chunk)| chunk.len).sum());
             install(place, &contents, &env, meter)?;
             let Some(history) = history else { return Ok(()) };
-            // Without that image the replayed commits count as new, which only delays their expiry.
-            let ages = covering.contents(place, stock).map(|it| it.image.ages(&*env.clock));
+            let ages = later.iter().flatten().map(|it| it.ages(&*env.clock)).next();
             history.replay(place, &env, (head, &ages.unwrap_or_default()), meter, options.clone())
         })?;
         image::start_epoch(&env)?;
@@ -147,6 +154,9 @@ impl Route {
         // This also clears away what the steps above left behind.
         let store = Store::open_in(env, options)?;
         let (found, info) = (store.head(), store.info());
+        if !erased.is_empty() {
+            store.owe_compaction(&erased)?;
+        }
         store.close()?;
         if found != head {
             let detail = format!("it leads to root {} and not to {}", found.root, head.root);

@@ -275,6 +275,20 @@ impl Ledger {
         self.catalog.position().index >= self.last_compaction
     }
 
+    /// Records a compaction of the chosen shards that no log has ordered, as of the last record.
+    pub fn note_compaction(&mut self, is_chosen: impl Fn(ShardId) -> bool, is_owed: bool) {
+        let index = self.catalog.position().index;
+        let filled =
+            self.catalog.written().filter(|(shard, it)| it.bytes() > 0 && is_chosen(*shard));
+        for (shard, last) in Vec::from_iter(filled.map(|(shard, it)| (shard, it.compaction))) {
+            let compaction = Compaction { index, is_owed: is_owed || last.is_owed };
+            if compaction != last {
+                self.catalog.shard_mut(shard).compaction = compaction;
+                self.version += 1;
+            }
+        }
+    }
+
     /// Says that `shard` has been compacted since `order` was its last.
     pub fn note_paid(&mut self, shard: ShardId, order: Compaction) {
         if order.is_owed && self.catalog.shard(shard).compaction == order {

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use shardroot_backup::{Error, Keep, Scope, State, Target, Work, backup, list, prune, restore};
-use shardroot_store::observer::Observer;
+use shardroot_store::env::Env;
+use shardroot_store::observer::{Observer, Snapshot};
 use shardroot_store::{Commit, CommitError, Options, Scan, Store};
 
 use crate::faulty::hooked;
@@ -35,6 +36,27 @@ fn every_root_in_the_backups_history_is_restored() {
     assert_invalid(subject.try_restore(&place, Some(23)), "choose from 24 to 32");
     for seq in [24, 29, 32] {
         assert_eq!(subject.try_restore(&place, Some(seq)).unwrap(), seq);
+    }
+}
+
+#[test]
+fn a_replay_past_a_compaction_leaves_the_store_owing_it() {
+    for is_compacted in [false, true] {
+        let mut subject = Subject::new(1, 2);
+        let (place, dir) = (subject.folder(), subject.path("between"));
+        subject.commit(Commit::new().put(0, "k", "secret"));
+        subject.store.compact(None).unwrap();
+        subject.backup(&place);
+        subject.commit(Commit::new().delete(0, "k"));
+        if is_compacted {
+            subject.store.compact(Some(0)).unwrap();
+        }
+        (0..2).for_each(|_| subject.commit(Commit::new().put(1, "k", "v")));
+        subject.backup(&place);
+        restore(&place, Target { seq: Some(3), backup: None }, &dir, &Work::default()).unwrap();
+        let snapshot = Snapshot::durable(Env::os(&dir), Default::default()).unwrap();
+        let owes = |shard| snapshot.catalog().shard(shard).compaction.is_owed;
+        assert_eq!([owes(0), owes(1)], [is_compacted, false]);
     }
 }
 

@@ -96,6 +96,12 @@ impl Image {
         self.catalog.position().index
     }
 
+    /// The shards that were asked to compact after the record with that `index`.
+    pub fn compacted_since(&self, index: u64) -> impl Iterator<Item = ShardId> {
+        let written = self.catalog.written();
+        written.filter(move |(_, it)| it.compaction.index > index).map(|(shard, _)| shard)
+    }
+
     /// The term of its last record.
     pub fn term(&self) -> u64 {
         self.catalog.position().term

@@ -75,6 +75,10 @@ impl Store {
     /// read the one before it.
     pub fn compact(&self, shard: Option<ShardId>) -> Result<Compacted> {
         self.reporting(shard, |is_chosen| {
+            // Its backups then tell a restore of it. A replica's have its log's orders.
+            if !self.is_replica() {
+                self.core.ledger.lock().note_compaction(is_chosen, false);
+            }
             self.core.env.block_on(self.core.claim(usize::MAX, |it, _, _| is_chosen(it)).compact())
         })
     }
@@ -116,6 +120,13 @@ impl Store {
             };
             core.poll(NO_LIMIT, CLAIM_POLL, pay).map(drop)
         })
+    }
+
+    /// Has this store, which has no copies yet, compact `shards` once it is next opened.
+    #[doc(hidden)]
+    pub fn owe_compaction(&self, shards: &BTreeSet<ShardId>) -> Result<()> {
+        self.core.ledger.lock().note_compaction(|shard| shards.contains(&shard), true);
+        self.checkpoint()
     }
 
     /// While this is set, it begins no ordered compaction by itself.

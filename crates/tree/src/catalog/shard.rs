@@ -20,7 +20,7 @@ pub struct ShardState {
     pub tables: TableSet,
     /// The log files that hold later commits, oldest first.
     pub logs: Vec<LogFile>,
-    /// The last compaction that the log has ordered of it.
+    /// The last compaction that the log has ordered of it, or a lone store's caller.
     pub compaction: Compaction,
 }
 
