@@ -22,6 +22,7 @@ from rig import (
     next_line,
     run,
     spawn,
+    stop,
     within,
 )
 
@@ -118,10 +119,15 @@ class UpgradedPool(Pool):
         self.own = rig.use_previous_release()
         super().__init__(*flags, partitions=partitions)
 
-    def form(self, linger: str = "0s") -> Pool:
+    def form(self, linger: str = "0s") -> UpgradedPool:
         super().form(linger)
         rig.BIN = self.own
         return self
+
+    def upgrade(self, partition: int) -> None:
+        """Restarts a lone node. A range can move only between nodes of one release."""
+        stop(self.children[partition])
+        need(not self.start_lone(partition), "an upgraded node takes its disk for an old one")
 
 
 def chosen_pool(*flags: object, partitions: int = 2) -> Pool:

@@ -7,13 +7,12 @@ import sys
 import time
 
 import grpc
-import pools
+from pools import Pool
 
-from rig import TMP, need, run, spawn, verdict, within
+from rig import TMP, need, run, verdict, within
 
 log = (TMP / "nodes.log").open("ab")
-pools.spawn = lambda *args, **streams: spawn(*args, **({"stderr": log} | streams))
-pool = pools.Pool().form()
+pool = Pool(stderr=log.fileno()).form()
 
 
 def owned(partition):
