@@ -138,6 +138,10 @@ class Traffic:
             where = ("--group", self.dice.choice(GROUPS), "--to", to)
             has_risen = self.pool.has_risen
             done = call(binary, "cluster", "move", *self.flags, *where)
+            # A node of 0.5.0 may refuse a repeated request for the move that the first has opened.
+            if not has_risen and f"is moving to partition {to}: wait for that" in done.stderr:
+                say("following the move of", *where)
+                done = call(binary, "cluster", "move", *self.flags, *where)
             self.moves += '"tenure"' in done.stdout
             say("moving", *where, done.stdout.strip() or done.stderr.strip())
             self.late_moves += has_risen and '"tenure"' in done.stdout

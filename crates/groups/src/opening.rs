@@ -111,7 +111,9 @@ impl<F: Fleet> Pool<F> {
             };
             rivals.extend(rival.filter(|it| it.positions.overlaps(&deed.value.positions)));
         }
-        if order.is_some() && !rivals.is_empty() {
+        // An earlier attempt of this request may have opened its move since the target was listed.
+        let is_same = |it: &Move| it.target.partition == to && it.positions == *positions;
+        if rivals.iter().any(|it| order.is_some() || is_same(it)) {
             return Err(Fault::Changed("another move has begun".into()));
         } else if let Some(rival) = rivals.iter().find(|it| !it.is_automatic) {
             return Err(busy(rival));
@@ -277,6 +279,10 @@ impl<F: Fleet> Pool<F> {
             }
             (Some((_, rival)), _) if booking.is_automatic && !rival.is_automatic => {
                 commit.record(key, &Stage::Cancelled(Stage::OVERRULED.into()))
+            }
+            // Its command asks again, and then follows that one.
+            (Some((_, rival)), _) if rival.positions == booking.positions => {
+                commit.record(key, &Stage::Cancelled(Stage::OUTDATED.into()))
             }
             (rival, _) => {
                 let why = rival.map_or_else(|| no_shards(&survey), |(_, rival)| busy(rival));

@@ -1,6 +1,7 @@
 //! Steps between whose calls others act.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call, Reply};
@@ -95,6 +96,39 @@ fn nothing_is_sealed_before_a_burst_has_been_copied() {
         let Stage::Taken(taken) = stage else { panic!("{stage:?}") };
         assert!(taken.report.unwrap().1.unwrap() < Duration::from_secs(8), "{taken:?}");
     });
+}
+
+/// Bug 1331. A command sends its request to another node, while the first still works on it.
+#[test]
+fn a_repeated_request_for_a_move_is_never_refused_for_that_move() {
+    for place in 0.. {
+        let (mut storm, was_repeated) = (founded(), Rc::new(Cell::new(false)));
+        let (positions, calls) =
+            (storm.surveys()[0].parts[0].value.positions.clone(), Cell::new(0));
+        let is_repeated = was_repeated.clone();
+        storm.finish(async move |pool| {
+            let repeat = async |_, _: &Ask| {
+                if calls.replace(calls.get() + 1) == place {
+                    pool.start(&positions, 1, Pace::default()).await.unwrap();
+                    is_repeated.set(true);
+                }
+            };
+            let first = Pool(Interrupted(pool.0.clone(), repeat));
+            // The command asks again after a change, and after a move that is outdated.
+            let id = match first.start(&positions, 1, Pace::default()).await {
+                Err(Fault::Changed(_)) => return,
+                booked => booked.unwrap().unwrap().id,
+            };
+            match pool.stage(1, id).await.unwrap().unwrap().value {
+                Stage::Cancelled(why) => assert_eq!(why, Stage::OUTDATED),
+                stage => assert!(matches!(stage, Stage::Copying(_))),
+            }
+        });
+        assert!(storm.surveys()[1].incoming().is_some());
+        if !was_repeated.get() {
+            break;
+        }
+    }
 }
 
 #[test]
