@@ -56,8 +56,18 @@ No revival can know of an import that was itself lost.
 To scan at the open would keep a large store closed for minutes. So a shard is scanned in the background, or by its first flush, which is the first moment at which a new delete could take a key out of a table.
 Until then an append searches the tables, ignoring the log's deletes. The order stage's ceilings, which bounded that search, are gone.
 
-**What stays open** is bug 1290. 0.5.0 listed a prefix by a hash with its copy's number in it. If no key is left to give that prefix an id, the entry holds where it is, but a move can carry it only by a leap, and so only below 10^9.
-To carry the others, every shard of every later copy would need the whole list, and each of its appends a second lookup under the old copy's number. That was not built.
+**Prefixes with no key left** were bug 1290. 0.5.0 listed a prefix by a hash with its copy's number in it, so such an entry has no id, no position and no lane.
+
+| Option | Verdict |
+|---|---|
+| Carry it by a leap of the `seq` | Kept below 10^9. Above that it is bug 1224 |
+| One floor for the range, for prefixes with no number of their own | Wrong. A put of any lower number that is ahead gives the prefix its own, and the next append falls below the lost one |
+| One floor for all of the range's prefixes | It never repeats. But one tenant's deleted key of 20 nines would end every other tenant's appends, and each prefix would be ahead for good |
+| The whole list in each target shard's manifest | Up to 500,000 entries there |
+| **Aliases: ids in a space of their own, in the ordinary runs** | Chosen. It is exact, and a shard without any pays one empty loop for each append that is ahead |
+
+A copy has one ancestor, so it has at most 8,192 aliases, normally of one origin. An append there makes one more lookup. The first sketch kept aliases for the shard and not for the copy. Each move would then have passed on those of every range that had ever used its shards.
+For the same reason the drop of a copy now ends 0.5.0's list too. Aliases have no position, so a revival of any part shifts all of its copy's, once, by the share of the part that was revived longest ago.
 
 ## Erasure
 

@@ -23,4 +23,4 @@ Scripts in CI: wrong/append-reuses-a-number-that-no-seq-passes, wrong/imported-i
 
 **Cost.** Format 5. About 30 bytes of disk for each such prefix, until the `seq` passes it. A move between the two releases is cancelled.
 
-**What cannot be known.** A number whose key an earlier release deleted, compacted away and crowded out. One that 0.5.0 still listed is kept, but if its prefix has no key left, a move carries it only below 10^9: bug 1290.
+**What cannot be known.** A number whose key an earlier release deleted, compacted away and crowded out. One that 0.5.0 still listed is kept, and since bug 1290 also through moves.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::Serialize;
+use shardroot_types::numbers::PrefixId;
 use shardroot_types::{Commit, DEEDS_SHARD, Expect, Op, Scan, Seq};
 
 use crate::Positions;
@@ -24,6 +25,9 @@ pub(crate) trait Edits: Sized {
 
     /// Takes `positions` and their keys from `part`, and notes that those are still in files.
     fn erase(self, part: &Saved<Part>, positions: &Positions) -> Self;
+
+    /// Removes what a `copy` has beside its positions, as its last part is erased.
+    fn end(self, copy: Copy) -> Self;
 
     /// Removes the incoming `part` of `booked` for good.
     fn cancel(self, part: &Saved<Part>, booked: &Move, why: &str) -> Self;
@@ -70,11 +74,16 @@ impl Edits for Commit {
         self.replace(part, [rest]).record(key, copy)
     }
 
+    fn end(mut self, copy: Copy) -> Self {
+        self.ops.extend(copy.all_shards().map(|shard| PrefixId::drop_aliases(shard, copy.number)));
+        self
+    }
+
     fn cancel(self, part: &Saved<Part>, booked: &Move, why: &str) -> Self {
         // Its copy has no other part.
         let all = Positions::from_iter(Some(part.value.positions.hull()));
         let commit = self.erase(part, &all).delete(DEEDS_SHARD, Stage::numbers_key(booked.id));
-        commit.record(Stage::key(booked.id), &Stage::Cancelled(why.into()))
+        commit.end(part.value.copy).record(Stage::key(booked.id), &Stage::Cancelled(why.into()))
     }
 
     fn past(self, token: u64, seq: Seq) -> Self {

@@ -256,6 +256,7 @@ impl<F: Fleet> Pool<F> {
             let Scan { shard, start, end, .. } = Scan::prefix(DEEDS_SHARD, linger_key(*copy, None));
             (commit, carry) = (
                 commit
+                    .end(*copy)
                     .op(Op::DeleteRange { shard, start, end, before_seq: None })
                     .delete(DEEDS_SHARD, ages_key(*copy))
                     .delete(DEEDS_SHARD, crate::rules::mark(*copy)),

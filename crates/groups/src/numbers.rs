@@ -10,7 +10,7 @@ use shardroot_types::{Op, Seq, ShardId};
 
 use crate::fleet::{Ask, Reply, reply};
 use crate::keys::Copy;
-use crate::records::{Part, Site};
+use crate::records::{Part, Survey};
 use crate::{Fault, Fleet, Pool, Positions, Result};
 
 /// A revival adds this part of its leap to each number: over 2^32, so more than a prefix can have lost.
@@ -44,34 +44,46 @@ pub struct NumberPage {
     pub next: Option<Bookmark>,
 }
 
-/// The marker that gives `copy` a prefix's `number`.
-pub(crate) fn raise(copy: Copy, mut id: PrefixId, number: Number) -> Op {
-    id.copy = copy.number;
-    id.raise(copy.shard_of(id.lane().unwrap_or(0)), number)
+/// The markers that give `copy` a prefix's `number`. An alias has no lane, so it goes to every shard.
+pub(crate) fn raise(copy: Copy, id: PrefixId, number: Number) -> impl Iterator<Item = Op> {
+    let (id, own) = (id.carried_to(copy.number), copy.shard_of(id.lane().unwrap_or(0)));
+    let shards = if id.origin().is_some() { copy.all_shards() } else { own..own + 1 };
+    shards.map(move |shard| id.raise(shard, number))
 }
 
 impl<F: Fleet> Pool<F> {
-    /// The markers for a commit of `site` that revives the `positions` of `part`, and leaps to `revived`.
+    /// The markers for a commit of that store that revives these positions of parts, and leaps to `revived`.
     pub(crate) async fn shifts(
         &self,
-        site: Site,
-        (part, positions): (&Part, &Positions),
+        survey: &Survey,
+        won: &[(&Part, &Positions)],
         revived: Seq,
     ) -> Result<Vec<Op>> {
-        let shards = match self.ask(site, Ask::Ahead(part.copy)).await {
-            // Release 0.5.0 cannot say. It ignores the markers, and its peers may not.
-            Err(Fault::Refused(_)) => part.copy.all_shards().collect(),
-            reply => reply!(reply?, Reply::Ahead(shards) => shards),
-        };
-        let by = (revived.saturating_sub(part.revived) / SHARE_OF_LEAP).into();
-        // To shift too many only makes their appends skip.
-        let hull = Positions::from_iter([positions.hull()]);
-        let is_scattered = shards.len() * positions.intervals().count() > MOST_MARKERS;
-        let positions = if is_scattered { &hull } else { positions };
-        let of_shard = |shard: ShardId| {
-            positions.intervals().map(move |it| PrefixId::shift(shard, part.copy.number, it, by))
-        };
-        Ok(shards.into_iter().flat_map(of_shard).collect())
+        let share = |part: &Part| (revived.saturating_sub(part.revived) / SHARE_OF_LEAP).into();
+        let mut markers = Vec::new();
+        for (at, &(part, positions)) in won.iter().enumerate() {
+            let (copy, by) = (part.copy, share(part));
+            let shards = match self.ask(survey.site, Ask::Ahead(copy)).await {
+                // Release 0.5.0 cannot say. It ignores the markers, and its peers may not.
+                Err(Fault::Refused(_)) => copy.all_shards().collect(),
+                reply => reply!(reply?, Reply::Ahead(shards) => shards),
+            };
+            // To shift too many only makes their appends skip.
+            let hull = Positions::from_iter([positions.hull()]);
+            let is_scattered = shards.len() * positions.intervals().count() > MOST_MARKERS;
+            for stretch in if is_scattered { &hull } else { positions }.intervals() {
+                let shift = |&shard| PrefixId::shift(shard, copy.number, stretch.clone(), by);
+                markers.extend(shards.iter().map(shift));
+            }
+            // Aliases have no position, and their shift must not depend on which parts are revived.
+            if won[..at].iter().all(|it| it.0.copy != copy) {
+                let parts = survey.parts.iter().map(|it| &it.value).filter(|it| it.copy == copy);
+                let by = parts.map(share).fold(by, Number::max);
+                markers
+                    .extend(shards.iter().map(|&it| PrefixId::shift_aliases(it, copy.number, by)));
+            }
+        }
+        Ok(markers)
     }
 }
 
@@ -104,6 +116,8 @@ impl NumberPage {
             page.nameless = page.nameless.max(store.nameless_count(shard));
             let first = if at == from.shard { from.id } else { PrefixId::default() };
             let all = positions.intervals().map(|it| PrefixId::range(copy.number, it));
+            // Every shard has the same carried aliases.
+            let all = all.chain([PrefixId::aliases(copy.number, at == 0)]);
             for ids in all.filter(|ids| ids.end > first) {
                 let (ids, wanted) = (ids.start.max(first)..ids.end, limit + 1 - page.numbers.len());
                 page.numbers.extend(store.numbers(shard, ids, page.root, wanted)?);

@@ -152,10 +152,9 @@ impl<F: Fleet> Pool<F> {
             let mut decided =
                 Vec::from_iter(own.iter().map(|it| (it.positions.clone(), it.verdict)));
             let (mut commit, carry) = verdict(survey, &scope, &wins, revived);
-            for win in own.iter().filter(|it| it.verdict == Verdict::Revived) {
-                let won = (&win.part.value, &win.positions);
-                commit.ops.extend(self.shifts(survey.site, won, revived).await?);
-            }
+            let won = own.iter().filter(|it| it.verdict == Verdict::Revived);
+            let won = Vec::from_iter(won.map(|it| (&it.part.value, &it.positions)));
+            commit.ops.extend(self.shifts(survey, &won, revived).await?);
             if heir.is_some_and(|heir| heir.site == survey.site) {
                 let shards = self.room(survey.site, 0..0).await?.shards;
                 commit = commit

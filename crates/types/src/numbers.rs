@@ -21,6 +21,12 @@ const RAISE: u8 = b'#';
 const SHIFT: u8 = b'+';
 const MARKER_BYTES: usize = 1 + 2 * 16 + NUMBER_DIGITS;
 
+/// Set in the `copy` of an [alias](PrefixId::alias). No store has so many copies.
+const ALIAS: u32 = 1 << 31;
+/// The positions of an alias: it is in the shard in which it was listed, or in every shard of its copy.
+const LISTED: u64 = 0;
+const CARRIED: u64 = 1;
+
 /// Stands for a prefix. It has only hashes, since an erased key must leave no name behind.
 ///
 /// They sort by copy and position. Only `copy` differs between the copies of a range.
@@ -75,9 +81,45 @@ impl PrefixId {
         Self { copy, position: positions.start, hashes: [0; 2] }..end
     }
 
+    /// An *alias* stands for a prefix that is known only by the `hash` under which release 0.5.0 listed
+    /// it in `copy`. That has the copy's number in it, so the alias keeps that number as its *origin*.
+    pub fn alias(copy: u32, hash: u64) -> Self {
+        Self { copy: copy | ALIAS, position: LISTED, hashes: [copy.into(), hash] }
+    }
+
+    /// The alias that moves would have given a group's `prefix`, had it been listed in copy `origin`.
+    pub fn carried_alias(prefix: &[u8], origin: u32) -> Option<Self> {
+        let Pieces { copy, portable, .. } = Pieces::of(prefix)?;
+        let listed = [format!("{origin:x}/").as_bytes(), portable].concat();
+        Some(Self::alias(origin, xxh3_64(&listed)).carried_to(copy))
+    }
+
+    /// The aliases in a shard of `copy`: those that were listed there, and those that were `carried`.
+    pub fn aliases(copy: u32, carried: bool) -> Range<Self> {
+        Self::range(copy | ALIAS, LISTED..CARRIED + u64::from(carried))
+    }
+
+    /// The copy that has it, if it is an alias.
+    pub fn alias_in(&self) -> Option<u32> {
+        (self.copy & ALIAS != 0).then_some(self.copy & !ALIAS)
+    }
+
+    /// Its origin, if it is an alias.
+    pub fn origin(&self) -> Option<u32> {
+        self.alias_in().map(|_| self.hashes[0] as u32)
+    }
+
+    /// What it is in the `copy` that a move makes.
+    pub fn carried_to(self, copy: u32) -> Self {
+        match self.alias_in() {
+            Some(_) => Self { copy: copy | ALIAS, position: CARRIED, ..self },
+            None => Self { copy, ..self },
+        }
+    }
+
     /// The [hash](stored::hash) of its lane, if it is in one.
     pub fn lane(&self) -> Option<u64> {
-        Some(self.hashes[0]).filter(|&hash| self.copy != 0 && hash != 0)
+        Some(self.hashes[0]).filter(|&hash| (1..ALIAS).contains(&self.copy) && hash != 0)
     }
 
     /// Bytes that sort as it does.
@@ -108,6 +150,18 @@ impl PrefixId {
     pub fn shift(shard: ShardId, copy: u32, positions: Range<u64>, by: Number) -> Op {
         Self { copy, position: positions.start, hashes: [0, positions.end] }
             .marker(shard, SHIFT, by)
+    }
+
+    /// The same for all of its aliases there.
+    pub fn shift_aliases(shard: ShardId, copy: u32, by: Number) -> Op {
+        Self::shift(shard, copy | ALIAS, LISTED..CARRIED + 1, by)
+    }
+
+    /// What drops those. They belong to no position, so they go only with the last part of their copy.
+    pub fn drop_aliases(shard: ShardId, copy: u32) -> Op {
+        let place = |position| format!("{:x}/{position:0POSITION_DIGITS$x}", copy | ALIAS);
+        let (start, end) = (place(LISTED).into(), Some((place(CARRIED) + "~").into()));
+        Op::DeleteRange { shard, start, end, before_seq: None }
     }
 
     fn marker(self, shard: ShardId, kind: u8, number: Number) -> Op {

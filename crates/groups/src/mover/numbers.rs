@@ -8,7 +8,7 @@ use shardroot_types::commit::split_number;
 use shardroot_types::numbers::PrefixId;
 use shardroot_types::{Change, Commit, Op};
 
-use super::{KEY_BYTES, Mover, page_bytes};
+use super::{COMMIT_BYTES, KEY_BYTES, Mover, page_bytes};
 use crate::edits::Edits;
 use crate::fleet::{Ask, Bookmark, NumberPage, Reply, reply};
 use crate::numbers::raise;
@@ -33,10 +33,15 @@ impl<F: Fleet> Mover<'_, F> {
                     is_sealed,
                 )?;
             }
-            let cost = (numbers.len() * KEY_BYTES) as f64 / pace.rate.get() as f64;
-            let due = pool.0.now() + Duration::from_secs_f64(cost);
+            let (mut due, to) = (pool.0.now(), self.to());
             self.progress.value.read = self.progress.value.read.max(root).max(nameless);
-            numbers.into_iter().for_each(|(id, number)| self.push(raise(self.to(), id, number)));
+            for marker in numbers.into_iter().flat_map(|(id, number)| raise(to, id, number)) {
+                if self.draft_bytes >= COMMIT_BYTES {
+                    self.flush().await?;
+                }
+                self.push(marker);
+                due += Duration::from_secs_f64(KEY_BYTES as f64 / pace.rate.get() as f64);
+            }
             place = next;
             self.draft.extend(Commit::new().record(Stage::numbers_key(*id), &place).ops);
             if place.is_some() {
@@ -59,6 +64,6 @@ impl<F: Fleet> Mover<'_, F> {
             let (prefix, number) = split_number(key).filter(|it| it.1 > change.seq.into())?;
             Some(raise(self.to(), PrefixId::of(prefix, true), number))
         };
-        change.ops[..last.unwrap_or(0)].iter().filter_map(marker).collect()
+        change.ops[..last.unwrap_or(0)].iter().filter_map(marker).flatten().collect()
     }
 }

@@ -11,6 +11,7 @@ use shardroot_groups::records::Pace;
 use shardroot_groups::{Position, Positions, Seat, Translator, keys};
 use shardroot_store::{Answer, Commit, CommitError, Group, Op, Read, Scan, Seq, ShardId, Store};
 use shardroot_types::commit::{Number, numbered_key, split_number};
+use shardroot_types::numbers::PrefixId;
 
 use crate::races::founded;
 use crate::storm::Storm;
@@ -141,6 +142,20 @@ impl Importer {
         self.send(storm, owner, commit);
     }
 
+    /// Raises the last import's numbers as a move does for prefixes that 0.5.0 listed in another copy.
+    fn inherit(&mut self, owner: &Owner) {
+        let (group, mut markers) = ((&self.group, self.position()), Commit::new());
+        for prefix in self.imports.last_mut().unwrap() {
+            let mut put = Commit::new().put(prefix.lane, prefix.name.clone(), "");
+            Translator::default().commit(group, Some(&owner.seat), &mut put).unwrap();
+            let alias = PrefixId::carried_alias(keys::of_op(&put.ops[0]).unwrap().1, 77).unwrap();
+            prefix.highest += 1 << 50;
+            let shards = owner.seat.copy.all_shards();
+            markers.ops.extend(shards.map(|shard| alias.raise(shard, prefix.highest)));
+        }
+        owner.store.commit(markers).unwrap();
+    }
+
     fn empty(&mut self, storm: &mut Storm, owner: &Owner, lane: ShardId) {
         let expire = Op::Expire { shard: lane, pattern: "m/".into(), before_seq: Seq::MAX };
         let commit = match self.rng.bool() {
@@ -260,4 +275,32 @@ fn numbers_last_through_an_expiry_a_move_and_two_revivals_from_one_backup() {
     }
     assert!(storm.tally["appended after a move"] > count / 2);
     assert!(storm.tally["appended after a revival"] > count / 2);
+}
+
+/// Bug 1290.
+#[test]
+fn so_do_those_that_are_known_only_by_an_alias() {
+    let (mut storm, mut importer) = (founded(), Importer::new(0));
+    let owner = importer.find(&storm).unwrap();
+    importer.import(&mut storm, &owner, 3000);
+    importer.inherit(&owner);
+    let homes = [1, 2].map(|it| (owner.index + it) % 3);
+    for to in homes {
+        // A new copy's shards go by the bytes in tables.
+        importer.find(&storm).unwrap().store.compact(None).unwrap();
+        let position = Positions::from(importer.position());
+        storm.finish(async move |pool| {
+            pool.start(&position, to as u32, Pace::default()).await.unwrap();
+            pool.carry_on(to as u32).await.unwrap();
+        });
+        assert!(importer.find(&storm).unwrap().seat.copy.shards > 1);
+    }
+    storm.partitions[homes[1]].back_up();
+    importer.append_to_all(&mut storm);
+    for _ in 0..2 {
+        storm.partitions[homes[1]].restore();
+        storm.finish(async |pool| drop(pool.reconcile_all(false).await.unwrap()));
+        importer.append_to_all(&mut storm);
+    }
+    assert_eq!(storm.tally["appended after a revival"], 6000);
 }

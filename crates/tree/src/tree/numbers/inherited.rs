@@ -5,6 +5,9 @@
 //! done in the background, and at the latest by the shard's first flush: before any later delete can
 //! take a key out of a table. Until then an append searches those tables.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shardroot_types::numbers::PrefixId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -79,6 +82,14 @@ impl Inherited {
         Ok(last.map(|it| self.bound(it)).max(id.lane().map(|_| self.forgotten.into())))
     }
 
+    /// Those that no leap carries, under their aliases among `ids`.
+    pub(super) fn aliases(&self, ids: &Range<PrefixId>) -> BTreeMap<PrefixId, Number> {
+        let Some(copy) = ids.start.alias_in() else { return BTreeMap::new() };
+        let large = self.highest.iter().filter(|it| it.1 >= SMALL_COUNTS);
+        let all = large.map(|&(hash, number)| (PrefixId::alias(copy, hash), number));
+        all.filter(|it| ids.contains(&it.0)).collect()
+    }
+
     /// The most that a prefix may have reached, if it is known to have reached `number`.
     fn bound(&self, number: Number) -> Number {
         number.max(self.floors[usize::from(number >= COUNTS)])
@@ -131,7 +142,7 @@ impl Numbers {
         self.inherited().is_some_and(|it| it.is_unlearned)
     }
 
-    /// The highest small count that is not known by its prefix's id, or 0. A move cannot carry such
+    /// The highest small count that is not known by its prefix's id, or 0. A move does not carry such
     /// a number, so its target's `seq` must pass this.
     pub fn nameless_count(&self) -> Seq {
         let counts = self

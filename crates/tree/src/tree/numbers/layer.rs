@@ -1,6 +1,6 @@
 //! What a stretch of a shard's log has done to its numbers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use std::ops::Range;
 
@@ -24,6 +24,8 @@ pub(super) struct Layer {
     pub most: Number,
     /// Oldest first. They have yet to be made to what lies under the layer.
     pub changes: Vec<Change>,
+    /// The copy and the origin of each [alias](PrefixId::alias) that it has, or has spilled.
+    pub origins: BTreeSet<(u32, u32)>,
 }
 
 /// A shift or a drop of many prefixes.
@@ -36,6 +38,11 @@ pub(super) struct Change {
 }
 
 impl Change {
+    /// The copy whose aliases it drops.
+    pub fn drops_aliases(&self) -> Option<u32> {
+        self.ids.start.alias_in().filter(|_| self.by.is_none())
+    }
+
     fn apply(&self, id: &PrefixId, number: Number) -> Option<Number> {
         match self.ids.contains(id) {
             true => self.by.map(|by| LAST_NUMBER.min(number + by)),
@@ -48,6 +55,7 @@ impl Layer {
     pub fn raise(&mut self, id: PrefixId, number: Number) {
         let highest = self.highest.entry(id).or_default();
         (*highest, self.most) = (number.max(*highest), number.max(self.most));
+        self.origins.extend(id.alias_in().zip(id.origin()));
     }
 
     fn change(&mut self, change: Change) {
@@ -57,6 +65,7 @@ impl Layer {
         self.highest.extract_if(change.ids.clone(), is_dropped).for_each(drop);
         let changed = self.highest.range(change.ids.clone()).map(|it| *it.1);
         self.most = changed.fold(self.most, Number::max);
+        self.origins.retain(|it| Some(it.0) != change.drops_aliases());
         self.changes.push(change);
     }
 

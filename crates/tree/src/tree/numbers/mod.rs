@@ -99,7 +99,7 @@ impl Contents {
         under.fold(self.listed.most, Number::max)
     }
 
-    /// That of `prefix`, whose id is `id`.
+    /// That of `prefix`, under `id`.
     fn of(
         &self,
         (reader, keys): (Reader<'_>, &TableSet),
@@ -113,7 +113,7 @@ impl Contents {
         for spilled in &self.runs {
             take(spilled.get(reader, id)?, spilled.run.seq);
         }
-        if let Some(inherited) = &self.inherited {
+        if let Some(inherited) = self.inherited.as_ref().filter(|_| id.origin().is_none()) {
             // A shift can bring a number that the `seq` has passed ahead of it again.
             let least = if self.listed.changes.is_empty() { seq } else { 0 };
             take(inherited.of((reader, keys), (prefix, id), least)?, 0);
@@ -129,7 +129,10 @@ impl Contents {
         runs: usize,
     ) -> Step<Entries<'a>> {
         let open = |it: &'a Spilled| Ok((it.run.seq, it.entries(reader, &ids)?));
-        let under = self.runs[..runs].iter().map(open).collect::<Step<_>>()?;
+        let mut under: Vec<_> = self.runs[..runs].iter().map(open).collect::<Step<_>>()?;
+        if let Some(inherited) = &self.inherited {
+            under.push((0, Box::new(inherited.aliases(&ids).into_iter().map(Ok))));
+        }
         Ok(self.listed.over(ids, under))
     }
 }
@@ -153,11 +156,20 @@ impl Tree {
     ) -> Result<Lookup<Option<Number>>> {
         let id = PrefixId::of(prefix, forest.is_pooled);
         self.read(forest, Seq::MAX, reach, |view| {
-            let of = |all: &Arc<Contents>| all.of((view.reader, &view.tables), (prefix, &id), seq);
-            let flushed = view.tables.numbers.0.as_ref().map_or(Ok(None), of)?;
-            let last = view.logged_numbers(|log| {
-                flushed.and_then(|it| log.changed(&id, it, 0)).max(log.highest.get(&id).copied())
+            let all = view.tables.numbers.0.as_deref();
+            let aliases = view.logged_numbers(|log| {
+                let origins = all.iter().flat_map(|it| &it.listed.origins).chain(&log.origins);
+                let own = origins.filter(|it| it.0 == id.copy);
+                Vec::from_iter(own.filter_map(|it| PrefixId::carried_alias(prefix, it.1)))
             })?;
+            let mut last = None;
+            for id in aliases.iter().chain([&id]) {
+                let of = |all: &Contents| all.of((view.reader, &view.tables), (prefix, id), seq);
+                let flushed = all.map_or(Ok(None), of)?;
+                last = last.max(view.logged_numbers(|log| {
+                    flushed.and_then(|it| log.changed(id, it, 0)).max(log.highest.get(id).copied())
+                })?);
+            }
             Ok(last.filter(|&it| it >= seq.into()))
         })
     }
@@ -182,7 +194,7 @@ impl Tree {
         let log = view.logged_numbers(|log| {
             let first = log.highest.range(ids.clone()).filter(|it| *it.1 > seq.into()).take(limit);
             let highest = first.map(|(&id, &number)| (id, number)).collect();
-            Layer { highest, most: log.most, changes: log.changes.clone() }
+            Layer { highest, most: log.most, changes: log.changes.clone(), ..Layer::default() }
         })?;
         let entries = log.over(ids, under);
         let ahead = entries.filter(|entry| !entry.as_ref().is_ok_and(|it| it.1 <= seq.into()));

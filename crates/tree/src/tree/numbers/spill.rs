@@ -218,9 +218,15 @@ impl Contents {
     pub(super) fn pass(&mut self, seq: Seq) {
         let Self { listed, runs, inherited } = self;
         listed.pass(seq.into());
-        let is_ahead = |most, since| listed.changed_bound(most, since) > seq.into();
-        runs.retain(|it| is_ahead(it.most, it.run.seq));
-        inherited.take_if(|it| !it.is_unlearned && !is_ahead(it.most_listed(), 0));
+        runs.retain(|it| listed.changed_bound(it.most, it.run.seq) > seq.into());
+        if listed.highest.is_empty() && runs.is_empty() {
+            listed.origins.clear();
+        }
+        // A shard has one copy at a time, and a later one must not take these for its own.
+        let has_ended = listed.changes.iter().any(|it| it.drops_aliases().is_some());
+        inherited.iter_mut().filter(|_| has_ended).for_each(|it| it.highest.clear());
+        let is_passed = |most| listed.changed_bound(most, 0) <= seq.into();
+        inherited.take_if(|it| !it.is_unlearned && is_passed(it.most_listed()));
         let oldest = runs.last().map_or(Seq::MAX, |it| it.run.seq);
         listed.changes.retain(|it| it.seq > oldest || (it.by.is_some() && inherited.is_some()));
     }

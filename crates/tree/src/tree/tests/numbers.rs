@@ -111,6 +111,27 @@ impl Trial {
         });
     }
 
+    /// Commits the `markers`, and then may flush, or start again.
+    fn send(&mut self, markers: impl IntoIterator<Item = Op>) {
+        self.commit(|_, _, log| {
+            for marker in markers {
+                match &marker {
+                    Op::Delete { key, .. } => LoggedOp::Delete { key },
+                    Op::DeleteRange { start, end, .. } => {
+                        LoggedOp::DeleteRange { start, end: end.as_deref(), before_seq: Seq::MAX }
+                    }
+                    _ => panic!("{marker:?} is no marker"),
+                }
+                .encode(log);
+            }
+        });
+        match self.rng.u8(..4) {
+            0 | 1 => self.flush(),
+            2 => self.rig.reopen(),
+            _ => {}
+        }
+    }
+
     /// The disk may refuse one of its tables.
     fn flush(&mut self) {
         let (rig, seq) = (&self.rig, self.rig.back(self.rng.u64(..3)));
@@ -238,6 +259,41 @@ fn what_0_5_0_listed_still_holds_and_its_floors_hold_for_the_prefixes_that_have_
             .map(|prefix| tree.last_number(forest, &prefix, 2, Reach::Disk).unwrap());
         assert_eq!(found, [Some(900), Some(800), Some(700), None].map(Lookup::Found));
         assert_eq!(tree.tables().0.numbers.nameless_count(), 900);
+    }
+}
+
+/// Bug 1290. One shard stands for the source and the target of each move.
+#[test]
+fn what_0_5_0_listed_of_emptied_prefixes_passes_from_copy_to_copy_and_ends_with_the_last() {
+    for seed in 0..24 {
+        println!("seed {seed}");
+        let mut trial = Trial::new(seed, true);
+        trial.commit(|_, _, log| LoggedOp::put(b"k", b"").encode(log));
+        trial.rig.flush(1);
+        let mut highest = Vec::from_iter((0..20).map(|_| (1 << 40) + trial.rng.u128(..1 << 60)));
+        let listed = (0..).zip(&highest).map(|(at, &it)| (xxh3_64(&trial.prefix(at)), it));
+        trial.downgrade(listed.collect(), [0; 2]);
+        for copy in 1..5 {
+            trial.send([PrefixId::shift(SHARD, copy, 0..POSITIONS, 7)]);
+            trial.send([PrefixId::shift_aliases(SHARD, copy, 7)]);
+            highest.iter_mut().for_each(|it| *it += 7);
+            let Rig { tree, forest, .. } = &trial.rig;
+            for at in 0..PREFIXES {
+                let found = tree.last_number(forest, &trial.prefix(at), 1000, Reach::Disk).unwrap();
+                assert_eq!(found, Lookup::Found(highest.get(at).copied()), "{at} in copy {copy}");
+            }
+            let all = tree.numbers(forest, PrefixId::aliases(copy, true), 1000, 99).unwrap();
+            assert_eq!(all.len(), highest.len());
+            trial.send([PrefixId::drop_aliases(SHARD, copy)]);
+            trial.copies = [copy + 1; _];
+            if copy < 4 {
+                trial.send(all.iter().map(|it| it.0.carried_to(copy + 1).raise(SHARD, it.1)));
+            }
+            if copy == 1 || copy == 4 {
+                trial.rig.flush(trial.rig.last());
+            }
+        }
+        assert!(trial.rig.tree.tables().0.numbers.is_empty());
     }
 }
 
