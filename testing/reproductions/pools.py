@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import re
 import subprocess
@@ -161,6 +162,8 @@ class Caller:
 
     def ask(self, request: Json) -> Json:
         assert self.child.stdin
-        self.child.stdin.write(lines([request]).encode())
-        self.child.stdin.flush()
+        # One that has ended gives the same answer, whether or not its pipe has closed yet.
+        with contextlib.suppress(BrokenPipeError):
+            self.child.stdin.write(lines([request]).encode())
+            self.child.stdin.flush()
         return next_line(self.child) or {"error": "ended"}
