@@ -19,7 +19,7 @@ from rig import TMP, Json, lines, within
 GROUPS = [f"g{n}" for n in range(8)]
 BULK_PER_S = 400
 LONGEST_COMMIT_S = 0.2
-# The only way that a move may fail with no fault, and only until the level has risen.
+# The only way that a move may fail with no fault, from a partition's first upgrade until the rise.
 BETWEEN_RELEASES = re.compile("was cancelled: .*(runs an older release|finish the upgrade first)")
 
 
@@ -66,6 +66,7 @@ class Traffic:
         self.moves, self.failed_moves, self.bulk = 0, [], collections.Counter()
         self.late_moves = 0
         self.crashes: list[str] = []
+        run(OLD, "retention", "set", *self.flags, "--groups", "--keys", "in/", "--after", "1h")
         self.feeds = {binary: self.follow(binary) for binary in (OLD, NEW)}
         expect(within(PATIENCE_S, lambda: all(self.feeds.values())), "a feed does not start")
         self.first_cursor = self.feeds[OLD][0]["cursor"]
@@ -145,7 +146,8 @@ class Traffic:
             self.moves += '"tenure"' in done.stdout
             say("moving", *where, done.stdout.strip() or done.stderr.strip())
             self.late_moves += has_risen and '"tenure"' in done.stdout
-            is_excused = not has_risen and BETWEEN_RELEASES.search(done.stderr)
+            has_begun = any(it.binary == NEW for crew in self.pool.partitions for it in crew)
+            is_excused = has_begun and not has_risen and BETWEEN_RELEASES.search(done.stderr)
             self.failed_moves += [done.stderr] * bool(done.returncode and not is_excused)
 
     def await_progress(self) -> None:
@@ -203,6 +205,7 @@ class Traffic:
         )
         counts = {v for it in held.values() for k, v in it.items() if not k.startswith("log/")}
         expect(counts == {"1"}, "something has applied twice")
+        expect(len(run(NEW, "retention", "list", *self.flags, "--groups")) == 1, "the rule is gone")
         return applied
 
     def check(self) -> None:

@@ -1,5 +1,5 @@
 """`backup` should not start a place afresh beneath a volume that has been unmounted: one that it has
-written to before, or one in /etc/fstab. Nor should a node that has never seen its place. Needs root.
+written to before, one in /etc/fstab, or one on a third. Nor should a node that has never seen its place. Needs root.
 """
 
 from isolation import isolate
@@ -23,6 +23,7 @@ from rig import (
     stop,
     system,
     verdict,
+    volume,
     within,
 )
 
@@ -42,11 +43,14 @@ linked.mkdir()
 (TMP / "link").symlink_to(linked)
 named = (f"{listed}/", TMP / "link", bound)
 (TMP / "fstab").write_text("".join(f"LABEL=absent {it} ext4 nofail 0 2\n" for it in named))
-points = (by_hand, listed, linked, bound)
+# The others are all on the store's file system, which is reason enough for a refusal.
+(apart := volume("apart", "ext4", "100M") / "point").mkdir()
+points = (by_hand, listed, linked, bound, apart)
 markers = [point / "NOT_MOUNTED" for point in points]
 system("mount", "--bind", TMP / "fstab", "/etc/fstab")
 
 places = [point / name for point in points for name in ("p0", "another/p0", "")]
+places.remove(apart)  # Nothing tells that from a folder that is meant.
 exits = [call("backup", "--dir", store, "--to", place).returncode for place in places]
 for marker in markers:
     marker.touch()

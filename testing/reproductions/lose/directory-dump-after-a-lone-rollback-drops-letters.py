@@ -3,17 +3,18 @@
 A letter arrives, and its lone receiver then starts on an earlier copy of its directory. Twenty seconds
 later the sender's directory is dumped, and then the receiver. If both exit 0, the receiver must have
 the letter, which its sender still keeps. With `control` the sender is restarted first.
+With `upgraded` the catalogue is of the previous release, and takes no notes.
 """
 
 import shutil
 import sys
 import time
 
-from pools import Pool
+from pools import chosen_pool
 
 from rig import TMP, call, lines, need, run, stop, verdict, within
 
-pool = Pool().form()
+pool = chosen_pool()
 sender, receiver = pool.group_in(0, "s"), pool.group_in(1, "r")
 ops = [{"op": "put", "lane": "", "key": "letter", "value": "v"}]
 

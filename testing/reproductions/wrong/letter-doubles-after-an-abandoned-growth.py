@@ -3,6 +3,7 @@
 A lone node's growth was given up. A snapshot is taken. It saves a commit and delivers its letter,
 but the reply is lost. It crashes, starts from the snapshot, and the client's own retry saves the
 commit. The receiver, in a healthy partition, must have one credit. With `control` it never grew.
+With `upgraded` the previous release wrote that disk, so no note shows its age.
 """
 
 from isolation import isolate
@@ -16,7 +17,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from pools import Caller, Pool
+from pools import Caller, chosen_pool
 
 from rig import (
     TMP,
@@ -43,7 +44,7 @@ def add(key):
 
 
 system("ip", "link", "set", "lo", "up")
-pool = Pool().form()
+pool = chosen_pool()
 sender, receiver = pool.group_in(1, "s"), pool.group_in(0, "r")
 if "control" not in sys.argv:
     new, grow = dict(zip("xy", free_addrs(2), strict=True)), ("cluster", "add-replicas")
