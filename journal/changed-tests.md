@@ -144,3 +144,32 @@ Testers that wrote none of these changes read them, except where noted.
 | `tenants/replay.py` | *Unknown* is excused with no `born` on a full disk | Sound: the manual states it |
 | `recoveries/alerts.py` | A frozen lone node raises `NoLeader`, not `NodeNotReady` | Fits 1154, but the manual's new sentence on `/readyz` **narrows** P371 |
 | The script of 1228 | It passes over a slow disk in the status, which failed it under load | Not read by another |
+
+## From 0.5.0 (797f5fd2) to d432885d
+
+A model that wrote none of these changes read them. It ran only the tests that it changed or put back.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The scripts of 1021 (`stuck/abandoned-*`), 1132, `lost-node-removes-the-recoverys-survivor` and `earlier-recovery-with-a-new-node-takes-the-partition` | They require or accept a stop and one `--keep`, where the partition had to go on | **Weaker, and so is the promise:** the return of a replaced survivor now stops a healthy partition, even with a catalogue. 1132 is closed by making its stop the rule. Stricter on wrong answers |
+| `a_lone_receiver_on_an_old_disk_is_dumped_only_once…` | Dumps the sender first, and takes any failure of the first dump | **Weaker, and so is the promise.** The first dump fails only since nothing serves the group. Once it is served, a dump exits 0 without the letter for about 2 s, where 0.5.0 waited. An erasure held in 7 of 7 runs |
+| `abandoned-recovery-keeps-the-backups` | Requires a fork and a take-over, where a plain restore had to give the last commit | **Weaker** in needing an operator. A later commit hid whether the last was ever backed up: it now restores the fork too |
+| `testing/upgrade calm` | Excuses a cancelled move | **Weaker** than its first form, and than 0.5.0's manual, which cancelled only one direction. It excused a move between two old partitions too, and no longer does |
+| `testing/recoveries/upgrade.py` | Deleted for `testing/upgrade` | Stricter on commits, feeds and levels. Its check of a retention rule is back. Its `lag` and `down` scenes have only the storm's random faults as heirs |
+| `erasure-during-an-upgrade-delivers-letters-twice` | Deleted | Back, from 0.5.0, since a partition may now be mixed. It still holds if letters are disowned at level 4, so it does not test that gate |
+| The other five deleted scripts, and two tests of nodes up to 0.4.0 | Deleted | Rightly: the changelog drops those releases |
+| The scripts of 1032, 1132, 1252 and 1259 | Left CI with their bugs | Back in CI |
+| Ten scripts of a lone node's old disk | Run the `force-recover` that the node asks for | The recovery passes over the code that they tested, unless they get `upgraded`. Four more of CI's cases now have that twin |
+| `dumps-drop-*`, and three tests of a feed's rollback | Start on 0.5.0, or with the catalogue down | As strict: that keeps their rollback unnoticed |
+| Ten scripts of unmounted volumes | Follow the new refusal | Their mount points are on the store's file system, which alone is refused, so their units and tables are inert. One now has a point on a third. No test names the refusal for the root file system |
+| promises `three-catalogue` | With no new leader, the doubtful election comes 11 s after the recovery | The old test was wrong: 0.5.0's manual gave the leaders 10 s too. As strict as that promise. Real nodes no longer meet that election within those 10 s |
+| promises `budgets` | A closed loop, for 5,000 commits a second | The old test counted the client's shedding. As strict: as many commits, whose errors count, and the same bounds. It no longer implies a rate, which no promise gave |
+| promises `unsynced-lone` | No log may lose what a checkpoint covered | Stricter. The old aim was bug 988 |
+| promises `three-cut`, `hot` and `scheduled` | The relay is a process, and the old catalogue is stopped | As strict |
+| `an_erasure_fails_if_it_misses_a_copy` | Replaced | Stricter. `erase-in-a-mixed-partition-misses-no-copy` keeps the refusal |
+| `a_client_that_knows_no_born…`, `conflict-with-no-born…` | A condition with no `born` is invalid | Rightly replaced, but 1185 is closed by refusing what 0.5.0 took. The changelog says so |
+| `only_changes_are_copied…` | 13 requests, for 11 | Weaker, by the cost of 1243's fix |
+| Tests of appends, of backups' rollbacks, of tokens and of abandoned restores | Follow their fixes | As strict, or stricter. `machine-that-went-back…` no longer checks the refusal's words |
+| `links_are_followed_but_not_through_a_volume_that_may_hang` | Deleted with its code | Rightly |
+| The simulations' storms, and the planted bugs | New cases, and renamed lines | As strict: no seed or limit changed |
+| `.ci/run` | Stages | It runs every command that it ran, and more |

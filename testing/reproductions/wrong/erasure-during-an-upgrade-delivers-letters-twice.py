@@ -5,6 +5,7 @@ sender. Then an old node leads, which must not deliver them again. With `control
 """
 
 import sys
+from collections import Counter
 
 from pools import Pool
 
@@ -35,6 +36,14 @@ def unread():
     return run("get", *pool.at, "--group", receiver, "unread")[0]["value"]
 
 
+def deliveries():
+    """To any group, since an old node that misread an outbox would invent its receiver."""
+    changes = run("watch", *pool.at, "--groups", "--from", start, "--no-follow")
+    ops = ((it["group"], op) for it in changes for op in it.get("ops", ()))
+    return [(group, op["key"]) for group, op in ops if group != sender]
+
+
+start = run("watch", *pool.at, "--groups", "--no-follow")[-1]["cursor"]
 for node in pool.nodes(1):  # So that some letters wait when the leader changes.
     stop(pool.children[node])
 letter = {"group": receiver, "ops": [{"op": "add", "lane": "", "key": "unread", "by": 1}]}
@@ -51,5 +60,6 @@ if "control" not in sys.argv:
     run("erase", *pool.at, "--group", sender)
 stop(pool.children[UPGRADED])
 run("get", *pool.at, "--group", sender, "k")
-within(6, lambda: unread() != "10")
-verdict(unread() == "10", f"after 10 letters the counter is {unread()}")
+within(6, lambda: deliveries() != [(receiver, "unread")] * 10, 0.5)
+came = Counter(deliveries())
+verdict(came == {(receiver, "unread"): 10} and unread() == "10", f"of 10 letters, {came} came")
