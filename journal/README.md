@@ -227,3 +227,4 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [leads](leads.md) | What testers tried without a find, and what they left |
 | [changed-tests](changed-tests.md) | The tests that the fixes after 0.4.0 changed, by a reader who wrote none |
 | [cost-after-0.4.0](cost-after-0.4.0.md) | What those fixes cost in speed, taken together |
+| [cost-after-0.5.0](cost-after-0.5.0.md) | What the fixes after 0.5.0 cost in speed, in the production setting |

@@ -33,3 +33,14 @@ machine whose load was 40 to 65 on 32 cores, so these are not figures of a quiet
 
 So the target of 5 s held in three failovers of five. In the two best, other commits' p99 was 60 and 76 ms in the second of the election, and at most 19 after it.
 A profile puts the thread of the passes at about 270,000 commits/s, by estimate, with a third of its time in cloning and freeing changes that no feed wants. The next step is to ask the index before the clone.
+
+**On [a quiet machine](cost-after-0.5.0.md)** of 32 cores, with nothing pinned, `d432885d`'s release build ran the same benchmark three times with a killed leader. The target held each time, and no message was missing.
+
+| Run | Seconds until the feeds were current | Longest lag, s | Other commits' p99 in the election's second, ms | In the worst second after it | In the load's first second |
+|---|---|---|---|---|---|
+| 1 | 4.4 | 3.5 | 142 | 38 | 148 |
+| 2 | 3.6 | 3.0 | 111 | 35 | 8 |
+| 3 | 4.3 | 3.3 | 142 | 49 | 21 |
+
+The worst second after the election was the fourth in each run, about when the feeds became current. In all other seconds that p99 was 5 to 13 ms.
+So idle cores did not beat the best crowded runs. A drain and a gateway's absence were not timed there.

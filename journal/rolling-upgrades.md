@@ -33,6 +33,9 @@ At floor 5 a membership is plain postcard, without the marks that each release h
 `testing/upgrade` starts a pool on the real 0.5.0. Its first calm run passed, and the longest commit took 103 ms on a loaded machine.
 With all of the release's cures, seven more runs by themselves on four cores gave 47, 49, 62, 104, 112, 156 and 979 ms. The last was under a load average of 250, and took 35 s to set up. Its cause was not traced, so the test now prints each long wait beside the moves and restarts. With three storms on the same cores, the longest, 1,150 ms, was a move's own pause.
 
+On [a quiet machine](cost-after-0.5.0.md) of 32 cores, with release builds of `797f5fd2` and `d432885d`, `testing/upgrade calm --timed` passed three times of three. The longest commits took 16, 49 and 37 ms, against its limit of 200.
+The load is light: a run had 2,316 to 2,463 letters, 3,600 to 3,840 puts, and five or six moves.
+
 `cargo bench -p shardroot --bench cluster -- upgrade OLD --rate 3000`, as a debug build on four cores of a shared machine, had no errors, and its longest commit took 42 ms.
 
 The cluster's simulation lets a replica say that it speaks only level 4, and strikes the last upgrade between the floor's proposal and its saving. 2,000 seeds passed. Four faults were then planted:
