@@ -126,7 +126,7 @@ export class Client {
     return this.#send(() => ({ kind: "get", shard: place(shard), key: data(key) }), options);
   }
 
-  /** `scan.limit` entries, unless the range ends first. A long scan spans several roots. */
+  /** `scan.limit` entries, unless the range ends first. They are all from one root. */
   scan(scan: Scan, options?: Options): Promise<Page> {
     return this.#send(() => scanFields(scan), options);
   }

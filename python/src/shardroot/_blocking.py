@@ -49,7 +49,7 @@ class Client(Handle):
         return self._run(Core.get, place(shard), encode(key))
 
     def scan(self, scan: Scan) -> Page:
-        """`scan.limit` entries, unless the range ends first. A long scan spans several roots."""
+        """`scan.limit` entries, unless the range ends first. They are all from one root."""
         return self._run(Core.scan, read_fields(scan))
 
     def read(self, reads: Sequence[Get | Scan]) -> Reads:

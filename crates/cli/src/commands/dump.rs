@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use shardroot_client::Client;
 use shardroot_store::observer::{Cursor, Observer, Selection, Snapshot, give_way};
@@ -115,8 +115,8 @@ impl Args {
     }
 
     /// Gives a whole dump ages if its keys expire. Other stores' stay the same for one root.
-    fn heeding_rules(self, has_rules: impl FnOnce() -> bool) -> Self {
-        Self { ages: self.has_ages() || (!self.no_ages && has_rules()), ..self }
+    fn heeding_rules(self, has_rules: impl FnOnce() -> Result<bool>) -> Result<Self> {
+        Ok(Self { ages: self.has_ages() || (!self.no_ages && has_rules()?), ..self })
     }
 
     fn has_ages(&self) -> bool {
@@ -197,9 +197,11 @@ fn print(args: Args, out: Output) -> Result<()> {
         Place::Dir(dir) => dump_dir(Observer::open(dir)?, args, out),
         Place::Remote(remote) => {
             let client = runtime::block_on(remote.connect())?;
-            // If the rules cannot be read, the keys are still given.
-            let rules = || runtime::block_on(client.retention()).is_ok_and(|it| !it.is_empty());
-            runtime::block_on(dump_cluster(&client, &args.heeding_rules(rules), out))
+            let has_rules = || {
+                let why = "cannot tell whether these keys expire: add --ages, or --no-ages";
+                Ok(!runtime::block_on(client.retention()).context(why)?.is_empty())
+            };
+            runtime::block_on(dump_cluster(&client, &args.heeding_rules(has_rules)?, out))
         }
     }
 }
@@ -216,7 +218,7 @@ fn observe(observer: &Observer, args: &Args) -> Result<Snapshot> {
 
 fn dump_dir(observer: Observer, args: Args, out: Output) -> Result<()> {
     let snapshot = &observe(&observer, &args)?;
-    let args = &args.heeding_rules(|| snapshot.may_have_rules());
+    let args = &args.heeding_rules(|| Ok(snapshot.may_have_rules()))?;
     let mut ranges = snapshot.select(&args.selection())?;
     let ages = args.has_ages().then(|| snapshot.ages()).transpose()?;
     let last = snapshot.last_key(&args.selection());
