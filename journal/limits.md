@@ -94,6 +94,19 @@ commit can tell the two apart.
 
 A second reader accepts this.
 
+## Three machines that go back to 0.5.0
+
+All of a partition's machines return to snapshots from before their upgrade, with the program of 0.5.0. In the first run they were never upgraded, and have lost power while the catalogue is down. In the second they were upgraded, and saved commits.
+They have the same bytes in both, and run only code that was released before notes existed. It elects a leader and serves without asking anybody, so no answer of an upgraded node can stop it (`bugs/1284`). A lone node does ask, and is refused.
+
+| Challenge | Why it fails |
+|---|---|
+| Have the catalogue refuse their lease | They were seen to serve 100 s after it had begun to refuse them |
+| Have clients refuse them | Only a client that has heard of the upgrade could. One that reaches only these nodes cannot tell the runs apart |
+| Have an upgraded node send them a map that replaces them | It must reach them first, and they serve until then. It would shorten the fault, and was not built |
+
+No second reader has checked this.
+
 ## A root whose reply the network loses
 
 The node writes a reply to its socket. In the first run it arrives, and the caller's word of that is lost. In the second the reply itself is lost. The node sees the same in both.
@@ -246,3 +259,4 @@ It still leaps by over 2^36 from the backups, by a drawn amount, and old clients
 The storms required even that one to pass, and 3 seeds of 321 reached the case. They now excuse it only if every store has been restored since and none has the record, and require that no `seq` is used twice.
 
 A second reader accepts this for backups by hand. A clock would also be unsafe, whatever its unit. With a schedule there is a way out: the places outlive the stores, so a revival could first write its `seq` there, and a restore read it.
+`cluster restore` now passes the newest backups of its destination (`bugs/1292`), so only a revival that no backup there has is left.

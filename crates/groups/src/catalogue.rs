@@ -250,6 +250,7 @@ impl<F: Fleet> Pool<F> {
                 found => ceilings.push(found?),
             }
         }
+        let seen = seen.max(self.0.backed_up_seq());
         let highest = ceilings.iter().flat_map(|it| &it.1).map(|it| it.value).fold(seen, Seq::max);
         let seq = highest + LEAP + self.0.random() % LEAP;
         for (site, last) in ceilings {

@@ -42,6 +42,11 @@ pub trait Fleet {
         0
     }
 
+    /// The highest `seq` that the backups had when the cluster was last restored, even to before that.
+    fn backed_up_seq(&self) -> shardroot_types::Seq {
+        0
+    }
+
     /// Whether this node is of `partition`, and callers' commits there wait for a second copy.
     fn awaits_copy(&self, _partition: u32) -> bool {
         false

@@ -75,7 +75,11 @@ impl Host {
             Ask::Numbers { copy, positions, from, limit } => {
                 Reply::Numbers(NumberPage::read(store, (copy, &positions), from, limit.into())?)
             }
-            Ask::Ahead(copy) => Reply::Ahead(numbers::shards_ahead(store, copy)?),
+            Ask::Ahead(copy) => {
+                let shards = numbers::shards_ahead(store, copy)?;
+                crate::level4::revivals::check_peers(store, &shards)?;
+                Reply::Ahead(shards)
+            }
             Ask::WasLone => {
                 let took = store.get(DEEDS_SHARD, records::LONE)?.is_some();
                 Reply::WasLone(took || crate::level4::doubts::was_lone(store))

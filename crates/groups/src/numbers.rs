@@ -8,10 +8,9 @@ use shardroot_types::commit::Number;
 use shardroot_types::numbers::PrefixId;
 use shardroot_types::{Op, Seq, ShardId};
 
-use crate::fleet::{Ask, Reply, reply};
 use crate::keys::Copy;
 use crate::records::{Part, Survey};
-use crate::{Fault, Fleet, Pool, Positions, Result};
+use crate::{Fleet, Pool, Positions, Result};
 
 /// A revival adds this part of its leap to each number: over 2^32, so more than a prefix can have lost.
 ///
@@ -31,7 +30,7 @@ pub struct Bookmark {
     id: PrefixId,
 }
 
-/// See [`Ask::Numbers`].
+/// See [`Ask::Numbers`](crate::fleet::Ask::Numbers).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NumberPage {
     /// The `seq` that it was read at.
@@ -63,11 +62,7 @@ impl<F: Fleet> Pool<F> {
         let mut markers = Vec::new();
         for (at, &(part, positions)) in won.iter().enumerate() {
             let (copy, by) = (part.copy, share(part));
-            let shards = match self.ask(survey.site, Ask::Ahead(copy)).await {
-                // Release 0.5.0 cannot say. It ignores the markers, and its peers may not.
-                Err(Fault::Refused(_)) => copy.all_shards().collect(),
-                reply => reply!(reply?, Reply::Ahead(shards) => shards),
-            };
+            let shards = self.shards_to_shift(survey.site, copy).await?;
             // To shift too many only makes their appends skip.
             let hull = Positions::from_iter([positions.hull()]);
             let is_scattered = shards.len() * positions.intervals().count() > MOST_MARKERS;
@@ -87,7 +82,7 @@ impl<F: Fleet> Pool<F> {
     }
 }
 
-/// See [`Ask::Ahead`]. A damaged shard must not keep the others from their revival.
+/// See [`Ask::Ahead`](crate::fleet::Ask::Ahead). A damaged shard must not keep the others from their revival.
 #[cfg(feature = "host")]
 pub(crate) fn shards_ahead(store: &shardroot_store::Store, copy: Copy) -> Result<Vec<ShardId>> {
     let (mut shards, damaged) = (Vec::new(), crate::Host::damaged(store));

@@ -112,6 +112,7 @@ impl<F: Fleet> Pool<F> {
                 has_heard_all = true;
                 continue;
             }
+            self.check_revivals(&scope, &surveys).await?;
             for survey in &mut surveys {
                 *survey = self.hold(survey, Hold { token, positions: scope.clone() }).await?;
             }
@@ -179,6 +180,17 @@ impl<F: Fleet> Pool<F> {
             rulings.push(Ruling { positions: lost, owner: None, verdict: Verdict::Lost });
         }
         Ok(rulings)
+    }
+
+    /// Fails if a copy that would be revived must wait for an upgrade, so that no store is held meanwhile.
+    async fn check_revivals(&self, scope: &Positions, surveys: &[Survey]) -> Result<()> {
+        let (wins, _) = decide(scope, surveys, &self.untaken(scope, surveys).await?);
+        for win in wins.iter().filter(|it| it.verdict == Verdict::Revived) {
+            let survey = surveys.iter().find(|it| it.site.partition == win.partition);
+            self.shards_to_shift(survey.expect("it has the part").site, win.part.value.copy)
+                .await?;
+        }
+        Ok(())
     }
 
     /// The moves whose seals leave some of `scope` unserved, and whose targets say that they have not

@@ -123,9 +123,26 @@ impl Archive {
 
     /// The store of partition `number`, as its last backup has it.
     pub fn last_store(&self, number: u32) -> Result<Option<Info>> {
+        Ok(self.last_backup(number)?.map(|it| it.info))
+    }
+
+    fn last_backup(&self, number: u32) -> Result<Option<Found>> {
         let Some(place) = Place::of_partition(&self.from, number)? else { return Ok(None) };
-        let found = Target::last_left(&place)?.map_or(Ok(None), |last| last.find(&place))?;
-        Ok(found.map(|it| it.info))
+        Ok(Target::last_left(&place)?.map_or(Ok(None), |last| last.find(&place))?)
+    }
+
+    /// The highest `seq` that a pool is known to have reached. A last backup that cannot be read must
+    /// not stop the restore of an earlier one.
+    pub fn highest_seq(&self) -> u64 {
+        let of = |it: &Placement| {
+            let last = self.last_backup(it.partition).unwrap_or_else(|why| {
+                tracing::warn!("appends may sort below those of partition {}: {why}", it.partition);
+                None
+            });
+            let last = last.filter(|it| it.info.is_pooled());
+            last.map_or(0, |it| it.head.seq).max(it.backed_up_seq)
+        };
+        self.map.placements.par_iter().map(of).max().unwrap_or(0)
     }
 
     /// Whether `roots`, which are of all partitions, lack a complete copy of some of a pool's positions.

@@ -122,6 +122,7 @@ impl Restore<'_> {
             block_on(try_join_all(restores.into_iter().map(restore)))?;
             nodes = block_on(self.meet())?;
         }
+        let plan = self.plan();
         block_on(async {
             // The roots were checked for each partition, which the seeds' labels could only repeat.
             let overrides = &Overrides { renumber: true, consent: Consent::to_any() };
@@ -131,7 +132,7 @@ impl Restore<'_> {
                 topology,
                 &nodes,
                 &[],
-                (self.plan(), pooled),
+                (plan, pooled),
                 (overrides, self.noting),
                 patience,
             )
@@ -306,7 +307,9 @@ impl Restore<'_> {
         let noted = self.archive.restarts.values().flatten().map(|it| it.generation);
         let known = Vec::from_iter(old.placements.iter().chain(&self.archive.catalogue));
         let restore = create::Recreation::after(&known, &Vec::from_iter(noted), Level::HIGHEST);
+        let backed_up_seq = self.archive.highest_seq();
         for plan in &mut map.placements {
+            plan.backed_up_seq = backed_up_seq;
             *plan = restore.of(Placement { intent: Some(self.intent()), ..plan.clone() });
             let retired = map::placement(old, plan.partition).and_then(|old| old.retired);
             if let Some(last) = retired.filter(|_| plan.hosts.is_empty()) {

@@ -8,3 +8,4 @@ const _: () = Level::FOUR.assert_spoken();
 pub mod doubts;
 pub(crate) mod numbers;
 pub(crate) mod recall;
+pub mod revivals;

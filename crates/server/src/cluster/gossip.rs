@@ -253,6 +253,7 @@ fn correction(
         former,
         intent: held.intent.filter(|intent| intent.restores && held.version == 0),
         unwitnessed: held.unwitnessed,
+        backed_up_seq: held.backed_up_seq,
         succeeds: held.succeeds,
         birth: if seat.birth == 0 { held.birth } else { seat.birth },
         ..Placement::default()

@@ -157,6 +157,10 @@ impl Fleet for Links {
         self.0.replica.map().partitions.iter().map(|it| it.generation).max().unwrap_or(0)
     }
 
+    fn backed_up_seq(&self) -> u64 {
+        self.0.replica.cluster_map().placements.iter().map(|it| it.backed_up_seq).max().unwrap_or(0)
+    }
+
     fn awaits_copy(&self, partition: u32) -> bool {
         self.0.standing().partition == partition && self.0.replica.awaits_copy()
     }

@@ -192,9 +192,12 @@ impl Pool for Rpc {
         let level = self.0.replica.store().map_or(Level::LOWEST, |store| store.levels().level);
         releases::check_call(request.get_ref(), level)?;
         self.0.check_caller(request.get_ref())?;
-        let pb::PoolCall { header, call, .. } = request.into_inner();
-        let call = records::decode(&call).map_err(status_of)?;
-        let answer = self.0.answer_call(&header.unwrap_or_default(), call).await?;
+        let pb::PoolCall { header, call, highest, .. } = request.into_inner();
+        let call: shardroot_groups::fleet::Call = records::decode(&call).map_err(status_of)?;
+        let answer = match shardroot_groups::level4::revivals::check_old_caller(&call.ask) {
+            Err(fault) if highest <= Level::FOUR.number() => Err(fault),
+            _ => self.0.answer_call(&header.unwrap_or_default(), call).await?,
+        };
         self.0.replica.await_note().await.map_err(Status::unavailable)?;
         Ok(Response::new(pb::PoolReply { reply: records::encode(&answer) }))
     }
