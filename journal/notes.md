@@ -38,9 +38,9 @@ With that, 1,001 seeds hold. They had 4,977 stops at a start and 2,257 while run
 
 On real nodes, three old disks that started without the catalogue served again after their leader had stopped, since the next leader had no note. Now every node asks until it has one, and the leader that finds out keeps its office.
 
-Two cases get through, and are in the guarantees. If every disk of the catalogue goes back with the node, nothing is left that knows; a test shows it, and 0.5.0's stubs did cover that case. And a machine that returns with its memory after the catalogue was recovered does not start, so it misses no list. Nor does the check of the root work once history has ended there.
+Two cases get through, and are in the guarantees. If every disk of the catalogue goes back with the node, nothing is left that knows; 0.5.0's stubs did cover that case, so it is open as bug 1286. And a machine that returns with its memory after the catalogue was recovered does not start, so it misses no list. Nor does the check of the root work once history has ended there.
 
 ## Cost
 
-A lone partition's letters and moves wait for one commit of the catalogue at each end, and stop while that is down. After a rollback, an identity that was put together by hand stays *unknown* where it was refused, as after a restore. And a dump of a receiver alone can lack a letter for the two seconds until it comes again, where the recall made it wait.
+A lone partition's letters and moves wait for one commit of the catalogue at each end, and stop while that is down. After a rollback, an identity that was put together by hand stays *unknown* where it was refused, as after a restore. A new epoch still needs a recall, or a dump of a receiver lacks a letter until it comes again (1285).
 Between two lone nodes, one pair of groups passed 220 and 353 letters a second, against 758 and 835 before. Those were debug builds on a busy machine.

@@ -1,6 +1,5 @@
-//! Tells senders that a lone node has started on a disk that 0.5.0 left, which may be an older copy.
-//!
-//! That release notes nothing in the catalogue, so nothing else shows that it may lack letters which it had.
+//! Tells senders that a lone node may lack letters which it had: it is in a new epoch, or has started on a
+//! disk that 0.5.0 left. That release notes nothing in the catalogue, so its disk may be an older copy.
 
 use shardroot_types::{Commit, DEEDS_SHARD};
 
@@ -12,7 +11,7 @@ use crate::{Fleet, Pool, Positions, Result};
 
 /// Stands in a partition that began to grow before its recall had ended.
 const UNENDED: &str = "pool/unended-recall";
-/// Stands in a store whose recall has ended under a release that takes notes. It needs no other.
+/// The epoch in which a recall has ended under a release that takes notes. That epoch needs no other.
 const ENDED: &str = "pool/ended-recall";
 
 impl<F: Fleet> Pool<F> {
@@ -28,10 +27,11 @@ impl<F: Fleet> Pool<F> {
         Ok(reply!(reply, Reply::Recall(left) => left))
     }
 
-    /// What to commit after the recall of a lone `partition`, unless its last has ended.
+    /// What to commit after the recall of a lone `partition`, unless that of its epoch has ended.
     pub async fn last_recall(&self, partition: u32) -> Result<Option<Commit>> {
-        let (_, ended) = self.record::<()>(partition, ENDED.into()).await?;
-        Ok(ended.is_none().then(|| Commit::new().record(ENDED, &())))
+        let (site, ended) = self.record::<u64>(partition, ENDED.into()).await?;
+        let epoch = site.origin.epoch;
+        Ok(ended.is_none_or(|it| it.value != epoch).then(|| Commit::new().record(ENDED, &epoch)))
     }
 
     /// Leaves the recall of `site` to all its later leaders.

@@ -1,5 +1,5 @@
-//! Has senders deliver again what a lone node may lack, when it starts on a disk that 0.5.0 has served
-//! from. That release takes no notes, so the disk may be an old copy. Its own lone nodes ask the same.
+//! Has senders deliver again what a lone node may lack: in each new epoch, and when it starts on a disk that
+//! 0.5.0 has served from. That release takes no notes, so the disk may be an old copy. Its own lone nodes ask the same.
 //!
 //! The node serves meanwhile, as letters may always be late. Only dumps and erasures of its groups wait.
 //! If its partition grows meanwhile, a record has each later leader do the same, until one has ended.
@@ -29,8 +29,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Recalls {
-    /// The receivers for which this node's has not ended, once it has begun.
-    left: Mutex<Option<Positions>>,
+    /// The epoch of this node's, and the receivers for which it has not ended, once it has begun.
+    left: Mutex<Option<(u64, Positions)>>,
     /// For the run of each other's, the `seq` at which this store doubted its arrivals.
     heard: Mutex<HashMap<u64, (Site, Seq)>>,
 }
@@ -43,16 +43,42 @@ pub(crate) async fn recall(service: &Arc<Service>) {
 /// Never begins on a node that is not lone.
 async fn recall_own(service: &Arc<Service>) {
     service.pooling.vouched.wait().await;
-    let (pool, show) = (service.pool(), |left| *service.pooling.recalls.left.lock() = Some(left));
+    let epoch = || service.replica.store().map(|it| it.info().epoch);
+    // A node that gives up a newer disk starts an epoch while it runs.
+    while service.has_led_alone() {
+        let Some(current) = epoch() else {
+            sleep(PAUSES[0]).await;
+            continue;
+        };
+        let recalled = async {
+            recall_in(service, current).await;
+            std::future::pending().await
+        };
+        let superseded = async {
+            while epoch().is_none_or(|it| it == current) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            () = recalled => {}
+            () = superseded => {}
+        }
+    }
+}
+
+async fn recall_in(service: &Arc<Service>, epoch: u64) {
+    let pool = service.pool();
+    let show = |left| *service.pooling.recalls.left.lock() = Some((epoch, left));
     let (view, end) = loop {
         if let Some(view) = led(service).await
+            && view.survey.site.origin.epoch == epoch
             && let Ok(end) = pool.last_recall(view.survey.site.partition).await
         {
             break (view, end);
         }
         sleep(PAUSES[0]).await;
     };
-    let Some(end) = end.filter(|_| service.may_be_from_old_release()) else {
+    let Some(end) = end.filter(|_| service.replica.store().is_none_or(|it| may_lack(&it))) else {
         return show(Positions::default());
     };
     let bequeath = async {
@@ -143,17 +169,21 @@ async fn ask_senders(service: &Arc<Service>, survey: &Survey, show: impl Fn(Posi
     show(Positions::default());
 }
 
+/// Whether `store` may ever have lost commits that took letters.
+fn may_lack(store: &Store) -> bool {
+    // A store is made in epoch 1.
+    store.info().epoch > 1 || was_lone(store)
+}
+
 impl Service {
     /// Whether the group `name` may lack letters that their senders count as arrived.
     pub(crate) fn awaits_letters(&self, name: &[u8]) -> bool {
-        let left = &self.pooling.recalls.left;
-        self.has_led_alone()
-            && left.lock().as_ref().is_none_or(|it| it.contains(Position::of(name)))
-            && self.may_be_from_old_release()
-    }
-
-    fn may_be_from_old_release(&self) -> bool {
-        self.replica.store().is_none_or(|store| was_lone(&store))
+        let is_left = |store: Store| {
+            let left = self.pooling.recalls.left.lock().clone();
+            let left = left.filter(|it| it.0 == store.info().epoch);
+            left.is_none_or(|it| it.1.contains(Position::of(name))) && may_lack(&store)
+        };
+        self.has_led_alone() && self.replica.store().is_none_or(is_left)
     }
 
     /// Answers `Ask::Recall`. It writes only if it has letters for those `receivers`.

@@ -278,9 +278,6 @@ fn a_lone_receiver_on_an_old_disk_is_dumped_only_once_its_letters_have_come_agai
     let refused = pool.call(&format!("dump --group={to} --timeout=3s")).run();
     pool.cluster.signal(0, Signal::CONT);
     assert!(!refused.status.success(), "it was dumped without its letter: {refused:?}");
-    // As after a restore, a sender's dump waits for its letters to come again.
-    pool.last(&format!("put --group={to} k v"));
-    pool.last(&format!("dump --group={from}"));
     assert_eq!(pool.last(&format!("dump --group={to}"))["key"], "n");
 }
 
