@@ -152,7 +152,7 @@ A model that wrote none of these changes read them. It ran only the tests that i
 | Test | Change | Verdict |
 |---|---|---|
 | The scripts of 1021 (`stuck/abandoned-*`), 1132, `lost-node-removes-the-recoverys-survivor` and `earlier-recovery-with-a-new-node-takes-the-partition` | They require or accept a stop and one `--keep`, where the partition had to go on | **Weaker, and so is the promise:** the return of a replaced survivor now stops a healthy partition, even with a catalogue. 1132 is closed by making its stop the rule. Stricter on wrong answers |
-| `a_lone_receiver_on_an_old_disk_is_dumped_only_once…` | Dumps the sender first, and takes any failure of the first dump | **Weaker, and so is the promise.** The first dump fails only since nothing serves the group. Once it is served, a dump exits 0 without the letter for about 2 s, where 0.5.0 waited. That was so when this was read. An erasure held in 7 of 7 runs |
+| `a_lone_receiver_on_an_old_disk_is_dumped_only_once…` | Dumps the sender first, and takes any failure of the first dump | **Weaker, and so is the promise.** The first dump fails only since nothing serves the group. Once it is served, a dump exits 0 without the letter for about 2 s, where 0.5.0 waited. That was so when this was read. The fix of bug 1285 then restored the promise, and the test no longer dumps the sender first. It still takes any failure of the first dump, and no second reader has seen it since. An erasure held in 7 of 7 runs |
 | `abandoned-recovery-keeps-the-backups` | Requires a fork and a take-over, where a plain restore had to give the last commit | **Weaker** in needing an operator. A later commit hid whether the last was ever backed up: it now restores the fork too |
 | `testing/upgrade calm` | Excuses a cancelled move | **Weaker** than its first form, and than 0.5.0's manual, which cancelled only one direction. It excused a move between two old partitions too, and no longer does. Before the rise it also repeats a move that is refused for itself (1331), whichever release refused |
 | `testing/recoveries/upgrade.py` | Deleted for `testing/upgrade` | Stricter on commits, feeds and levels. Its check of a retention rule is back. Its `lag` and `down` scenes have only the storm's random faults as heirs |

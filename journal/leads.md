@@ -222,3 +222,20 @@ A writer that has had no answer may move `born` on, so that is within the promis
 `salvage-keeps-commits-that-it-cannot-read` could not tell. `protocol/erasures.py --slow --seed 3` found values in shards' logs before the fix of 1237, and has not been run to its end since.
 
 **Left:** `confirm` lacks the check for a closed store that `force-recover` has. `testing/recoveries` forgets when a commit was saved once it has checked it, and so can report a false loss with a long period.
+
+## After the fixes of 0.5.0's losses
+
+Three testers attacked them, and found bugs 1264 to 1267, 1283, 1284, 1291, 1292 and 1375. These leads come from reading, and nobody has tried them.
+
+- **No tester has attacked** the fixes of 1266, 1268, 1284, 1285, 1290, 1291, 1292, 1374 or 1375, a rollback with memory (1113), or letters and ranges across a dispute.
+- A recreation whose backup volume is unmounted seems to write no note, and to say nothing. `dump --from` seems to ignore such notes.
+- A token of `force-recover` names no era, so an old one may accept a later loss.
+- A full disk or damage in a shard's first flush after the upgrade may skip the learning of its numbers.
+- If a copy's parts are revived in separate reconciles, and then restored again, an aliased prefix (1290) may append below its lost appends.
+- `erase` rewrites kept letters, which a full disk may refuse.
+- `apply` is known again by its first line, so a rerun with only the rest of its input shuts nothing out (1315).
+- A lone node's snapshot from before `add-catalogue`, a move's target that is rolled back, and a plain lone partition that goes back to 0.5.0 after level 5.
+- For up to 10 s after a catalogue's forced recovery, `cluster status --check` passes though that has no list of voters.
+
+**Failed, and not traced:** two tests of groups each found once that a node had gone when they signalled it. One then passed 118 runs. A tester's nodes died of `SIGHUP` until it used `setsid`, so the guess is a shell that ended while a node was paused.
+`cluster-restore-ignores-memory` once made no backup in 60 s on overloaded cores. One upgrade had a commit of 979 ms at a load average of 250.
