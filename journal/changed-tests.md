@@ -173,3 +173,10 @@ A model that wrote none of these changes read them. It ran only the tests that i
 | `links_are_followed_but_not_through_a_volume_that_may_hang` | Deleted with its code | Rightly |
 | The simulations' storms, and the planted bugs | New cases, and renamed lines | As strict: no seed or limit changed |
 | `.ci/run` | Stages | It runs every command that it ran, and more |
+
+Two more changed after that reading, and have had no second reader:
+
+| Test | Change | Why |
+|---|---|---|
+| `test_only_a_writer_may_spend_a_number_and_only_in_the_pool` | Spends a drawn name's number, and checks that a chosen name's is invalid | Bug 1282 forbids the chosen name to a limited certificate |
+| `stuck/no-reads-beside-a-follower-with-failing-flushes` | Either sound node may lead when the fault begins | Its leader once changed during the load, on a crowded machine, and it could not tell. That change was not traced |

@@ -100,8 +100,15 @@ def test_a_node_denies_every_call_that_does_not_stay_in_the_granted_groups(pool)
 
 
 def test_only_a_writer_may_spend_a_number_and_only_in_the_pool(pool):
-    hollow = CALLS["Store/Commit"](commit={"id": {"client": b"api", "number": 9}})
-    messages = dict.fromkeys(["Store/Commit", "Store/CommitStream"], hollow.SerializeToString())
+    def hollow(name):
+        request = CALLS["Store/Commit"](commit={"id": {"client": name, "number": 9}})
+        return request.SerializeToString()
+
+    # Other callers may choose this name, so a limited certificate cannot spend its numbers.
+    with pytest.raises(AssertionError) as refused:
+        allowed(pool, {"Store/Commit": hollow(b"api")})
+    assert refused.value.__context__.code() == grpc.StatusCode.INVALID_ARGUMENT
+    messages = dict.fromkeys(["Store/Commit", "Store/CommitStream"], hollow(b"5e" * 12))
     assert allowed(pool, messages) == messages.keys()
     assert allowed(pool, messages, "reader") == allowed(pool, messages, addr=pool.plain) == set()
 

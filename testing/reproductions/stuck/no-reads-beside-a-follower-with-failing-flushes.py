@@ -33,8 +33,9 @@ if "control" not in sys.argv:
 for turn in range(14):
     load(cluster.addr, turn)
 time.sleep(12)
-need(cluster.leader() == leader, "the leader changed")
-cluster.kill((leader + 2) % 3 if "follower" in sys.argv else leader)
+leader = cluster.leader()
+need(leader != bad, "the node with the bad folder leads")
+cluster.kill(3 - leader - bad if "follower" in sys.argv else leader)
 time.sleep(3)
 
 

@@ -1,4 +1,4 @@
-//! Release 0.5.0 shifts no [numbers](crate::numbers) in a revival, and drops the markers that do.
+//! Release 0.5.0 shifts no numbers in a revival, and drops the markers that do.
 //!
 //! Any copy may lead later, so a revival waits until all its copies would keep them. Only an upgraded
 //! leader can show that it needs none.
