@@ -152,7 +152,7 @@ A model that wrote none of these changes read them. It ran only the tests that i
 | Test | Change | Verdict |
 |---|---|---|
 | The scripts of 1021 (`stuck/abandoned-*`), 1132, `lost-node-removes-the-recoverys-survivor` and `earlier-recovery-with-a-new-node-takes-the-partition` | They require or accept a stop and one `--keep`, where the partition had to go on | **Weaker, and so is the promise:** the return of a replaced survivor now stops a healthy partition, even with a catalogue. 1132 is closed by making its stop the rule. Stricter on wrong answers |
-| `a_lone_receiver_on_an_old_disk_is_dumped_only_once…` | Dumps the sender first, and takes any failure of the first dump | **Weaker, and so is the promise.** The first dump fails only since nothing serves the group. Once it is served, a dump exits 0 without the letter for about 2 s, where 0.5.0 waited. That was so when this was read. The fix of bug 1285 then restored the promise, and the test no longer dumps the sender first. It still takes any failure of the first dump, and no second reader has seen it since. An erasure held in 7 of 7 runs |
+| `a_lone_receiver_on_an_old_disk_is_dumped_only_once…` | Dumps the sender first, and takes any failure of the first dump | **Weaker, and so is the promise.** The first dump fails only since nothing serves the group. Once it is served, a dump exits 0 without the letter for about 2 s, where 0.5.0 waited. That was so when this was read. The fix of bug 1285 then restored the promise, and the test no longer dumps the sender first. The table below has the verdict on that form. An erasure held in 7 of 7 runs |
 | `abandoned-recovery-keeps-the-backups` | Requires a fork and a take-over, where a plain restore had to give the last commit | **Weaker** in needing an operator. A later commit hid whether the last was ever backed up: it now restores the fork too |
 | `testing/upgrade calm` | Excuses a cancelled move | **Weaker** than its first form, and than 0.5.0's manual, which cancelled only one direction. It excused a move between two old partitions too, and no longer does. Before the rise it also repeats a move that is refused for itself (1331), whichever release refused |
 | `testing/recoveries/upgrade.py` | Deleted for `testing/upgrade` | Stricter on commits, feeds and levels. Its check of a retention rule is back. Its `lag` and `down` scenes have only the storm's random faults as heirs |
@@ -174,9 +174,12 @@ A model that wrote none of these changes read them. It ran only the tests that i
 | The simulations' storms, and the planted bugs | New cases, and renamed lines | As strict: no seed or limit changed |
 | `.ci/run` | Stages | It runs every command that it ran, and more |
 
-Two more changed after that reading, and have had no second reader:
+These changed after that reading. A tester that wrote none of them read them, and ran none.
 
-| Test | Change | Why |
+| Test | Change | Verdict |
 |---|---|---|
-| `test_only_a_writer_may_spend_a_number_and_only_in_the_pool` | Spends a drawn name's number, and checks that a chosen name's is invalid | Bug 1282 forbids the chosen name to a limited certificate |
-| `stuck/no-reads-beside-a-follower-with-failing-flushes` | Either sound node may lead when the fault begins | Its leader once changed during the load, on a crowded machine, and it could not tell. That change was not traced |
+| `a_lone_receiver_on_an_old_disk_is_dumped_only_once…` (1285) | The put and the sender's dump before the last dump are gone | Stricter than the form above, and its last check is 0.5.0's again. Still **weaker** than 0.5.0's: the first dump may fail for any reason, and does so since nothing serves the group. So nothing forces a dump between the revival and the letter's return, which the last dump meets only by timing |
+| `wrong/revival-on-the-last-release-reuses-numbers` (1291) | No older test changed. Against its finder's script, it accepts a revival that waits and names the upgrade, and adds `follower` | Rightly replaced, since the fix is that wait. The verdict is the same, and it must be the lingering copy that serves. Slightly **weaker** twice: `control` is gone, and a failure of the `compact` that sets the trigger goes unnoticed |
+| `testing/upgrade` (1331) | Before the rise, a move that is refused for a move to its own target is run once more | Rightly replaced for a node of 0.5.0, which keeps the bug, and the second run is judged as before. Slightly **weaker** in excusing an upgraded node too. The simulation's new test covers that one at each step |
+| `test_only_a_writer_may_spend_a_number_and_only_in_the_pool` | Spends a drawn name's number, since bug 1282 forbids a chosen name to a limited certificate | As strict: the same three callers and verdicts. It also requires that the chosen name is invalid, though only through `Commit` |
+| `stuck/no-reads-beside-a-follower-with-failing-flushes` (493) | Either sound node may lead when the fault begins | As strict: the same load, waits and verdict, and it still kills a sound node of the right role. A change of leader during the load gave "cannot tell", and now passes unseen. The one that was seen, on a crowded machine, was not traced |
