@@ -33,10 +33,10 @@ pub struct LoadArgs {
     /// Commits to save before the run [default: 0, or 500000 for reads alone]
     #[arg(long, value_name = "N")]
     pub preload: Option<u64>,
-    /// Reads for each commit [default: 0.01; queue 0.2; customer, history and sprawl 5; other mixes 2]
+    /// Reads for each commit [default: 0.01; queue 0.2; medley 3; archive, customer, history, sprawl and uneven 5; other mixes 2]
     #[arg(long, value_name = "X", value_parser = not_negative)]
     pub reads: Option<f64>,
-    /// The share of reads that are scans [default: 0.1; queue 0.9; history 0.13; crowd and fanout 0.25]
+    /// The share of reads that are scans [default: 0.1; queue 0.9; archive, history and uneven 0.13; medley 0.2; crowd, fanout and rush 0.25]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub scans: Option<f64>,
     /// Entries in a scan [default: 20, or 50 for reads alone]
@@ -45,7 +45,7 @@ pub struct LoadArgs {
     /// Write only the first N shards
     #[arg(long, value_name = "N")]
     pub use_shards: Option<NonZeroU32>,
-    /// Conversations, each with at most one commit in flight [default: 65536; queue and reads 4096; history and edits 8192]
+    /// Conversations, each with at most one commit in flight [default: 65536; queue and reads 4096; archive, edits, history and uneven 8192]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     pub conversations: Option<u32>,
     /// Generator threads [default: one for each 100,000 requests a second]

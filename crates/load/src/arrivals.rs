@@ -19,6 +19,8 @@ pub(crate) enum Rhythm {
     Steady,
     Swing,
     Bursts,
+    /// Bursts on a swing.
+    Both,
 }
 
 impl Rhythm {
@@ -28,6 +30,7 @@ impl Rhythm {
             Self::Steady => 1.0,
             Self::Swing => 1.5,
             Self::Bursts => BURST_SHARE / BURST_LENGTH,
+            Self::Both => Self::Swing.peak() * Self::Bursts.peak(),
         }
     }
 }
@@ -67,6 +70,7 @@ impl Arrivals {
             Rhythm::Steady => self.steady,
             Rhythm::Swing => swing(self.steady),
             Rhythm::Bursts => squeeze(self.steady),
+            Rhythm::Both => squeeze(swing(self.steady)),
         };
         self.due = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
     }

@@ -41,6 +41,10 @@ pub enum Workload {
     Uneven,
     /// `fanout` in bursts, with pages from deep in long conversations
     Rush,
+    /// `history` and `edits`; one commit in 100 imports or deletes a hundred messages or more
+    Archive,
+    /// All at once: `archive`, with bursts, a room that half post to, queues and wide commits
+    Medley,
 }
 
 /// What a workload is made of. The default is the standard load.
@@ -60,8 +64,8 @@ pub(crate) struct Traits {
     pub wide: f64,
     /// The share of conversations whose home is shard 0.
     pub hot: f64,
-    /// The kind of the conversations that are not plain, and their share of all.
-    pub unusual: Option<(Kind, f64)>,
+    /// The kinds of conversations that are not plain, each with its share of those that are left.
+    pub unusual: &'static [(Kind, f64)],
 }
 
 /// How long messages are.
@@ -95,6 +99,8 @@ pub(crate) enum Kind {
     Scattered,
     /// Appended to the one room that all members share.
     Member,
+    /// In blocks, which are imported and deleted whole.
+    Archive,
 }
 
 /// Which reads go with the commits.
@@ -130,6 +136,10 @@ impl Workload {
             Self::Edits | Self::EditsScattered => {
                 Mix { reads_per_commit: 2.0, deep: 0.5, recent: 0.5, ..sample }
             }
+            Self::Archive => {
+                Mix { reads_per_commit: 5.0, scans: 0.13, deep: 0.5, recent: 0.75, ..sample }
+            }
+            Self::Medley => Mix { reads_per_commit: 3.0, scans: 0.2, deep: 0.25, ..sample },
             _ => sample,
         }
     }
@@ -140,6 +150,7 @@ impl Workload {
             // Few enough that each queue leaves a long trail of deletes, and each scan is full.
             Self::Queue | Self::Reads => 4096,
             Self::History | Self::Uneven | Self::Edits | Self::EditsScattered => 8192,
+            Self::Archive => 8192,
             // Three times the counters that a node on 8 GiB keeps.
             Self::Sprawl => 1 << 22,
             _ => 65_536,
@@ -156,7 +167,7 @@ impl Workload {
             ..standard
         };
         let edits = Traits { revisions: Revisions::Old, ..customer };
-        let fanout = Traits { wide: 0.002, unusual: Some((Kind::Queue, 0.5)), ..customer };
+        let fanout = Traits { wide: 0.002, unusual: &[(Kind::Queue, 0.5)], ..customer };
         match self {
             Self::Standard | Self::Reads => standard,
             Self::Even => Traits { even: true, ..standard },
@@ -164,24 +175,45 @@ impl Workload {
             Self::Hot => Traits { hot: 0.9, ..standard },
             Self::Bursts => Traits { rhythm: Rhythm::Bursts, ..standard },
             Self::Wide => Traits { even: true, wide: 1.0, ..standard },
-            Self::Queue => Traits { unusual: Some((Kind::Queue, 1.0)), ..standard },
+            Self::Queue => Traits { unusual: &[(Kind::Queue, 1.0)], ..standard },
             Self::Big => Traits { sizes: Sizes::SomeHuge, ..standard },
             Self::Conditions => Traits { counters: true, conditions: true, ..standard },
             Self::History => Traits { rhythm: Rhythm::Swing, ..customer },
             Self::Crowd => {
-                Traits { rhythm: Rhythm::Bursts, unusual: Some((Kind::Member, 0.8)), ..customer }
+                Traits { rhythm: Rhythm::Bursts, unusual: &[(Kind::Member, 0.8)], ..customer }
             }
             Self::Fanout => fanout,
             Self::Rush => Traits { rhythm: Rhythm::Bursts, ..fanout },
             Self::Uneven => Traits {
                 rhythm: Rhythm::Swing,
                 hot: 0.6,
-                unusual: Some((Kind::Queue, 0.25)),
+                unusual: &[(Kind::Queue, 0.25)],
                 ..fanout
             },
-            Self::Edits => Traits { unusual: Some((Kind::Import, 0.25)), ..edits },
-            Self::EditsScattered => Traits { unusual: Some((Kind::Scattered, 1.0)), ..edits },
+            Self::Edits => Traits { unusual: &[(Kind::Import, 0.25)], ..edits },
+            Self::EditsScattered => Traits { unusual: &[(Kind::Scattered, 1.0)], ..edits },
+            Self::Archive => Traits {
+                rhythm: Rhythm::Swing,
+                unusual: &[(Kind::Archive, 0.01), (Kind::Import, 0.25)],
+                ..edits
+            },
+            Self::Medley => Traits {
+                rhythm: Rhythm::Both,
+                wide: 0.002,
+                unusual: &[
+                    (Kind::Archive, 0.01),
+                    (Kind::Member, 0.5),
+                    (Kind::Queue, 0.3),
+                    (Kind::Import, 0.25),
+                ],
+                ..edits
+            },
         }
+    }
+
+    /// Whether some of its conversations write under one prefix.
+    pub fn has_a_room(self) -> bool {
+        self.traits().unusual.iter().any(|&(kind, _)| kind == Kind::Member)
     }
 }
 

@@ -6,6 +6,7 @@
 //! however long the run: the answer must be the script's for some `n` between what was saved when
 //! the read left and what was sent when it came back.
 
+mod archive;
 mod author;
 mod questions;
 mod room;
@@ -117,7 +118,8 @@ impl Chat {
             return (Request::Reads(vec![read]), Ticket::Tail(tail));
         }
         let question = if is_scan && self.rng.random_bool(mix.deep) {
-            Question::Page { limit: DEEP_PAGE, below: Some(self.rng.random_range(..=last)) }
+            let limit = if author.kind == Kind::Archive { archive::EXPORT_PAGE } else { DEEP_PAGE };
+            Question::Page { limit, below: Some(self.rng.random_range(..=last)) }
         } else if is_scan {
             Question::Page { limit: mix.scan_limit, below: None }
         } else if recent.is_some() {
@@ -132,6 +134,12 @@ impl Chat {
             // Of a member's messages, only the last has a key that is known.
             Question::Message(_) if author.kind == Kind::Member && then.last_seq > 0 => {
                 Question::Post(last, then.last_seq)
+            }
+            Question::Message(step) if author.kind == Kind::Archive => {
+                Question::Message(archive::sample(step))
+            }
+            Question::Page { limit, below } if author.kind == Kind::Archive => {
+                Question::Page { limit, below: below.map(archive::sample) }
             }
             question => question,
         };

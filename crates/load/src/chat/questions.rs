@@ -3,6 +3,7 @@
 use rand::prelude::*;
 use shardroot_store::{Bytes, Read, Scan, Seq, ShardId, appended_key};
 
+use super::archive;
 use super::author::{Author, Choice, Key, NOTE_BYTES, PREFIX_BYTES};
 use super::script::{Fate, Script};
 use crate::workload::Kind;
@@ -13,6 +14,7 @@ const NEWS: usize = 2;
 /// Something to read of a conversation.
 #[derive(Clone, Copy)]
 pub(crate) enum Question {
+    /// The message of a step, or in an archive the one with this id.
     Message(u32),
     /// The message that a step posted to the room, at this `seq`.
     Post(u32, Seq),
@@ -119,17 +121,19 @@ impl Script {
                 last.map(|step| appended(b'f', author.news(step), step)).collect()
             }
             Question::Page { limit, below } => {
-                let paged = author.paged(self.kept(author, steps), below);
-                paged.filter_map(message).take(limit).collect()
+                let kept = match author.kind {
+                    Kind::Archive => archive::ids(0..steps),
+                    _ => self.kept(author, steps),
+                };
+                author.paged(kept, below).filter_map(message).take(limit).collect()
             }
         }
     }
 
     fn message(&self, author: Author, step: u32, steps: u32) -> Option<Expected> {
-        if !self.kept(author, steps).contains(&step) {
-            return None;
-        }
         let (text, written_by) = match self.fate(author, step).filter(|&(_, at)| at < steps) {
+            _ if author.kind == Kind::Archive => (Choice::Text, archive::importer(step, steps)?),
+            _ if !self.kept(author, steps).contains(&step) => return None,
             Some((Fate::Deleted, _)) => return None,
             Some((Fate::Edited, at)) => (Choice::Edit, at),
             None => (Choice::Text, step),

@@ -43,8 +43,8 @@ impl Script {
     pub(super) fn author(&self, name: u64, seed: u64) -> Author {
         // The seed itself starts the choices of step 0.
         let mut rng = SmallRng::seed_from_u64(!seed);
-        let unusual = self.traits.unusual.filter(|&(_, share)| rng.random_bool(share));
-        let kind = unusual.map_or(Kind::Plain, |(kind, _)| kind);
+        let unusual = self.traits.unusual.iter().find(|&&(_, share)| rng.random_bool(share));
+        let kind = unusual.map_or(Kind::Plain, |&(kind, _)| kind);
         let hot = kind == Kind::Member || rng.random_bool(self.traits.hot);
         Author { name, seed, kind, home: if hot { HOT_SHARD } else { self.shards.draw(&mut rng) } }
     }
@@ -52,13 +52,17 @@ impl Script {
     pub(super) fn commit(&self, author: Author, step: u32) -> Commit {
         let (shard, shards) = (author.home, self.shards_of(author, step));
         let mut ops = Vec::with_capacity(shards.len() + 3);
-        ops.push(if author.kind == Kind::Member {
-            let value = self.post(author.seed, step).into();
-            Op::Append { shard, prefix: self.room.clone(), value }
-        } else {
-            let value = self.text(author.rng(step, Choice::Text)).into();
-            Op::Put { shard, key: author.message(step), value }
-        });
+        match author.kind {
+            Kind::Member => {
+                let value = self.post(author.seed, step).into();
+                ops.push(Op::Append { shard, prefix: self.room.clone(), value });
+            }
+            Kind::Archive => self.archive(author, step, &mut ops),
+            _ => {
+                let value = self.text(author.rng(step, Choice::Text)).into();
+                ops.push(Op::Put { shard, key: author.message(step), value });
+            }
+        }
 
         // All of a step's notes share one key and one buffer.
         let (key, notes) = (author.key(b'n', step), author.notes(step, shards.len() - 1));
@@ -185,7 +189,7 @@ impl Script {
     /// The messages that were put and have not expired, once `steps` commits have applied.
     pub(super) fn kept(&self, author: Author, steps: u32) -> Range<u32> {
         let first = match author.kind {
-            Kind::Member => return 0..0,
+            Kind::Member | Kind::Archive => return 0..0,
             Kind::Queue => steps.saturating_sub(QUEUE_DEPTH),
             Kind::Plain if self.traits.revisions != Revisions::None => {
                 let keep = if author.seed.is_multiple_of(4) { EXPIRE_EVERY } else { 4096 };

@@ -54,6 +54,7 @@ fn each_planted_fault_is_caught() {
         (Fault::KeepsDeleted, Workload::Edits),
         (Fault::KeepsDeleted, Workload::EditsScattered),
         (Fault::KeepsDeleted, Workload::Fanout),
+        (Fault::KeepsDeleted, Workload::Medley),
         (Fault::LosesAnAppend, Workload::Customer),
         (Fault::LosesAnAppend, Workload::Crowd),
         (Fault::PageLacksItsFirst, Workload::Crowd),
@@ -64,6 +65,24 @@ fn each_planted_fault_is_caught() {
         let report = drive_on(1, &Model::new(Some(fault)), workload, 6000);
         assert!(report.wrong > 0 && report.first_wrong.is_some(), "{fault:?} got through");
     }
+}
+
+#[test]
+fn archives_are_imported_and_deleted_in_bulk_and_checked() {
+    let drive = |model: &Model| {
+        let plan = Plan { conversations: 400, ..Plan::new(Workload::Archive, SHARDS, 7) };
+        let mix = Mix { reads_per_commit: 2.0, scans: 0.5, ..Workload::Archive.mix() };
+        let phase = Phase { pace: Pace::InFlight(16), length: Length::Requests(20_000), mix };
+        Generator::new(&plan).run(model, phase, Control::default())
+    };
+    let model = Model::new(None);
+    let report = drive(&model);
+    assert_eq!((report.wrong, report.errors), (0, 0), "{report:?}");
+    let most = |is_wanted: fn(&&Op) -> bool| {
+        model.commits().iter().map(|it| it.ops.iter().filter(is_wanted).count()).max()
+    };
+    assert!(most(|op| matches!(op, Op::Put { .. })) > Some(100));
+    assert_eq!(most(|op| matches!(op, Op::Delete { .. })), Some(200));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
-use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target, Workload};
+use shardroot_load::{Control, Library, LoadArgs, Report, Second, Target};
 
 use self::trace::Trace;
 use crate::groups::traffic::{self, Tenants};
@@ -63,7 +63,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         bail!("--start-at has passed; give a later time, such as $(($(date +%s) + 5))");
     }
     ensure!(
-        args.groups.is_none() || args.load.workload != Workload::Crowd,
+        args.groups.is_none() || !args.load.workload.has_a_room(),
         "this workload's conversations share keys, so they cannot be in different groups"
     );
     let stop = Arc::new(AtomicBool::new(false));
