@@ -10,14 +10,19 @@ def count(pid: int, file: str, field: str) -> int:
     return int(Path(f"/proc/{pid}/{file}").read_text().partition(f"\n{field}:")[2].split()[0])
 
 
+def children(pid: int) -> Iterator[int]:
+    for listed in Path(f"/proc/{pid}/task").glob("*/children"):
+        with suppress(OSError):  # the thread has ended
+            yield from map(int, listed.read_text().split())
+
+
 def memory_bytes(pid: int, field: str = "VmHWM") -> int:
     """That field of its status, with what its helpers have now. Their mapped logs are left out,
     since the page cache would hold those anyway."""
     kib = count(pid, "status", field)
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
+    for helper in children(pid):
         with suppress(OSError, IndexError):  # it has ended
-            for helper in map(int, children.read_text().split()):
-                kib += count(helper, "status", "RssAnon") + count(helper, "status", "VmPTE")
+            kib += count(helper, "status", "RssAnon") + count(helper, "status", "VmPTE")
     return kib << 10
 
 

@@ -3,7 +3,6 @@
 //!     cargo bench -p shardroot --bench cluster -- faults [SECONDS [SCENARIO...]]
 //!     cargo bench -p shardroot --bench cluster -- feeds [kill|drain|reconnect] --help
 //!     cargo bench -p shardroot --bench cluster -- fleet NODES [tls]
-//!     cargo bench -p shardroot --bench cluster -- pinned --help
 //!     cargo bench -p shardroot --bench cluster -- growth [--fill SECONDS] [--client BINARY]
 //!     cargo bench -p shardroot --bench cluster -- upgrade OLD_BINARY
 
@@ -11,14 +10,12 @@ mod faults;
 mod feeds;
 mod fleet;
 mod migrations;
-mod pinned;
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/cli/fleet/rig.rs"]
 mod rig;
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../../tests/cli/support.rs"]
 mod support;
-mod trial;
 
 use std::fs;
 use std::time::Duration;
@@ -42,8 +39,6 @@ enum Benchmark {
         #[arg(value_parser = ["tls"])]
         tls: Option<String>,
     },
-    /// Three copies, each held to a few cores, with 1 ms added to every fsync
-    Pinned(pinned::Args),
     /// A lone node grows to three under the standard load
     Growth(migrations::Growth),
     /// Two busy partitions go from the last release to this one, a node at a time
@@ -61,7 +56,6 @@ fn main() {
         Benchmark::Fleet { nodes, tls } => fleet::run(nodes, tls.is_some()),
         Benchmark::Growth(args) => args.run(),
         Benchmark::Upgrade(args) => args.run(),
-        Benchmark::Pinned(args) => pinned::run(args),
     }
 }
 

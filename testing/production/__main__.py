@@ -1,0 +1,121 @@
+"""The production setting, from which every headline figure comes. It needs root.
+
+    python3 testing/production 2:customer:25000 4:fanout:25000:1GiB --server OLD --server NEW
+
+Three copies each have their own cores and their own ext4 with a journal, 4 GiB of memory, and 1 ms
+added to every fsync. Other cores load them over loopback, in an open loop, and check every answer.
+A setting is CORES:WORKLOAD:RATE, with cores for each copy. Loads with reads go through a pool
+with 1,000 groups unless `:plain` follows, and a last part such as `:1GiB` sets the memory.
+
+Each run prints a line, and a summary comes last. Waits are in ms, and count from when a request
+was due. `reads` is their p99. `start` is the first five seconds, and `steady` the rest, whose
+`usual` is the median second's p99 and whose `slow` counts the seconds that missed. Then come each
+copy's CPU for a commit and the share of its cores that was busy, leader first, the leader's disk
+bytes for a commit, and the most memory of any. A run marked † measured the machine: the generator
+was `late`, the host had `stolen` cores, or the generator had none of its own.
+"""
+
+import argparse
+import dataclasses
+import os
+import random
+import signal
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))  # For `harness`.
+
+import trial
+from result import Result, summary
+from setting import HEADLINES, Setting
+
+from harness.disks import keep_mounts_apart
+
+# A search ends when a rate that holds and one that does not are this close.
+CLOSE_ENOUGH, LOWEST_RATE = 1.1, 1000
+
+
+def cpu_list(text: str) -> list[int]:
+    spans = [[int(end) for end in span.split("-")] for span in text.split(",")]
+    return [cpu for span in spans for cpu in range(span[0], span[-1] + 1)]
+
+
+def parse() -> argparse.Namespace:
+    formatter = argparse.RawDescriptionHelpFormatter
+    parser = argparse.ArgumentParser("testing/production", None, __doc__, formatter_class=formatter)
+    add, headlines = parser.add_argument, list(map(Setting.parse, HEADLINES))
+    add("settings", nargs="*", type=Setting.parse, default=headlines, help=" ".join(HEADLINES))
+    add("--server", type=Path, action="append", help="the nodes' binary; repeat it to alternate")
+    add("--generator", type=Path, help="the binary that makes the load [the last server]")
+    add("--rounds", type=int, default=1, help="runs of each build in each setting [1]")
+    add("--seconds", type=int, default=120, help="of each run [120]")
+    add("--search", action="store_true", help="go on from each rate to the highest that holds")
+    add("--fault", choices=trial.FAULTS, help="what goes wrong for the middle third of a run")
+    add("--copies", type=int, default=3, choices=[1, 3])
+    add("--fs", default="ext4", choices=["ext4", "xfs"])
+    add("--images", default="/dev/shm", help="holds the disks: 4 GB each at 25,000/s [/dev/shm]")
+    add("--cpus", type=cpu_list, help="the copies take the first of these, and the load the rest")
+    add("--serve", action="append", default=[], help="a flag for the nodes: --serve=--history=1h")
+    add("--load", action="append", default=[], help="a flag for `bench`: --load=--reads=0")
+    add("--beside", help="a shell command for each run, with process ids in $LEADER and $FOLLOWER")
+    add("--each-second", action="store_true", help="also print each second's waits")
+    add("--stages", action="store_true", help="also print each stage's mean, in µs")
+    add("--log-lines", type=int, default=0, help="also print so many of the nodes' warnings")
+    args = parser.parse_intermixed_args()
+    args.server = args.server or [Path("target/release/shardroot")]
+    args.generator = args.generator or args.server[-1]
+    args.cpus = args.cpus or sorted(os.sched_getaffinity(0))
+    if missing := [it for it in [*args.server, args.generator] if not os.access(it, os.X_OK)]:
+        parser.error(f"no program at {missing[0]}: run `cargo build --release -p shardroot`")
+    if args.seconds <= trial.START_SECONDS:
+        parser.error(f"a run must last over {trial.START_SECONDS} seconds")
+    if args.copies == 1 and (args.fault or any(it.has_groups for it in args.settings)):
+        parser.error("a lone node takes only `:plain` settings, and no fault")
+    if len(args.cpus) < (needed := args.copies * max(it.cores for it in args.settings)):
+        parser.error(f"the copies need {needed} cores, and there are {len(args.cpus)}")
+    if os.geteuid() != 0:
+        parser.error("it mounts file systems, so run it as root")
+    return args
+
+
+def run(server: Path, setting: Setting, seed: int) -> Result:
+    result = trial.run(args, server.absolute(), setting, seed)
+    print(setting, name_of(server), result, flush=True)
+    results.setdefault((setting, server), []).append(result)
+    return result
+
+
+def name_of(server: Path) -> str:
+    """The first part of its path that no other server's has."""
+    others = {part for it in args.server if it != server for part in it.parts}
+    return next((it for it in server.parts if it not in others), str(server)) if others else "-"
+
+
+def search(server: Path, setting: Setting, seed: int) -> None:
+    holds, misses, rate = 0, 0, setting.rate
+    while rate >= LOWEST_RATE and not 0 < misses <= holds * CLOSE_ENOUGH:
+        if run(server, dataclasses.replace(setting, rate=rate), seed).holds:
+            holds = rate
+        else:
+            misses = rate
+        rate = round((holds * misses) ** 0.5) or holds * 2 or misses // 2
+    print(setting, name_of(server), f"held at most {holds}/s", flush=True)
+
+
+args = parse()
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))
+keep_mounts_apart()
+results: dict[tuple[Setting, Path], list[Result]] = {}
+for _ in range(args.rounds):
+    for setting in args.settings:
+        seed = random.getrandbits(31)
+        for server in args.server:
+            (search if args.search else run)(server, setting, seed)
+if args.rounds > 1 or len(results) > 1:
+    print()
+    for (setting, server), runs in results.items():
+        print(setting, name_of(server), summary(runs))
+expiry = Path("/proc/sys/vm/dirty_expire_centisecs").read_text().strip()
+if expiry != "3000":
+    print(f"vm.dirty_expire_centisecs is {expiry} here, and not Linux's default of 3000")
+sys.exit(any(it.count("wrong") for runs in results.values() for it in runs))

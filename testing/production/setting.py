@@ -1,0 +1,43 @@
+"""What one row of the benchmark asks for."""
+
+import argparse
+import re
+from dataclasses import dataclass
+
+GROUPS = 1000
+MEMORY = "4GiB"
+# `standard` has next to no reads, and `crowd`'s conversations share keys, which groups cannot.
+PLAIN_WORKLOADS = ("standard", "crowd")
+HEADLINES = ("1:standard:25000", "2:customer:40000", "4:customer:75000")
+
+
+@dataclass(frozen=True)
+class Setting:
+    cores: int
+    workload: str
+    rate: int
+    has_groups: bool
+    memory: str
+
+    @classmethod
+    def parse(cls, text: str) -> "Setting":
+        found = re.fullmatch(r"([1-9]\d*):([\w-]+):([1-9]\d*)(:plain|:groups)?(:\d+[MG]iB)?", text)
+        if not found:
+            raise argparse.ArgumentTypeError(f"{text} is not like 2:customer:25000[:plain][:1GiB]")
+        cores, workload, rate, kind, memory = found.groups()
+        has_groups = kind == ":groups" if kind else workload not in PLAIN_WORKLOADS
+        return cls(int(cores), workload, int(rate), has_groups, memory[1:] if memory else MEMORY)
+
+    def __str__(self) -> str:
+        kind = "groups" if self.has_groups else "plain"
+        memory = "" if self.memory == MEMORY else f":{self.memory}"
+        return f"{self.cores}:{self.workload}:{self.rate}:{kind}{memory}"
+
+    def load(self) -> list[object]:
+        """Its flags for `shardroot bench`."""
+        flags: list[object] = ["--workload", self.workload, "--rate", self.rate, "--follower-reads"]
+        clients = max(4, self.rate // 8000)
+        if self.workload != "standard":
+            flags += ["--connections", clients]
+            flags += ["--threads", clients] if self.rate > 25000 else []
+        return flags + (["--groups", GROUPS] if self.has_groups else [])

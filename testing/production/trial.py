@@ -1,0 +1,125 @@
+"""One run: a new partition, a load, and perhaps a fault."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from argparse import Namespace
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from copies import Copy, core_seconds, create
+from result import Cost, Json, Result
+from setting import Setting
+
+from harness.launch import Launcher, poll
+
+# A new store's first seconds count, and are also reported apart.
+START_SECONDS = 5
+
+Step = Callable[[list[Copy]], object]
+# What happens a third of the way through, and at two thirds. The leader is the first copy.
+FAULTS: dict[str, list[Step]] = {
+    "follower-paused": [
+        lambda copies: copies[1].process.send_signal(signal.SIGSTOP),
+        lambda copies: copies[1].process.send_signal(signal.SIGCONT),
+    ],
+    "follower-restarted": [
+        lambda copies: copies[1].process.kill(),
+        lambda copies: copies[1].start(),
+    ],
+    "leader-killed": [lambda copies: copies[0].process.kill()],
+}
+
+
+def run(args: Namespace, server: Path, setting: Setting, seed: int) -> Result:
+    taken = args.copies * setting.cores
+    own = [args.cpus[at : at + setting.cores] for at in range(0, taken, setting.cores)]
+    os.sched_setaffinity(0, args.cpus[taken:] or args.cpus)
+    with Launcher() as launcher:
+        home = Path(launcher.enter_context(tempfile.TemporaryDirectory(dir=args.images)))
+        copies = [Copy(launcher, home / str(n), it, args.fs) for n, it in enumerate(own)]
+        copies = create(copies, server, setting, args.serve)
+        result = measure(args, copies, setting, seed)
+        if args.stages:
+            print_stages(copies)
+        sys.stderr.writelines((home / "log").read_text().splitlines(True)[: args.log_lines])
+        return result
+
+
+def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) -> Result:
+    launcher, addrs = copies[0].launcher, ",".join(copy.addr for copy in copies)
+    bench = [args.generator, "bench", "--json", "--addr", addrs, *setting.load(), *args.load]
+    # One generator hands over to another, so that each part has a histogram of its own.
+    begin, parts = int(time.time() + 2.5), []
+    for after, length in [(0, START_SECONDS), (START_SECONDS, args.seconds - START_SECONDS)]:
+        timing = ["--seed", seed + after, "--start-at", begin + after, "--duration", length]
+        parts.append((launcher.start([*bench, *timing], stdout=subprocess.PIPE), length))
+    time.sleep(max(0, begin - time.time()))
+    if args.beside:
+        start_beside(launcher, args.beside, copies)
+
+    before, stolen = [copy.used() for copy in copies], core_seconds(args.cpus)[1]
+    steps = {args.seconds * n // 3: it for n, it in enumerate(FAULTS.get(args.fault, []), 1)}
+    seconds: list[Json] = []
+    reports: list[Json] = []
+    for generator, length in parts:
+        for line in map(json.loads, generator.stdout or ()):
+            if "second" not in line:
+                reports.append(line)
+            elif line["second"] < length:
+                seconds.append(line)
+                if args.each_second:
+                    waits = (f"{it}={line[f'{it}_ms']:.1f}" for it in ("p50", "p99", "read_p99"))
+                    print(len(seconds), *waits, flush=True)
+                if step := steps.get(len(seconds)):
+                    step(copies)
+    if len(reports) < len(parts):
+        raise RuntimeError("the generator failed")
+    commits, costs = max(1, sum(report["commits"] for report in reports)), []
+    for copy, then in zip(copies, before, strict=True):
+        now = copy.used()
+        busy = (now.busy_seconds - then.busy_seconds) / setting.cores / args.seconds
+        cpu, written = now.cpu_seconds - then.cpu_seconds, now.disk_bytes - then.disk_bytes
+        costs.append(Cost(1e6 * cpu / commits, busy, written / commits, copy.peak_bytes()))
+    stolen = (core_seconds(args.cpus)[1] - stolen) / len(args.cpus) / args.seconds
+    shares_cores = len(args.cpus) == args.copies * setting.cores
+    return Result(reports[0], reports[1], seconds[START_SECONDS:], costs, stolen, shares_cores)
+
+
+def start_beside(launcher: Launcher, command: str, copies: list[Copy]) -> None:
+    pids = {"LEADER": copies[0].process.pid, "FOLLOWER": copies[-1].process.pid}
+    environment = os.environ | {name: str(pid) for name, pid in pids.items()}
+    shell = launcher.start(["bash", "-c", command], env=environment, process_group=0)
+    launcher.callback(end_group, shell)
+
+
+def end_group(shell: subprocess.Popen[bytes]) -> None:
+    """Asks first, so that a profiler can finish its file."""
+    with suppress(ProcessLookupError):
+        os.killpg(shell.pid, signal.SIGTERM)
+        poll(10, lambda: shell.poll() is not None)
+        os.killpg(shell.pid, signal.SIGKILL)
+
+
+def print_stages(copies: list[Copy]) -> None:
+    """The mean of each stage in µs: the leader's for a request, and a follower's for a batch."""
+    for name, copy in [("leader", copies[0]), ("follower", copies[-1])]:
+        text, means = copy.scrape(), []
+        of = r'^shardroot_(\w+)_stage_seconds_{}\{{.*stage="(\w+)".*\}} (\S+)'
+        sums, counts = (re.findall(of.format(it), text, re.MULTILINE) for it in ("sum", "count"))
+        batches = re.findall(r"^shardroot_batches_total\S* (\S+)", text, re.MULTILINE)
+        if copy is not copies[0]:
+            of = r'^shardroot_(batch)_seconds_total\{.*stage="(\w+)".*\} (\S+)'
+            own = re.findall(of, text, re.MULTILINE)
+            sums, counts = sums + own, counts + [(kind, it, *batches) for kind, it, _ in own]
+        for (kind, stage, seconds), (*_, count) in zip(sums, counts, strict=True):
+            if int(count):
+                means.append(f"{kind}.{stage}={1e6 * float(seconds) / int(count):.0f}")
+        means += [f"batches={it}" for it in batches]
+        print(f"  {name}:", *means)
