@@ -48,6 +48,7 @@ pub struct Listener {
     tls: Option<Tls>,
     max_connections: usize,
     memory: u64,
+    slow_log: Duration,
     scrub: Scrub,
     backups: Option<Backups>,
     port: Port,
@@ -85,7 +86,16 @@ impl Listener {
         let max_connections = shardroot_store::connection_limit();
         let memory = shardroot_store::Options::default().memory;
         let (scrub, port) = (Scrub::default(), Port::bind(addr)?);
-        Ok(Self { tls: config.tls, max_connections, memory, scrub, backups: None, port, metrics })
+        Ok(Self {
+            tls: config.tls,
+            max_connections,
+            memory,
+            slow_log: monitor::SLOW,
+            scrub,
+            backups: None,
+            port,
+            metrics,
+        })
     }
 
     /// The address that it listens on.
@@ -104,6 +114,11 @@ impl Listener {
         Self { memory, ..self }
     }
 
+    /// Sets how long a request must take to be logged with its stages, if not 100 ms.
+    pub fn slow_log(self, slow_log: Option<Duration>) -> Self {
+        Self { slow_log: slow_log.unwrap_or(self.slow_log), ..self }
+    }
+
     /// Sets how the node searches its store for damage, if not as [`Scrub::default`] does.
     pub fn scrub(self, scrub: Scrub) -> Self {
         Self { scrub, ..self }
@@ -116,7 +131,7 @@ impl Listener {
 
     /// Starts serving `replica`, on the current runtime.
     pub fn serve(self, replica: Arc<dyn Replica>) -> Node {
-        let service = Service::new(replica, self.tls, self.memory);
+        let service = Service::new(replica, self.tls, self.memory, self.slow_log);
         let (connections, cut) = (TaskTracker::new(), CancellationToken::new());
         let front = net::Front::new(&service, cut.clone());
         let own_calls = service.peers.settle(&service.replica);

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::disk::Space;
 use crate::format::record::Record;
-use crate::{CommitError, Error, Head, Outcome, Seq};
+use crate::{CommitError, Error, Head, Outcome, Passage, Seq};
 
 /// A store's state and counters. The counters start at 0 when it is opened.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +39,10 @@ pub struct Stats {
     pub sync_time: Duration,
     /// A moving average of the latest ones.
     pub sync_latency: Duration,
+    /// Batches that were saved.
+    pub batches: u64,
+    /// The time that they took in all, on a follower too.
+    pub passage: Passage,
     /// Manifests published.
     pub checkpoints: u64,
     /// Commit-log bytes that a restart would read.
@@ -130,6 +134,12 @@ impl Counters {
         stats.sync_time += took;
         stats.sync_latency =
             if stats.syncs == 1 { took } else { (stats.sync_latency * 15 + took) / 16 };
+    }
+
+    pub fn passed(&self, passage: &Passage) {
+        let mut stats = self.slow.lock();
+        stats.batches += 1;
+        stats.passage.0.iter_mut().zip(passage.0).for_each(|(sum, took)| *sum += took);
     }
 
     pub fn checkpointed(&self) {

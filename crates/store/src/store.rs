@@ -27,6 +27,7 @@ pub use stream::{Breaker, Stream, Unbound};
 use crate::core::Core;
 use crate::deed::Deed;
 use crate::env::Env;
+use crate::passage::Passage;
 use crate::pipeline::{Callback, Lane, in_callback};
 use crate::tree::{Lookup, Reach, prefetch_reads};
 use crate::{
@@ -105,12 +106,21 @@ impl Store {
     /// observers see it only afterward. `done` runs on the store's threads, so it must be quick.
     /// Calls that wait for a store fail there, and a panic ends only that callback.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.submit_on(commit, None, true, done);
+        self.submit_on(commit, None, true, |outcome, _| done(outcome));
     }
 
     /// As [`submit`](Self::submit), on behalf of a caller in another process. `done` does not return
     /// the root: report through [`delivery`](Self::delivery) when the caller has been sent it.
     pub fn forward(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
+        self.forward_timed(commit, |outcome, _| done(outcome));
+    }
+
+    /// As [`forward`](Self::forward), and `done` also learns where its batch's time went.
+    pub fn forward_timed(
+        &self,
+        commit: Commit,
+        done: impl FnOnce(Outcome, &Passage) + Send + 'static,
+    ) {
         self.submit_on(commit, None, false, done);
     }
 
@@ -132,18 +142,19 @@ impl Store {
         commit: Commit,
         lane: Option<Arc<Lane>>,
         returns: bool,
-        done: impl FnOnce(Outcome) + Send + 'static,
+        done: impl FnOnce(Outcome, &Passage) + Send + 'static,
     ) {
-        let done = move |outcome| {
-            done(outcome);
+        let done = move |outcome, passage: &Passage| {
+            done(outcome, passage);
             returns
         };
         // A simulation checks answers in its callbacks, and must see those checks fail.
         if self.core.env.scheduler.is_simulated() {
             return self.admit(commit, lane, done);
         }
-        let guarded =
-            move |outcome| catch_unwind(AssertUnwindSafe(|| done(outcome))).unwrap_or(returns);
+        let guarded = move |outcome, passage: &Passage| {
+            catch_unwind(AssertUnwindSafe(|| done(outcome, passage))).unwrap_or(returns)
+        };
         self.admit(commit, lane, guarded);
     }
 
@@ -151,7 +162,7 @@ impl Store {
         &self,
         mut commit: Commit,
         lane: Option<Arc<Lane>>,
-        call: impl FnOnce(Outcome) -> bool + Send + 'static,
+        call: impl FnOnce(Outcome, &Passage) -> bool + Send + 'static,
     ) {
         let pipeline = &self.core.pipeline;
         let prepared = pipeline.prepare(&mut commit, lane, Callback::Call(Box::new(call)));
@@ -166,7 +177,7 @@ impl Store {
         lane: Option<Arc<Lane>>,
     ) -> oneshot::Receiver<Outcome> {
         let (sender, receiver) = oneshot::channel();
-        self.admit(commit, lane, |outcome| sender.send(outcome).is_ok());
+        self.admit(commit, lane, |outcome, _| sender.send(outcome).is_ok());
         receiver
     }
 

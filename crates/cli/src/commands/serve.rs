@@ -13,7 +13,7 @@ use shardroot_store::Head;
 use shardroot_store::disk::check_outlives_power_loss;
 use shardroot_wire::pb::Seat;
 
-use crate::args::{BackupArgs, Create, MemberArgs, ScrubArgs, StoreArgs, TlsArgs};
+use crate::args::{BackupArgs, Create, MemberArgs, ScrubArgs, Span, StoreArgs, TlsArgs};
 use crate::json::HeadLine;
 use crate::output::Output;
 use crate::{local_cluster, runtime};
@@ -32,6 +32,10 @@ pub struct Args {
     /// Serve Prometheus metrics, liveness and readiness over HTTP here
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
+    /// Log a request that takes this long, with its caller, group and stages; at most one a second
+    /// [default: 100ms]
+    #[arg(long, value_name = "DURATION")]
+    slow_log: Option<Span>,
     /// Listen beyond loopback without TLS, open to anyone who can connect
     #[arg(long, help_heading = "TLS")]
     insecure: bool,
@@ -91,7 +95,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         // A mistake in the address must not leave a new store behind.
         let listener =
             Listener::bind(config).await?.memory(args.store.options(false).memory).scrub(scrub);
-        let listener = listener.backups(backups);
+        let listener = listener.backups(backups).slow_log(args.slow_log.map(|span| span.0));
         let seat = cluster::seat_of(&dir);
         let settings = match settings.cluster {
             Some(_) => settings,

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{PipeReader, PipeWriter, Write, pipe};
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -70,6 +70,29 @@ fn full_pipe() -> (PipeReader, PipeWriter) {
     fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
     while writer.write(b"x").is_ok() {}
     (reader, writer)
+}
+
+#[test]
+fn a_slow_commit_is_logged_with_its_caller_and_what_it_waited_for() {
+    let (dir, addr) = (tempdir().unwrap(), free_addr());
+    let log = dir.path().join("log");
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardroot"));
+    command.args(["serve", "--create", "--log=warn,slow=info", "--log-format=json"]);
+    command.args(["--slow-log=20ms", "--fsync-delay=20ms", "--listen", &addr, "--dir"]);
+    command.arg(dir.path().join("store")).stdout(Stdio::null());
+    let _node = Serve(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
+    eventually("it listens", || TcpStream::connect(&addr).ok());
+    shardroot(["put", "--addr", &addr, "--shard=0", "key", "value"]).run().success();
+
+    let line = eventually("it logs the commit", || {
+        let text = std::fs::read_to_string(&log).unwrap();
+        let mut lines = text.lines().flat_map(serde_json::from_str::<serde_json::Value>);
+        lines.find(|line| line["message"] == "a slow commit")
+    });
+    assert!(line["caller"].as_str().unwrap().starts_with("127."), "{line}");
+    let mut stages = line["stages"].as_str().unwrap().split(' ');
+    let sync: f64 = stages.find_map(|it| it.strip_prefix("sync=")).unwrap().parse().unwrap();
+    assert!((20.0..line["ms"].as_f64().unwrap()).contains(&sync), "{line}");
 }
 
 #[test]

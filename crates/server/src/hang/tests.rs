@@ -221,7 +221,9 @@ async fn reads_of_a_table_that_hangs_hold_up_no_others() {
 async fn a_purge_ends_once_a_write_has_hung_though_nothing_else_is_written() {
     let hanging = Hanging::new(false);
     let replica = Arc::new(Lone::new(hanging.store.clone()));
-    let mut rpc = StoreClient::new(Service::new(replica, None, Options::default().memory).routes());
+    let mut rpc = StoreClient::new(
+        Service::new(replica, None, Options::default().memory, crate::monitor::SLOW).routes(),
+    );
     let request = pb::CompactRequest { purge: true, ..Default::default() };
     let purge = tokio::spawn(async move { rpc.compact(request).await });
     assert!(hanging.time_until(|| purge.is_finished()).await > 4 * DiskHealth::HUNG);

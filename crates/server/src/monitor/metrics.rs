@@ -8,11 +8,12 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use shardroot_store::{Cause, CommitError, Outcome};
+use shardroot_store::{Cause, CommitError, Outcome, Passage, Stats};
 use shardroot_wire::pb::{self, Role};
 use tokio::time::timeout;
 
-use crate::service::Service;
+use super::Stages;
+use crate::service::{Service, commit_clock};
 use crate::{Tls, backups};
 
 /// A node that takes longer to show that it is ready is not, and its other metrics must still come.
@@ -31,14 +32,16 @@ pub(crate) struct Metrics {
     pub feed_commits_read: Counter,
     pub backups: backups::Report,
     pub commit_seconds: Histogram,
+    pub commit_stages: Stages<{ commit_clock::STAGES.len() }>,
     pub read_seconds: Histogram,
     commits: Family<[(&'static str, String); 2], Counter>,
     /// The busiest of `commits`, kept at hand.
     saved: Counter,
 }
 
-impl Default for Metrics {
-    fn default() -> Self {
+impl Metrics {
+    /// A request that takes as long as `slow` is logged.
+    pub fn new(slow: Duration) -> Self {
         let commits = Family::default();
         // A counter that first appears at 1 has no rate, and so would raise no alert.
         for cause in [Cause::DiskFull, Cause::DiskError, Cause::Damaged, Cause::Overloaded] {
@@ -58,14 +61,13 @@ impl Default for Metrics {
             feed_commits_read: Counter::default(),
             backups: backups::Report::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
+            commit_stages: Stages::new("commit", commit_clock::STAGES, slow),
             read_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 15)),
             saved: commits.get_or_create_owned(&labels("saved", String::new())),
             commits,
         }
     }
-}
 
-impl Metrics {
     pub fn count_commit(&self, outcome: &Outcome) {
         let Err(error) = outcome else {
             self.saved.inc();
@@ -80,6 +82,7 @@ impl Metrics {
 
     fn register(&self, registry: &mut Registry) {
         registry.register("commits", "Commit attempts answered", self.commits.clone());
+        self.commit_stages.register(registry);
         registry.register("connections", "Open connections", self.connections.clone());
         registry.register("feeds_behind", "Feeds that are catching up", self.feeds_behind.clone());
         for (name, help, counter) in [
@@ -207,6 +210,18 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
         for (name, help, value) in store_counters(&stats) {
             registry.register(name, help, ConstCounter::new(value));
         }
+    }
+    if let Some(Stats { batches, passage, .. }) = service.replica.store().map(|it| it.log_stats()) {
+        let seconds = Family::<_, Counter<f64>>::default();
+        for (stage, took) in Passage::STAGES.into_iter().zip(passage.0) {
+            seconds.get_or_create(&[("stage", stage)]).inc_by(took.as_secs_f64());
+        }
+        registry.register(
+            "batches",
+            "Batches that this copy has saved",
+            ConstCounter::new(batches),
+        );
+        registry.register("batch_seconds", "The time that they took in each stage", seconds);
     }
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));

@@ -1,6 +1,7 @@
 //! The HTTP port for monitoring: `/metrics`, `/livez` and `/readyz`.
 
 mod metrics;
+mod stages;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub(crate) use metrics::Metrics;
+pub(crate) use stages::{Culprit, SLOW, Stages};
 
 use crate::net;
 use crate::service::Service;

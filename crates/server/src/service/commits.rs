@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use futures_util::TryStreamExt;
 use shardroot_groups::CATALOGUE;
 use shardroot_store::{
-    Bytes, Cause, Charge, Commit, CommitError, Outcome, Receipt, Recipient, Store, Unbound, Use,
+    Bytes, Cause, Charge, Commit, CommitError, Outcome, Passage, Receipt, Recipient, Store,
+    Unbound, Use,
 };
 use shardroot_wire::{Malformed, ReceivedBatch, commit_status, pb, trailers};
 use tokio::sync::oneshot;
@@ -19,6 +20,7 @@ use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Response, Status};
 
+use super::commit_clock::{CommitClock, Groups};
 use super::identities::{mark_identity, receipt_moves};
 use super::outbox::{Outbox, Replies};
 use super::queue;
@@ -39,7 +41,7 @@ const TURN_BYTES: usize = 128 << 10;
 /// Commits that were taken together. It holds their room until the last is answered.
 struct Taken {
     service: Arc<Service>,
-    at: Instant,
+    clock: CommitClock,
     _room: Charge,
     posted: Posted,
     pass: Pass,
@@ -47,7 +49,7 @@ struct Taken {
 
 impl Drop for Taken {
     fn drop(&mut self) {
-        self.service.metrics.commit_seconds.observe(self.at.elapsed().as_secs_f64());
+        self.clock.stop(&self.service.metrics);
     }
 }
 
@@ -72,6 +74,10 @@ impl Recipient for Message {
             outcome = outcome.map_err(unknown_if_moved);
         }
         self.outbox.push(position, outcome);
+    }
+
+    fn passed(&self, position: u64, batch: &Passage) {
+        self.taken.clock.passed((position - self.first) as usize, batch);
     }
 
     fn sheds(&self, position: u64) -> bool {
@@ -108,8 +114,9 @@ impl Service {
         check_meant(header.partition, &commit).map_err(|error| commit_status(&error))?;
         let outcome = match self.for_commits(&header).await {
             Ok(store) => {
-                let outcome =
-                    self.submit(&store, (commit, header.seen_seq), share, &mut hold_back).await;
+                let outcome = self
+                    .submit(&store, (commit, header.seen_seq), (who, share), &mut hold_back)
+                    .await;
                 outcome.inspect(|&Receipt { root_seq, .. }| {
                     label.set(Some(Carried { delivery: store.delivery(), root_seq }));
                 })
@@ -131,7 +138,7 @@ impl Service {
         self: &Arc<Self>,
         store: &Store,
         (mut commit, seen_seq): (Commit, u64),
-        share: &Share,
+        (who, share): (&Who, &Share),
         hold_back: &mut Duration,
     ) -> Outcome {
         let cost = queue::cost(commit.bytes(), 1, commit.ops.len() + commit.conditions.len());
@@ -143,16 +150,20 @@ impl Service {
                 not_run(&commit, Cause::Overloaded, &over_share(who, wait))
             })?;
         let (at, turn) = (Instant::now(), timeout(LONGEST_LINE, turn.come()).await);
-        let taking = async { timeout(PATIENCE, self.take(store, turn?.into(), at)).await };
+        let taking = async { timeout(PATIENCE, self.take(store, turn?.into(), who, at)).await };
         let Ok(taken) = taking.await else {
             return Err(not_run(&commit, Cause::Overloaded, "the node's queue is full: slow down"));
         };
         taken.posted.note(&commit);
+        let mut groups = Groups::default();
+        groups.add(&commit, 0);
+        taken.clock.groups.get_or_init(|| groups);
         let follows = receipt_moves(&commit);
         self.deeds.placer(store).place(&mut commit, seen_seq).map_err(unknown_if_moved)?;
         let (reply, outcome) = oneshot::channel();
-        store.forward(commit, move |outcome| {
+        store.forward_timed(commit, move |outcome, passage| {
             reply.send(outcome).ok();
+            taken.clock.passed(0, passage);
             drop(taken);
         });
         let lost = |_| Err(CommitError::Unknown(Cause::Closed, "the store has closed".into()));
@@ -217,19 +228,25 @@ impl Service {
                 true => usher.admit((cost, room), batch.senders(), batch.head.waits).await,
                 false => share.join(cost, room).come().await.into(),
             };
-            let taken = self.take(&store, pass, at).await;
+            let taken = self.take(&store, pass, who, at).await;
 
             let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
             let follow = (0..count).map(|_| false.into()).collect();
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
+            let mut groups = Groups::default();
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
-                let taken = batch.take((position - first) as usize, fence, commit);
+                let index = (position - first) as usize;
+                let taken = batch.take(index, fence, commit);
+                groups.add(commit, count - 1 - index);
+                if index + 1 == count {
+                    own.taken.clock.groups.get_or_init(|| std::mem::take(&mut groups));
+                }
                 let taken = taken.inspect(|()| who.commits(commit));
                 own.taken.posted.note(commit);
                 mark_identity(commit, &who);
                 if receipt_moves(commit) && commit.group.as_ref().is_some_and(|it| it.tenure == 0) {
-                    own.follow[(position - first) as usize].store(true, Relaxed);
+                    own.follow[index].store(true, Relaxed);
                 }
                 let taken = taken.map_err(invalid).and_then(|()| check_meant(meant, commit));
                 let taken = taken.and_then(|()| placer.place(commit, seen_seq));
@@ -252,9 +269,10 @@ impl Service {
         Ok(())
     }
 
-    async fn take(self: &Arc<Self>, store: &Store, pass: Pass, at: Instant) -> Taken {
+    async fn take(self: &Arc<Self>, store: &Store, pass: Pass, who: &Who, at: Instant) -> Taken {
         let room = store.memory().charge(Use::Commits, pass.cost()).await;
-        Taken { _room: room, posted: Posted::new(self), pass, service: self.clone(), at }
+        let clock = CommitClock::new(who, at);
+        Taken { _room: room, posted: Posted::new(self), pass, service: self.clone(), clock }
     }
 }
 

@@ -200,7 +200,8 @@ mod tests {
     #[tokio::test]
     async fn a_read_that_does_not_return_is_given_up_once_the_node_has_stalled() {
         let replica = Arc::new(Stalling::default());
-        let service = Service::new(replica.clone(), None, Options::default().memory);
+        let service =
+            Service::new(replica.clone(), None, Options::default().memory, crate::monitor::SLOW);
         let (_held, hang) = std::sync::mpsc::channel::<()>();
         let mut read = std::pin::pin!(service.read_history(move || Ok(hang.recv())));
         // It may only be slow.

@@ -2,6 +2,7 @@
 
 mod admit;
 mod answerer;
+pub(crate) mod commit_clock;
 mod commits;
 pub(crate) mod compact;
 mod dump;
@@ -27,7 +28,7 @@ mod status;
 mod tasks;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shardroot_wire::pb::{self, store_server::StoreServer};
@@ -81,8 +82,13 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(replica: Arc<dyn Replica>, tls: Option<Tls>, memory: u64) -> Arc<Self> {
-        let metrics = Metrics::default();
+    pub fn new(
+        replica: Arc<dyn Replica>,
+        tls: Option<Tls>,
+        memory: u64,
+        slow: Duration,
+    ) -> Arc<Self> {
+        let metrics = Metrics::new(slow);
         Arc::new(Self {
             peers: replica.peers().unwrap_or_else(|| Peers::new(tls.clone())),
             replica,

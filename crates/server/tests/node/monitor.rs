@@ -48,6 +48,8 @@ async fn metrics_count_what_happened() {
         r#"shardroot_commits_total{partition="0",outcome="saved",cause=""} 2"#,
         r#"shardroot_commits_total{partition="0",outcome="conflict",cause=""} 1"#,
         r#"shardroot_reads_total{partition="0"} 1"#,
+        r#"shardroot_commit_stage_seconds_count{partition="0",stage="sync"} 3"#,
+        r#"shardroot_batches_total{partition="0"} 2"#,
         r#"shardroot_seq{partition="0"} 2.0"#,
         r#"shardroot_leader{partition="0"} 1.0"#,
     ] {

@@ -14,6 +14,7 @@ use super::state::{Stage, State, Task};
 use crate::event::Event;
 use crate::format::record::Record;
 use crate::ledger::RETURN_TIME;
+use crate::passage::Stamps;
 use crate::release::Releasing;
 use crate::{Cause, CommitError, Outcome, Seq};
 
@@ -34,6 +35,8 @@ pub(super) struct Replies {
     /// And for this confirmation that the store still leads.
     pub ticket: Option<u64>,
     pub verdicts: Vec<(Reply, Verdict)>,
+    /// Those of their own run of the order stage, and then those of that record.
+    pub stamps: Stamps,
 }
 
 impl Replies {
@@ -88,7 +91,7 @@ impl Pipeline {
         let (index, confirmed) = (state.savable().max(state.saved_index), state.confirmed);
         let count = (index - state.saved_index) as usize;
         let flights: Vec<_> = state.waiting(Stage::Finish).drain(..count).collect();
-        let due: Vec<_> =
+        let mut due: Vec<_> =
             std::iter::from_fn(|| state.replies.pop_front_if(|next| next.is_due(index, confirmed)))
                 .collect();
         let mut released = state.released.take();
@@ -106,6 +109,14 @@ impl Pipeline {
         let was_silent = !ledger.knows_returned()
             || ledger.waiting_since().is_some_and(|since| since + RETURN_TIME < now);
         for flight in flights {
+            if let Some(stamps) = flight.stamps {
+                self.shared.counters.passed(&stamps.until(now));
+                for Replies { stamps: own, .. } in
+                    due.iter_mut().filter(|it| it.index == flight.index)
+                {
+                    *own = Stamps { began: own.began, ordered: own.ordered, ..stamps };
+                }
+            }
             let record = flight.record.expect("a durable batch has its record");
             if record.summary.commits > 0 {
                 self.shared.lines.write().advance(ledger.saved().head, record.summary.line);
@@ -165,11 +176,12 @@ impl Pipeline {
         let outcomes: Vec<(Outcome, Reply)> = replies.verdicts.into_iter().map(outcome).collect();
         drop(ledger);
 
-        let mut returned = None;
+        let (mut returned, passage) = (None, replies.stamps.until(self.shared.now()));
+        unflushed.begin_batch();
         for (outcome, reply) in outcomes {
             self.shared.counters.answered(&outcome);
             let root_seq = outcome.as_ref().ok().map(|receipt| receipt.root_seq);
-            if reply.deliver(outcome, unflushed) {
+            if reply.deliver(outcome, &passage, unflushed) {
                 returned = returned.max(root_seq);
             }
         }

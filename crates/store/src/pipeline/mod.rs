@@ -68,6 +68,7 @@ use crate::format::batch::Batch;
 use crate::format::record::{Placed, Position, Record};
 use crate::log::OpenSegment;
 use crate::maintenance::Maintenance;
+use crate::passage::Stamps;
 use crate::reclaim::Reclaimer;
 use crate::release::Releaser;
 use crate::roots::HashTree;
@@ -112,9 +113,15 @@ pub(crate) struct Flight {
     record: Option<Record>,
     /// From `record` until `sync`: the record's file.
     unsynced: Option<Arc<OpenSegment>>,
+    /// A batch that recovery found has none.
+    stamps: Option<Stamps>,
 }
 
 impl Flight {
+    fn stamp(&mut self, stamp: impl FnOnce(&mut Stamps)) {
+        self.stamps.as_mut().map(stamp);
+    }
+
     /// A batch that recovery found durable.
     pub fn recovered(record: Record) -> Self {
         let (index, term, placed) = (record.header.index, record.header.term, record.parts.clone());

@@ -68,21 +68,21 @@ impl Pipeline {
         if let Err(error) = result {
             state.fail(&error, true);
         }
-        let flights = state.syncs.end(lane);
+        let mut flights = state.syncs.end(lane);
         if let Some(last) = flights.last().filter(|_| !state.has_log_failed()) {
             state.synced_index = last.index;
         }
         if state.is_marking() {
             state.waiting(Stage::Mark).extend(flights);
         } else {
-            self.count_durable(&mut state, &flights);
+            self.count_durable(&mut state, &mut flights);
             state.waiting(Stage::Finish).extend(flights);
         }
         self.proceed(state)
     }
 
     /// Those of `flights` whose sync failed only pass through, to keep their order.
-    pub(super) fn mark(self: &Arc<Self>, flights: Vec<Flight>) -> Option<Task> {
+    pub(super) fn mark(self: &Arc<Self>, mut flights: Vec<Flight>) -> Option<Task> {
         let synced = self.state.lock().synced(&flights);
         let seq = synced.last().map_or(0, |flight| flight.batch.summary.head.seq);
         let shards = synced.iter().flat_map(|flight| &flight.placed).map(|part| part.shard);
@@ -93,14 +93,16 @@ impl Pipeline {
 
         let mut state = self.state.lock();
         match marked {
-            Ok(()) => self.count_durable(&mut state, &flights),
+            Ok(()) => self.count_durable(&mut state, &mut flights),
             Err(error) => state.fail(&error, false),
         }
         state.leave(Stage::Mark, flights, Stage::Finish);
         self.proceed(state)
     }
 
-    fn count_durable(&self, state: &mut State, flights: &[Flight]) {
+    fn count_durable(&self, state: &mut State, flights: &mut [Flight]) {
+        let now = self.shared.now();
+        flights.iter_mut().for_each(|flight| flight.stamp(|it| it.durable = now));
         if let Some(&Flight { index, term, .. }) = state.synced(flights).last() {
             state.durable_index = index;
             if state.truncate_to.is_none_or(|kept| index <= kept) {

@@ -147,7 +147,7 @@ impl Expirer {
         drop(work);
         let Some((mut commit, basis)) = found else { return self.is_busy.store(false, SeqCst) };
         let this = Arc::downgrade(self);
-        let done = move |outcome: Outcome| {
+        let done = move |outcome: Outcome, _: &crate::Passage| {
             if let Some(this) = this.upgrade() {
                 *this.outcome.lock() = Some(outcome);
                 this.is_busy.store(false, SeqCst);

@@ -99,7 +99,7 @@ impl Store {
             .lock()
             .adopt_verdicts(piece.copy(), std::mem::take(&mut piece.unsaved));
         let (pipeline, (sender, receiver)) = (&self.core.pipeline, oneshot::channel());
-        let callback = Callback::Call(Box::new(|outcome| {
+        let callback = Callback::Call(Box::new(|outcome, _| {
             drop(sender.send(outcome));
             false
         }));

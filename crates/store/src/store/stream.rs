@@ -57,7 +57,7 @@ impl Breaker {
 impl Stream {
     /// As [`Store::submit`]. The callbacks of commits that do not run may come out of order.
     pub fn submit(&self, commit: Commit, done: impl FnOnce(Outcome) + Send + 'static) {
-        self.store.submit_on(commit, Some(self.lane.clone()), true, done);
+        self.store.submit_on(commit, Some(self.lane.clone()), true, |outcome, _| done(outcome));
     }
 
     /// As [`Store::forward`], for commits that came together and can share a batch. For each tag,
