@@ -6,6 +6,7 @@ pub mod allocator;
 pub mod args;
 mod commands;
 mod config;
+mod gateway;
 mod groups;
 pub mod json;
 mod local_cluster;
@@ -94,6 +95,6 @@ fn run() -> Result<()> {
         shardroot_store::disk::accept_power_loss();
     }
     shardroot_store::env::raise_descriptor_limit();
-    cli.logging.start(matches!(cli.command, Command::Serve(_)))?;
+    cli.logging.start(matches!(cli.command, Command::Serve(_) | Command::Gateway(_)))?;
     cli.command.run(Output::new(cli.json))
 }

@@ -124,6 +124,12 @@ impl Writer {
         Self::Store(store, Arc::new(Streams { current: current.into(), drained: Condvar::new() }))
     }
 
+    /// One that leaves the check of shards to the nodes, and whose reads are of `group` if it is given.
+    pub fn of_client(client: Client, group: Option<Group>) -> Self {
+        let group = group.map(|group| InGroup(client.group(group), Arc::default()));
+        Self::Client { client, shards: u32::MAX, group }
+    }
+
     pub fn shards(&self) -> u32 {
         match self {
             Self::Store(store, _) => store.shards(),
@@ -153,9 +159,8 @@ impl Writer {
 
     /// One whose reads are of `group`. A directory has none.
     pub fn reading(&self, group: Group) -> Option<Self> {
-        let Self::Client { client, shards, .. } = self.clone() else { return None };
-        let group = Some(InGroup(client.group(group), Arc::default()));
-        Some(Self::Client { client, shards, group })
+        let Self::Client { client, .. } = self else { return None };
+        Some(Self::of_client(client.clone(), Some(group)))
     }
 
     /// The partition that has answered its group's last [`submit_read`](Self::submit_read).
@@ -214,10 +219,6 @@ impl Writer {
     }
 }
 
-/// A read that fails for any reason but its own shape is `refused`: it changed nothing.
 fn failure(error: impl Into<Error>) -> Failure {
-    match error.into() {
-        Error::Invalid(message) => Failure { error: "invalid", message },
-        other => Failure { error: "refused", message: other.to_string() },
-    }
+    error.into().into()
 }

@@ -77,10 +77,17 @@ impl Authority {
         self.sign(params, role == Access::Peer, &role.to_string())
     }
 
+    /// Writes `gateway.pem` and `gateway.key`, replacing any. It has the write role, and serves at `hosts`.
+    pub fn issue_for_gateway(&self, hosts: &[String]) -> io::Result<TlsFiles> {
+        let mut params = params("Shardroot gateway", hosts, LIFE)?;
+        params.distinguished_name.push(DnType::OrganizationalUnitName, Access::Write.to_string());
+        self.sign(params, true, "gateway")
+    }
+
     /// Writes `NAME.pem` and `NAME.key`, replacing any, with only these rights to these groups.
     pub fn issue_limited(&self, name: &str, grants: &[(Right, Vec<u8>)]) -> io::Result<TlsFiles> {
-        let is_taken =
-            ["ca", "crl"].contains(&name) || Access::ROLES.iter().any(|it| it.to_string() == name);
+        let is_taken = ["ca", "crl", "gateway"].contains(&name)
+            || Access::ROLES.iter().any(|it| it.to_string() == name);
         if is_taken || name.is_empty() || name.contains('/') {
             return Err(io::Error::other(format!(
                 "\"{name}\" cannot name this certificate's files: give another"
@@ -103,7 +110,7 @@ impl Authority {
     ) -> io::Result<TlsFiles> {
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        // Only a node's certificate can serve, so no client can pose as a node.
+        // Only a node's or a gateway's certificate can serve, so no client can pose as a node.
         params.extended_key_usages =
             if serves { vec![ClientAuth, ServerAuth] } else { vec![ClientAuth] };
         let pair = new_key()?;

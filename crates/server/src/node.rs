@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_wire::Tls;
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
@@ -55,7 +55,8 @@ pub struct Listener {
     metrics: Option<Port>,
 }
 
-struct Port {
+/// A socket that listens.
+pub struct Port {
     socket: TcpListener,
     addr: SocketAddr,
 }
@@ -72,26 +73,19 @@ pub struct Node {
 impl Listener {
     /// Takes the node's ports.
     pub async fn bind(config: Config) -> io::Result<Self> {
-        let addr = resolve(&config.listen).await?;
-        if !addr.ip().to_canonical().is_loopback() && config.tls.is_none() && !config.insecure {
-            return Err(io::Error::other(format!(
-                "will not listen on {addr} without TLS: give --tls-ca, --tls-cert and --tls-key \
-                 (`shardroot certs` makes them), or --insecure to let anyone read and write"
-            )));
-        }
+        let port = Port::open(&config.listen, config.tls.is_some() || config.insecure).await?;
         let metrics = match &config.metrics {
-            Some(addr) => Some(Port::bind(resolve(addr).await?)?),
+            Some(addr) => Some(Port::open(addr, true).await?),
             None => None,
         };
         let max_connections = shardroot_store::connection_limit();
         let memory = shardroot_store::Options::default().memory;
-        let (scrub, port) = (Scrub::default(), Port::bind(addr)?);
         Ok(Self {
             tls: config.tls,
             max_connections,
             memory,
             slow_log: monitor::SLOW,
-            scrub,
+            scrub: Scrub::default(),
             backups: None,
             port,
             metrics,
@@ -189,7 +183,15 @@ impl Node {
 }
 
 impl Port {
-    fn bind(addr: SocketAddr) -> io::Result<Self> {
+    /// Takes `listen`, which must be on loopback unless it `may_be_public`.
+    pub async fn open(listen: &str, may_be_public: bool) -> io::Result<Self> {
+        let addr = resolve(listen).await?;
+        if !may_be_public && !addr.ip().to_canonical().is_loopback() {
+            return Err(io::Error::other(format!(
+                "will not listen on {addr} without TLS: give --tls-ca, --tls-cert and --tls-key \
+                 (`shardroot certs` makes them), or --insecure to let anyone read and write"
+            )));
+        }
         let bind = || {
             let socket = if addr.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
@@ -197,6 +199,16 @@ impl Port {
             io::Result::Ok(Self { addr: socket.local_addr()?, socket: socket.listen(BACKLOG)? })
         };
         bind().map_err(|error| cannot_listen(&addr.to_string(), &error))
+    }
+
+    /// The address that it listens on.
+    pub fn addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    /// The next connection.
+    pub async fn next(&self) -> (TcpStream, SocketAddr) {
+        net::next(&self.socket).await
     }
 }
 

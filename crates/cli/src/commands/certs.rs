@@ -29,6 +29,9 @@ pub struct Args {
     /// Renew nothing, and add this certificate to crl.pem, which is for --tls-crl
     #[arg(long, value_name = "FILE", conflicts_with = "hosts")]
     revoke: Vec<PathBuf>,
+    /// Renew nothing, and write gateway.pem and gateway.key, for gateways that are dialed by these names
+    #[arg(long, value_name = "HOST", value_delimiter = ',', conflicts_with_all = ["hosts", "revoke", "name"])]
+    gateway: Vec<String>,
     /// Renew nothing, and write NAME.pem and NAME.key, which are limited to some groups
     #[arg(long, requires = "grants", conflicts_with_all = ["hosts", "revoke"])]
     name: Option<String>,
@@ -40,13 +43,17 @@ pub struct Args {
     write: Vec<OsString>,
 }
 
-pub fn run(Args { dir, hosts, revoke, name, read, write }: Args, out: Output) -> Result<()> {
-    let may_be_new = revoke.is_empty() && name.is_none();
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let Args { dir, hosts, revoke, gateway, name, read, write } = args;
+    let may_be_new = revoke.is_empty() && gateway.is_empty() && name.is_none();
     ensure!(may_be_new || dir.join("ca.key").exists(), "{} has no ca.key", dir.display());
     let authority = Authority::open(&dir)?;
     let crl = authority.revoke(&revoke)?.display().to_string();
     if !revoke.is_empty() {
         return out.line_as(&json!({"crl": crl}), || format!("--tls-crl {crl}"));
+    }
+    if !gateway.is_empty() {
+        return print(authority.issue_for_gateway(&gateway)?, "gateway", out);
     }
     if let Some(name) = name {
         let grants = [(Right::Read, read), (Right::Write, write)].into_iter();

@@ -10,20 +10,21 @@ mod completions;
 mod demo;
 mod dump;
 mod erase;
+mod gateway;
 mod get;
 mod load;
 mod observe;
 mod prove;
 mod put;
 mod ranges;
-mod restore;
+pub mod restore;
 mod retention;
 mod salvage;
 pub mod serve;
 mod status;
 mod top;
 mod verify;
-mod watch;
+pub mod watch;
 
 use anyhow::Result;
 
@@ -36,6 +37,8 @@ pub enum Command {
     Demo(demo::Args),
     /// Run one node
     Serve(serve::Args),
+    /// Serve a cluster's commits, reads and feeds as JSON over HTTP
+    Gateway(gateway::Args),
     /// Start and operate clusters
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -104,6 +107,7 @@ impl Command {
             // Running nodes.
             Self::Demo(args) => demo::run(args, out),
             Self::Serve(args) => serve::run(args, out),
+            Self::Gateway(args) => gateway::run(args, out),
             Self::Cluster(command) => cluster::run(command, out),
             Self::Certs(args) => certs::run(args, out),
 

@@ -64,7 +64,7 @@ pub(super) fn parse_in_flight(text: &str) -> Result<InFlight, &'static str> {
 }
 
 /// A date and a time of day, in UTC unless it has an offset.
-pub(super) fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+pub fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     let parse = || {
         // ISO 8601 would read `13-05` as an hour and an offset.
         let has_minutes = text.get("2027-01-04 13".len()..)?.starts_with(':');

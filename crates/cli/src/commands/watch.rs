@@ -8,14 +8,14 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use shardroot_client::PoolCursor;
+use shardroot_client::{Client, PoolCursor};
 use shardroot_store::observer::{Change, Cursor, Feed, Observer, POLL_INTERVAL, Selection, Stale};
 use shardroot_store::{Bytes, Group, Read, Seq, ShardId};
 
-use crate::args::{Place, Remote, Target};
+use crate::args::{Place, Target};
 use crate::groups::GroupArgs;
 use crate::json::{OpLine, Where, time_of};
-use crate::output::{Lines, Output};
+use crate::output::{Lines, Output, Sink};
 use crate::runtime::block_on;
 
 /// Bytes of commits to print between flushes.
@@ -56,16 +56,35 @@ pub struct Args {
     tenant: GroupArgs,
 }
 
+/// Which feed to print, and from where to where. [`Args`] describes its fields.
+#[derive(Default)]
+pub struct Wanted {
+    pub from: Option<Start>,
+    pub since: Option<SystemTime>,
+    pub until: Option<Seq>,
+    pub no_follow: bool,
+    pub selection: Selection,
+    /// With the lanes to follow, or none for all.
+    pub group: Option<Group>,
+    pub groups: bool,
+    pub snapshot: bool,
+}
+
 #[derive(Clone)]
-enum Start {
+pub enum Start {
     Plain(Cursor),
     Pooled(PoolCursor),
 }
 
+impl Start {
+    pub fn parse(text: &str) -> Result<Self> {
+        let (plain, pooled) = (text.parse().map(Start::Plain), text.parse());
+        Ok(pooled.map(Start::Pooled).or(plain)?)
+    }
+}
+
 fn read_cursor(given: &str) -> Result<Start> {
-    let text = given.strip_prefix('@').map_or(Ok(given.into()), std::fs::read_to_string)?;
-    let (plain, pooled) = (text.trim().parse().map(Start::Plain), text.trim().parse());
-    Ok(pooled.map(Start::Pooled).or(plain)?)
+    Start::parse(given.strip_prefix('@').map_or(Ok(given.into()), std::fs::read_to_string)?.trim())
 }
 
 /// The date of `--since`, until a later commit has come. The feed may start before that one: a node's
@@ -83,16 +102,29 @@ struct ChangeLine<'a> {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    match args.target.place() {
-        Place::Dir(dir) => watch_dir(&args, dir, out.lines()),
-        Place::Remote(remote) if args.groups || args.tenant.group().is_some() => {
-            block_on(watch_groups(&args, remote, out.lines()))
+    let Args { from, since, until, no_follow, shard, prefix, groups, snapshot, target, tenant } =
+        args;
+    let prefixes = prefix.into_iter().map(|prefix| prefix.into_vec().into()).collect();
+    let selection = Selection { shards: shard, prefixes };
+    let group = tenant.group().map(|it| Group { lanes: Vec::from_iter(tenant.lane()), ..it });
+    let wanted = Wanted { from, since, until, no_follow, selection, group, groups, snapshot };
+    match target.place() {
+        Place::Dir(dir) => watch_dir(&wanted, dir, out.lines()),
+        Place::Remote(remote) => {
+            block_on(async { follow(&wanted, &remote.connect().await?, &mut out.lines()).await })
         }
-        Place::Remote(remote) => block_on(watch_cluster(&args, remote, out.lines())),
     }
 }
 
-async fn watch_groups(args: &Args, remote: &Remote, lines: Lines) -> Result<()> {
+/// Prints a cluster's feed. Its first flush says that the feed has begun.
+pub async fn follow(args: &Wanted, client: &Client, lines: &mut impl Sink) -> Result<()> {
+    match args.is_of_groups() {
+        true => watch_groups(args, client, lines).await,
+        false => watch_cluster(args, client, lines).await,
+    }
+}
+
+async fn watch_groups(args: &Wanted, client: &Client, lines: &mut impl Sink) -> Result<()> {
     let after = match args.from.clone() {
         Some(Start::Plain(_)) => {
             bail!(
@@ -102,13 +134,11 @@ async fn watch_groups(args: &Args, remote: &Remote, lines: Lines) -> Result<()> 
         Some(Start::Pooled(cursor)) => Some(cursor),
         None => None,
     };
-    let lanes = Vec::from_iter(args.tenant.lane());
-    let group = args.tenant.group().map(|group| Group { lanes, ..group });
-    let watch = remote.connect().await?.watch_groups(group, after, args.snapshot)?;
+    let watch = client.watch_groups(args.group.clone(), after, args.snapshot)?;
     crate::groups::watch::print(watch, args.groups, !args.no_follow, lines).await
 }
 
-fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
+fn watch_dir(args: &Wanted, dir: &Path, mut lines: Lines) -> Result<()> {
     let observer = Observer::open(dir)?;
     args.check_shards(observer.info().shards)?;
     let partition = observer.partition();
@@ -138,21 +168,21 @@ fn watch_dir(args: &Args, dir: &Path, mut lines: Lines) -> Result<()> {
         let mut changes = feed.advance(CHUNK_BYTES)?;
         let is_caught_up = changes.is_empty() && feed.is_caught_up();
         if let Some(seq) = early.drop_from(&mut changes).filter(|_| args.is_filtered()) {
-            feed =
-                observer.sifted_feed(Cursor { seq, ..feed.cursor() }, args.selection().into())?;
+            feed = observer
+                .sifted_feed(Cursor { seq, ..feed.cursor() }, args.selection.clone().into())?;
             continue;
         }
         print(&mut lines, &changes, feed.cursor().in_partition(partition)?, until, |seq| {
             Some(feed.staleness_at(seq).is_some())
         })?;
+        lines.flush()?;
         if is_caught_up {
             thread::sleep(POLL_INTERVAL);
         }
     }
 }
 
-async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result<()> {
-    let client = remote.connect().await?;
+async fn watch_cluster(args: &Wanted, client: &Client, lines: &mut impl Sink) -> Result<()> {
     args.check_shards(client.shards().await?)?;
     let mut cursor = match args.cursor()? {
         Some(from) => from,
@@ -175,10 +205,11 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
         (changes, cursor) = watch.next().await?;
         if let Some(seq) = early.drop_from(&mut changes).filter(|_| args.is_filtered()) {
             cursor.seq = seq;
-            watch = client.watch_keys(cursor, args.selection());
+            watch = client.watch_keys(cursor, args.selection.clone());
             continue;
         }
-        print(&mut lines, &changes, cursor, until, |_| None)?;
+        print(lines, &changes, cursor, until, |_| None)?;
+        lines.flush().await?;
     }
     Ok(())
 }
@@ -186,7 +217,7 @@ async fn watch_cluster(args: &Args, remote: &Remote, mut lines: Lines) -> Result
 /// Each line is judged as it is written, since the one before it may have waited for the reader.
 /// `is_stale` gets the last `seq` that the reader has all commits up to, once it has that line.
 fn print(
-    lines: &mut Lines,
+    lines: &mut impl Sink,
     changes: &[Change],
     cursor: Cursor,
     until: Seq,
@@ -205,13 +236,13 @@ fn print(
             stale: is_stale(covered),
         })?;
     }
-    lines.flush()
+    Ok(())
 }
 
 impl Early {
     /// Dates may go back, so the first later one is looked for in all shards.
-    fn selection(&self, args: &Args) -> Selection {
-        if self.0.is_some() { Selection::default() } else { args.selection() }
+    fn selection(&self, args: &Wanted) -> Selection {
+        if self.0.is_some() { Selection::default() } else { args.selection.clone() }
     }
 
     /// Once, when it meets the first later commit, it gives the `seq` before that.
@@ -224,7 +255,11 @@ impl Early {
     }
 }
 
-impl Args {
+impl Wanted {
+    pub fn is_of_groups(&self) -> bool {
+        self.groups || self.group.is_some()
+    }
+
     fn cursor(&self) -> Result<Option<Cursor>> {
         match self.from {
             Some(Start::Pooled(_)) => bail!("that cursor needs --group or --groups"),
@@ -235,18 +270,14 @@ impl Args {
 
     /// With `--since`, no feed sees them until a later commit has come.
     fn check_shards(&self, count: u32) -> shardroot_store::Result<()> {
-        self.shard
+        self.selection
+            .shards
             .iter()
             .try_for_each(|&shard| Read::Get { shard, key: Bytes::new() }.validate(count))
     }
 
-    fn selection(&self) -> Selection {
-        let prefixes = self.prefix.iter().map(|prefix| prefix.clone().into_vec().into());
-        Selection { shards: self.shard.clone(), prefixes: prefixes.collect() }
-    }
-
     fn is_filtered(&self) -> bool {
-        self.selection() != Selection::default()
+        self.selection != Selection::default()
     }
 
     fn early(&self) -> Early {

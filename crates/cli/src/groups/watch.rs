@@ -9,7 +9,7 @@ use shardroot_store::observer::Change;
 use shardroot_store::{Group, Op, Seq};
 
 use crate::json::{Field, ItemLine, OpLine, Where, time_of};
-use crate::output::Lines;
+use crate::output::Sink;
 
 const CURSOR_EVERY: Duration = Duration::from_secs(1);
 
@@ -47,7 +47,7 @@ pub async fn print(
     mut watch: GroupWatch,
     is_of_pool: bool,
     follows: bool,
-    mut lines: Lines,
+    lines: &mut impl Sink,
 ) -> Result<()> {
     let mut printed: Option<Instant> = None;
     loop {
@@ -58,21 +58,21 @@ pub async fn print(
             }
             events => events?,
         };
-        events.iter().try_for_each(|event| print_event(event, &mut lines))?;
+        events.iter().try_for_each(|event| print_event(event, lines))?;
         let ends = !follows && watch.has_caught_up();
         let is_due = printed.is_none_or(|at| at.elapsed() >= CURSOR_EVERY);
         if ends || is_due || !(is_of_pool || events.is_empty()) {
             lines.push(&Line::Cursor { cursor: watch.cursor().to_string() })?;
             printed = Some(Instant::now());
         }
-        lines.flush()?;
+        lines.flush().await?;
         if ends {
             return Ok(());
         }
     }
 }
 
-fn print_event(event: &Event, lines: &mut Lines) -> Result<()> {
+fn print_event(event: &Event, lines: &mut impl Sink) -> Result<()> {
     match event {
         Event::Commit { partition, group, change } => {
             lines.push(&commit(Some(group), Vec::new(), *partition, change))

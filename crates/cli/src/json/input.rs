@@ -53,7 +53,7 @@ impl<R: Read> Input<R> {
                     Err(format!("commit too large: the limit is {} bytes", limits::COMMIT_BYTES))
                 }
                 // Files that were joined end to end have marks in the middle too.
-                _ => match self.line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.line) {
+                _ => match without_mark(&self.line) {
                     text if text.trim_ascii().is_empty() => continue,
                     text => parse(text.trim_ascii_end()),
                 },
@@ -66,6 +66,10 @@ impl<R: Read> Input<R> {
     pub fn mistake(&self, cause: impl ToString) -> Mistake {
         Mistake { line: self.number, cause: cause.to_string() }
     }
+}
+
+pub fn without_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text)
 }
 
 impl fmt::Display for Mistake {

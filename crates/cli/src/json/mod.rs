@@ -8,7 +8,8 @@ mod result;
 
 pub use change::{OpLine, Where, time_of};
 pub use dumped::{CUT_SHORT, DumpLine, DumpSource, Dumped, is_first_of_a_dump, key_mark};
+pub(crate) use input::without_mark;
 pub use input::{Input, Mistake};
 pub use request::{Asked, Line};
 pub(crate) use request::{Spelled, in_plain_words};
-pub use result::{AnswerLine, Failure, Field, HeadLine, ItemLine, ResultLine};
+pub use result::{AnswerLine, Failure, Field, HeadLine, ItemLine, ResultLine, size_of_reads};

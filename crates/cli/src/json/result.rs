@@ -4,8 +4,9 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
+use shardroot_client::Error;
 use shardroot_store::observer::Status;
-use shardroot_store::{Answer, Appends, CommitError, Head, Item, Reads, Receipt, Seq};
+use shardroot_store::{Answer, Appends, CommitError, Head, Item, Outcome, Reads, Receipt, Seq};
 
 /// Bytes under a name: `"key":"text"` when they are UTF-8, and otherwise `"key_base64":"…"`. Put it
 /// in a struct with `#[serde(flatten)]`.
@@ -166,6 +167,40 @@ impl Serialize for ResultLine {
                 )?;
                 map.end()
             }
+        }
+    }
+}
+
+impl ResultLine {
+    /// That of a commit with these `appends`.
+    pub fn of_commit(outcome: Outcome, appends: Appends) -> Self {
+        outcome.map_or_else(|error| Self::Failed(error.into()), |it| Self::Saved(it, appends))
+    }
+}
+
+/// About the memory that `found` holds. It is never less than its keys and values.
+pub fn size_of_reads(found: &Reads) -> usize {
+    let item = |item: &Item| size_of::<Item>() + item.key.len() + item.value.len();
+    let answer = |answer: &Answer| match answer {
+        Answer::Value(found) => found.as_ref().map_or(0, |found| found.value.len()),
+        Answer::Page(page) => page.entries.iter().map(item).sum(),
+    };
+    found.answers.iter().map(|it| size_of::<Answer>() + answer(it)).sum()
+}
+
+impl Failure {
+    /// One of the kind `error`.
+    pub fn new(error: &'static str, message: impl Into<String>) -> Self {
+        Self { error, message: message.into() }
+    }
+}
+
+/// A read that fails for any reason but its own shape is `refused`: it changed nothing.
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Invalid(message) => Self::new("invalid", message),
+            other => Self::new("refused", other.to_string()),
         }
     }
 }

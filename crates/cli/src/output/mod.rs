@@ -21,13 +21,33 @@ pub struct Output {
 pub(crate) struct InPartition<'a, T> {
     #[serde(flatten)]
     pub result: &'a T,
-    pub partition: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partition: Option<u32>,
 }
 
 /// Prints many lines with few system calls. Flush it before waiting for anything, and at the end.
 pub struct Lines<W = BufWriter<StdoutLock<'static>>> {
     json: bool,
     writer: W,
+}
+
+/// Where a feed's lines go.
+pub(crate) trait Sink {
+    /// Adds a line.
+    fn push(&mut self, line: &impl Serialize) -> Result<()>;
+
+    /// Hands everything so far to the reader.
+    async fn flush(&mut self) -> Result<()>;
+}
+
+impl Sink for Lines {
+    fn push(&mut self, line: &impl Serialize) -> Result<()> {
+        Lines::push(self, line)
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        Lines::flush(self)
+    }
 }
 
 /// The program that read standard output has closed it.
@@ -59,9 +79,10 @@ impl Output {
     pub fn line_as(self, result: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let mut lines = self.lines();
         match self.partition {
-            Some(partition) => lines.push_as(&InPartition { result, partition }, || {
-                format!("partition: {partition}  {}", text())
-            })?,
+            Some(partition) => lines
+                .push_as(&InPartition { result, partition: self.partition }, || {
+                    format!("partition: {partition}  {}", text())
+                })?,
             None => lines.push_as(result, text)?,
         }
         lines.flush()

@@ -57,12 +57,16 @@ impl Access {
     }
 
     pub(crate) fn check(self, path: &str) -> Result<(), String> {
-        let needed = Self::needed_for(path);
+        self.covers(Self::needed_for(path), path)
+    }
+
+    /// Fails unless it includes the role that `request` has `needed`.
+    pub(crate) fn covers(self, needed: Self, request: &str) -> Result<(), String> {
         if self >= needed {
             return Ok(());
         }
         Err(format!(
-            "{path} needs the {needed} role, and this certificate has {self}: use one with OU={needed}"
+            "{request} needs the {needed} role, and this certificate has {self}: use one with OU={needed}"
         ))
     }
 }

@@ -16,7 +16,7 @@ const GROUP: u32 = 15;
 const SEND: u32 = 14;
 const NAME: u32 = 1;
 
-const UNNAMED: &str = "this certificate is limited to some groups: name one of them";
+pub(super) const UNNAMED: &str = "this certificate is limited to some groups: name one of them";
 
 /// What one call's messages may name.
 #[derive(Clone)]

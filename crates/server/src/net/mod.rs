@@ -10,6 +10,7 @@ mod intake;
 pub(crate) mod outflow;
 mod outgoing;
 mod paced;
+mod permit;
 mod room;
 mod streams;
 mod who;
@@ -24,7 +25,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
 use hyper::Request;
 use hyper::body::Bytes;
-use shardroot_wire::{Grants, Task};
+use shardroot_wire::Task;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -36,6 +37,7 @@ use tower::Service as _;
 
 pub use access::Access;
 pub(crate) use outgoing::{Carried, Label};
+pub use permit::Permit;
 pub(crate) use streams::{Framed, Requests, frame};
 pub(crate) use who::Who;
 
@@ -142,9 +144,7 @@ impl Front {
                 self.service.metrics.bad_handshakes.inc();
                 who::note_failed_handshake(from, error);
             })?;
-            let (chain, who) = (stream.chain(), Who::new(from, stream.chain()));
-            let grants = chain.first().and_then(|own| Grants::of(own)).map(Arc::new);
-            let access = Some(if grants.is_some() { Access::None } else { Access::of(chain) });
+            let Permit { access, grants, who } = Permit::of(from, stream.chain());
             self.converse(stream, Caller { access, grants, who, ..caller }).await
         })
         .await

@@ -12,8 +12,8 @@ use std::{fmt, fs, io};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::rustls::Error;
 use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::{Error, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 pub use self::grants::{Grants, Right};
@@ -79,8 +79,28 @@ impl Tls {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
+        self.accept_as(socket, |config| config).await
+    }
+
+    /// The same for a caller that is to speak HTTP/1.1.
+    pub async fn accept_http1<S>(&self, socket: S) -> io::Result<Trusted<server::TlsStream<S>>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        self.accept_as(socket, |mut config| {
+            Arc::make_mut(&mut config).alpn_protocols = vec![b"http/1.1".to_vec()];
+            config
+        })
+        .await
+    }
+
+    async fn accept_as<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+        adjust: fn(Arc<ServerConfig>) -> Arc<ServerConfig>,
+    ) -> io::Result<Trusted<server::TlsStream<S>>> {
         let set = self.current();
-        let stream = TlsAcceptor::from(set.server.clone()).accept(socket).await?;
+        let stream = TlsAcceptor::from(adjust(set.server.clone())).accept(socket).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         Ok(Trusted::new(stream, self.clone(), set, chain, None))
     }

@@ -15,10 +15,10 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
 use shardroot_client::Client;
-use shardroot_store::{Group, Outcome, Read};
+use shardroot_store::{Group, Read};
 use tokio::sync::Semaphore;
 
-use self::unprinted::{Pending, Unprinted, line};
+use self::unprinted::{Pending, Unprinted};
 use crate::groups::GroupArgs;
 use crate::json::{Asked, Failure, Input, Line, ResultLine};
 use crate::output::{InPartition, Output};
@@ -128,10 +128,7 @@ fn print(queue: Receiver<Event>, window: &Semaphore, stops: bool, out: Output) -
             Some(result) => result,
             None => lines.flush().map(|()| runtime::block_on(pending))?,
         };
-        match partition {
-            Some(partition) => lines.push(&InPartition { result: &result, partition })?,
-            None => lines.push(&result)?,
-        }
+        lines.push(&InPartition { result: &result, partition })?;
         total += 1;
         if let ResultLine::Failed(failure) = result {
             if stops {
@@ -215,10 +212,7 @@ impl Starter {
     fn start_in(&self, group: Group, asked: Asked) -> Located {
         if let Asked::Commit(commit) = asked {
             let appends = commit.appends();
-            let result = |outcome: Outcome| match outcome {
-                Ok(receipt) => ResultLine::Saved(receipt, appends),
-                Err(error) => ResultLine::Failed(error.into()),
-            };
+            let result = |outcome| ResultLine::of_commit(outcome, appends);
             let outcome = self.writer.commit_located(commit.in_group(group));
             return outcome.map(move |(outcome, partition)| (result(outcome), partition)).boxed();
         }
@@ -234,9 +228,7 @@ impl Starter {
         match asked {
             Asked::Commit(commit) => {
                 let (appends, outcome) = (commit.appends(), writer.commit(commit));
-                line(async {
-                    outcome.await.map(|it| ResultLine::Saved(it, appends)).map_err(Into::into)
-                })
+                outcome.map(|outcome| ResultLine::of_commit(outcome, appends)).boxed()
             }
             Asked::Read(read) => self.unprinted.answer(writer, read),
             Asked::Reads(reads) => self.unprinted.read(writer, reads),
@@ -245,5 +237,5 @@ impl Starter {
 }
 
 fn invalid(message: String) -> Located {
-    ready((ResultLine::Failed(Failure { error: "invalid", message }), None)).boxed()
+    ready((ResultLine::Failed(Failure::new("invalid", message)), None)).boxed()
 }

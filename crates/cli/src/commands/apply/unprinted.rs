@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use shardroot_store::{Answer, Item, Read, Reads, Scan};
+use shardroot_store::{Answer, Read, Reads, Scan};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::json::{Failure, ResultLine};
+use crate::json::{Failure, ResultLine, size_of_reads};
 use crate::writer::Writer;
 
 const ROOM_BYTES: usize = 64 << 20;
@@ -57,7 +57,7 @@ impl Unprinted {
             get => get,
         };
         let is_whole = |found: &Reads| match &found.answers[..] {
-            [Answer::Page(page)] => page.cursor.is_none() || size(found) < SHORT_SCAN,
+            [Answer::Page(page)] => page.cursor.is_none() || size_of_reads(found) < SHORT_SCAN,
             _ => true,
         };
         let (writer, early) = (writer.clone(), self.read_early(writer, vec![short], is_whole));
@@ -79,7 +79,7 @@ impl Unprinted {
     ) -> impl Future<Output = Option<Result<Reads, Failure>>> + use<> {
         let (this, (sender, kept)) = (self.clone(), oneshot::channel());
         writer.submit_read(reads, move |found| {
-            let bytes = found.as_ref().map_or(0, size);
+            let bytes = found.as_ref().map_or(0, size_of_reads);
             this.expected.store(bytes.max(this.expected() / 4 * 3), Relaxed);
             let room = this.room.clone().try_acquire_many_owned(bytes.min(ROOM_BYTES) as u32);
             if let (Ok(room), true) = (room, found.as_ref().map_or(true, is_whole)) {
@@ -94,16 +94,6 @@ pub type Pending = BoxFuture<'static, ResultLine>;
 
 pub fn line(result: impl Future<Output = Result<ResultLine, Failure>> + Send + 'static) -> Pending {
     result.map(|result| result.unwrap_or_else(ResultLine::Failed)).boxed()
-}
-
-/// About the memory that `found` holds. It is never less than its keys and values.
-fn size(found: &Reads) -> usize {
-    let item = |item: &Item| size_of::<Item>() + item.key.len() + item.value.len();
-    let answer = |answer: &Answer| match answer {
-        Answer::Value(found) => found.as_ref().map_or(0, |found| found.value.len()),
-        Answer::Page(page) => page.entries.iter().map(item).sum(),
-    };
-    found.answers.iter().map(|it| size_of::<Answer>() + answer(it)).sum()
 }
 
 #[cfg(test)]

@@ -1,0 +1,118 @@
+//! `POST /v1/apply`
+
+use hyper::body::Incoming;
+use hyper::{Request, StatusCode};
+use shardroot_client::Client;
+use shardroot_server::Permit;
+use shardroot_store::{Bytes, Commit, Group, Read};
+use shardroot_wire::Right;
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::query::Query;
+use super::reply::{self, JSON, Reply, Trouble};
+use super::room::Held;
+use super::{Gateway, browsers, upload};
+use crate::json::{Asked, Line, ResultLine, size_of_reads, without_mark};
+use crate::output::InPartition;
+use crate::writer::Writer;
+
+pub const KEY: &str = "idempotency-key";
+/// More than this is parsed or printed on another thread, so that other callers do not wait.
+const QUICK_BYTES: usize = 64 << 10;
+
+impl Gateway {
+    pub(super) async fn apply(
+        &self,
+        request: Request<Incoming>,
+        permit: &Permit,
+    ) -> Result<Reply, Trouble> {
+        let (head, body) = request.into_parts();
+        browsers::check_is_json(&head.headers)?;
+        if head.headers.contains_key(KEY) {
+            return Err(Trouble::invalid("this gateway takes no Idempotency-Key: give an `id`"));
+        }
+        let mut query = Query::new(head.uri.query().unwrap_or_default());
+        let partition = query.parsed("partition", str::parse)?;
+        query.finish()?;
+
+        let (text, held) = upload::receive(body, &self.passing).await?;
+        let (parsed, held) = sized(text.len(), move || (parse(&text), held)).await;
+        let (asked, group) = parsed.map_err(Trouble::invalid)?;
+        if group.is_some() && partition.is_some() {
+            return Err(Trouble::invalid("a group finds its own partition, so give none"));
+        }
+        match asked {
+            Asked::Commit(commit) => {
+                let commit = group.into_iter().fold(commit, Commit::in_group);
+                permit.check_commit(&commit).map_err(Trouble::denied)?;
+                Ok(save(&self.client_of(partition).await?, commit, held).await)
+            }
+            Asked::Read(read) => {
+                self.read((vec![read], true), (group, partition), permit, held).await
+            }
+            Asked::Reads(reads) => {
+                self.read((reads, false), (group, partition), permit, held).await
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        (reads, is_single): (Vec<Read>, bool),
+        (group, partition): (Option<Group>, Option<u32>),
+        permit: &Permit,
+        mut held: Held,
+    ) -> Result<Reply, Trouble> {
+        permit.check(Right::Read, group.as_ref()).map_err(Trouble::denied)?;
+        let reader = Writer::of_client(self.client_of(partition).await?, group);
+        let (done, found) = oneshot::channel();
+        // An answer's size is known only when it has come, so one that finds no room is dropped.
+        reader.submit_read(reads, move |found| {
+            let keep = |found| {
+                let bytes = size_of_reads(&found);
+                held.grow(bytes).map(|()| (found, bytes, held)).map_err(Trouble::from)
+            };
+            done.send(found.map_err(Trouble::from).and_then(keep)).ok();
+        });
+        let (mut found, bytes, held) = found.await.expect("a client answers every read")?;
+        let result = match is_single {
+            true => ResultLine::Answer(found.answers.remove(0)),
+            false => ResultLine::Reads(found),
+        };
+        let (mut text, partition) = (self.passing.buffer(), reader.partition());
+        let print = move || {
+            let _held = held;
+            text.push(&InPartition { result: &result, partition }).map(|()| text)
+        };
+        Ok(reply::whole(StatusCode::OK, JSON, Bytes::from_owner(sized(bytes, print).await?)))
+    }
+}
+
+fn parse(text: &[u8]) -> Result<(Asked, Option<Group>), String> {
+    let (Line { asked, .. }, group) = Line::parse_in(without_mark(text), None, None)?;
+    // Only a node knows how many shards it has.
+    asked.validate(u32::MAX)?;
+    Ok((asked, group))
+}
+
+/// The commit goes on if its caller leaves, so its room is `held` until it has ended.
+async fn save(client: &Client, commit: Commit, held: Held) -> Reply {
+    let (appends, (done, ended)) = (commit.appends(), oneshot::channel());
+    client.submit_located(commit, |outcome, partition| drop(done.send((outcome, partition, held))));
+    let (outcome, partition, held) = ended.await.expect("a client answers every commit");
+    let result = ResultLine::of_commit(outcome, appends);
+    let status = match &result {
+        ResultLine::Failed(failure) => reply::status_of(failure),
+        _ => StatusCode::OK,
+    };
+    reply::whole(status, JSON, held.cover(reply::line(&InPartition { result: &result, partition })))
+}
+
+/// Does `work` on so many `bytes`.
+async fn sized<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    match bytes <= QUICK_BYTES {
+        true => work(),
+        false => spawn_blocking(work).await.expect("JSON does not panic"),
+    }
+}

@@ -1,0 +1,265 @@
+//! One connection, and how long each of its states may last.
+//!
+//! A timer for each request would cost more than its parsing. So the stream and the handler only
+//! note the state, and the connection looks at it once a second.
+
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use hyper::StatusCode;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use shardroot_server::Permit;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::Gateway;
+use super::metrics::Counted;
+use super::reply::{self, JSON};
+use crate::json::Failure;
+
+/// The most that a connection holds: a request's head, and TLS's buffers.
+pub const BYTES: usize = HEAD_BYTES + (32 << 10);
+/// The cursor of a feed of 500 partitions fits.
+const HEAD_BYTES: usize = 64 << 10;
+/// For a handshake, for a request's head, and for its body.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+/// For a caller that takes none of its answer.
+const UNREAD: Duration = Duration::from_secs(30);
+/// Longer than HTTP libraries keep a connection, so that none sends a commit as this side closes.
+const IDLE: Duration = Duration::from_secs(30 * 60);
+/// The same while connections are short of room.
+const IDLE_IN_A_CROWD: Duration = Duration::from_secs(5);
+/// Closing with bytes unread resets the connection, and a caller that is still sending would lose
+/// its answer. So it has this long to finish.
+const LINGER: Duration = Duration::from_secs(2);
+const TICK: Duration = Duration::from_secs(1);
+
+/// How a connection came.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Entrance {
+    Main,
+    /// Beyond the limit. It gets one answer.
+    Spare,
+    /// At the port for probes, which has no TLS and no keys. It gets one answer.
+    Monitor,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// Between requests.
+    Idle,
+    /// A request's head is due.
+    Head,
+    /// A handler has the request, or its answer is being sent.
+    Busy,
+}
+
+/// The state, and for how long it has lasted, in whole ticks.
+struct Pace {
+    state: State,
+    lasted: Duration,
+    /// The same since a write has found no room.
+    unread: Option<Duration>,
+}
+
+/// A stream that notes its pace.
+struct Paced<'a, S>(&'a mut S, Arc<Mutex<Pace>>);
+
+/// Keeps its connection busy until the last of an answer has been handed over.
+struct Answering(Arc<Mutex<Pace>>);
+
+pub async fn serve(gateway: Arc<Gateway>, (socket, from): (TcpStream, SocketAddr), way: Entrance) {
+    let _open = Counted::among(&gateway.metrics.connections);
+    socket.set_nodelay(true).ok();
+    // A quiet feed writes nothing, and so would never learn that its caller's machine is gone.
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(UNREAD)).ok();
+    let Some(tls) = gateway.settings.tls.as_ref().filter(|_| way != Entrance::Monitor) else {
+        return converse(&gateway, socket, Permit::unlimited(from), way).await;
+    };
+    // Boxed, so that a plain connection's task does not carry room for a TLS one.
+    Box::pin(async {
+        let handshake = timeout(PATIENCE, tls.accept_http1(socket));
+        match gateway.stopping.run_until_cancelled(handshake).await {
+            Some(Ok(Ok(stream))) => {
+                let permit = Permit::of(from, stream.chain());
+                converse(&gateway, stream, permit, way).await;
+            }
+            Some(Ok(Err(error))) => {
+                gateway.metrics.bad_handshakes.inc();
+                Permit::note_none(from, &error);
+            }
+            Some(Err(_)) => drop(gateway.metrics.cut_off.inc()),
+            None => {}
+        }
+    })
+    .await;
+}
+
+async fn converse(
+    gateway: &Arc<Gateway>,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    permit: Permit,
+    entrance: Entrance,
+) {
+    let pace = Pace { state: State::Head, lasted: Duration::ZERO, unread: None };
+    let (pace, permit) = (Arc::new(Mutex::new(pace)), &permit);
+    let respond = service_fn(|request| {
+        pace.lock().enter(State::Busy);
+        let answering = Answering(pace.clone());
+        async move {
+            let reply = gateway.respond(request, permit, entrance).await;
+            Ok::<_, Infallible>(reply.map(|body| answering.until_end_of(body)))
+        }
+    });
+    let overdue = {
+        let mut http = http1::Builder::new();
+        // Without vectored writes it would copy an answer, and the copy would not be counted.
+        http.writev(true).max_buf_size(HEAD_BYTES).keep_alive(entrance == Entrance::Main);
+        let paced = TokioIo::new(Paced(&mut stream, pace.clone()));
+        let mut connection = pin!(http.header_read_timeout(None).serve_connection(paced, respond));
+        let (mut tick, mut is_stopping) = (pin!(sleep(TICK)), false);
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut connection => break None,
+                () = &mut tick => tick.set(sleep(TICK)),
+            }
+            if !is_stopping && gateway.stopping.is_cancelled() {
+                is_stopping = true;
+                connection.as_mut().graceful_shutdown();
+            }
+            if let Some(state) = pace.lock().overdue_after_tick(gateway.lasting.is_crowded()) {
+                break Some(state);
+            }
+        }
+    };
+    if overdue.is_some_and(|state| state != State::Idle) {
+        gateway.metrics.cut_off.inc();
+    }
+    let farewell = async {
+        if overdue == Some(State::Head) {
+            stream.write_all(&too_slow()).await?;
+        }
+        stream.shutdown().await?;
+        match gateway.stopping.is_cancelled() && pace.lock().state == State::Idle {
+            true => Ok(0),
+            false => tokio::io::copy(&mut stream, &mut tokio::io::sink()).await,
+        }
+    };
+    timeout(LINGER, farewell).await.ok();
+}
+
+/// The whole response to a head that never ended, which the HTTP library has no way to answer.
+fn too_slow() -> Vec<u8> {
+    let why = format!("no whole request came in {PATIENCE:?}");
+    let (status, body) = (StatusCode::REQUEST_TIMEOUT, reply::line(&Failure::new("invalid", why)));
+    let fields = format!("content-type: {JSON}\r\ncontent-length: {}", body.len());
+    [format!("HTTP/1.1 {status}\r\n{fields}\r\nconnection: close\r\n\r\n").into(), body].concat()
+}
+
+impl Pace {
+    fn enter(&mut self, state: State) {
+        (self.state, self.lasted) = (state, Duration::ZERO);
+    }
+
+    /// Gives the state if the connection must end in it.
+    fn overdue_after_tick(&mut self, is_crowded: bool) -> Option<State> {
+        self.lasted += TICK;
+        if let Some(unread) = &mut self.unread {
+            *unread += TICK;
+            self.lasted = Duration::ZERO;
+            return (*unread > UNREAD).then_some(State::Busy);
+        }
+        let limit = match self.state {
+            State::Idle if is_crowded => IDLE_IN_A_CROWD,
+            State::Idle => IDLE,
+            State::Head => PATIENCE,
+            State::Busy => Duration::MAX,
+        };
+        (self.lasted > limit).then_some(self.state)
+    }
+}
+
+impl Answering {
+    fn until_end_of<B>(self, body: B) -> impl hyper::body::Body<Data = B::Data, Error = B::Error>
+    where
+        B: hyper::body::Body,
+    {
+        http_body_util::BodyExt::map_err(body, move |error| {
+            let _kept = &self;
+            error
+        })
+    }
+}
+
+impl Drop for Answering {
+    fn drop(&mut self) {
+        self.0.lock().enter(State::Idle);
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let read = Pin::new(&mut *self.0).poll_read(context, buffer);
+        if buffer.filled().len() > before
+            && let mut pace = self.1.lock()
+            && pace.state == State::Idle
+        {
+            pace.enter(State::Head);
+        }
+        read
+    }
+}
+
+impl<S: AsyncWrite + Unpin> Paced<'_, S> {
+    fn noting<T>(&mut self, write: impl FnOnce(Pin<&mut S>) -> Poll<T>) -> Poll<T> {
+        let (written, mut pace) = (write(Pin::new(self.0)), self.1.lock());
+        pace.unread = written.is_pending().then(|| pace.unread.unwrap_or_default());
+        written
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.noting(|stream| stream.poll_write(context, bytes))
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.noting(|stream| stream.poll_write_vectored(context, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.noting(|stream| stream.poll_flush(context))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.noting(|stream| stream.poll_shutdown(context))
+    }
+}
