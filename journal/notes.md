@@ -38,7 +38,26 @@ With that, 1,001 seeds hold. They had 4,977 stops at a start and 2,257 while run
 
 On real nodes, three old disks that started without the catalogue served again after their leader had stopped, since the next leader had no note. Now every node asks until it has one, and the leader that finds out keeps its office.
 
-Two cases get through, and are in the guarantees. If every disk of the catalogue goes back with the node, nothing is left that knows; 0.5.0's stubs did cover that case, so it is open as bug 1286. And a machine that returns with its memory after the catalogue was recovered does not start, so it misses no list. Nor does the check of the root work once history has ended there.
+A machine that returns with its memory after the catalogue was recovered does not start, so it misses no list, and only the notes below catch it. The check of the root does not work once history has ended there.
+
+## When the catalogue goes back too
+
+With every disk of the catalogue put back beside the node, no note was left, and a letter applied twice (1286). The guesses of 0.5.0 had covered that. A crash and a snapshot of a running node look the same, so only a witness with a position can tell them apart. All were compared on paper.
+
+| Option | Why not |
+|---|---|
+| Doubt every earlier run again, as 0.5.0 | It brings back a stub for each letter (1145), and *unknown* after each plain restart (1257) |
+| Wait for `confirm` if the catalogue has restarted too | Each power cut would need a person |
+| Doubt earlier runs only after such a start | The doubt has no end, since a `seq` of the lost history is given anew |
+| Search the receivers' marks at each start | It reads every position of the pool, and says nothing of moves or of a receiver that goes back |
+| Add the note to the delivery itself | Deliveries overtake each other, so the last to be saved need not have the highest |
+| **The other side takes a note, by the same `Notary`** | Chosen. Whoever was harmed by the rollback can prove it |
+
+A sole voter has the callee note its root before it sends a commit, and the caller before it answers one. A note that it takes needs no note but the catalogue's, and that only later.
+At first a note that was taken counted as a change like any other. Each letter between two lone nodes then waited for five commits in a row, where it had waited for two: 4,000 letters missed their script's minute on a busy machine, and a full disk was kept busy by refused letters.
+At its start it asks all other partitions, and waits half a second. Two lone nodes that start together cannot answer each other, so it then serves, goes on asking, and says *unknown* where it would refuse a commit with letters.
+
+What is left needs the node's and the catalogue's disks to go back, *and* the receiver to be down: a client whose answer was lost, and that is still trying, then sends its commit again, and the letter can apply twice. Waiting for all partitions would close that, and let any one outage keep a lone node from starting.
 
 ## Cost
 

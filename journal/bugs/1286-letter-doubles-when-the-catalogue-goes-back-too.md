@@ -1,6 +1,6 @@
-# 1286. A letter can apply twice if the catalogue goes back with its lone sender
+# 1286. A letter could apply twice if the catalogue goes back with its lone sender
 
-Status: open
+Status: fixed
 Found by: the author of the notes
 
 **Promise.** Each letter applies once, and a commit that is refused has had no effect.
@@ -10,6 +10,8 @@ Release 0.5.0 answers *unknown*, and so does this one if the catalogue keeps its
 
 **Cause.** Release 0.5.0 doubted every identity of a lone node's earlier runs. [The notes](../notes.md) replaced that, and here the note goes back with the disk.
 
-**Next step.** Neither way has been tried. The receiver could keep the sender's noted position with its mark, and a lone node ask for those as it starts. Or an earlier run's commit with letters could stay *unknown* again, after each restart.
+**Fix.** [The other side of a commit takes a note too](../notes.md#when-the-catalogue-goes-back-too), and a sole voter asks for those as it starts. So the old disk is noticed, as it is when the catalogue stays.
 
-Expected to fail: wrong/letter-doubles-when-the-catalogue-goes-back-too
+**Test.** The script also runs with the receiver down during the retry (`away`), and with a receiver that goes back (`receiver`). Script in CI: wrong/letter-doubles-when-the-catalogue-goes-back-too
+
+**Cost.** One more small commit for each that a lone partition sends to another, or takes from one.

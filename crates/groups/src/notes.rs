@@ -4,6 +4,9 @@
 //! it can prove that a disk is old, and never that one is current. But a sole voter shows other partitions
 //! nothing beyond its note. So if its disk has the noted commit, it has lost nothing that they have seen.
 //!
+//! The catalogue may go back with it. So the other side of each commit across partitions is a witness too,
+//! and keeps a note under the same key. Whoever has had a letter or a move can then prove the disk old.
+//!
 //! Each note replaces the one that its writer has checked, and no other. So two courses of one store
 //! cannot both go on being noted, even those of a machine that was put back with its memory.
 
@@ -12,12 +15,14 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use shardroot_store::observer::{Cursor, Observer, ObserverOptions};
 use shardroot_store::{Head, Store};
-use shardroot_types::{Answer, Commit, DEEDS_SHARD, Origin, Read};
+use shardroot_types::{Answer, Commit, DEEDS_SHARD, Op, Origin, Read};
 
 use crate::edits::Edits;
 use crate::fleet::{Ask, Call, Carry, Reply, reply};
 use crate::records::{self, Saved};
 use crate::{Fault, Result};
+
+const NOTES: &str = "note/";
 
 /// A root that a partition has saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +59,7 @@ pub enum Noting {
     Old(Note),
 }
 
-/// The way to the catalogue's leader.
+/// The way to the leader of the catalogue, or of another partition that takes notes.
 pub trait Witness {
     /// As [`Fleet::call`](crate::Fleet::call).
     fn call(&self, call: Call) -> impl Future<Output = Result<(Origin, Reply)>>;
@@ -198,6 +203,12 @@ impl Notary {
     }
 }
 
+/// Whether `ask` only saves a note. That shows nothing of the witness, so it is not itself noted.
+pub fn is_note(ask: &Ask) -> bool {
+    let puts_one = |op: &Op| matches!(op, Op::Put { shard: DEEDS_SHARD, key, .. } if key.starts_with(NOTES.as_bytes()));
+    matches!(ask, Ask::Commit { ops, .. } if matches!(&ops[..], [op] if puts_one(op)))
+}
+
 fn key(partition: u32) -> String {
-    format!("note/{partition}")
+    format!("{NOTES}{partition}")
 }

@@ -23,9 +23,18 @@ pub trait Replica: Send + Sync + 'static {
     async fn read_barrier(&self) -> Result<(), String>;
 
     /// Returns once other partitions may be shown all that the store has now, or soon says why they
-    /// may not. Nothing but the catalogue's note would show that a sole voter's disk had gone back.
-    async fn await_note(&self) -> Result<(), String> {
+    /// may not. Nothing but a note would show that a sole voter's disk had gone back. The catalogue
+    /// takes one, and so does `also_at`, the other side of a commit.
+    async fn await_note(&self, _also_at: Option<u32>) -> Result<(), String> {
         Ok(())
+    }
+
+    /// Its store's commit at `seq` only saved another partition's note.
+    fn took_note(&self, _seq: shardroot_store::Seq) {}
+
+    /// Whether it votes alone, and has yet to hear the note of some partition that may have its letters.
+    fn may_be_on_old_disk(&self) -> bool {
+        false
     }
 
     /// Why callers' commits must wait, even if it leads.

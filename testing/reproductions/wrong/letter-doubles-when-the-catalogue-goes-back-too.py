@@ -3,7 +3,9 @@
 A snapshot is taken of a lone node and of the catalogue's three. The node saves a commit and delivers
 its letter. All four start from the snapshot, and the commit is sent again under its identity. If
 that is refused, it is sent as a new commit, as the refusal advises. The receiver, in a healthy
-partition, must have one credit. With `control` the catalogue keeps its disks.
+partition, must have one credit. With `control` the catalogue keeps its disks. With `away` the receiver
+is down during the retry, and the sender must be stopped once it returns. With `receiver` it is the
+receiver that goes back, which must be noticed, and its letter must come again.
 """
 
 from isolation import isolate
@@ -17,11 +19,12 @@ import time
 
 from pools import Pool
 
-from rig import call, lines, need, parse, run, system, verdict, within
+from rig import accept_old_disks, call, lines, need, parse, run, system, verdict, within
 
 
 def credit():
-    return parse(call("get", *pool.at, "--group", receiver, "credit").stdout)[0].get("value")
+    found = parse(call("get", *pool.at, "--group", receiver, "credit").stdout)
+    return found[0].get("value") if found else None
 
 
 def add(key):
@@ -40,7 +43,8 @@ transfer = {
     "send": [{"group": receiver, "ops": add("credit")}],
 }
 time.sleep(2)
-nodes = [1] if "control" in sys.argv else [1, 2, 3, 4]
+old = 0 if "receiver" in sys.argv else 1
+nodes = [old] if "control" in sys.argv else [old, 2, 3, 4]
 for n in nodes:
     pool.children[n].send_signal(signal.SIGSTOP)
 for n in nodes:
@@ -50,16 +54,25 @@ for n in nodes:
 
 run("apply", *pool.at, stdin=lines([transfer]))
 need(within(20, credit), "the letter did not come")
-pool.kill(*nodes)
+pool.kill(*nodes, *[0] * ("away" in sys.argv))
 for n in nodes:
     shutil.rmtree(pool.dirs[n])
     pool.dirs[n].with_suffix(".old").rename(pool.dirs[n])
 pool.start(*nodes[1:])
-pool.start_lone(1)
+is_noticed = pool.start_lone(old)
+if "receiver" in sys.argv:
+    verdict(
+        is_noticed and within(30, lambda: credit() == "1"),
+        f"credit {credit()}, noticed: {is_noticed}",
+    )
 run("put", *pool.at, "--group", sender, "k", "w")
 heard = call("apply", *pool.at, stdin=lines([transfer])).stdout
 if parse(heard)[0].get("error") == "refused":
     del transfer["id"]
     run("apply", *pool.at, stdin=lines([transfer]))
+if "away" in sys.argv:
+    pool.start(0)
+    if not within(60, lambda: accept_old_disks(pool.addrs[1], 1)):
+        verdict(False, "the old disk goes on serving")
 is_doubled = within(8, lambda: credit() == "2", 0.2)
 verdict(not is_doubled, f"credit {credit()}, and the retry heard {heard.strip()}")

@@ -26,7 +26,7 @@ pub struct Milestone {
 pub fn how_to_leave_old_disks(partition: u32, seq: Seq) -> String {
     let reached = if seq == Seq::MAX { String::new() } else { format!(", up to seq {seq}") };
     format!(
-        "the catalogue has noted saved commits{reached}, and this node lacks some, so it is on an old copy \
+        "the cluster has noted saved commits{reached}, and this node lacks some, so it is on an old copy \
          of its disk. Start the partition's nodes on their newer \
          disks. If those are gone, `cluster force-recover --partition \
          {partition} --accept-data-loss` goes on without them, in a new epoch"

@@ -42,7 +42,7 @@ pub async fn run(shared: &Arc<Shared>, seat: &Seat) -> Result<Option<Store>> {
         }
     };
     loop {
-        let lacked = match notes::lacked_by(shared, seat, &store).await {
+        let lacked = match notes::find_lacked(shared, seat, &store).await {
             Some(note) => note,
             None => match serve(shared, seat, &store).await? {
                 End::Enrolled => return Ok(Some(store)),

@@ -276,8 +276,16 @@ impl Replica for Member {
         inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
     }
 
-    async fn await_note(&self) -> Result<(), String> {
-        notes::await_note(&self.0).await
+    async fn await_note(&self, also_at: Option<u32>) -> Result<(), String> {
+        notes::await_note(&self.0, also_at).await
+    }
+
+    fn took_note(&self, seq: shardroot_store::Seq) {
+        notes::took_note(&self.0, seq);
+    }
+
+    fn may_be_on_old_disk(&self) -> bool {
+        notes::may_be_on_old_disk(&self.0)
     }
 
     fn awaits_copy(&self) -> bool {

@@ -1,12 +1,17 @@
-//! Has the catalogue note how far the partition has come, and stops a store that lacks what it has noted.
+//! Has witnesses note how far the partition has come, and stops a store that lacks what one has noted.
 //!
 //! `shardroot_groups::notes` has the rules. No caller's commit waits for a note. A partition with several
 //! voters needs none to start, so it may serve from old disks until the catalogue answers.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::fleet::{Ask, Call, Reply};
@@ -19,28 +24,46 @@ use shardroot_wire::pb::{self, Seat, pool_client::PoolClient};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Shared, blocking, catalogue};
+use super::{Shared, blocking, catalogue, map};
 
 /// How often a leader notes a store that has changed, and how often it checks one that has not.
 const PERIODS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
-/// How long a replica puts off its start for the note.
+/// How long a node puts off its start for the notes.
 const START_WAIT: Duration = Duration::from_millis(500);
-/// How long the catalogue gets to answer.
+/// How long a witness gets to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Notes {
-    notary: tokio::sync::Mutex<Option<Notary>>,
-    /// What the catalogue had when it first answered this process.
-    first: SetOnce<Option<Note>>,
-    /// The last that the catalogue is known to have, of this store's course.
-    saved: Mutex<Option<Note>>,
+    /// By the witness's partition.
+    books: Mutex<BTreeMap<u32, Arc<Book>>>,
+    /// Every other partition has answered this process, and none has a note that its store lacks.
+    is_cleared: AtomicBool,
+    /// The last commits of a sole voter that only saved others' notes, with their epoch. If those were
+    /// noted at other partitions in turn, even a refused letter would have both sides write.
+    taken: Mutex<(u64, Range<Seq>)>,
     /// One that the store was found to lack while it served.
     pub lacked: watch::Sender<Option<Note>>,
 }
 
-/// The catalogue, as the node in that seat reaches it.
-struct Catalogue<'a>(&'a Shared, &'a Seat);
+/// This process's dealings with one witness.
+#[derive(Default)]
+struct Book {
+    notary: tokio::sync::Mutex<Option<Notary>>,
+    /// What the witness had when it first answered.
+    first: SetOnce<Option<Note>>,
+    /// The last that it is known to have, of this store's course.
+    saved: Mutex<Option<Note>>,
+}
+
+impl Notes {
+    fn book(&self, witness: u32) -> Arc<Book> {
+        self.books.lock().entry(witness).or_default().clone()
+    }
+}
+
+/// A partition, as the node in that seat reaches it.
+struct Other<'a>(&'a Shared, &'a Seat, u32);
 
 /// The store that this node leads, and whether it votes alone. The catalogue's own has no notes.
 fn leading(shared: &Shared) -> Option<(Store, bool, &Seat)> {
@@ -52,14 +75,18 @@ fn leading(shared: &Shared) -> Option<(Store, bool, &Seat)> {
 
 /// Learns the note before a replica opens, if the catalogue is quick to give it.
 pub async fn prepare(shared: &Shared, seat: &Seat) {
-    timeout(START_WAIT, learn(shared, seat)).await.ok();
+    timeout(START_WAIT, learn(shared, seat, CATALOGUE)).await.ok();
 }
 
-async fn learn(shared: &Shared, seat: &Seat) -> Result<()> {
-    if !shared.notes.first.initialized() && seat.partition != CATALOGUE {
-        let note = Notary::new(seat.partition).read(&Catalogue(shared, seat)).await?;
+async fn learn(shared: &Shared, seat: &Seat, witness: u32) -> Result<()> {
+    let book = shared.notes.book(witness);
+    if !book.first.initialized() && seat.partition != CATALOGUE {
+        let note = match Notary::new(seat.partition).read(&Other(shared, seat, witness)).await {
+            Err(Fault::Plain(_)) => None,
+            note => note?,
+        };
         note.inspect(|note| tell_replica(shared, seat, note, note.head.seq));
-        shared.notes.first.set(note).ok();
+        book.first.set(note).ok();
     }
     Ok(())
 }
@@ -71,11 +98,35 @@ fn tell_replica(shared: &Shared, seat: &Seat, note: &Note, seq: Seq) {
     }
 }
 
-/// The first note that the catalogue gave this process, if a sole voter's `store` lacks that.
-pub async fn lacked_by(shared: &Shared, seat: &Seat, store: &Store) -> Option<Note> {
-    let (note, store, generation) = ((*shared.notes.first.get()?)?, store.clone(), seat.generation);
+/// The first note that a witness gave this process, if a sole voter's `store` lacks that.
+async fn lacked_by(seat: &Seat, store: &Store, book: &Book) -> Option<Note> {
+    let (note, store, generation) = ((*book.first.get()?)?, store.clone(), seat.generation);
     let check = move || note.outdates_at_start(Led { store: &store, generation, is_sole: true });
     blocking(check).await.then_some(note)
+}
+
+/// Gives a note that a sole voter's `store` lacks. It first asks the other partitions that have yet to
+/// answer, since the catalogue may have gone back with the store, but waits for none of them for long.
+pub async fn find_lacked(shared: &Shared, seat: &Seat, store: &Store) -> Option<Note> {
+    let exists = |it: &&pb::Placement| it.version > 0 || it.generation > 0;
+    let mut others =
+        Vec::from_iter(map::live(&shared.map.load()).filter(exists).map(|it| it.partition));
+    others.retain(|it| *it != seat.partition && store.info().is_pooled());
+    let asks = others.iter().map(|it| timeout(START_WAIT, learn(shared, seat, *it)));
+    let all_answered = join_all(asks).await.iter().all(|it| matches!(it, Ok(Ok(()))));
+    let books = Vec::from_iter(shared.notes.books.lock().values().cloned());
+    for book in books {
+        if let Some(note) = lacked_by(seat, store, &book).await {
+            return Some(note);
+        }
+    }
+    shared.notes.is_cleared.store(all_answered, SeqCst);
+    None
+}
+
+/// See [`Replica::may_be_on_old_disk`](crate::Replica::may_be_on_old_disk).
+pub fn may_be_on_old_disk(shared: &Shared) -> bool {
+    !shared.notes.is_cleared.load(SeqCst) && leading(shared).is_some_and(|(_, is_sole, _)| is_sole)
 }
 
 /// As [`catalogue::ask`], for a node's own partition. A sole voter may start on the word of its list, so
@@ -87,9 +138,9 @@ pub async fn ask_voters(
     offer: Option<&VoterList>,
 ) -> Listing {
     let noted_in = async {
-        learn(shared, seat).await?;
+        learn(shared, seat, CATALOGUE).await?;
         match leading(shared).filter(|&(_, is_sole, _)| is_sole && offer.is_some()) {
-            Some(leading) => write(shared, leading, true).await.map(Some),
+            Some(leading) => write(shared, &leading, CATALOGUE, true).await.map(Some),
             None => Ok(None),
         }
     };
@@ -100,21 +151,29 @@ pub async fn ask_voters(
 }
 
 /// See [`Replica::await_note`](crate::Replica::await_note).
-pub async fn await_note(shared: &Shared) -> Result<(), String> {
+pub async fn await_note(shared: &Shared, also_at: Option<u32>) -> Result<(), String> {
     let leading = match leading(shared) {
         Some(leading @ (_, true, _)) => leading,
         // It may have led when its caller read from it.
         None if may_have_led_alone(shared) => return Err("its only voter does not serve".into()),
         _ => return Ok(()),
     };
-    if is_noted(shared, &leading) {
-        return Ok(());
-    }
-    let noted = timeout(PATIENCE, write(shared, leading, false)).await;
-    let noted = noted.unwrap_or_else(|_| Err(Fault::Unavailable("no answer came".into())));
-    noted.map(drop).map_err(|fault| {
-        format!("a lone node's letters and moves wait for the catalogue to note them: {fault}")
-    })
+    let also_at = also_at.filter(|it| ![CATALOGUE, leading.2.partition].contains(it));
+    let lacking =
+        [CATALOGUE].into_iter().chain(also_at).filter(|it| !is_noted(shared, &leading, *it));
+    let note = async |witness| {
+        let noted = timeout(PATIENCE, write(shared, &leading, witness, false)).await;
+        match noted.unwrap_or_else(|_| Err(Fault::Unavailable("no answer came".into()))) {
+            Ok(_) | Err(Fault::Plain(_)) => Ok(()),
+            Err(fault) => {
+                let name = map::name(witness);
+                Err(format!(
+                    "a lone node's letters and moves wait for {name} to note them: {fault}"
+                ))
+            }
+        }
+    };
+    try_join_all(lacking.map(note)).await.map(drop)
 }
 
 /// A learner has not, and what it reads comes through its leader's replies.
@@ -124,52 +183,71 @@ fn may_have_led_alone(shared: &Shared) -> bool {
     standing.partition != CATALOGUE && !standing.is_blank && standing.is_lone() && !follows
 }
 
-fn is_noted(shared: &Shared, (store, is_sole, seat): &(Store, bool, &Seat)) -> bool {
-    let now = Note::of(Led { store, generation: seat.generation, is_sole: *is_sole });
-    shared.notes.saved.lock().is_some_and(|saved| saved.covers(&now))
+/// See [`Replica::took_note`](crate::Replica::took_note).
+pub fn took_note(shared: &Shared, seq: Seq) {
+    let Some((store, true, _)) = leading(shared) else { return };
+    let (epoch, mut taken) = (store.info().epoch, shared.notes.taken.lock());
+    let start = if (taken.0, taken.1.end) == (epoch, seq) { taken.1.start } else { seq };
+    *taken = (epoch, start..seq + 1);
 }
 
-/// Notes the root of a leader's store, and gives the catalogue that has it. One call serves all that have
-/// waited for the one before. If it `rereads`, that catalogue may be another than the last.
+fn is_noted(shared: &Shared, (store, is_sole, seat): &(Store, bool, &Seat), witness: u32) -> bool {
+    let mut now = Note::of(Led { store, generation: seat.generation, is_sole: *is_sole });
+    let (epoch, taken) = shared.notes.taken.lock().clone();
+    // The catalogue's note must cover each `seq` that others have seen, whatever its commit did.
+    if witness != CATALOGUE && (epoch, taken.end) == (now.epoch, now.head.seq + 1) {
+        now.head.seq = taken.start - 1;
+    }
+    shared.notes.book(witness).saved.lock().is_some_and(|saved| saved.covers(&now))
+}
+
+/// Notes the root of a leader's store, and gives the witness's store that has it. One call serves all that
+/// have waited for the one before. If it `rereads`, that store may be another than the last.
 async fn write(
     shared: &Shared,
-    (store, is_sole, seat): (Store, bool, &Seat),
+    &(ref store, is_sole, seat): &(Store, bool, &Seat),
+    witness: u32,
     rereads: bool,
 ) -> Result<Origin> {
-    let led = Led { store: &store, generation: seat.generation, is_sole };
-    let (wanted, witness) = (Note::of(led), Catalogue(shared, seat));
-    let mut notary = shared.notes.notary.lock().await;
+    let led = Led { store, generation: seat.generation, is_sole };
+    let (wanted, other) = (Note::of(led), Other(shared, seat, witness));
+    let book = shared.notes.book(witness);
+    let mut notary = book.notary.lock().await;
     let noting = async {
         if notary.is_none() && is_sole {
-            learn(shared, seat).await?;
-            if let Some(note) = lacked_by(shared, seat, &store).await {
+            learn(shared, seat, witness).await?;
+            if let Some(note) = lacked_by(seat, store, &book).await {
                 return Ok(Noting::Old(note));
             }
         }
         let notary = notary.get_or_insert_with(|| Notary::new(seat.partition));
         if rereads {
-            notary.read(&witness).await?;
+            notary.read(&other).await?;
         }
-        notary.write(&witness, led, wanted).await
+        notary.write(&other, led, wanted).await
     };
     match noting.await? {
-        Noting::Saved(catalogue, note) => {
-            *shared.notes.saved.lock() = Some(note);
-            Ok(catalogue)
+        Noting::Saved(origin, note) => {
+            *book.saved.lock() = Some(note);
+            Ok(origin)
         }
         Noting::Old(note) => {
-            *shared.notes.saved.lock() = None;
-            // A sole voter may have given that `seq` anew in the same line.
-            tell_replica(shared, seat, &note, if is_sole { Seq::MAX } else { note.head.seq });
-            shared.notes.lacked.send_replace(Some(note));
+            *book.saved.lock() = None;
+            stop(shared, seat, note, is_sole);
             Err(Fault::Unavailable("this node lacks commits that its partition has saved".into()))
         }
     }
 }
 
+fn stop(shared: &Shared, seat: &Seat, lacked: Note, is_sole: bool) {
+    // A sole voter may have given that `seq` anew in the same line.
+    tell_replica(shared, seat, &lacked, if is_sole { Seq::MAX } else { lacked.head.seq });
+    shared.notes.lacked.send_replace(Some(lacked));
+}
+
 /// Keeps the note of a leader's store at most a second behind. An idle one only reads it.
 pub async fn keep(shared: &Shared, seat: &Seat) -> Infallible {
-    while learn(shared, seat).await.is_err() {
+    while learn(shared, seat, CATALOGUE).await.is_err() {
         sleep(PERIODS[0] / 4).await;
     }
     let (mut views, mut checked) = (shared.view.subscribe(), None::<Instant>);
@@ -179,9 +257,14 @@ pub async fn keep(shared: &Shared, seat: &Seat) -> Infallible {
             views.changed().await.ok();
             continue;
         };
+        if may_be_on_old_disk(shared)
+            && let Some(note) = find_lacked(shared, seat, &leading.0).await
+        {
+            stop(shared, seat, note, true);
+        }
         let is_due = checked.is_none_or(|at| at.elapsed() >= PERIODS[1]);
-        if is_due || !is_noted(shared, &leading) {
-            match write(shared, leading, is_due).await {
+        if is_due || !is_noted(shared, &leading, CATALOGUE) {
+            match write(shared, &leading, CATALOGUE, is_due).await {
                 Ok(_) if is_due => checked = Some(Instant::now()),
                 Ok(_) => {}
                 Err(fault) => {
@@ -193,14 +276,20 @@ pub async fn keep(shared: &Shared, seat: &Seat) -> Infallible {
     }
 }
 
-impl Witness for Catalogue<'_> {
+impl Witness for Other<'_> {
     /// Only its leader answers, so all its nodes are asked at once.
     async fn call(&self, call: Call) -> Result<(Origin, Reply)> {
-        let (Self(shared, seat), map) = (self, self.0.map.load());
-        let placement = catalogue::find(&map, seat);
-        let placement =
-            placement.ok_or(Fault::Unavailable("the cluster has no catalogue".into()))?;
-        let (partition, generation) = (Some(CATALOGUE), placement.generation);
+        let (&Self(shared, seat, witness), map) = (self, self.0.map.load());
+        let placement = match witness {
+            CATALOGUE => catalogue::find(&map, seat),
+            _ => map::placement(&map, witness),
+        };
+        let absent = || Fault::Unavailable(format!("{} is not in the map", map::name(witness)));
+        let placement = placement.ok_or_else(absent)?;
+        if placement.retired.is_some() {
+            return Err(Fault::Plain(witness));
+        }
+        let (partition, generation) = (Some(witness), placement.generation);
         let (own_generation, era) = match call.ask {
             Ask::Commit { .. } => (seat.generation, era(shared.view.borrow().standing.term)),
             // A node reads before it knows its term, and one whose history has ended may read too.
@@ -222,7 +311,7 @@ impl Witness for Catalogue<'_> {
         while let Some(answer) = calls.next().await {
             match answer {
                 Ok(answer) => return records::decode(&answer.reply)?,
-                Err(status) => tracing::debug!("a node of the catalogue gave no note: {status}"),
+                Err(status) => tracing::debug!("a node of a witness gave no note: {status}"),
             }
         }
         Err(Fault::Unavailable("see `cluster status`".into()))

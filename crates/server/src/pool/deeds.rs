@@ -18,6 +18,7 @@ use shardroot_wire::status_of;
 use tonic::Status;
 
 use super::meter::Meter;
+use crate::Replica;
 use crate::service::blocking;
 
 pub(super) const PLAIN: &str = "this partition is plain, and holds no groups: name a shard, or use a \
@@ -43,7 +44,7 @@ pub(crate) struct View {
 }
 
 /// The same for the commits of one message. A plain store has none.
-pub(crate) struct Placer(Option<(Arc<View>, Store)>);
+pub(crate) struct Placer<'a>(Option<(Arc<View>, Store)>, &'a dyn Replica);
 
 impl Deeds {
     /// Those of a pooled `store`, at its latest root.
@@ -70,8 +71,8 @@ impl Deeds {
     }
 
     /// Call it after [`refresh`](Self::refresh), and as late as may be.
-    pub fn placer(&self, store: &Store) -> Placer {
-        Placer(self.last(store).map(|view| (view, store.clone())))
+    pub fn placer<'a>(&self, store: &Store, replica: &'a dyn Replica) -> Placer<'a> {
+        Placer(self.last(store).map(|view| (view, store.clone())), replica)
     }
 
     /// Places `reads`. Those of a group get the handle to make them with.
@@ -127,7 +128,7 @@ impl View {
     }
 }
 
-impl Placer {
+impl Placer<'_> {
     /// Makes `commit` one that the store can run. Its caller had seen `seen_seq` when it sent it.
     pub fn place(&self, commit: &mut Commit, seen_seq: u64) -> Result<(), CommitError> {
         // Its retry may have been saved elsewhere, and no receipt of that comes back with the group.
@@ -153,8 +154,10 @@ impl Placer {
                     return Err(CommitError::Refused(Cause::Moved, not_here(&group)));
                 }
                 seat.inspect(|_| view.meter.count(position));
-                let is_in_doubt =
-                    seat.is_some_and(|it| may_lack_attempt((&view.survey, store), it, commit));
+                let is_in_doubt = seat.is_some_and(|it| {
+                    may_lack_attempt((&view.survey, store), it, commit)
+                        || self.may_be_of_lost_run(store, commit)
+                });
                 let placed = TRANSLATOR.with_borrow_mut(|it| {
                     if !commit.letters.is_empty() {
                         it.author = Author::of(store, is_in_doubt, commit.id.as_ref());
@@ -166,6 +169,13 @@ impl Placer {
             }
         };
         placed.map_err(CommitError::Invalid)
+    }
+
+    /// Whether a run that this disk lacks may have posted the letters of `commit`.
+    fn may_be_of_lost_run(&self, store: &Store, commit: &Commit) -> bool {
+        !commit.letters.is_empty()
+            && commit.id.as_ref().is_some_and(|id| id.born != Some(store.fence()))
+            && self.1.may_be_on_old_disk()
     }
 }
 

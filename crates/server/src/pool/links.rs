@@ -101,7 +101,7 @@ impl Fleet for Links {
             return Err(Fault::Plain(partition));
         }
         if matches!(call.ask, Ask::Commit { .. }) {
-            service.replica.await_note().await.map_err(Fault::Unavailable)?;
+            service.replica.await_note(Some(partition)).await.map_err(Fault::Unavailable)?;
         }
         let (generation, leaders) = (placement.generation, &service.pooling.leaders);
         let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::Empty;
+use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::notes::is_note;
 use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
 use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
 use shardroot_store::Level;
@@ -192,13 +194,20 @@ impl Pool for Rpc {
         let level = self.0.replica.store().map_or(Level::LOWEST, |store| store.levels().level);
         releases::check_call(request.get_ref(), level)?;
         self.0.check_caller(request.get_ref())?;
-        let pb::PoolCall { header, call, highest, .. } = request.into_inner();
-        let call: shardroot_groups::fleet::Call = records::decode(&call).map_err(status_of)?;
+        let pb::PoolCall { header, call, highest, caller, .. } = request.into_inner();
+        let call: Call = records::decode(&call).map_err(status_of)?;
+        let witness =
+            caller.map(|it| it.partition).filter(|_| matches!(call.ask, Ask::Commit { .. }));
+        let is_note = is_note(&call.ask);
         let answer = match shardroot_groups::level4::revivals::check_old_caller(&call.ask) {
             Err(fault) if highest <= Level::FOUR.number() => Err(fault),
             _ => self.0.answer_call(&header.unwrap_or_default(), call).await?,
         };
-        self.0.replica.await_note().await.map_err(Status::unavailable)?;
+        match answer {
+            Ok((_, Reply::Commit(seq))) if is_note => self.0.replica.took_note(seq),
+            _ if is_note => {}
+            _ => self.0.replica.await_note(witness).await.map_err(Status::unavailable)?,
+        }
         Ok(Response::new(pb::PoolReply { reply: records::encode(&answer) }))
     }
 }

@@ -159,7 +159,10 @@ impl Service {
         groups.add(&commit, 0);
         taken.clock.groups.get_or_init(|| groups);
         let follows = receipt_moves(&commit);
-        self.deeds.placer(store).place(&mut commit, seen_seq).map_err(unknown_if_moved)?;
+        self.deeds
+            .placer(store, &*self.replica)
+            .place(&mut commit, seen_seq)
+            .map_err(unknown_if_moved)?;
         let (reply, outcome) = oneshot::channel();
         store.forward_timed(commit, move |outcome, passage| {
             reply.send(outcome).ok();
@@ -230,7 +233,7 @@ impl Service {
             };
             let taken = self.take(&store, pass, who, at).await;
 
-            let (first, placer) = (outbox.expect(count), self.deeds.placer(&store));
+            let (first, placer) = (outbox.expect(count), self.deeds.placer(&store, &*self.replica));
             let follow = (0..count).map(|_| false.into()).collect();
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
