@@ -140,10 +140,16 @@ fn write_through_faults(dir: &Path, mount: Option<&Mount>, told: &mut Told) {
             signal(writer.pid(), Signal::CONT);
         }
         if let Some(mount) = mount.filter(|_| life == 2) {
-            let filler = mount.fill();
-            while told.hear(&writer, 100) == 0 {}
+            // The writer frees its own garbage, and could live on that room for ever.
+            let mut filler = mount.fill();
+            eventually("the full disk refuses a commit", || {
+                std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+                (0..100).find(|_| told.hear(&writer, 100) > 0)
+            });
             drop(filler);
-            while told.hear(&writer, 100) > 0 {}
+            eventually("commits are saved again", || {
+                (0..1000).find(|_| told.hear(&writer, 100) == 0)
+            });
         }
         told.hear(&writer, 1500);
         writer.stop(Signal::KILL);
