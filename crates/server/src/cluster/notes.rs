@@ -165,6 +165,8 @@ pub async fn await_note(shared: &Shared, also_at: Option<u32>) -> Result<(), Str
         let noted = timeout(PATIENCE, write(shared, &leading, witness, false)).await;
         match noted.unwrap_or_else(|_| Err(Fault::Unavailable("no answer came".into()))) {
             Ok(_) | Err(Fault::Plain(_)) => Ok(()),
+            // Its disk is full, and deletes and moves must still get through.
+            Err(Fault::Refused(_)) if witness != CATALOGUE => Ok(()),
             Err(fault) => {
                 let name = map::name(witness);
                 Err(format!(

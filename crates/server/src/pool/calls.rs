@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::notes::is_note;
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Host, Result, keys};
 use shardroot_store::observer::Origin;
@@ -49,6 +50,10 @@ impl Service {
         if meant.is_some_and(|meant| meant != info.into()) {
             let name = crate::cluster::map::name(partition);
             return Ok(Err(Fault::Changed(format!("{name} has been recovered"))));
+        }
+        // It would draw on the reserve, which ends the snapshots that dumps read.
+        if is_note(&ask) && partition != CATALOGUE && store.room_for_puts() == 0 {
+            return Ok(Err(Fault::Refused("its disk is too full for a note".into())));
         }
         let reply = match ask {
             Ask::Commit { conditions, ops, carry } => {
