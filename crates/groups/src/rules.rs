@@ -36,7 +36,7 @@ const EDITION_BITS: u32 = 24;
 pub struct PoolRules {
     /// Ages, by pattern.
     pub rules: BTreeMap<Bytes, Duration>,
-    /// Rises with each change.
+    /// Rises with each call that sets or removes a rule.
     edition: u64,
     /// The store and epoch that they were written in. In any other they may be out of date.
     pub(crate) origin: Option<Origin>,
@@ -114,13 +114,15 @@ impl<F: Fleet> Pool<F> {
         after: Option<Duration>,
     ) -> Result<Option<u64>> {
         check(pattern).and(after.map_or(Ok(()), check_age)).map_err(Fault::Refused)?;
+        // A call that changes no rule makes an edition too, which shuts out those that were given up.
+        let mut is_first = true;
         loop {
             let (all, mut wanted) = self.editions().await?;
             let before = match after {
                 Some(after) => wanted.rules.insert(pattern.clone(), after),
                 None => wanted.rules.remove(pattern),
             };
-            if before != after {
+            if std::mem::take(&mut is_first) || before != after {
                 if edition.is_some_and(|it| it != wanted.edition) {
                     return Ok(Some(wanted.edition));
                 }

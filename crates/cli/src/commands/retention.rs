@@ -62,13 +62,13 @@ struct Line<'a> {
 
 pub fn run(command: Command, out: Output) -> Result<()> {
     match command {
-        Command::Set { rule, after } => rule.holder.with(|it| rule.save(it, Some(after.0), out)),
+        Command::Set { rule, after } => {
+            rule.holder.with(|it| rule.save(it, Some(after.0), Some(out)))
+        }
         Command::Remove(rule) => rule.holder.with(|writer| {
             let exists = rule.holder.rules(writer)?.iter().any(|it| it.pattern == rule.pattern());
-            // An earlier try may have reached only some of the pool's partitions.
-            if exists || rule.holder.groups {
-                rule.save(writer, None, out)?;
-            }
+            // An earlier command for this rule may be on its way, or have reached only some partitions.
+            rule.save(writer, None, exists.then_some(out))?;
             // A mistyped pattern must not look as if it had stopped the deleting.
             ensure!(
                 exists,
@@ -130,16 +130,16 @@ impl Rule {
         self.keys.clone().into_vec().into()
     }
 
-    fn save(&self, writer: &Writer, after: Option<Duration>, out: Output) -> Result<()> {
+    fn save(&self, writer: &Writer, after: Option<Duration>, out: Option<Output>) -> Result<()> {
         let (pattern, group) = (self.pattern(), self.holder.group().map(Box::new));
         if let (Writer::Client { client, .. }, true) = (writer, self.holder.groups) {
             runtime::block_on(client.set_pool_retention(pattern.clone(), after))?;
-            return print(&pattern, after, out);
+            return out.map_or(Ok(()), |out| print(&pattern, after, out));
         }
         Task::Rule(group.as_deref(), &pattern).begin_in(writer);
         let commit = Commit { group, ..Commit::new().op(Op::SetRetention { pattern, after }) };
         let (outcome, found) = runtime::block_on(writer.commit_located(commit));
         let saved = ResultLine::Saved(outcome.map_err(Failure::from)?, <_>::default());
-        out.in_partition(found.or(self.holder.partition())).line(&saved)
+        out.map_or(Ok(()), |it| it.in_partition(found.or(self.holder.partition())).line(&saved))
     }
 }

@@ -7,5 +7,5 @@ const _: () = Level::FOUR.assert_spoken();
 #[cfg(feature = "host")]
 pub mod doubts;
 pub(crate) mod numbers;
-pub(crate) mod recall;
+pub mod recall;
 pub mod revivals;

@@ -1,4 +1,4 @@
-//! Tells senders that a lone node may lack letters which it had: it is in a new epoch, or has started on a
+//! Tells senders that a lone node may lack letters which it had: it is in a new epoch, has revived a range, or has started on a
 //! disk that 0.5.0 left. That release notes nothing in the catalogue, so its disk may be an older copy.
 
 use shardroot_types::{Commit, DEEDS_SHARD};
@@ -6,13 +6,19 @@ use shardroot_types::{Commit, DEEDS_SHARD};
 use crate::edits::Edits;
 use crate::fleet::{Ask, Call, Carry, Reply, reply};
 use crate::post::RECALLED;
-use crate::records::{LONE, Site};
+use crate::records::{LONE, Site, Survey};
 use crate::{Fleet, Pool, Positions, Result};
 
 /// Stands in a partition that began to grow before its recall had ended.
 const UNENDED: &str = "pool/unended-recall";
-/// The epoch in which a recall has ended under a release that takes notes. That epoch needs no other.
+/// The [`setbacks`] at which a recall has ended under a release that takes notes. Those need no other.
 const ENDED: &str = "pool/ended-recall";
+
+/// It changes when the store's groups may have gone back: it is in a new epoch, or serves a range that was
+/// revived. A store is made in epoch 1, so that is the least.
+pub fn setbacks(survey: &Survey) -> u64 {
+    survey.site.origin.epoch + survey.deeds().map(|it| it.value.revived).max().unwrap_or(0)
+}
 
 impl<F: Fleet> Pool<F> {
     /// See [`Ask::Recall`].
@@ -27,11 +33,11 @@ impl<F: Fleet> Pool<F> {
         Ok(reply!(reply, Reply::Recall(left) => left))
     }
 
-    /// What to commit after the recall of a lone `partition`, unless that of its epoch has ended.
-    pub async fn last_recall(&self, partition: u32) -> Result<Option<Commit>> {
-        let (site, ended) = self.record::<u64>(partition, ENDED.into()).await?;
-        let epoch = site.origin.epoch;
-        Ok(ended.is_none_or(|it| it.value != epoch).then(|| Commit::new().record(ENDED, &epoch)))
+    /// What to commit after the recall of the surveyed lone node, unless one has ended since its last setback.
+    pub async fn last_recall(&self, survey: &Survey) -> Result<Option<Commit>> {
+        let (_, ended) = self.record::<u64>(survey.site.partition, ENDED.into()).await?;
+        let now = setbacks(survey);
+        Ok(ended.is_none_or(|it| it.value != now).then(|| Commit::new().record(ENDED, &now)))
     }
 
     /// Leaves the recall of `site` to all its later leaders.

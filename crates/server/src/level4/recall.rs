@@ -1,4 +1,4 @@
-//! Has senders deliver again what a lone node may lack: in each new epoch, and when it starts on a disk that
+//! Has senders deliver again what a lone node may lack: in each new epoch, after a revival, and when it starts on a disk that
 //! 0.5.0 has served from. That release takes no notes, so the disk may be an old copy. Its own lone nodes ask the same.
 //!
 //! The node serves meanwhile, as letters may always be late. Only dumps and erasures of its groups wait.
@@ -13,6 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::level4::doubts::was_lone;
+use shardroot_groups::level4::recall::setbacks;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Fleet, Host, Letters, Position, Positions};
 use shardroot_store::{Seq, Store};
@@ -29,7 +30,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Recalls {
-    /// The epoch of this node's, and the receivers for which it has not ended, once it has begun.
+    /// The [`setbacks`] of this node's, and the receivers for which it has not ended, once it has begun.
     left: Mutex<Option<(u64, Positions)>>,
     /// For the run of each other's, the `seq` at which this store doubted its arrivals.
     heard: Mutex<HashMap<u64, (Site, Seq)>>,
@@ -43,19 +44,19 @@ pub(crate) async fn recall(service: &Arc<Service>) {
 /// Never begins on a node that is not lone.
 async fn recall_own(service: &Arc<Service>) {
     service.pooling.vouched.wait().await;
-    let epoch = || service.replica.store().map(|it| it.info().epoch);
     // A node that gives up a newer disk starts an epoch while it runs.
     while service.has_led_alone() {
-        let Some(current) = epoch() else {
+        let Some(view) = led(service).await else {
             sleep(PAUSES[0]).await;
             continue;
         };
         let recalled = async {
-            recall_in(service, current).await;
+            recall_in(service, &view.survey).await;
             std::future::pending().await
         };
         let superseded = async {
-            while epoch().is_none_or(|it| it == current) {
+            while led(service).await.is_none_or(|it| setbacks(&it.survey) == setbacks(&view.survey))
+            {
                 sleep(LOOK_EVERY).await;
             }
         };
@@ -66,37 +67,33 @@ async fn recall_own(service: &Arc<Service>) {
     }
 }
 
-async fn recall_in(service: &Arc<Service>, epoch: u64) {
+async fn recall_in(service: &Arc<Service>, survey: &Survey) {
     let pool = service.pool();
-    let show = |left| *service.pooling.recalls.left.lock() = Some((epoch, left));
-    let (view, end) = loop {
-        if let Some(view) = led(service).await
-            && view.survey.site.origin.epoch == epoch
-            && let Ok(end) = pool.last_recall(view.survey.site.partition).await
-        {
-            break (view, end);
+    let show = |left| *service.pooling.recalls.left.lock() = Some((setbacks(survey), left));
+    let end = loop {
+        match pool.last_recall(survey).await {
+            Ok(end) => break end,
+            Err(_) => sleep(PAUSES[0]).await,
         }
-        sleep(PAUSES[0]).await;
     };
-    let Some(end) = end.filter(|_| service.replica.store().is_none_or(|it| may_lack(&it))) else {
+    let store = service.replica.store();
+    let Some(end) = end.filter(|_| store.is_none_or(|it| may_lack(&it, survey))) else {
         return show(Positions::default());
     };
     let bequeath = async {
         loop {
             sleep(PAUSES[0]).await;
-            if service.standing().members.len() > 1
-                && pool.owe_recall(view.survey.site).await.is_ok()
-            {
+            if service.standing().members.len() > 1 && pool.owe_recall(survey.site).await.is_ok() {
                 std::future::pending::<()>().await;
             }
         }
     };
     tokio::select! {
-        () = ask_senders(service, &view.survey, show) => {}
+        () = ask_senders(service, survey, show) => {}
         () = bequeath => {}
     }
     // If this fails, the next start only asks again.
-    pool.commit(view.survey.site, end, Carry::Nothing).await.ok();
+    pool.commit(survey.site, end, Carry::Nothing).await.ok();
 }
 
 /// Looks for the record once in each term that this node leads. No dump waits for this recall, since
@@ -170,18 +167,22 @@ async fn ask_senders(service: &Arc<Service>, survey: &Survey, show: impl Fn(Posi
 }
 
 /// Whether `store` may ever have lost commits that took letters.
-fn may_lack(store: &Store) -> bool {
-    // A store is made in epoch 1.
-    store.info().epoch > 1 || was_lone(store)
+fn may_lack(store: &Store, survey: &Survey) -> bool {
+    setbacks(survey) > 1 || was_lone(store)
 }
 
 impl Service {
-    /// Whether the group `name` may lack letters that their senders count as arrived.
+    /// Whether the group `name` may lack letters that their senders count as arrived. The deeds must have
+    /// been refreshed.
     pub(crate) fn awaits_letters(&self, name: &[u8]) -> bool {
         let is_left = |store: Store| {
+            let Some(view) = self.deeds.last(&store) else { return false };
             let left = self.pooling.recalls.left.lock().clone();
-            let left = left.filter(|it| it.0 == store.info().epoch);
-            left.is_none_or(|it| it.1.contains(Position::of(name))) && may_lack(&store)
+            // Once it has grown and follows, it begins no other.
+            let left =
+                left.filter(|it| it.0 == setbacks(&view.survey) || !self.standing().is_lone());
+            left.is_none_or(|it| it.1.contains(Position::of(name)))
+                && may_lack(&store, &view.survey)
         };
         self.has_led_alone() && self.replica.store().is_none_or(is_left)
     }

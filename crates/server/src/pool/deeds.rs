@@ -93,7 +93,7 @@ impl Deeds {
         Ok(Some(store.clone().under_deed(deed.clone())))
     }
 
-    pub(super) fn last(&self, store: &Store) -> Option<Arc<View>> {
+    pub(crate) fn last(&self, store: &Store) -> Option<Arc<View>> {
         store.info().is_pooled().then(|| self.0.read().clone().expect("the caller refreshed it"))
     }
 }

@@ -109,6 +109,9 @@ fn a_change_for_an_earlier_edition_undoes_no_later_one() {
         assert_eq!(pool.retain_in(Some(0), &pattern, None).await.unwrap(), Some(1));
         assert_eq!(pool.retain_in(Some(1), &pattern, None).await.unwrap(), None);
         assert_eq!(pool.retain_in(Some(0), &pattern, AGE).await.unwrap(), Some(2));
+        // Nor does it undo a later one that had nothing to change.
+        assert_eq!(pool.retain_in(Some(2), &pattern, None).await.unwrap(), None);
+        assert_eq!(pool.retain_in(Some(2), &pattern, AGE).await.unwrap(), Some(3));
         assert!(pool.rules(&pool.survey(0).await.unwrap()).await.unwrap().rules.is_empty());
     });
 }
