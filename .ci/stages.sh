@@ -31,7 +31,7 @@ is_ready() {
 
 # run_stages FOLDER [--alone] [STAGE...]
 run_stages() {
-  local folder=$1 is_alone=false most=$(($(nproc) / 2 + 2)) name pid code failed=()
+  local folder=$1 is_alone=false most=$(($(nproc) / 2 + 2)) name pid code failed=() shown=0
   local -A running=() outcomes=() began ended
   shift
   [ "${1:-}" != --alone ] || { is_alone=true && shift; }
@@ -53,6 +53,13 @@ run_stages() {
     done
     [ ${#running[@]} != 0 ] || break
     sleep 0.5
+    # A stage that hangs would otherwise never say where.
+    if [ $((SECONDS - shown)) -ge 1200 ]; then
+      shown=$SECONDS
+      for name in "${!running[@]}"; do
+        printf '\n[%4d s] Stage %s still runs:\n' $SECONDS "$name" && tail -n 8 "$folder/$name.log"
+      done
+    fi
     # Not `wait -n`, which misses a job that ended before it was called.
     for name in "${!running[@]}"; do
       pid=${running[$name]} code=0
