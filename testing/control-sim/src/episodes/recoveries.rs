@@ -1,0 +1,150 @@
+//! Forced recoveries, and the return of the nodes that they went on without.
+
+use std::time::Duration;
+
+use shardroot_world::stage::Machine;
+
+use crate::commands::Job;
+use crate::fleet::{CLIENTS, DESK, addr, addrs};
+use crate::storm::{CATALOGUE, Kind, Storm};
+use crate::story::{chance, pick, secs, some_time};
+use crate::tenants::Orders;
+
+impl Storm {
+    /// A survivor of `partition`, and the other two.
+    fn draw_survivor(&mut self, partition: u32) -> (Machine, Vec<Machine>) {
+        let mut lost = self.roster[&partition].clone();
+        let survivor = lost.swap_remove(fastrand::usize(..3));
+        if chance(0.6) {
+            tell!("node {} falls behind", survivor.0);
+            self.split(vec![survivor], lost.clone());
+            self.pass(some_time(8.0));
+        }
+        lost.iter().for_each(|it| self.fleet.node(*it).may_exit = true);
+        (survivor, lost)
+    }
+
+    fn split(&mut self, one: Vec<Machine>, other: Vec<Machine>) {
+        self.weather.split = [one, other];
+        self.weather.recut(&self.fleet);
+    }
+
+    /// Forces a recovery, and notes its loss.
+    fn recover(&mut self, partition: u32, off: &[Machine], revives: bool) {
+        let off = if off.is_empty() { String::new() } else { format!("--off {}", addrs(off)) };
+        let flags = format!("{off} {}", if chance(0.4) { "--one-copy" } else { "" });
+        if let Some(seq) = self.force_recover(partition, &flags).filter(|_| partition != CATALOGUE)
+        {
+            self.give_up(Some(partition), if revives { 0 } else { seq }, Duration::ZERO, revives);
+        }
+    }
+
+    /// Gives a partition copies in place of those that are `lost`.
+    fn refill(&mut self, partition: u32, lost: &[Machine]) {
+        for &machine in lost {
+            if chance(0.7) {
+                self.replace(partition, machine);
+            } else {
+                self.fleet.wipe(machine);
+                self.power(&[machine], true);
+            }
+            self.pass(some_time(5.0));
+        }
+    }
+
+    pub fn lose_two(&mut self) {
+        let partition = pick(&self.with_copies(3));
+        let (_, lost) = self.draw_survivor(partition);
+        let has_lease = self.kind != Kind::Bare && partition != CATALOGUE;
+        if has_lease && chance(0.25) {
+            tell!("{} are cut off, with half of the clients", addrs(&lost));
+            let others = self.members().into_iter().filter(|it| !lost.contains(it));
+            self.split(lost.clone(), others.chain([DESK, CLIENTS[0]]).collect());
+            self.pass(some_time(10.0));
+            self.recover(partition, &[], false);
+            self.pass(some_time(10.0));
+            self.power(&lost, false);
+            self.split(Vec::new(), Vec::new());
+        } else {
+            self.power(&lost, false);
+            self.split(Vec::new(), Vec::new());
+            self.pass(some_time(10.0));
+            self.recover(partition, &lost, false);
+        }
+        self.refill(partition, &lost);
+        if partition == CATALOGUE {
+            self.configure();
+        }
+        if chance(0.7) {
+            self.haunt(&lost);
+        }
+    }
+
+    /// Turns on again machines that the operator has said were off. Until they have heard that their
+    /// partition has gone on, they may serve, so no client asks meanwhile.
+    pub fn haunt(&mut self, ghosts: &[Machine]) {
+        self.settle();
+        self.order(Orders::Rest);
+        self.power(ghosts, true);
+        self.pass(secs(40));
+        let partition = *self.roster.keys().next().expect("it has one");
+        self.seat(partition, self.roster[&partition].clone());
+        self.order(Orders::Write);
+    }
+
+    pub fn two_histories(&mut self) {
+        let trios = Vec::from_iter(self.with_copies(3).into_iter().filter(|it| *it != CATALOGUE));
+        let (partition, all) = (pick(&trios), self.roster.clone());
+        let (first, others) = self.draw_survivor(partition);
+        self.power(&others, false);
+        self.split(Vec::new(), Vec::new());
+        self.recover(partition, &others, false);
+        if chance(0.4) {
+            self.replace(partition, others[0]);
+        }
+        self.pass(some_time(25.0));
+
+        let mut ghosts = self.roster[&partition].clone();
+        ghosts.retain(|it| !others.contains(it));
+        self.power(&ghosts, false);
+        self.seat(partition, all[&partition].clone());
+        ghosts.iter().for_each(|it| self.fleet.node(*it).may_exit = true);
+        let second = &others[..fastrand::usize(1..3)];
+        self.power(second, true);
+        self.pass(secs(3) + some_time(20.0));
+        let off = [&ghosts, &others[second.len()..]].concat();
+        self.recover(partition, &off, true);
+        self.give_up(None, 0, Duration::ZERO, true);
+        self.may_fork.push(partition);
+        self.refill(partition, &[&[first], &others[second.len()..]].concat());
+        self.reconcile();
+
+        self.haunt(&ghosts);
+        if self.status().leader(partition).is_none() {
+            let (keep, all) = (addr(second[0]), addrs(&[second, &ghosts].concat()));
+            self.force_recover(partition, &format!("--keep {keep} --addr {all}"));
+        }
+    }
+
+    pub fn lose_catalogue(&mut self) {
+        let old = self.roster[&CATALOGUE].clone();
+        self.power(&old, false);
+        self.pass(some_time(20.0));
+        let new = self.fleet.add_some(3);
+        let (nodes, off) = (self.fleet.placed(&new), addrs(&old));
+        let line = format!("cluster add-catalogue {nodes} --recreate --off {off} --addr ANY");
+        self.insist(Job { fresh: &new, ..Job::new(line) });
+        self.seat(CATALOGUE, new);
+        self.configure();
+        if chance(0.5) {
+            self.haunt(&old);
+        }
+    }
+
+    /// Starts empty whatever positions have no copy left. Only for a loss that may reach that far.
+    pub fn reconcile(&mut self) {
+        if self.kind == Kind::Pool {
+            self.insist(Job::new("cluster reconcile --addr ANY").losing());
+        }
+    }
+}
