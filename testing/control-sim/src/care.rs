@@ -75,6 +75,7 @@ impl Storm {
         }
         self.await_tenants();
         self.judge();
+        self.may_lack_lists = false;
     }
 
     pub fn await_health(&mut self) {
@@ -84,7 +85,8 @@ impl Storm {
                 BTreeSet::from_iter(status.machines(**partition))
                     != machines.iter().copied().collect()
             };
-            if status.0["healthy"] != true {
+            let is_unlisted = status.problems().any(|it| it.1.contains("can gain a vote"));
+            if status.0["healthy"] != true || is_unlisted {
                 storm.mend(&status);
                 return Some(format!("the cluster stays unhealthy: {}", status.0["problems"]));
             }
@@ -112,7 +114,8 @@ impl Storm {
 
     /// Only a partition that has no catalogue to ask may need that.
     fn confirm(&mut self, status: &Status) {
-        let is_unlisted = |partition| partition == CATALOGUE || self.kind == Kind::Bare;
+        let is_unlisted =
+            |partition| partition == CATALOGUE || self.kind == Kind::Bare || self.may_lack_lists;
         let asking = status.problems().filter(|it| is_unlisted(it.0));
         let asking = asking.filter_map(|it| word_after(it.1, "cluster confirm ")).next();
         if let Some(node) = asking {
@@ -219,10 +222,14 @@ impl Storm {
     }
 
     /// Has a partition go on without its nodes that are off. Gives the `seq` that it said it would go on from.
-    pub fn force_recover(&mut self, partition: u32, flags: &str) -> Option<u64> {
-        let line =
-            format!("cluster force-recover --partition {} {flags} --addr ANY", name(partition));
-        let done = self.insist(Job::new(line).losing().ending_on(&["needs no recovery"]));
+    pub fn force_recover(&mut self, partition: u32, flags: &str, keep: Machine) -> Option<u64> {
+        let line = format!(
+            "cluster force-recover --partition {} {flags} --timeout 20s --addr ANY",
+            name(partition)
+        );
+        let keep = self.has_ghosts.then_some(keep);
+        let done =
+            self.insist(Job { keep, ..Job::new(line).losing().ending_on(&["needs no recovery"]) });
         let seq = |why: &String| {
             word_after(why, ", at seq ").or(word_after(why, "is at seq "))?.parse().ok()
         };

@@ -41,6 +41,10 @@ pub struct Job<'a> {
     pub ends_on: &'a [&'a str],
     /// New nodes of a partition of three, whose disks may be lost before it ends.
     pub fresh: &'a [Machine],
+    /// The node whose side to go on from, if it may ask for one.
+    pub keep: Option<Machine>,
+    /// A node that is off, and that the operator can start again if its partition waits for it.
+    pub absent: Option<Machine>,
 }
 
 /// How a job has ended.
@@ -131,7 +135,7 @@ impl Storm {
 
     /// Runs a command until it has succeeded. Its first runs may be killed before any of their calls, or
     /// wait there while a fault comes, or until a later run has ended.
-    pub fn insist(&mut self, job: Job) -> Done {
+    pub fn insist(&mut self, mut job: Job) -> Done {
         let (mut consent, mut accepted, mut overtaken) = (String::new(), Vec::new(), Vec::new());
         let (mut mishaps, mut failures) = (pick(&[0, 1, 1, 2, 3]), 0);
         let last = loop {
@@ -175,7 +179,7 @@ impl Storm {
             demand!(failures <= 1 + CALM_RUNS, "`{line}` never succeeds: {}", ended.errors);
             mishaps = 0;
             self.calm();
-            self.confirm_where_asked();
+            self.follow(&ended.errors, &mut job);
             self.pass(secs(u64::from(failures * failures)));
         };
         for running in overtaken {
@@ -183,6 +187,22 @@ impl Storm {
             self.await_end(&running);
         }
         Done { last, accepted }
+    }
+
+    /// Does what a command's error says, as far as that is true and safe.
+    fn follow(&mut self, errors: &str, job: &mut Job) {
+        if let Some(keep) = job.keep.take_if(|_| errors.contains("--keep NODE")) {
+            job.line += &format!(" --keep {}", fleet::addr(keep));
+        }
+        let silent = word_after(errors, "again with --off ").unwrap_or_default();
+        let is_off = |it| fleet::machine_at(it).is_some_and(|it| self.fleet.nodes[&it].is_off);
+        if silent.split(',').all(is_off) {
+            job.line += &format!(" --off {silent}");
+        }
+        if let Some(absent) = job.absent.take_if(|_| errors.contains("no leader")) {
+            self.power(&[absent], true);
+        }
+        self.confirm_where_asked();
     }
 
     /// Something else happens between two calls of a command.

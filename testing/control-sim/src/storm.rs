@@ -66,6 +66,10 @@ pub struct Storm {
     pub may_fork: Vec<u32>,
     /// How many plain partitions the tenants are spread over.
     pub plain: Option<usize>,
+    /// The catalogue is new, or has been recovered, and may not have each partition's list yet.
+    pub may_lack_lists: bool,
+    /// Nodes run that a recovery has gone on without.
+    pub has_ghosts: bool,
 }
 
 impl Storm {
@@ -116,6 +120,8 @@ impl Storm {
             backed_up: Duration::ZERO,
             may_fork: Vec::new(),
             plain: None,
+            may_lack_lists: true,
+            has_ghosts: false,
         }
     }
 

@@ -46,7 +46,7 @@ impl Storm {
         } else {
             self.judge();
             machines.iter().for_each(|it| self.fleet.node(*it).may_exit = true);
-            if let Some(seq) = self.force_recover(partition, "") {
+            if let Some(seq) = self.force_recover(partition, "", machines[0]) {
                 self.reconcile();
                 self.give_up(Some(partition), seq, Duration::ZERO, false);
                 // Other partitions have let go of what those disks lack.

@@ -8,11 +8,16 @@ use crate::storm::{CATALOGUE, Storm};
 use crate::story::{chance, pick, some_time};
 
 impl Storm {
-    pub fn replace(&mut self, partition: u32, old: Machine) {
+    /// Unless `old` is lost, the operator can start it again.
+    pub fn replace(&mut self, partition: u32, old: Machine, is_lost: bool) {
         let new = self.fleet.add(self.fleet.nodes[&old].zone);
         self.fleet.node(old).may_exit = true;
-        let line = format!("cluster replace {} {} --addr ANY", addr(old), addr(new));
-        self.insist(Job { fresh: &[new], ..Job::new(line) });
+        let line = format!("cluster replace {} {} --timeout 20s --addr ANY", addr(old), addr(new));
+        self.insist(Job {
+            fresh: &[new],
+            absent: Some(old).filter(|_| !is_lost),
+            ..Job::new(line)
+        });
         self.swap(partition, old, new);
     }
 
@@ -28,7 +33,7 @@ impl Storm {
             if chance(0.6) {
                 self.power(&[old], false);
             }
-            self.replace(partition, old);
+            self.replace(partition, old, false);
             self.pass(some_time(5.0));
             // One that was replaced must do no harm, whatever its disk says.
             if let Some(snapshot) =

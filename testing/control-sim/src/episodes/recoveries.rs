@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardroot_world::stage::Machine;
 
 use crate::commands::Job;
-use crate::fleet::{CLIENTS, DESK, addr, addrs};
+use crate::fleet::{CLIENTS, DESK, addrs};
 use crate::storm::{CATALOGUE, Kind, Storm};
 use crate::story::{chance, pick, secs, some_time};
 use crate::tenants::Orders;
@@ -30,10 +30,11 @@ impl Storm {
     }
 
     /// Forces a recovery, and notes its loss.
-    fn recover(&mut self, partition: u32, off: &[Machine], revives: bool) {
+    fn recover(&mut self, (partition, survivor): (u32, Machine), off: &[Machine], revives: bool) {
         let off = if off.is_empty() { String::new() } else { format!("--off {}", addrs(off)) };
         let flags = format!("{off} {}", if chance(0.4) { "--one-copy" } else { "" });
-        if let Some(seq) = self.force_recover(partition, &flags).filter(|_| partition != CATALOGUE)
+        if let Some(seq) =
+            self.force_recover(partition, &flags, survivor).filter(|_| partition != CATALOGUE)
         {
             self.give_up(Some(partition), if revives { 0 } else { seq }, Duration::ZERO, revives);
         }
@@ -43,7 +44,7 @@ impl Storm {
     fn refill(&mut self, partition: u32, lost: &[Machine]) {
         for &machine in lost {
             if chance(0.7) {
-                self.replace(partition, machine);
+                self.replace(partition, machine, true);
             } else {
                 self.fleet.wipe(machine);
                 self.power(&[machine], true);
@@ -54,14 +55,15 @@ impl Storm {
 
     pub fn lose_two(&mut self) {
         let partition = pick(&self.with_copies(3));
-        let (_, lost) = self.draw_survivor(partition);
+        let (survivor, lost) = self.draw_survivor(partition);
+        self.may_lack_lists |= partition == CATALOGUE;
         let has_lease = self.kind != Kind::Bare && partition != CATALOGUE;
         if has_lease && chance(0.25) {
             tell!("{} are cut off, with half of the clients", addrs(&lost));
             let others = self.members().into_iter().filter(|it| !lost.contains(it));
             self.split(lost.clone(), others.chain([DESK, CLIENTS[0]]).collect());
             self.pass(some_time(10.0));
-            self.recover(partition, &[], false);
+            self.recover((partition, survivor), &[], false);
             self.pass(some_time(10.0));
             self.power(&lost, false);
             self.split(Vec::new(), Vec::new());
@@ -69,7 +71,7 @@ impl Storm {
             self.power(&lost, false);
             self.split(Vec::new(), Vec::new());
             self.pass(some_time(10.0));
-            self.recover(partition, &lost, false);
+            self.recover((partition, survivor), &lost, false);
         }
         self.refill(partition, &lost);
         if partition == CATALOGUE {
@@ -86,7 +88,8 @@ impl Storm {
         self.settle();
         self.order(Orders::Rest);
         self.power(ghosts, true);
-        self.pass(secs(40));
+        self.has_ghosts = true;
+        self.pass(secs(30));
         let partition = *self.roster.keys().next().expect("it has one");
         self.seat(partition, self.roster[&partition].clone());
         self.order(Orders::Write);
@@ -98,9 +101,9 @@ impl Storm {
         let (first, others) = self.draw_survivor(partition);
         self.power(&others, false);
         self.split(Vec::new(), Vec::new());
-        self.recover(partition, &others, false);
+        self.recover((partition, first), &others, false);
         if chance(0.4) {
-            self.replace(partition, others[0]);
+            self.replace(partition, others[0], true);
         }
         self.pass(some_time(25.0));
 
@@ -113,7 +116,7 @@ impl Storm {
         self.power(second, true);
         self.pass(secs(3) + some_time(20.0));
         let off = [&ghosts, &others[second.len()..]].concat();
-        self.recover(partition, &off, true);
+        self.recover((partition, second[0]), &off, true);
         self.give_up(None, 0, Duration::ZERO, true);
         self.may_fork.push(partition);
         self.refill(partition, &[&[first], &others[second.len()..]].concat());
@@ -121,13 +124,17 @@ impl Storm {
 
         self.haunt(&ghosts);
         if self.status().leader(partition).is_none() {
-            let (keep, all) = (addr(second[0]), addrs(&[second, &ghosts].concat()));
-            self.force_recover(partition, &format!("--keep {keep} --addr {all}"));
+            self.force_recover(
+                partition,
+                &format!("--addr {}", addrs(&[second, &ghosts].concat())),
+                second[0],
+            );
         }
     }
 
     pub fn lose_catalogue(&mut self) {
         let old = self.roster[&CATALOGUE].clone();
+        self.may_lack_lists = true;
         self.power(&old, false);
         self.pass(some_time(20.0));
         let new = self.fleet.add_some(3);

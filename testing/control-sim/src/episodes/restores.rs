@@ -7,6 +7,7 @@ use crate::commands::Job;
 use crate::fleet::{self, addrs};
 use crate::storm::{CATALOGUE, Storm};
 use crate::story::{chance, now, pick, secs, some_time};
+use crate::tenants::Orders;
 
 impl Storm {
     /// Lets the backups catch up, unless they can do as they are.
@@ -56,6 +57,7 @@ impl Storm {
             self.stir();
         }
         let old = self.members();
+        self.may_lack_lists = true;
         self.power(&old, false);
         let roster =
             BTreeMap::from_iter(self.roster.keys().copied().collect::<Vec<_>>().into_iter().map(
@@ -81,8 +83,13 @@ impl Storm {
         let since = at.map_or(self.backed_up, |it| it.0.saturating_sub(secs(2)));
         self.note_losses(seqs, since, &done.accepted);
         self.configure();
-        if chance(0.4) {
-            self.haunt(&old);
+        // Nothing tells the old cluster of the new one, so it serves. But its backups must end.
+        if chance(0.3) {
+            self.settle();
+            self.order(Orders::Rest);
+            self.power(&old, true);
+            self.pass(secs(25));
+            self.power(&old, false);
         }
     }
 
