@@ -30,6 +30,12 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
     get().block_on(future)
 }
 
+/// The same for one that also makes blocking calls to backups, which have a runtime of their own.
+pub fn block_beside<F: Future>(future: F) -> F::Output {
+    let _entered = get().enter();
+    pollster::block_on(future)
+}
+
 /// Has SIGTERM and SIGINT end a container's first process, to which the kernel gives no default action.
 #[expect(unsafe_code, reason = "a handler must work with no runtime and no thread")]
 pub fn end_on_signals() {

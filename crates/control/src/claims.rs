@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use shardroot_wire::pb::ClaimRequest;
 use tonic::Status;
 
@@ -14,21 +13,23 @@ const LAPSE: Duration = Duration::from_secs(30);
 
 /// For each partition, the token that holds it and when that last said so.
 #[derive(Default)]
-pub(super) struct Claims(Mutex<BTreeMap<u32, (u64, Instant)>>);
+pub struct Claims(BTreeMap<u32, (u64, Instant)>);
 
 impl Claims {
+    /// Grants, renews or releases a claim.
     pub fn ask(
-        &self,
+        &mut self,
+        now: Instant,
         ClaimRequest { partition, token, release }: ClaimRequest,
     ) -> Result<(), Status> {
-        let mut claims = self.0.lock();
-        claims.retain(|_, (_, renewed)| renewed.elapsed() < LAPSE);
+        let claims = &mut self.0;
+        claims.retain(|_, (_, renewed)| now - *renewed < LAPSE);
         if claims.get(&partition).is_some_and(|&(held, _)| held != token) {
             return Err(Status::already_exists("another command is recreating that partition"));
         }
         match release {
             true => claims.remove(&partition),
-            false => claims.insert(partition, (token, Instant::now())),
+            false => claims.insert(partition, (token, now)),
         };
         Ok(())
     }

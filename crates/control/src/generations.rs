@@ -36,12 +36,12 @@ pub fn can_be_kept(placement: &Placement) -> bool {
 }
 
 /// Whether another recreation has served in the same generation.
-pub(super) fn has_twin(placement: &Placement) -> bool {
+pub(crate) fn has_twin(placement: &Placement) -> bool {
     placement.rivals.contains(&placement.generation)
 }
 
 /// Whether two births are of different recreations.
-pub(super) fn differ(births: [u64; 2]) -> bool {
+pub(crate) fn differ(births: [u64; 2]) -> bool {
     births[0] != births[1] && !births.contains(&0)
 }
 
@@ -68,7 +68,7 @@ pub fn named<'a>(
 }
 
 /// The `succeeds` and the `rivals` of the placement that ranks `high`, once it has met one that is `low`.
-pub(super) fn meet(high: &Placement, low: &Placement) -> (Vec<u64>, Vec<u64>) {
+pub(crate) fn meet(high: &Placement, low: &Placement) -> (Vec<u64>, Vec<u64>) {
     let is_same = high.generation == low.generation;
     let succeeds =
         sorted(high.succeeds.iter().chain(low.succeeds.iter().filter(|_| is_same)).copied());
@@ -84,7 +84,7 @@ pub(super) fn meet(high: &Placement, low: &Placement) -> (Vec<u64>, Vec<u64>) {
 }
 
 /// Whether two placements are of recreations that know nothing of each other.
-pub(crate) fn are_unrelated(mut both: [&Placement; 2]) -> bool {
+pub fn are_unrelated(mut both: [&Placement; 2]) -> bool {
     both.sort_by_key(|placement| placement.generation);
     let [low, high] = both;
     meet(high, low).1.iter().any(|rival| [low.generation, name_of(low)].contains(rival))

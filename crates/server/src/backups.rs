@@ -28,17 +28,18 @@ use prost::Message;
 use shardroot_backup::{
     Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork, expect_readable_by_peers,
 };
+use shardroot_control::backups::{Claim, check_restore_stands, claim_against};
+use shardroot_control::{generations, map};
 use shardroot_replication::era;
 use shardroot_store::observer::Snapshot;
 use shardroot_wire::pb;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{generations, map};
 use crate::service::Service;
-use crate::{Standing, level4};
+
 use audit::Audit;
-use round::{Claim, Done, Plan, Round};
+use round::{Done, Plan, Round};
 use saved::{Pinned, Saved};
 
 /// Looks at the place in one period.
@@ -196,7 +197,7 @@ impl Schedule {
         let replica = &self.service.replica;
         let stands = check_restore_stands(&replica.cluster_map(), replica.standing().partition);
         self.awaits_restore = stands.is_err();
-        stands
+        stands.map_err(Error::Invalid)
     }
 
     fn lapse(&self) -> Duration {
@@ -284,32 +285,6 @@ impl Schedule {
         Plan { settings, saved, snapshot, began, damaged, prunes: false, claim: Claim::Owner }
     }
 
-    /// This node's claim to a place that is leased to another history of its partition, given its own
-    /// placement and the holder's. The holder's may have the higher epoch, and so be `ahead`.
-    fn claim_against(
-        &self,
-        both @ [_, theirs]: [&pb::Placement; 2],
-        is_ahead: bool,
-        standing: &Standing,
-    ) -> Option<Claim> {
-        if both[0].generation != theirs.generation {
-            return None;
-        } else if generations::are_unrelated(both) {
-            return Some(Claim::Rival);
-        } else if is_ahead && level4::recoveries::has_abandoned(both) {
-            return Some(Claim::Heir);
-        } else if map::sides_of(both).are_disputed() {
-            return Some(Claim::Rival);
-        }
-        // A node that led the recovery, and now serves without it, was emptied and filled again, or is
-        // on an old disk. It gives the recovery's other nodes time to show that they run.
-        let me = theirs.hosts.iter().find(|host| *host.addr == *standing.addr)?;
-        let survivor = map::sides_of([theirs]).survivor_of(theirs.era);
-        let has_left = survivor.or(theirs.written.map(|it| it.node)) == Some(me.id)
-            && era(standing.term) < theirs.era;
-        (is_ahead && has_left && self.seen.1.elapsed() >= 2 * self.lapse()).then_some(Claim::Rival)
-    }
-
     /// Reads the lease, renews or takes it if this node may, and starts a backup if one is due.
     fn beat(&mut self) -> Result<()> {
         let cut_off_since = *self.cut_off_since.get_or_insert_with(Instant::now);
@@ -336,7 +311,15 @@ impl Schedule {
             && let Ok(theirs) = pb::ClusterMap::decode(&lease.map[..])
             && let Some(both) = map::in_both([&map, &theirs], standing.partition)
             && let Some(claim) = match lease.holder.is_peer_of(&snapshot)? {
-                true => self.claim_against(both, recency.is_lt(), &standing),
+                true => {
+                    let has_waited = self.seen.1.elapsed() >= 2 * self.lapse();
+                    claim_against(
+                        both,
+                        recency.is_lt(),
+                        (&standing.addr, standing.term),
+                        has_waited,
+                    )
+                }
                 false => generations::are_unrelated(both).then_some(Claim::Rival),
             }
         {
@@ -417,29 +400,4 @@ impl Schedule {
         }
         Ok(())
     }
-}
-
-/// An unfinished `cluster restore` may be given up. Its root must not become the newest backup then,
-/// nor its half-made map the saved one. So it leaves the place alone until all partitions exist, and
-/// the catalogue if it is to have one.
-fn check_restore_stands(map: &pb::ClusterMap, partition: u32) -> Result<()> {
-    let Some(own) = map::placement(map, partition) else { return Ok(()) };
-    let Some(intent) = own.intent.filter(|it| it.restores) else { return Ok(()) };
-    // A later command's plan is no part of the restore.
-    let is_awaited =
-        |it: &pb::Placement| it.version == 0 && it.intent.is_some_and(|it| it.restores);
-    // Once an operator has recreated a partition, no rerun takes the restore up again.
-    if map::partitions(map).iter().any(|it| it.generation > own.generation) {
-        return Ok(());
-    }
-    let lacking = if map.placements.iter().any(is_awaited) {
-        "some partitions"
-    } else if intent.adds_catalogue && map::placement(map, map::CATALOGUE).is_none() {
-        "its catalogue, which `cluster add-catalogue` can also make"
-    } else {
-        return Ok(());
-    };
-    Err(Error::Invalid(format!(
-        "the cluster's restore has not ended, and lacks {lacking}: if it was interrupted, run it again"
-    )))
 }

@@ -2,11 +2,11 @@
 
 use anyhow::{Result, anyhow, ensure};
 use bytesize::MIB;
+use shardroot_control::admin::topology::parse_address;
 use shardroot_server::Tls;
 use shardroot_server::cluster::Settings;
 
 use super::Size;
-use crate::admin::topology::parse_address;
 
 /// How a node takes part in a cluster.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]

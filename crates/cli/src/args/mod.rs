@@ -1,7 +1,7 @@
 //! Arguments that several commands take.
 
 mod backups;
-mod consent;
+
 mod member;
 mod scrub;
 mod store;
@@ -9,9 +9,10 @@ mod target;
 mod units;
 
 pub use backups::{BackupArgs, BackupKey};
-pub use consent::Consent;
 pub use member::MemberArgs;
 pub use scrub::ScrubArgs;
+pub use shardroot_control::admin::consent::Consent;
+pub use shardroot_control::admin::span::Span;
 pub use store::{Create, StoreArgs, default_memory};
 pub use target::{Place, Remote, Target, TlsArgs};
-pub use units::{History, Size, Span};
+pub use units::{History, Size};

@@ -33,7 +33,7 @@ pub struct Remote {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub addr: Vec<String>,
     /// The partition to work on [default: 0, if one of the addresses is its node]
-    #[arg(long, value_name = "P", value_parser = crate::admin::number::parse)]
+    #[arg(long, value_name = "P", value_parser = shardroot_control::admin::number::parse)]
     pub partition: Option<u32>,
     /// How long to keep retrying a request, through failovers [default: 30s, and 3s for the first answer]
     #[arg(long, value_name = "DURATION")]

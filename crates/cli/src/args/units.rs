@@ -2,15 +2,12 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::Duration;
+
+use super::Span;
 
 /// Bytes, written as `0`, `4096`, `64KiB`, `256MiB` or `2GB`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Size(pub u64);
-
-/// A duration, written as `0`, `500us`, `1ms`, `30s` or `2h`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Span(pub Duration);
 
 /// Limits on history, written as `30m`, `20GiB` or `6h,20GiB`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,24 +72,8 @@ impl FromStr for Size {
     }
 }
 
-impl FromStr for Span {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        humantime::parse_duration(text)
-            .map(Self)
-            .map_err(|_| format!("`{text}` is not a duration: write one like 0, 1ms, 30s or 2h"))
-    }
-}
-
 impl fmt::Display for Size {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}B", self.0)
-    }
-}
-
-impl fmt::Display for Span {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        humantime::format_duration(self.0).fmt(formatter)
     }
 }

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use shardroot_backup::{Found, Moment, Place, Target};
+use shardroot_control::admin::archive::{Archive, check_label, read_shards, target_at};
+use shardroot_control::admin::desk::Folder;
 use shardroot_groups::Observed;
 use shardroot_groups::records::{Part, Saved, State};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{DEEDS_SHARD, Group, Head};
 
-use crate::admin::archive::{Archive, check_label, read_shards, target_at};
-use crate::scratch::Scratch;
+use crate::admin::scratch;
 
 /// A group's shards, as one partition's backup has them.
 pub struct Extract {
@@ -19,7 +20,7 @@ pub struct Extract {
     pub part: Saved<Part>,
     pub partition: Option<u32>,
     pub head: Head,
-    _dir: Scratch,
+    _dir: Folder,
 }
 
 /// What one partition's backups say of a group at a time.
@@ -38,7 +39,7 @@ enum Sight {
 /// must then be accounted for.
 pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     group.check().map_err(anyhow::Error::msg)?;
-    let archive = Archive::open_if_mapped(from)?;
+    let archive = Archive::open_if_mapped(from, scratch)?;
     let numbers = match &archive {
         Some(archive) => archive.map.placements.iter().map(|it| it.partition).collect(),
         None => Place::partitions_under(from)?,
@@ -100,7 +101,8 @@ pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     if part.value.state != State::Owned {
         tracing::warn!("this is the group as it was when it moved: {from} has no later copy");
     }
-    let (snapshot, _dir) = read_shards(&place(partition)?, found, part.value.copy.all_shards())?;
+    let (snapshot, _dir) =
+        read_shards(&place(partition)?, found, part.value.copy.all_shards(), scratch)?;
     Ok(Extract { snapshot, part: part.clone(), partition, head: found.head, _dir })
 }
 
@@ -111,7 +113,7 @@ fn open(from: &str, partition: Option<u32>) -> Result<Option<Place>> {
 fn look(from: &str, partition: Option<u32>, at: Option<Moment>, group: &Group) -> Result<Sight> {
     let Some(place) = open(from, partition)? else { return Ok(Sight::NoBackup) };
     let observe = |found: &Found| {
-        let (deeds, dir) = read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1)?;
+        let (deeds, dir) = read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1, scratch)?;
         anyhow::Ok((Observed::new(deeds, true)?, dir))
     };
     let Some(newest) = Target::default().find(&place)? else { return Ok(Sight::NoBackup) };
@@ -121,7 +123,7 @@ fn look(from: &str, partition: Option<u32>, at: Option<Moment>, group: &Group) -
         return Ok(Sight::NoGroups);
     }
     let found = match at {
-        Some(at) => target_at(&place, at)?.map_or(Ok(None), |it| it.find(&place))?,
+        Some(at) => target_at(&place, at, scratch)?.map_or(Ok(None), |it| it.find(&place))?,
         None => Some(newest),
     };
     let Some(found) = found.filter(|it| it.info.is_pooled()) else { return Ok(Sight::NoGroups) };

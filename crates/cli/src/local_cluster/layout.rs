@@ -8,9 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
+use shardroot_control::admin::topology::{Machine, Topology};
 use shardroot_store::Options;
-
-use crate::admin::topology::{Machine, Topology};
 
 const FILE: &str = "cluster.json";
 /// Below the ports that Linux gives to outgoing connections, which could take a stopped node's.

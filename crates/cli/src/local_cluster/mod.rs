@@ -17,11 +17,11 @@ pub use self::cores::Cores;
 use self::layout::Layout;
 pub use self::layout::Shape;
 pub use self::node::{Node, end_with_parent};
-use crate::admin::fleet::{ASKING, Fleet, Patience};
-use crate::admin::init::init;
-use crate::admin::number::Number;
 use crate::args::{StoreArgs, TlsArgs};
 use crate::progress;
+use shardroot_control::admin::fleet::{ASKING, Fleet, Patience};
+use shardroot_control::admin::init::init;
+use shardroot_control::admin::number::Number;
 
 /// Running nodes. Call [`stop`](Self::stop) on every path.
 pub struct LocalCluster {
@@ -70,7 +70,7 @@ impl LocalCluster {
             }
         }
         let bar = progress::items("nodes", count as u64);
-        let (fleet, created) = (Fleet::new(&TlsArgs::default())?, self.layout.created);
+        let (fleet, created) = (crate::admin::fleet(&TlsArgs::default())?, self.layout.created);
         let groups = Vec::from_iter(groups.map(|(_, addrs)| addrs.clone()));
         let ready = self.nodes.iter_mut().map(async |node| {
             let addr = node.addr.clone();

@@ -9,16 +9,17 @@ use rayon::prelude::*;
 use shardroot_backup::{Error, Found, Lease, Moment, Place, Restart, Target, Work, extract};
 use shardroot_groups::records::{Site, State, Survey};
 use shardroot_groups::{Observed, Positions, letters_gone};
-use shardroot_server::cluster::map;
 use shardroot_store::format::Label;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{DEEDS_SHARD, Info, ShardId};
 use shardroot_wire::pb::{ClusterMap, Description, Head, Placement, Seat};
 
-use crate::scratch::Scratch;
+use super::desk::{Folder, Scratch};
+use crate::map;
 
 /// What a cluster's nodes keep under their `--backup-to`.
 pub struct Archive {
+    scratch: Scratch,
     pub from: String,
     pub map: ClusterMap,
     /// Where its catalogue was, which `map` leaves out. It has no backups.
@@ -28,8 +29,8 @@ pub struct Archive {
 }
 
 impl Archive {
-    pub fn open(from: &str) -> Result<Self> {
-        Self::open_if_mapped(from)?.with_context(|| {
+    pub fn open(from: &str, scratch: Scratch) -> Result<Self> {
+        Self::open_if_mapped(from, scratch)?.with_context(|| {
             format!(
                 "{from} has no cluster's map: give what the nodes had as --backup-to. For a node \
                  that was in no cluster, use `shardroot restore --from {from}/partition-0`"
@@ -41,7 +42,7 @@ impl Archive {
     ///
     /// Each partition saves its own copy of the map, which is the latest on its own nodes, and may
     /// be the only one to know of a later partition. So every place is asked.
-    pub fn open_if_mapped(from: &str) -> Result<Option<Self>> {
+    pub fn open_if_mapped(from: &str, scratch: Scratch) -> Result<Option<Self>> {
         let numbers = Place::partitions_under(from)?;
         let copies =
             numbers.par_iter().map(|&number| Ok(saved_map(from, number)?.zip(Some(number))));
@@ -77,7 +78,7 @@ impl Archive {
             Ok((number, place.map_or(Ok(Vec::new()), |place| Restart::all(&place, cluster))?))
         };
         let restarts = numbers.par_iter().map(noted).collect::<Result<_>>()?;
-        Ok(Some(Self { from: from.into(), map, catalogue, restarts }))
+        Ok(Some(Self { scratch, from: from.into(), map, catalogue, restarts }))
     }
 
     /// What its backups' labels have for their cluster.
@@ -180,10 +181,10 @@ impl Archive {
         Ok(super::letters::lost_among(&pooled.map(start).collect::<Result<_>>()?))
     }
 
-    fn deeds(&self, partition: u32, found: &Found) -> Result<(Snapshot, Scratch)> {
+    fn deeds(&self, partition: u32, found: &Found) -> Result<(Snapshot, Folder)> {
         let place = Place::of_partition(&self.from, partition)?;
         let place = place.with_context(|| format!("{} has changed meanwhile", self.from))?;
-        read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1)
+        read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1, self.scratch)
     }
 
     /// The root `head` of partition `number`, if its backups still cover that.
@@ -217,7 +218,8 @@ impl Archive {
         {
             return Ok((Some(found), None));
         }
-        let target = at.map_or(Ok(Some(Target::default())), |it| target_at(&place, it))?;
+        let target =
+            at.map_or(Ok(Some(Target::default())), |it| target_at(&place, it, self.scratch))?;
         let Some(target) = target else { return empty() };
         let (found, missing) = match target.find(&place) {
             // Any damage but a missing newest record shows again.
@@ -259,13 +261,13 @@ impl Archive {
 
 /// As [`Target::at_if_begun`]. A retired partition makes no backups, so its last root also stands
 /// for the time until a restore brought it back.
-pub fn target_at(place: &Place, at: Moment) -> Result<Option<Target>> {
+pub fn target_at(place: &Place, at: Moment, scratch: Scratch) -> Result<Option<Target>> {
     let target = Target::at_if_begun(place, at);
     if matches!(target, Err(Error::Invalid(_)))
         && let Ok(Some(last)) = Target::last_of_ended_line(place, at.time)
         && let Some(found) = last.find(place)?.filter(|it| it.info.is_pooled())
     {
-        let (deeds, _dir) = read_shards(place, &found, DEEDS_SHARD..DEEDS_SHARD + 1)?;
+        let (deeds, _dir) = read_shards(place, &found, DEEDS_SHARD..DEEDS_SHARD + 1, scratch)?;
         if Observed::new(deeds, true)?.is_retired() {
             return Ok(Some(last));
         }
@@ -278,11 +280,12 @@ pub fn read_shards(
     place: &Place,
     found: &Found,
     shards: Range<ShardId>,
-) -> Result<(Snapshot, Scratch)> {
+    scratch: Scratch,
+) -> Result<(Snapshot, Folder)> {
     // A backup that ends meanwhile must not change the root.
     let target = Target { backup: Some(found.backup), seq: Some(found.head.seq) };
-    let dir = Scratch::new()?;
-    Ok((extract(place, target, shards, dir.path(), &Work::default())?, dir))
+    let dir = scratch()?;
+    Ok((extract(place, target, shards, (*dir).as_ref(), &Work::default())?, dir))
 }
 
 /// Fails unless a backup in `place` with that `label` is of partition `number` of `cluster`.

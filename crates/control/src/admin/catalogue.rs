@@ -1,10 +1,8 @@
 //! Gives a cluster its catalogue: the part that `init`, `restore`, `up` and `add-catalogue` share.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use shardroot_server::cluster::generations;
-use shardroot_server::cluster::map::{self, CATALOGUE};
 use shardroot_wire::pb::{ClusterMap, Description, Placement};
 
 use super::census;
@@ -12,6 +10,8 @@ use super::create::{self, Recreation, Shards};
 use super::fleet::{self, ASKING, Fleet, Patience, Report};
 use super::judges::Judges;
 use super::topology::{Machine, Topology};
+use crate::generations;
+use crate::map::{self, CATALOGUE};
 
 /// Unless its first node was started with `--shards`.
 const SHARDS: Shards = Shards { asked: None, usual: Some(16), are_pooled: false };
@@ -98,11 +98,12 @@ async fn plan(
     }
     // After a restore only the partitions name the catalogues that were there before.
     let known = old.map_or_else(|| Vec::from_iter(&map.placements), |old| vec![old]);
-    Ok(Recreation::after(&known, &[], map.level()).of(create::plan(CATALOGUE, machines)))
+    Ok(Recreation::after(fleet, &known, &[], map.level())
+        .of(create::plan(fleet, CATALOGUE, machines)))
 }
 
 async fn await_lists(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Result<()> {
-    let began = Instant::now();
+    let began = fleet.stopwatch();
     loop {
         let surveys = census::take(fleet, map::partitions(map)).await?;
         let mut leaders = surveys.iter().filter_map(|reports| fleet::leader(reports));
@@ -115,6 +116,6 @@ async fn await_lists(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Res
             late.addr,
             late.unlisted
         );
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        fleet.sleep(Duration::from_millis(100)).await;
     }
 }

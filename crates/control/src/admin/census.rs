@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::{join_all, try_join_all};
-use rand::seq::IteratorRandom;
+
 use shardroot_wire::pb::{Description, Placement, RelayRequest};
 
 use super::fleet::{Fleet, Report};
@@ -24,11 +24,11 @@ pub const PATIENCE: Duration = Duration::from_secs(1);
 pub async fn take(fleet: &Fleet, placements: &[Placement]) -> Result<Vec<Vec<Report>>> {
     let is_large = placements.len() > GROUP;
     let groups = placements.chunks(GROUP).map(|group| {
-        let (fleet, group) = (fleet.clone(), group.to_vec());
-        tokio::spawn(async move {
+        let (desk, fleet, group) = (fleet, fleet.clone(), group.to_vec());
+        desk.apart(Box::pin(async move {
             let heard = if is_large { relay(&fleet, &group).await } else { Vec::new() };
             join_all(group.iter().map(|it| fleet.survey_rest(it, &heard, PATIENCE))).await
-        })
+        }))
     });
     Ok(try_join_all(groups).await?.into_iter().flatten().collect())
 }
@@ -36,8 +36,8 @@ pub async fn take(fleet: &Fleet, placements: &[Placement]) -> Result<Vec<Vec<Rep
 /// What one of the group's nodes hears from the others.
 async fn relay(fleet: &Fleet, group: &[Placement]) -> Vec<Description> {
     let mut heard = Vec::new();
-    let relay = group.iter().flat_map(|it| &it.hosts).choose(&mut rand::rng());
-    if let Some(host) = relay {
+    let hosts = Vec::from_iter(group.iter().flat_map(|it| &it.hosts));
+    if let Some(host) = hosts.get(fleet.random() as usize % hosts.len().max(1)) {
         let request = RelayRequest { partitions: group.iter().map(|it| it.partition).collect() };
         let heard = &mut heard;
         let call = fleet.call(&host.addr, RELAYING, |mut node| async move {

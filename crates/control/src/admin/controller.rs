@@ -2,17 +2,17 @@
 
 use anyhow::Result;
 use futures_util::future::select_ok;
-use shardroot_server::cluster::map::{self, CATALOGUE};
 use shardroot_wire::pb::controller_client::ControllerClient;
 use shardroot_wire::pb::{ClusterMap, Host, MissingNode, OverseeRequest, Overview, Spare};
 use tonic::transport::Channel;
 use tonic::{Response, Status};
 
-use super::fleet::{Fleet, Patience};
+use super::census;
+use super::fleet::{Fleet, Patience, before};
 use super::health::{Problem, Severity};
 use super::number::Number;
 use super::pool::Pool;
-use super::{census, silence};
+use crate::map::{self, CATALOGUE};
 
 /// Calls the catalogue's nodes.
 pub struct Controller(Pool);
@@ -41,14 +41,12 @@ impl Controller {
 /// The last overview, if the cluster has a catalogue whose leader soon gives one.
 pub async fn glance(fleet: &Fleet, map: &ClusterMap) -> Option<Overview> {
     let ask = async |host: &Host| {
-        let mut node = ControllerClient::new(fleet.channel(&host.addr)?);
+        let mut node = ControllerClient::new(fleet.channel(&host.addr, true)?);
         anyhow::Ok(node.oversee(OverseeRequest::default()).await?.into_inner())
     };
     let hosts = &map::placement(map, CATALOGUE).filter(|it| !it.hosts.is_empty())?.hosts;
-    tokio::select! {
-        first = select_ok(hosts.iter().map(|host| Box::pin(ask(host)))) => Some(first.ok()?.0),
-        () = silence::lasts(census::PATIENCE) => None,
-    }
+    let first = select_ok(hosts.iter().map(|host| Box::pin(ask(host))));
+    Some(before(fleet.silence(census::PATIENCE), first).await?.ok()?.0)
 }
 
 /// What only the controller knows to be wrong. Those of the whole pool go under the catalogue.

@@ -5,32 +5,29 @@
 //! version. Only a planned partition is ever created, so a command that was interrupted can be run
 //! again, and a partition whose disks were all lost stays down.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use shardroot_server::cluster::{generations, map};
 use shardroot_store::Level;
 use shardroot_wire::pb::{
     ClusterMap, CreateRequest, Description, Expected, Host, Placement, Seat, StoreId,
 };
 use tonic::Code;
 
+use super::desk::Counts;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, STARTING};
 use super::number::Number;
 use super::seeding;
 use super::succession::seq_of;
 use super::topology::Machine;
-
-/// An id. Replication gives 0 and the highest number meanings of their own.
-pub fn draw() -> u64 {
-    rand::random_range(1..u64::MAX)
-}
+use crate::{generations, map};
 
 /// A plan for `machines` to hold a partition.
-pub fn plan(partition: u32, machines: &[Machine]) -> Placement {
-    let host = |it: &Machine| Host { id: draw(), addr: it.addr.clone(), zone: it.zone.clone() };
+pub fn plan(fleet: &Fleet, partition: u32, machines: &[Machine]) -> Placement {
+    let host =
+        |it: &Machine| Host { id: fleet.draw(), addr: it.addr.clone(), zone: it.zone.clone() };
     let hosts = machines.iter().map(host).collect();
     Placement { partition, hosts, ..Placement::default() }
 }
@@ -47,22 +44,22 @@ impl Recreation {
     const LONGEST_STEP: u64 = 1 << 20;
 
     /// One that comes after the `known` placements and these `other` generations, in a cluster at `level`.
-    pub fn after(known: &[&Placement], others: &[u64], level: Level) -> Self {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    pub fn after(fleet: &Fleet, known: &[&Placement], others: &[u64], level: Level) -> Self {
+        let now = fleet.wall().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_secs();
         let last = known.iter().map(|it| &it.generation).chain(others).max();
-        let generation = Self::number(last.copied().unwrap_or(0), now);
+        let generation = Self::number(last.copied().unwrap_or(0), now, fleet.random());
         let succeeds = generations::named(known.iter().copied(), others.iter().copied());
         // Release 0.5.0 would drop the rest.
         let (succeeds, birth) =
-            if level >= Level::FIVE { (succeeds, draw()) } else { <_>::default() };
+            if level >= Level::FIVE { (succeeds, fleet.draw()) } else { <_>::default() };
         Self { generation, succeeds, birth }
     }
 
     /// The clock only makes it likely that a command with an old map takes a higher number than one
     /// that it has missed, which spares a stop for clients that knew that. Which of two may serve is for
     /// [`generations`] to say.
-    fn number(last: u64, now: u64) -> u64 {
-        let step = if now < last { rand::random_range(1..=Self::LONGEST_STEP) } else { 1 };
+    fn number(last: u64, now: u64, random: u64) -> u64 {
+        let step = if now < last { 1 + random % Self::LONGEST_STEP } else { 1 };
         now.max(last + step)
     }
 
@@ -101,11 +98,11 @@ pub async fn meet_until(
     let mut answered = None;
     loop {
         let nodes = meet_once(fleet, cluster, machines, within).await?;
-        let waited = answered.get_or_insert_with(Instant::now).elapsed();
+        let waited = answered.get_or_insert_with(|| fleet.stopwatch()).elapsed();
         if (check_opened(&nodes).is_ok() && ready(&nodes)) || waited > within.min(STARTING) {
             return Ok(nodes);
         }
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        fleet.sleep(Duration::from_millis(200)).await;
     }
 }
 
@@ -135,7 +132,7 @@ async fn meet_once(
     machines: &[Machine],
     within: Duration,
 ) -> Result<Vec<Description>> {
-    let started = Instant::now();
+    let started = fleet.stopwatch();
     let has_waited = std::sync::Once::new();
     let meet_one = async |machine: &Machine| loop {
         let why = match fleet.describe(&machine.addr, ASKING).await {
@@ -151,7 +148,7 @@ async fn meet_once(
             }
             // An earlier command may have left it making its store.
             Ok(node) if !node.unreadable.is_empty() && started.elapsed() < within.min(ASKING) => {
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                fleet.sleep(Duration::from_millis(100)).await;
                 continue;
             }
             Ok(node) if !node.unreadable.is_empty() => {
@@ -164,7 +161,7 @@ async fn meet_once(
                         tracing::warn!("waiting for {machine}: {}", status.message())
                     });
                 }
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                fleet.sleep(Duration::from_millis(100)).await;
                 continue;
             }
             Err(status) => status.message().to_owned(),
@@ -220,7 +217,7 @@ pub async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> R
         let is_blank = node.seat.is_none() && node.head.is_none();
         ensure!(is_blank, "{} holds a store: start it on an empty directory", node.addr);
     }
-    Ok(plan(0, machines).hosts)
+    Ok(plan(fleet, 0, machines).hosts)
 }
 
 fn check_not_restoring(node: &Description) -> Result<()> {
@@ -350,7 +347,7 @@ pub async fn create(
     (twin, noting): (bool, &Noting),
     patience: Patience,
 ) -> Result<()> {
-    let bar = crate::progress::items("creating partitions", founders.len() as u64);
+    let bar = fleet.bar("creating partitions", Counts::Items(founders.len() as u64));
     // The first goes alone. Of two commands at once, only one gets that node, and the other has
     // then changed nothing.
     for group in <[_; 2]>::from(founders.split_at(founders.len().min(1))) {
@@ -376,7 +373,7 @@ pub async fn create(
             };
             create_one(fleet, &founder.addr, request, patience)
         });
-        let placements = creations.buffer_unordered(64).inspect(|_| bar.inc(1));
+        let placements = creations.buffer_unordered(64).inspect(|_| bar.add(1, 0));
         let created: Vec<_> = placements.try_collect().await?;
         map::merge(map, created);
     }
@@ -390,7 +387,7 @@ pub async fn await_witnesses(
     map: &mut ClusterMap,
     patience: Patience,
 ) -> Result<()> {
-    let (began, mut has_news) = (Instant::now(), false);
+    let (began, mut has_news) = (fleet.stopwatch(), false);
     let waiting = |map: &ClusterMap| {
         map.placements.iter().find(|it| it.unwitnessed && it.version > 0).map(|it| it.partition)
     };
@@ -405,7 +402,7 @@ pub async fn await_witnesses(
         futures_util::future::join_all(addrs.iter().map(|addr| fleet.share(addr, map))).await;
         fleet.learn_from(addrs.iter().map(String::as_str), map).await;
         if waiting(map) == Some(partition) {
-            tokio::time::sleep(Duration::from_millis(200)).await;
+            fleet.sleep(Duration::from_millis(200)).await;
         }
         has_news = true;
     }
@@ -499,9 +496,9 @@ mod tests {
 
     #[test]
     fn recreations_after_one_whose_clock_was_fast_do_not_all_take_the_next_number() {
-        let numbers = [(); 8].map(|()| Recreation::number(5000, 1400));
+        let numbers = [0, 7, u64::MAX].map(|random| Recreation::number(5000, 1400, random));
         assert!(numbers.iter().all(|&it| it > 5000) && numbers.iter().any(|&it| it != numbers[0]));
-        assert_eq!([1000, 1400].map(|last| Recreation::number(last, 1400)), [1400, 1401]);
+        assert_eq!([1000, 1400].map(|last| Recreation::number(last, 1400, 7)), [1400, 1401]);
     }
 
     #[test]

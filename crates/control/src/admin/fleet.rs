@@ -1,20 +1,23 @@
 //! The operator's side of the `Cluster` service: calls to one node, one partition or all of them.
 
 use std::collections::HashSet;
-use std::time::{Duration, Instant};
+use std::ops::Deref;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use shardroot_server::cluster::map;
+use shardroot_wire::CONNECT_TIMEOUT;
 use shardroot_wire::pb::cluster_client::ClusterClient;
 use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
-use shardroot_wire::{CONNECT_TIMEOUT, Line, Names, Tls};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
-use super::silence;
-use crate::args::{Span, TlsArgs};
+use super::desk::Desk;
+use super::span::Span;
+use crate::map;
 
 /// How long a healthy node may take over a call that changes something.
 pub const ACTING: Duration = Duration::from_secs(45);
@@ -23,17 +26,6 @@ pub const ASKING: Duration = Duration::from_secs(5);
 
 /// How long a command waits for a node to open its store. One that is damaged never does.
 pub const STARTING: Duration = Duration::from_secs(20);
-
-/// How to reach a cluster.
-#[derive(clap::Args)]
-#[command(next_help_heading = "Cluster")]
-pub struct Seeds {
-    /// Any nodes of the cluster
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
-    pub addr: Vec<String>,
-    #[command(flatten)]
-    tls: TlsArgs,
-}
 
 /// How long a command waits.
 #[derive(Clone, Copy, clap::Args)]
@@ -45,9 +37,23 @@ pub struct Patience {
 
 /// Calls nodes. It keeps no connections, so it can visit a thousand.
 #[derive(Clone)]
-pub struct Fleet {
-    tls: Option<Tls>,
-    names: Names,
+pub struct Fleet(Arc<dyn Desk>);
+
+/// Tells how long ago it was started.
+pub struct Stopwatch<'a>(&'a dyn Desk, Duration);
+
+impl Stopwatch<'_> {
+    pub fn elapsed(&self) -> Duration {
+        self.0.monotonic() - self.1
+    }
+}
+
+impl Deref for Fleet {
+    type Target = dyn Desk;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.0
+    }
 }
 
 /// What one node of a partition said, or why it said nothing.
@@ -84,22 +90,28 @@ impl Default for Patience {
     }
 }
 
-impl Seeds {
-    /// Gets the map from all that answer. Any one may have been replaced long ago, and not know who
-    /// has a partition now.
-    pub async fn connect(&self) -> Result<(Fleet, ClusterMap)> {
-        self.connect_within(ASKING).await
+impl Fleet {
+    pub fn new(desk: Arc<dyn Desk>) -> Self {
+        Self(desk)
     }
 
-    /// As [`connect`](Self::connect), but once one has answered the others have only `grace`.
-    pub async fn connect_within(&self, grace: Duration) -> Result<(Fleet, ClusterMap)> {
-        let fleet = Fleet::new(&self.tls)?;
-        let ask = async |addr: String| match fleet.map_of(&addr).await {
+    pub fn stopwatch(&self) -> Stopwatch<'_> {
+        Stopwatch(&*self.0, self.monotonic())
+    }
+
+    /// An id. Replication gives 0 and the highest number meanings of their own.
+    pub fn draw(&self) -> u64 {
+        self.random().clamp(1, u64::MAX - 1)
+    }
+
+    /// Gets the map from all `seeds` that answer. Any one may have been replaced long ago, and not know
+    /// who has a partition now. Once one has answered, the others have only `grace`.
+    pub async fn map_from(&self, seeds: &[String], grace: Duration) -> Result<ClusterMap> {
+        let ask = async |addr: String| match self.map_of(&addr).await {
             Ok(map) => Ok((addr, map)),
             Err(why) => Err(format!("{addr}: {why}")),
         };
-        let spread: FuturesUnordered<_> =
-            self.addr.iter().map(|it| fleet.names.spread(it)).collect();
+        let spread: FuturesUnordered<_> = seeds.iter().map(|it| self.nodes_named(it)).collect();
         let mut answers = spread.flat_map(stream::iter).map(ask).buffer_unordered(usize::MAX);
         let mut failures = Vec::new();
         let (first, mut map) = loop {
@@ -112,7 +124,7 @@ impl Seeds {
                 ),
             }
         };
-        let others: Vec<_> = answers.take_until(silence::lasts(grace)).collect().await;
+        let others: Vec<_> = answers.take_until(self.silence(grace)).collect().await;
         for (addr, copy) in others.into_iter().flatten() {
             ensure!(
                 copy.cluster == map.cluster,
@@ -120,14 +132,7 @@ impl Seeds {
             );
             map::learn(&mut map, copy);
         }
-        Ok((fleet, map))
-    }
-}
-
-impl Fleet {
-    pub fn new(tls: &TlsArgs) -> Result<Self> {
-        shardroot_store::env::raise_descriptor_limit();
-        Ok(Self { tls: tls.load()?, names: Names::default() })
+        Ok(map)
     }
 
     /// Makes one call, on a connection of its own. `within` does not cover the lookup.
@@ -138,23 +143,13 @@ impl Fleet {
         call: impl FnOnce(ClusterClient<Channel>) -> F,
     ) -> Result<T, Status> {
         // On a short call, the channel's own limits could only fire when this process is slow.
-        let dial = if within <= CONNECT_TIMEOUT { Line::dial_untimed } else { Line::dial };
-        let line = dial(addr, self.tls.as_ref(), &self.names);
-        let line = line.map_err(|it| Status::invalid_argument(it.to_string()))?;
-        let client = ClusterClient::new(line.channel);
-        self.names.await_first(addr).await;
-        tokio::select! {
-            biased;
-            answer = call(client) => answer.map(Response::into_inner).map_err(plain),
-            () = silence::lasts(within) => {
-                Err(Status::unavailable(format!("no answer in {}", Span(within))))
-            }
+        let channel = self.channel(addr, within > CONNECT_TIMEOUT);
+        let channel = channel.map_err(|it| Status::invalid_argument(it.to_string()))?;
+        self.look_up(addr).await;
+        match before(self.silence(within), call(ClusterClient::new(channel))).await {
+            Some(answer) => answer.map(Response::into_inner).map_err(plain),
+            None => Err(Status::unavailable(format!("no answer in {}", Span(within)))),
         }
-    }
-
-    /// A connection for the calls of another service.
-    pub fn channel(&self, addr: &str) -> Result<Channel> {
-        Ok(Line::dial(addr, self.tls.as_ref(), &self.names)?.channel)
     }
 
     pub async fn describe(&self, addr: &str, within: Duration) -> Result<Description, Status> {
@@ -203,16 +198,16 @@ impl Fleet {
     /// As [`survey`](Self::survey), for a partition that may have no leader. It asks every node that
     /// any of them takes for a member, and gives those that are opening their stores a while.
     pub async fn survey_survivors(&self, placement: &Placement) -> Vec<Report> {
-        let (deadline, mut known) = (Instant::now() + STARTING, placement.clone());
+        let (began, mut known) = (self.stopwatch(), placement.clone());
         loop {
             let reports = self.survey(&known, ASKING).await;
             let count = known.hosts.len();
             add_members(&mut known, &reports);
-            let is_opening = reports.iter().any(Report::is_closed) && Instant::now() < deadline;
+            let is_opening = reports.iter().any(Report::is_closed) && began.elapsed() < STARTING;
             if leader(&reports).is_some() || (known.hosts.len() == count && !is_opening) {
                 return reports;
             } else if is_opening {
-                tokio::time::sleep(Duration::from_millis(500)).await;
+                self.sleep(Duration::from_millis(500)).await;
             }
         }
     }
@@ -258,7 +253,7 @@ impl Fleet {
         patience: Patience,
         mut check: impl AsyncFnMut(&[Report]) -> Result<Result<T, String>>,
     ) -> Result<T> {
-        let (mut seen, mut since) = (Seen::default(), Instant::now());
+        let (mut seen, mut since) = (Seen::default(), self.stopwatch());
         let (mut known, mut pause) = (placement.clone(), Duration::from_millis(20));
         loop {
             let reports = self.survey(&known, Duration::from_secs(2)).await;
@@ -271,12 +266,12 @@ impl Fleet {
                 Err(why) => why,
             };
             if seen.add(&reports) {
-                since = Instant::now();
+                since = self.stopwatch();
             } else if since.elapsed() > patience.timeout.0 {
                 let state = Vec::from_iter(reports.iter().map(Report::to_string));
                 bail!("{}: {why}{}", map::name(placement.partition), list(&state));
             }
-            tokio::time::sleep(pause).await;
+            self.sleep(pause).await;
             pause = (pause * 2).min(Duration::from_millis(500));
         }
     }
@@ -306,6 +301,14 @@ impl Fleet {
         let shared =
             self.call(addr, ASKING, |mut node| async move { node.share_map(map.clone()).await });
         shared.await.map(drop)
+    }
+}
+
+/// The result of `work`, unless the `end` comes first.
+pub async fn before<T>(end: impl Future<Output = ()>, work: impl Future<Output = T>) -> Option<T> {
+    match select(pin!(work), pin!(end)).await {
+        Either::Left((done, _)) => Some(done),
+        Either::Right(_) => None,
     }
 }
 

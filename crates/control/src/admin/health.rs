@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde::Serialize;
-use shardroot_server::cluster::map::CATALOGUE;
 use shardroot_wire::pb::{Description, HostStatus, Placement, Role};
 
 use super::fleet::{self, Report};
 use super::number::Number;
+use crate::map::CATALOGUE;
 
 /// A disk with less than this part of it free is a problem.
 const LOW_DISK_PERCENT: u64 = 5;

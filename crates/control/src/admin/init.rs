@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use shardroot_server::cluster::map::CATALOGUE;
 use shardroot_store::Level;
 use shardroot_wire::pb::{ClusterId, ClusterMap, Description, Placement};
 
@@ -12,6 +11,7 @@ use super::create::{self, Noting, Shards};
 use super::fleet::{Fleet, Patience};
 use super::seeding::{self, Overrides};
 use super::topology::Topology;
+use crate::map::CATALOGUE;
 
 /// Creates the cluster, or whatever part of it an earlier run did not.
 pub async fn init(
@@ -28,7 +28,7 @@ pub async fn init(
         topology,
         &nodes,
         &witnesses,
-        (plan(topology), BTreeMap::new()),
+        (plan(fleet, topology), BTreeMap::new()),
         (overrides, &Noting::default()),
         patience,
     )
@@ -112,18 +112,20 @@ pub async fn init_as(
 }
 
 /// The map that `topology` would give, with no partition created yet.
-pub fn plan(topology: &Topology) -> ClusterMap {
+pub fn plan(fleet: &Fleet, topology: &Topology) -> ClusterMap {
     let numbered = (0..).zip(&topology.partitions);
     ClusterMap {
-        cluster: Some(ClusterId { name: topology.cluster.clone(), nonce: create::draw() }),
-        placements: numbered.map(|(number, machines)| create::plan(number, machines)).collect(),
+        cluster: Some(ClusterId { name: topology.cluster.clone(), nonce: fleet.draw() }),
+        placements: numbered
+            .map(|(number, machines)| create::plan(fleet, number, machines))
+            .collect(),
         level: Level::HIGHEST.number(),
     }
 }
 
 /// Adds to a `planned` map the catalogue that would follow its partitions, for a dry run to show.
-pub fn with_catalogue(mut planned: ClusterMap, topology: &Topology) -> ClusterMap {
-    let catalogue = create::plan(CATALOGUE, &topology.catalogue);
+pub fn with_catalogue(fleet: &Fleet, mut planned: ClusterMap, topology: &Topology) -> ClusterMap {
+    let catalogue = create::plan(fleet, CATALOGUE, &topology.catalogue);
     planned.placements.extend(Some(catalogue).filter(|it| !it.hosts.is_empty()));
     planned
 }

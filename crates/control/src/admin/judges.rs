@@ -3,18 +3,17 @@
 //! The nodes of one other partition judge, and only one command can win most of them. For a new
 //! number, each keeps the first plan that it hears of. For a recreation, each grants one claim.
 
-use std::convert::Infallible;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use shardroot_server::cluster::map;
 use shardroot_wire::pb::{ClaimRequest, ClusterMap, Host, Placement};
 use tonic::{Code, Status};
 
-use super::fleet::{ASKING, Fleet};
+use super::fleet::{ASKING, Fleet, before};
 use super::topology::Machine;
+use crate::map;
 
 /// How many partitions are tried as the judges of a recreation.
 const CANDIDATES: usize = 3;
@@ -66,19 +65,16 @@ impl Judges {
                  minute: see `cluster status`, and try again",
                 map::name(partition)
             );
-            tokio::select! {
-                done = work(&judges) => done,
-                never = judges.renew(fleet, claim) => match never {},
-            }
+            before(judges.renew(fleet, claim), work(&judges)).await.expect("renewals never end")
         };
         let done = done.await;
         judges.ask(fleet, ClaimRequest { release: true, ..claim }).await;
         done
     }
 
-    async fn renew(&self, fleet: &Fleet, claim: ClaimRequest) -> Infallible {
+    async fn renew(&self, fleet: &Fleet, claim: ClaimRequest) {
         loop {
-            tokio::time::sleep(RENEWAL).await;
+            fleet.sleep(RENEWAL).await;
             self.ask(fleet, claim).await;
         }
     }

@@ -6,13 +6,12 @@ use std::time::Duration;
 use futures_util::future::{join_all, select_ok};
 use shardroot_groups::Gone;
 use shardroot_groups::records::TAKES;
-use shardroot_server::cluster::map;
 use shardroot_store::Seq;
 use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
-use tokio::time::{sleep, timeout};
 
-use super::fleet::Fleet;
+use super::fleet::{Fleet, before};
 use super::seeding::is_pooled;
+use crate::map;
 
 /// How long a partition has to show a leader, and how often its nodes are asked.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(10), Duration::from_millis(200)];
@@ -67,10 +66,10 @@ async fn ask(fleet: &Fleet, placement: &Placement) -> Option<Gone> {
         let call = fleet.call(&host.addr, PATIENCE[0], async |mut it| it.describe(request).await);
         match call.await {
             Ok(node) if node.role() == Role::Leader => return Ok::<_, ()>(node.letters_gone),
-            _ => sleep(PATIENCE[1]).await,
+            _ => fleet.sleep(PATIENCE[1]).await,
         }
     };
     placement.hosts.first()?;
     let first = select_ok(placement.hosts.iter().map(|it| Box::pin(once_it_leads(it))));
-    Some(timeout(PATIENCE[0], first).await.ok()?.ok()?.0)
+    Some(before(fleet.sleep(PATIENCE[0]), first).await?.ok()?.0)
 }

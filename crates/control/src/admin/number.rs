@@ -1,7 +1,8 @@
 //! A partition's number as commands read and print it, where the catalogue's is a word.
 
 use serde::{Serialize, Serializer};
-use shardroot_server::cluster::map::CATALOGUE;
+
+use crate::map::CATALOGUE;
 
 const WORD: &str = "catalogue";
 

@@ -1,15 +1,15 @@
 //! The operator's calls about groups, which any node of the cluster takes.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use shardroot_server::cluster::map::{self, CATALOGUE};
 use shardroot_wire::pb::groups_client::GroupsClient;
 use shardroot_wire::pb::{ClusterMap, FoundRequest};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
-use super::fleet::{Fleet, Patience};
+use super::fleet::{Fleet, Patience, before};
+use crate::map::{self, CATALOGUE};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// So many nodes are tried in turn.
@@ -17,6 +17,7 @@ const NODES: usize = 6;
 
 /// Calls a few nodes of a cluster.
 pub struct Pool {
+    fleet: Fleet,
     /// The one that answered last is first.
     nodes: Vec<Channel>,
     patience: Duration,
@@ -28,8 +29,12 @@ impl Pool {
         check_catalogue(map)?;
         let placements = map::placement(map, near).into_iter().chain(&map.placements);
         let hosts = placements.flat_map(|placement| &placement.hosts).take(NODES);
-        let nodes = hosts.map(|host| fleet.channel(&host.addr));
-        Ok(Self { nodes: nodes.collect::<Result<_>>()?, patience: patience.timeout.0 })
+        let nodes = hosts.map(|host| fleet.channel(&host.addr, true));
+        Ok(Self {
+            fleet: fleet.clone(),
+            nodes: nodes.collect::<Result<_>>()?,
+            patience: patience.timeout.0,
+        })
     }
 
     /// Repeats a call until it succeeds or is refused, or patience runs out.
@@ -45,17 +50,18 @@ impl Pool {
         &mut self,
         call: impl Fn(Channel) -> F,
     ) -> Result<T> {
-        let began = Instant::now();
+        let began = self.fleet.stopwatch();
         loop {
-            let why = match tokio::time::timeout(self.patience, call(self.nodes[0].clone())).await {
-                Ok(Ok(response)) => return Ok(response.into_inner()),
-                Ok(Err(status)) if is_final(&status) => bail!("{}", status.message()),
-                Ok(Err(status)) => status.message().to_owned(),
-                Err(_) => "no answer".into(),
-            };
+            let why =
+                match before(self.fleet.sleep(self.patience), call(self.nodes[0].clone())).await {
+                    Some(Ok(response)) => return Ok(response.into_inner()),
+                    Some(Err(status)) if is_final(&status) => bail!("{}", status.message()),
+                    Some(Err(status)) => status.message().to_owned(),
+                    None => "no answer".into(),
+                };
             ensure!(began.elapsed() < self.patience, "{why}. It is safe to run this again");
             self.nodes.rotate_left(1);
-            tokio::time::sleep(RETRY).await;
+            self.fleet.sleep(RETRY).await;
         }
     }
 }

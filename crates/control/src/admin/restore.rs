@@ -5,24 +5,24 @@
 //! the nodes' directories are all the state that a second run needs.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
-use shardroot_server::cluster::map;
 use shardroot_store::Level;
 use shardroot_wire::pb::{
     ClusterMap, Description, Intent, Placement, RestoreRequest, Role, Seat, StoreId,
 };
 
 use super::archive::Archive;
+use super::consent::Consent;
+use super::desk::{Bar, Counts};
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::seeding::Overrides;
-use super::topology::Topology;
+use super::topology::{Machine, Topology, check_partition};
 use super::{catalogue, create, init};
-use crate::args::Consent;
-use crate::runtime::block_on;
+use crate::map;
 
 /// How often nodes are asked to restore, if they keep coming back without what they had.
 const ROUNDS: usize = 3;
@@ -84,8 +84,9 @@ impl Restore<'_> {
         Ok(())
     }
 
-    /// Gives the new map, and the roots of the partitions that did not serve before.
-    pub fn run(&self) -> Result<(ClusterMap, BTreeMap<u32, Found>)> {
+    /// Gives the new map, and the roots of the partitions that did not serve before. It blocks
+    /// while it reads the backups.
+    pub async fn run(&self) -> Result<(ClusterMap, BTreeMap<u32, Found>)> {
         let topology = self.topology;
         // Nodes that do not answer here may only be out of reach, as they are from a drill's network.
         ensure!(
@@ -95,11 +96,11 @@ impl Restore<'_> {
              the topology and the nodes another cluster name",
             topology.cluster
         );
-        block_on(catalogue::check(self.fleet, topology, self.patience))?;
-        let witnesses = block_on(self.meet_catalogue())?;
-        let mut nodes = block_on(self.meet())?;
-        let mut roots = self.plan_roots(&nodes)?;
-        block_on(self.check_old_nodes_are_gone(&nodes, &roots))?;
+        catalogue::check(self.fleet, topology, self.patience).await?;
+        let witnesses = self.meet_catalogue().await?;
+        let mut nodes = self.meet().await?;
+        let mut roots = self.plan_roots(&nodes).await?;
+        self.check_old_nodes_are_gone(&nodes, &roots).await?;
         self.check_catalogue(&witnesses, &nodes)?;
         let (pooled, mut checked) = (self.empty_and_pooled(&roots)?, Vec::new());
         // A restore may take hours, and a node that has finished may lose its disk meanwhile.
@@ -117,37 +118,35 @@ impl Restore<'_> {
                 "{} does not keep what it has restored: check that its volume is mounted",
                 restores[0].1
             );
-            let bar = crate::progress::bytes("restoring", 0);
-            let restore = |(number, addr, found)| self.restore_one(number, addr, found, &bar);
-            block_on(try_join_all(restores.into_iter().map(restore)))?;
-            nodes = block_on(self.meet())?;
+            let bar = self.fleet.bar("restoring", Counts::Bytes);
+            let restore = |(number, addr, found)| self.restore_one(number, addr, found, &*bar);
+            try_join_all(restores.into_iter().map(restore)).await?;
+            nodes = self.meet().await?;
         }
         let plan = self.plan();
-        block_on(async {
-            // The roots were checked for each partition, which the seeds' labels could only repeat.
-            let overrides = &Overrides { renumber: true, consent: Consent::to_any() };
-            let (fleet, patience) = (self.fleet, self.patience);
-            let mut map = init::init_as(
-                fleet,
-                topology,
-                &nodes,
-                &[],
-                (plan, pooled),
-                (overrides, self.noting),
-                patience,
-            )
-            .await?;
-            let serves = |reports: &[Report]| reports.iter().all(Report::serves);
-            let created = map::partitions(&map)
-                .iter()
-                .filter(|it| is_seated(self.group(&nodes, it.partition)));
-            try_join_all(created.map(|it| create::settled(fleet, it, patience, serves))).await?;
-            // From now on the same command is a new restore, which these nodes refuse once they have gone on.
-            map.placements.iter_mut().for_each(|placement| placement.intent = None);
-            fleet.spread(&map).await;
-            let found = roots.into_iter().filter_map(|(number, found)| Some((number, found?)));
-            Ok((map, found.collect()))
-        })
+
+        // The roots were checked for each partition, which the seeds' labels could only repeat.
+        let overrides = &Overrides { renumber: true, consent: Consent::to_any() };
+        let (fleet, patience) = (self.fleet, self.patience);
+        let mut map = init::init_as(
+            fleet,
+            topology,
+            &nodes,
+            &[],
+            (plan, pooled),
+            (overrides, self.noting),
+            patience,
+        )
+        .await?;
+        let serves = |reports: &[Report]| reports.iter().all(Report::serves);
+        let created =
+            map::partitions(&map).iter().filter(|it| is_seated(self.group(&nodes, it.partition)));
+        try_join_all(created.map(|it| create::settled(fleet, it, patience, serves))).await?;
+        // From now on the same command is a new restore, which these nodes refuse once they have gone on.
+        map.placements.iter_mut().for_each(|placement| placement.intent = None);
+        fleet.spread(&map).await;
+        let found = roots.into_iter().filter_map(|(number, found)| Some((number, found?)));
+        Ok((map, found.collect()))
     }
 
     async fn meet(&self) -> Result<Vec<Description>> {
@@ -174,10 +173,10 @@ impl Restore<'_> {
     }
 
     /// What each partition is to start from, but for those that an earlier run has started.
-    fn plan_roots(&self, nodes: &[Description]) -> Result<Roots> {
+    async fn plan_roots(&self, nodes: &[Description]) -> Result<Roots> {
         // An earlier run that had begun to create partitions gave all of them one generation. Those
         // that serve may have gone on since.
-        let resumed = block_on(init::existing(self.fleet, nodes))?.filter(|map| {
+        let resumed = init::existing(self.fleet, nodes).await?.filter(|map| {
             let generation = map.placements[0].generation;
             map::partitions(map).iter().all(|it| it.generation == generation && generation > 0)
                 && map::partitions(map).iter().any(|it| it.version == 0 || it.intent.is_some())
@@ -300,13 +299,14 @@ impl Restore<'_> {
 
     /// The new cluster's map, with no partition created yet.
     pub fn plan(&self) -> ClusterMap {
-        let (mut map, old) = (init::plan(self.topology), &self.archive.map);
+        let (mut map, old) = (init::plan(self.fleet, self.topology), &self.archive.map);
         if self.is_same_cluster() {
             map.cluster.clone_from(&old.cluster);
         }
         let noted = self.archive.restarts.values().flatten().map(|it| it.generation);
         let known = Vec::from_iter(old.placements.iter().chain(&self.archive.catalogue));
-        let restore = create::Recreation::after(&known, &Vec::from_iter(noted), Level::HIGHEST);
+        let restore =
+            create::Recreation::after(self.fleet, &known, &Vec::from_iter(noted), Level::HIGHEST);
         let backed_up_seq = self.archive.highest_seq();
         for plan in &mut map.placements {
             plan.backed_up_seq = backed_up_seq;
@@ -410,7 +410,7 @@ impl Restore<'_> {
         partition: u32,
         addr: String,
         found: Found,
-        bar: &indicatif::ProgressBar,
+        bar: &dyn Bar,
     ) -> Result<()> {
         let request = &RestoreRequest {
             from: self.archive.from.clone(),
@@ -420,7 +420,7 @@ impl Restore<'_> {
             rate: self.rate,
             or_earlier: self.takes_earlier_roots(),
         };
-        let (mut shown, mut heard) = ((0, 0), Instant::now());
+        let (mut shown, mut heard) = ((0, 0), self.fleet.stopwatch());
         let failed = || format!("{addr} could not restore partition {partition}");
         loop {
             let call = self
@@ -429,17 +429,49 @@ impl Restore<'_> {
             match fleet::retry_if_unavailable(call.await).with_context(failed)? {
                 Ok(progress) if progress.finished => return Ok(()),
                 Ok(progress) => {
-                    bar.inc_length(progress.bytes.saturating_sub(shown.1));
-                    bar.inc(progress.bytes_done.saturating_sub(shown.0));
-                    (shown, heard) = ((progress.bytes_done, progress.bytes), Instant::now());
+                    let done = progress.bytes_done.saturating_sub(shown.0);
+                    bar.add(done, progress.bytes.saturating_sub(shown.1));
+                    (shown, heard) =
+                        ((progress.bytes_done, progress.bytes), self.fleet.stopwatch());
                 }
                 Err(why) if heard.elapsed() > self.patience.timeout.0 => {
                     bail!("{}: {why}; run the command again once it is back", failed())
                 }
-                Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
+                Err(_) => self.fleet.sleep(Duration::from_millis(200)).await,
             }
         }
     }
+}
+
+/// The topology to restore `archive` onto: the one that is `given`, or that of its map.
+pub fn fit(given: Option<Topology>, archive: &Archive) -> Result<Topology> {
+    let mut topology = given.map_or_else(|| topology_of(archive), Ok)?;
+    if topology.partitions.len() == map::live(&archive.map).count() {
+        for gone in archive.map.placements.iter().filter(|it| it.retired.is_some()) {
+            topology.partitions.insert(gone.partition as usize, Vec::new());
+        }
+    }
+    // The backups say which data has which number.
+    Ok(Topology { listed: topology.partitions.len(), ..topology })
+}
+
+fn topology_of(Archive { map, catalogue, .. }: &Archive) -> Result<Topology> {
+    let machines = |Placement { partition, hosts, .. }: &Placement| {
+        let machines = Vec::from_iter(hosts.iter().map(Machine::from));
+        // It may have been saved in the middle of a replacement.
+        check_partition(&machines, if machines.len() == 1 { 1 } else { 3 }).map_err(|why| {
+            anyhow!("the saved map will not do for partition {partition} ({why}): give a topology")
+        })?;
+        Ok(machines)
+    };
+    Ok(Topology {
+        groups: false,
+        cluster: map.cluster.clone().unwrap_or_default().name,
+        shards: None,
+        partitions: map::live(map).map(machines).collect::<Result<_>>()?,
+        listed: map.placements.len(),
+        catalogue: catalogue.iter().flat_map(|it| &it.hosts).map(Machine::from).collect(),
+    })
 }
 
 fn is_seated(nodes: &[Description]) -> bool {

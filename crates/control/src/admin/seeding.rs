@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use shardroot_store::Info;
 use shardroot_wire::pb::{Description, Placement, Seat, StoreId};
 
-use crate::args::Consent;
+use super::consent::Consent;
 
 /// Mistakes that an operator may declare to be none.
 #[derive(clap::Args, Clone, Default)]

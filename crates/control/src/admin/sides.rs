@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use shardroot_server::cluster::{era, map};
+use shardroot_replication::era;
 use shardroot_wire::pb::{ClusterMap, Description, Host, Placement};
 
 use super::fleet::{self, Fleet, Report};
 use super::succession::seq_of;
+use crate::map;
 
 /// Asks `seeds`, and every node that one which answers has in `partition`, now or formerly. Adds their
 /// maps to `map`. Gives the placement, with all that have a seat in it among its hosts.

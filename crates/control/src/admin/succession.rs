@@ -1,13 +1,13 @@
 //! Checks that new nodes may take the place of a lost partition.
 
 use anyhow::{Result, bail, ensure};
-use shardroot_server::cluster::{generations, map};
 use shardroot_wire::pb::{ClusterMap, Description, Placement, Seed};
 
+use super::consent::Consent;
 use super::create::{self, Recreation};
 use super::fleet::{self, ASKING, Fleet, Report};
 use super::topology::Machine;
-use crate::args::Consent;
+use crate::{generations, map};
 
 /// Refuses `new` nodes for a partition that is not `lost`, and gives the losses if they take its place.
 pub async fn check(
@@ -89,6 +89,7 @@ pub async fn check(
 
 /// The plan for `machines` to take the place of `lost`. It comes after the generation of their seed too.
 pub fn plan(
+    fleet: &Fleet,
     map: &ClusterMap,
     lost: &Placement,
     machines: &[Machine],
@@ -96,7 +97,11 @@ pub fn plan(
 ) -> Placement {
     let seeds = new.iter().flat_map(|it| it.seed).filter(|it| it.partition == Some(lost.partition));
     let seeds = Vec::from_iter(seeds.filter_map(|seed| seed.generation));
-    Recreation::after(&[lost], &seeds, map.level()).of(create::plan(lost.partition, machines))
+    Recreation::after(fleet, &[lost], &seeds, map.level()).of(create::plan(
+        fleet,
+        lost.partition,
+        machines,
+    ))
 }
 
 /// The loss if `new` nodes hold nothing, unless the partition was never more than planned.

@@ -1,9 +1,7 @@
 //! Which machines a cluster starts on, and which of them hold each partition.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::path::Path;
 
-use anyhow::{Result, anyhow};
 use serde::Deserialize;
 use shardroot_store::limits;
 use shardroot_wire::pb::Host;
@@ -52,16 +50,11 @@ struct Listed {
 }
 
 /// What is wrong, and on which line.
-type Mistake = (usize, String);
+pub type Mistake = (usize, String);
 
 impl Topology {
-    /// Reads a topology file, and places its nodes. The same file always gives the same placement.
-    pub fn read(path: &Path) -> Result<Self> {
-        let text = crate::config::read_text(path)?;
-        Self::parse(&text).map_err(|(line, why)| anyhow!("{} line {line}: {why}", path.display()))
-    }
-
-    fn parse(text: &str) -> Result<Self, Mistake> {
+    /// Places the nodes of a topology file. The same file always gives the same placement.
+    pub fn parse(text: &str) -> Result<Self, Mistake> {
         let line = |at: std::ops::Range<usize>| 1 + text[..at.start].matches('\n').count();
         let file: File = toml::from_str(text)
             .map_err(|error| (error.span().map_or(1, line), error.message().to_owned()))?;

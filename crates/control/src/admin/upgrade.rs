@@ -1,13 +1,13 @@
 //! Judges an upgrade from what the nodes say: which are still to come, and whether one may go back.
 
 use anyhow::{Result, ensure};
-use shardroot_server::cluster::map::{self, CATALOGUE};
 use shardroot_store::Level;
 use shardroot_wire::pb::{ClusterMap, Description, Host};
 
 use super::fleet::Report;
 use super::health::{Problem, Severity};
 use super::number::Number;
+use crate::map::{self, CATALOGUE};
 
 fn answers(reports: &[Report]) -> impl Iterator<Item = &Description> + Clone {
     reports.iter().flat_map(|report| &report.answer)

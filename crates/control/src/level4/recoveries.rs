@@ -3,12 +3,11 @@
 //! Only a placement that was written at level 4 has the stamps that these rules read.
 
 use std::collections::BTreeSet;
-use std::time::UNIX_EPOCH;
 
 use shardroot_replication::{VoterList, era};
 use shardroot_wire::pb::{ClusterMap, Placement, Seat, Stamp};
 
-use crate::cluster::map;
+use crate::map;
 
 /// How many of the nodes that have left a partition its placement keeps the time of.
 const DEPARTURES: usize = 16;
@@ -16,9 +15,14 @@ const DEPARTURES: usize = 16;
 const EARLIER_ERAS: usize = 16;
 
 /// Adds the times to a placement with which the leader in `seat` replaces `held`.
-pub(crate) fn stamped(new: Placement, seat: &Seat, held: Option<&Placement>) -> Placement {
+pub(crate) fn stamped(
+    new: Placement,
+    seat: &Seat,
+    held: Option<&Placement>,
+    micros: u64,
+) -> Placement {
     let held = held.cloned().unwrap_or_default();
-    let micros = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+
     let left = held.hosts.iter().filter(|old| new.hosts.iter().all(|it| it.id != old.id));
     let left = left.map(|it| Stamp { node: it.id, micros });
     let ended = [held.era, held.rival].into_iter().filter(|&it| it > 0 && new.era > held.era);
@@ -64,7 +68,7 @@ fn is_disputed(recovery: &Placement, other: &Placement) -> bool {
 }
 
 /// The lowest era that may serve by these rules.
-pub(crate) fn open_era(placement: &Placement) -> u64 {
+pub fn open_era(placement: &Placement) -> u64 {
     placement.era.saturating_add((placement.rival > 0).into())
 }
 
@@ -74,7 +78,7 @@ pub(crate) fn has_abandoned([own, theirs]: [&Placement; 2]) -> bool {
 }
 
 /// Why the node in `seat` must never serve again, if its recovery of `era` was abandoned.
-pub(crate) fn why_abandoned(seat: &Seat, era: u64, held: &Placement) -> Option<String> {
+pub fn why_abandoned(seat: &Seat, era: u64, held: &Placement) -> Option<String> {
     let has_left = held.hosts.iter().all(|host| host.id != seat.id);
     (held.abandoned.contains(&era) && has_left).then(|| {
         "this node was replaced after its forced recovery, and may hold saved commits that its \
@@ -97,6 +101,8 @@ pub(crate) fn may_be_abandoned(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
     use shardroot_wire::pb::Host;
 
     use super::*;
@@ -105,11 +111,17 @@ mod tests {
         ids.map(|id| Host { id, addr: id.to_string(), ..<_>::default() }).into()
     }
 
+    static CLOCK: AtomicU64 = AtomicU64::new(1 << 50);
+
     /// What a leader publishes at level 4.
     fn published(seat: &Seat, era: u64, hosts: Vec<Host>, held: Option<Placement>) -> Placement {
         let version = held.as_ref().map_or(0, |held| held.version) + 1;
         let new = Placement { era, version, hosts, ..Placement::default() };
-        merged([stamped(new, seat, held.as_ref())].into_iter().chain(held))
+        merged(
+            [stamped(new, seat, held.as_ref(), CLOCK.fetch_add(1_000_000, Relaxed))]
+                .into_iter()
+                .chain(held),
+        )
     }
 
     /// Node 1's recovery with `ids`, and a lower era that replaced node 1 `after` microseconds later.

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use shardroot_backup::{
     Covered, Damage, Error, Keep, Place, Result, Scope, Work, backup_latest, backup_rival, prune,
 };
+use shardroot_control::backups::Claim;
 use shardroot_groups::Observed;
 use shardroot_store::observer::{Snapshot, give_way};
 
@@ -28,16 +29,6 @@ pub(super) struct Plan {
     pub damaged: Vec<Damage>,
     pub prunes: bool,
     pub claim: Claim,
-}
-
-/// By what right a round adds to the place.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Claim {
-    Owner,
-    /// The forced recovery that has the place was abandoned at level 4. See [`Scope::take_over`].
-    Heir,
-    /// Only an operator can tell whether that or this node's history goes on. See [`backup_rival`].
-    Rival,
 }
 
 /// A backup that was made.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use shardroot_control::placing::has_left;
 use shardroot_replication::Listing;
-use shardroot_wire::pb::{ClusterMap, Seat};
+use shardroot_wire::pb::Seat;
 
 use super::{Shared, catalogue, gossip, map};
 
@@ -40,9 +41,4 @@ pub async fn ask(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Admission {
         Listing::Listed(_) | Listing::Unlisted => Admission::Granted,
         Listing::Unreachable(_) => Admission::Unknown,
     }
-}
-
-fn has_left(map: &ClusterMap, seat: &Seat) -> bool {
-    let latest = map::placement(map, seat.partition).filter(|it| it.generation == seat.generation);
-    latest.is_some_and(|it| it.former.contains(&seat.addr)) && map::host(map, seat).is_none()
 }

@@ -119,7 +119,11 @@ impl Cluster for Service {
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Answer {
         Who::log_polled(&request);
-        self.0.claims.ask(request.into_inner()).map(|()| Response::new(Done {}))
+        self.0
+            .claims
+            .lock()
+            .ask(std::time::Instant::now(), request.into_inner())
+            .map(|()| Response::new(Done {}))
     }
 
     async fn restore(&self, request: Request<pb::RestoreRequest>) -> Answer<pb::RestoreProgress> {

@@ -9,25 +9,21 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use shardroot_control::placing::{self, bear_witness, check_generation, correction};
+use shardroot_control::{generations, level4};
 use shardroot_replication::era;
-use shardroot_store::Level;
+
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Status;
 
-use super::{Shared, blocking, catalogue, generations, lone, map, seat};
-use crate::level4;
+use super::{Shared, blocking, catalogue, lone, map, seat};
 
 /// The mean time between a node's calls.
 const PERIOD: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// How many of the nodes that have left a partition its placement names.
-const FORMER_NODES: usize = 3;
-/// What a forced recovery adds to a placement's version. Clients know of no era, and may have heard
-/// of changes that its survivors missed.
-const ERA_LEAP: u64 = 1 << 10;
 /// How many nodes one that returns asks for news at a time, and how long it waits for them.
 const WITNESSES: usize = 3;
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -95,23 +91,6 @@ where
 {
     let ended = stream::iter(Vec::from_iter(calls)).buffer_unordered(WITNESSES);
     ended.filter(|result| std::future::ready(result.is_ok())).take(enough).count().await
-}
-
-fn check_generation(seat: &Seat, held: Option<&Placement>) -> Result<(), String> {
-    let later = held.filter(|held| held.generation > seat.generation);
-    if later.is_some_and(|later| later.retired.is_some()) {
-        let name = map::name(seat.partition);
-        return Err(format!(
-            "{name} has been retired: empty this directory, or turn the machine off"
-        ));
-    } else if later.is_some() {
-        return Err(format!(
-            "{} was created again on other nodes, so this copy must not serve: \
-             save what you need of it, then empty the directory",
-            map::name(seat.partition)
-        ));
-    }
-    Ok(())
 }
 
 /// Puts off the exit of a node whose generation a rival has outranked, until a node of that one knows
@@ -203,17 +182,8 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
         {
             return abandoned;
         }
-        let held = held.filter(|held| held.generation == seat.generation);
-        let corrected = leading.and_then(|it| correction(seat, era, it, held.cloned()));
-        let news = match map.level() {
-            Level::FOUR => corrected.map(|it| level4::recoveries::stamped(it, seat, held)),
-            _ => corrected.or(held.cloned()).map(|placement| {
-                let mut sides = map::sides_of(held);
-                sides.merge(shared.process.sides());
-                Placement { sides: sides.encode(), ..placement }
-            }),
-        };
-        if let Some(placement) = news.filter(|news| Some(news) != held) {
+        let (sides, now) = (shared.process.sides(), shared.env.clock.wall_micros());
+        if let Some(placement) = placing::news(&map, seat, (era, leading), sides, now) {
             announce(shared, seat, placement).await;
         }
         tokio::select! {
@@ -223,41 +193,6 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
             () = sleep(WITNESS_TIMEOUT), if era > 0 => {}
         }
     }
-}
-
-/// The placement that should follow `held`, if that is not what a leader of `era` knows to be true.
-/// One whose era has ended knows nothing.
-fn correction(
-    seat: &Seat,
-    era: u64,
-    hosts: Vec<pb::Host>,
-    held: Option<Placement>,
-) -> Option<Placement> {
-    let held = held.unwrap_or_default();
-    if generations::has_twin(&held) {
-        return None;
-    } else if held.version > 0 && generations::differ([seat.birth, held.birth]) {
-        let rivals = held.rivals.iter().copied().chain([held.generation]).collect();
-        return Some(Placement { rivals, ..held });
-    }
-    let same = hosts.len() == held.hosts.len() && hosts.iter().all(|it| held.hosts.contains(it));
-    let gone = held.hosts.iter().filter(|it| !hosts.contains(it)).map(|it| it.addr.clone());
-    let former = gone.chain(held.former.iter().cloned()).take(FORMER_NODES).collect();
-    let is_due = era > held.era || (era == held.era && (held.version == 0 || !same));
-    is_due.then(|| Placement {
-        partition: seat.partition,
-        generation: seat.generation,
-        era,
-        version: held.version + if era > held.era { ERA_LEAP } else { 1 },
-        hosts,
-        former,
-        intent: held.intent.filter(|intent| intent.restores && held.version == 0),
-        unwitnessed: held.unwitnessed,
-        backed_up_seq: held.backed_up_seq,
-        succeeds: held.succeeds,
-        birth: if seat.birth == 0 { held.birth } else { seat.birth },
-        ..Placement::default()
-    })
 }
 
 /// Waits until a node of partition 0 knows that the new partition of `host` alone exists. If that
@@ -294,19 +229,6 @@ fn take_in(
     let mut merged = file.absorb(news)?;
     seat.inspect(|seat| bear_witness(&mut merged, seat));
     file.absorb(merged)
-}
-
-/// Vouches for the new partitions in `map` that the node in `seat` is a witness of.
-fn bear_witness(map: &mut ClusterMap, seat: &Seat) {
-    for at in 0..map.placements.len() {
-        let Placement { partition, version, unwitnessed, .. } = map.placements[at];
-        if unwitnessed
-            && version > 0
-            && map::witnesses(map, partition).any(|it| it.partition == seat.partition)
-        {
-            map.placements[at].unwitnessed = false;
-        }
-    }
 }
 
 /// Calls on the witnesses of a new partition, until its commits need wait for them no longer.
@@ -552,33 +474,6 @@ mod tests {
             2,
             "one call fetches its map, and one gives it ours"
         );
-    }
-
-    fn hosts(ids: [u64; 3]) -> Vec<pb::Host> {
-        ids.map(|id| pb::Host { id, addr: id.to_string(), ..<_>::default() }).into()
-    }
-
-    #[test]
-    fn a_leader_of_an_ended_era_neither_corrects_nor_outranks_a_recovery() {
-        let seat = Seat::default();
-        let recovered = correction(&seat, 7, hosts([1, 4, 5]), None).unwrap();
-        assert_eq!(correction(&seat, 0, hosts([1, 2, 3]), Some(recovered.clone())), None);
-        let lost = Placement { version: 9999, hosts: hosts([1, 2, 3]), ..<_>::default() };
-        let mut map = ClusterMap::default();
-        map::merge(&mut map, [recovered.clone(), lost]);
-        assert_eq!(map.placements, [recovered]);
-    }
-
-    #[test]
-    fn a_leader_disputes_another_recreation_of_its_generation_and_does_not_overwrite_it() {
-        let seat = |birth| Seat { generation: 5, birth, ..Seat::default() };
-        let plan = Placement { generation: 5, succeeds: vec![0], ..Placement::default() };
-        let theirs = correction(&seat(1), 7, hosts([1, 2, 3]), Some(plan)).unwrap();
-        let ours = correction(&seat(2), 0, hosts([4, 5, 6]), Some(theirs.clone())).unwrap();
-        let mut map = ClusterMap::default();
-        map::merge(&mut map, [theirs, ours]);
-        assert!(map::is_over(&map, 0, (5, 7)));
-        assert_eq!(correction(&seat(2), 9, hosts([4, 5, 6]), map.placements.pop()), None);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A node as a member of a cluster.
 //!
-//! `shardroot-replication` decides what a replica does. This module does it, and everything around
-//! it that needs a socket, a file or a timer.
+//! `shardroot-replication` decides what a replica does, and `shardroot-control` what its map means. This
+//! module does it, and everything around it that needs a socket, a file or a timer.
 //!
 //! | File | Job |
 //! |---|---|
@@ -11,21 +11,21 @@
 //! | `driver`, `sync_watch` | Feeds the replica its inputs, and carries out its outputs |
 //! | `hello`, `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
-//! | `map`, `gossip`, `generations` | Where every partition lives |
+//! | `map`, `gossip` | Where every partition lives |
 //! | `level`, `releases` | When an upgrade has reached them all, and whose calls are refused from then on |
 //! | `catalogue`, `lone_listing` | Who may vote in each |
 //! | `notes`, `old_disk` | How far each has come, and a lone store that has gone back |
-//! | `control`, `relay`, `claims` | The operator's requests |
+//! | `control`, `relay` | The operator's requests |
 //! | `restore`, `founding` | Fills a blank node's directory from a backup, and starts a partition from it |
 
 mod admission;
 mod catalogue;
-mod claims;
+
 mod control;
 mod driver;
 pub(crate) mod files;
 mod founding;
-pub mod generations;
+
 mod gossip;
 mod hello;
 mod level;
@@ -52,6 +52,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use shardroot_control::claims::Claims;
 use shardroot_replication::Process;
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
@@ -70,7 +71,6 @@ use map::MapFile;
 use metered::Metered;
 
 pub use seat::seat_of;
-pub use shardroot_replication::{LEASE_WAIT, era};
 
 /// The largest message between nodes: a batch with the largest commit, or a page of an image.
 const PEER_MESSAGE_BYTES: usize = 256 << 20;
@@ -117,7 +117,7 @@ struct Shared {
     /// Spares each commit a look at the map.
     witnessed: SetOnce<()>,
     restoring: restore::Restoring,
-    claims: claims::Claims,
+    claims: parking_lot::Mutex<Claims>,
     map: MapFile,
     view: watch::Sender<View>,
     /// The damaged shards of the store that was last open, until an image repairs them.
@@ -174,7 +174,7 @@ impl Member {
             witnessed: SetOnce::new(),
             process: Process::new((env.random)(), Level::LOWEST),
             restoring: restore::Restoring::default(),
-            claims: claims::Claims::default(),
+            claims: Default::default(),
             map: MapFile::open(env.disk.clone())?,
             view: watch::Sender::default(),
             damage: parking_lot::Mutex::default(),

@@ -7,5 +7,4 @@ const _: () = Level::FOUR.assert_spoken();
 pub(crate) mod crowd;
 pub(crate) mod old_disks;
 pub(crate) mod recall;
-pub(crate) mod recoveries;
 pub(crate) mod scour;

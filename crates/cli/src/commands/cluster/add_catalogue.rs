@@ -1,12 +1,13 @@
 //! `shardroot cluster add-catalogue`
 
 use anyhow::{Result, anyhow};
-use shardroot_server::cluster::map::{self, CATALOGUE};
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::off::Off;
+use shardroot_control::admin::topology::{Machine, check_partition, parse_machine};
+use shardroot_control::admin::{catalogue, create};
+use shardroot_control::map::{self, CATALOGUE};
 
-use crate::admin::fleet::{Patience, Seeds};
-use crate::admin::off::Off;
-use crate::admin::topology::{Machine, check_partition, parse_machine};
-use crate::admin::{catalogue, create};
+use crate::admin::Seeds;
 use crate::output::Output;
 
 #[derive(clap::Args)]

@@ -1,18 +1,18 @@
 //! `shardroot cluster add-partition`
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use shardroot_server::cluster::map;
+use anyhow::{Result, anyhow};
+use shardroot_control::admin::add_partition::{Addition, add};
+use shardroot_control::admin::create::{self, Noting};
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::off::Off;
+use shardroot_control::admin::seeding::Overrides;
+use shardroot_control::admin::topology::{Machine, check_partition, parse_machine};
+use shardroot_control::map;
 use shardroot_store::limits;
-use shardroot_wire::pb::{ClusterMap, Intent, Placement, Seat};
 
-use crate::admin::create::{self, Noting, Shards};
-use crate::admin::fleet::{Fleet, Patience, Report, Seeds};
-use crate::admin::judges::Judges;
-use crate::admin::off::Off;
-use crate::admin::seeding::{self, Overrides};
-use crate::admin::topology::{Machine, check_partition, parse_machine};
-use crate::admin::{census, letters, pool, succession};
+use crate::admin::Seeds;
 use crate::output::Output;
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,129 +46,18 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let replicas = if args.nodes.len() == 1 { 1 } else { 3 };
     check_partition(&args.nodes, replicas).map_err(|why| anyhow!(why))?;
-    let placement = crate::runtime::block_on(add(&args))?;
+    let placement = {
+        let Args { nodes, shards, recreate, groups, overrides, noting, off, patience, seeds } =
+            args;
+        block_on(async {
+            let (fleet, map) = seeds.connect().await?;
+            add(
+                &fleet,
+                map,
+                &Addition { nodes, shards, recreate, groups, overrides, noting, off, patience },
+            )
+            .await
+        })?
+    };
     out.line_as(&create::placement_json(&placement), || create::placement_text(&placement))
-}
-
-async fn add(args: &Args) -> Result<Placement> {
-    let (fleet, map) = args.seeds.connect().await?;
-    let add = async |judges: &Judges| add_before(judges, fleet.clone(), map.clone(), args).await;
-    if args.groups {
-        pool::check_catalogue(&map)?;
-    }
-    let placement = match args.recreate {
-        Some(number) => Judges::while_recreating(&fleet, &map, (number, &args.nodes), add).await,
-        None => add(&Judges::of_numbers(&map)).await,
-    }?;
-    if args.groups && args.recreate.is_none() {
-        let mut map = map.clone();
-        map::merge(&mut map, [placement.clone()]);
-        pool::found(&fleet, &map, args.patience).await?;
-    }
-    Ok(placement)
-}
-
-async fn add_before(
-    judges: &Judges,
-    fleet: Fleet,
-    mut map: ClusterMap,
-    args: &Args,
-) -> Result<Placement> {
-    let cluster = map.cluster.clone().unwrap_or_default();
-    let nodes = create::meet(&fleet, &cluster.name, &args.nodes, args.patience.timeout.0).await?;
-    judges.hear(&fleet, &mut map).await;
-    let earlier_run = create::earlier_run(&fleet, &mut map, &args.nodes, &nodes).await;
-    let earlier_run = earlier_run.filter(|it| it.partition != map::CATALOGUE);
-    let mut losses = Vec::new();
-    let mut plan = match (earlier_run, args.recreate) {
-        (Some(placement), number) if number.is_none_or(|it| it == placement.partition) => placement,
-        (_, Some(number)) => {
-            let Some(lost) = map::live(&map).find(|it| it.partition == number) else {
-                bail!("the cluster has no partition {number}: leave --recreate out to add one");
-            };
-            losses = succession::check(&fleet, lost, &nodes, &args.overrides.consent).await?;
-            let plan = succession::plan(&map, lost, &args.nodes, &nodes);
-            // One that was only planned was still to start from some store.
-            let seq = lost.intent.filter(|_| lost.version == 0).map_or(0, |intent| intent.seq);
-            Placement { intent: Some(Intent { seq, ..Intent::default() }), ..plan }
-        }
-        (_, None) => extend(&map, &args.nodes)?,
-    };
-    let number = plan.partition;
-    if plan.version > 0 {
-        // An earlier run of this command has left no store unused.
-        let is_done = plan.generation > 0 && nodes.iter().all(|node| node.seed.is_none());
-        ensure!(
-            args.recreate.is_none() || is_done,
-            "these nodes still hold partition {number}: try `cluster force-recover`, or empty their directories"
-        );
-        Shards { asked: args.shards, usual: None, are_pooled: args.groups }.check(&nodes)?;
-        let serves = |reports: &[Report]| reports.iter().all(Report::serves);
-        let placement = create::settled(&fleet, &plan, args.patience, serves).await?;
-        fleet.spread(&map).await;
-        return Ok(placement);
-    }
-    create::check_unplaced(&map, &plan)?;
-    let founder = create::founder(&plan, &nodes)?;
-    let recreated = plan.generation > 0;
-    if recreated && founder.seat.is_none() && losses.is_empty() {
-        losses.extend(succession::if_empty(map::placement(&map, number), &nodes));
-    }
-    let merged = seeding::foreign_groups(founder).filter(|_| !recreated || args.overrides.renumber);
-    losses.extend(seeding::keep_to(&mut plan, founder).into_iter().chain(merged));
-    if recreated && !args.overrides.consent.is_to_any() {
-        losses.extend(letters::lost_in_recreation(&fleet, &map, number, founder).await);
-    }
-    args.overrides.consent.accept(&losses)?;
-    let reports = census::take(&fleet, map::partitions(&map)).await?;
-    let answers = || reports.iter().flatten().flat_map(|report| &report.answer);
-    let seats: Vec<Seat> = answers().flat_map(|node| node.seat.clone()).collect();
-    seeding::check_number(number, founder, &args.overrides)?;
-    seeding::check_store((cluster.nonce, number, recreated), founder, &seats, &args.overrides)?;
-    let usual = seats.iter().min_by_key(|seat| seat.partition != number).and_then(|it| it.store);
-    let shards = Shards {
-        asked: args.shards,
-        usual: usual.map(|store| store.shards),
-        are_pooled: args.groups,
-    };
-    shards.check(&nodes)?;
-
-    if let Some(lost) = map::placement(&map, number).filter(|it| it.generation < plan.generation) {
-        args.off.check(&fleet, &lost.hosts).await?;
-    }
-    map::merge(&mut map, [plan.clone()]);
-    // A recreation's plan stops the old nodes, so only a founder that is ready may spread it.
-    if !recreated && args.recreate.is_none() {
-        judges.reserve(&fleet, &map, &plan).await?;
-    }
-    let start = (args.overrides.renumber, &args.noting);
-    create::create(&fleet, &mut map, &[(number, founder)], |_| shards, start, args.patience)
-        .await?;
-    create::await_witnesses(&fleet, &mut map, args.patience).await?;
-    judges.hear(&fleet, &mut map).await;
-    let placement = map::placement(&map, number).expect("it was just created");
-    ensure!(
-        (placement.generation, placement.birth) == (plan.generation, plan.birth),
-        "another command has recreated partition {number} meanwhile, so these nodes stop. It is now {}",
-        create::placement_text(placement)
-    );
-    Ok(placement.clone())
-}
-
-/// A plan for the next number.
-fn extend(map: &ClusterMap, machines: &[Machine]) -> Result<Placement> {
-    let last = map::partitions(map).last().context("the map of that node has no partition")?;
-    ensure!(
-        map::partitions(map).len() == last.partition as usize + 1,
-        "the map of that node lacks some partitions, as after damage to it: give another node as \
-         --addr, or try again in a minute"
-    );
-    ensure!(
-        last.version > 0,
-        "an earlier command planned but did not finish {}. Run that again, or take its number \
-         with --recreate {}",
-        create::placement_text(last),
-        last.partition
-    );
-    Ok(Placement { unwitnessed: true, ..create::plan(last.partition + 1, machines) })
 }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
+use shardroot_control::admin::controller::Controller;
+use shardroot_control::admin::fleet::Patience;
 use shardroot_wire::pb::AutoSettings;
 
-use crate::admin::controller::Controller;
-use crate::admin::fleet::{Patience, Seeds};
+use crate::admin::Seeds;
 use crate::args::Span;
 use crate::output::Output;
 

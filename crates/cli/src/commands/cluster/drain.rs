@@ -1,16 +1,14 @@
 //! `shardroot cluster drain`
 
-use std::time::{Duration, Instant};
-
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::json;
-use shardroot_wire::pb::DrainRequest;
+use shardroot_control::admin::drain::{Drain, drain};
+use shardroot_control::admin::number::Number;
 
-use crate::admin::fleet::{self, ACTING, ASKING, Patience, Report, Seeds};
-use crate::admin::number::Number;
-use crate::admin::{create, upgrade};
+use crate::admin::Seeds;
 use crate::args::Span;
 use crate::output::Output;
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -33,7 +31,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let partition = crate::runtime::block_on(drain(&args))?;
+    let Args { wait, cancel, to_downgrade, .. } = args;
+    let partition = block_on(async {
+        let (fleet, map) = args.seeds.connect().await?;
+        drain(&fleet, map, &Drain { node: args.node.clone(), wait, cancel, to_downgrade }).await
+    })?;
     let result =
         json!({"node": args.node, "partition": Number(partition), "drained": !args.cancel});
     let state = match (args.cancel, args.to_downgrade) {
@@ -42,45 +44,4 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         _ => "can be stopped now",
     };
     out.line_as(&result, || format!("{} {state}", args.node))
-}
-
-async fn drain(args: &Args) -> Result<u32> {
-    let (fleet, map) = args.seeds.connect().await?;
-    let (placement, host) = fleet::find(&map, &args.node)?;
-    ensure!(
-        placement.hosts.len() > 1,
-        "{} is the only copy of partition {}, which is down for as long as it is stopped",
-        host.addr,
-        placement.partition
-    );
-    let request = DrainRequest { id: host.id, token: create::draw(), cancel: args.cancel };
-    let began = Instant::now();
-    let ask = async |request: DrainRequest, reports: &[Report]| {
-        let Some((leader, _)) = fleet::leader(reports) else {
-            return Ok(Err("it has no leader, so stopping a node is unsafe".to_owned()));
-        };
-        let call =
-            fleet.call(&leader.addr, ACTING, |mut node| async move { node.drain(request).await });
-        match call.await {
-            Err(refusal) if args.wait.is_some_and(|wait| began.elapsed() < wait.0) => {
-                Ok(Err(refusal.message().to_owned()))
-            }
-            answer => fleet::retry_if_unavailable(answer),
-        }
-    };
-    // Even with no --wait, long enough to see an election through.
-    let timeout = args.wait.unwrap_or(Span(Duration::from_secs(2)));
-    let patience = Patience { timeout };
-    fleet.until(placement, patience, async |it| ask(request, it).await).await?;
-    // Only now can no other node be drained, and then upgraded or emptied.
-    let way_back = async |it: &[Report]| upgrade::check_way_back(placement.partition, host, it);
-    let after_handover = Patience { timeout: Span(timeout.0.max(ASKING)) };
-    if args.to_downgrade
-        && let Err(refusal) = fleet.until(placement, after_handover, way_back).await
-    {
-        let request = DrainRequest { cancel: true, ..request };
-        fleet.until(placement, patience, async |it| ask(request, it).await).await.ok();
-        return Err(refusal);
-    }
-    Ok(placement.partition)
 }

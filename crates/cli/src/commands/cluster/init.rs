@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use shardroot_control::admin::create;
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::init::{init, plan, with_catalogue};
+use shardroot_control::admin::seeding::Overrides;
+use shardroot_control::admin::topology::Topology;
 
-use crate::admin::create;
-use crate::admin::fleet::{Fleet, Patience};
-use crate::admin::init::{init, plan, with_catalogue};
-use crate::admin::seeding::Overrides;
-use crate::admin::topology::Topology;
+use crate::admin::{fleet, read_topology};
 use crate::args::TlsArgs;
 use crate::output::Output;
 
@@ -51,16 +52,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let topology = Topology { groups: args.groups, ..Topology::read(&args.topology)? };
+    let topology = Topology { groups: args.groups, ..read_topology(&args.topology)? };
     ensure!(
         !args.groups || !topology.catalogue.is_empty(),
         "--groups needs a catalogue: add `catalogue = [ADDR, ADDR, ADDR]` to the topology"
     );
     let map = if args.dry_run {
-        with_catalogue(plan(&topology), &topology)
+        let fleet = fleet(&TlsArgs::default())?;
+        with_catalogue(&fleet, plan(&fleet, &topology), &topology)
     } else {
         crate::runtime::block_on(init(
-            &Fleet::new(&args.tls)?,
+            &fleet(&args.tls)?,
             &topology,
             &args.overrides,
             args.patience,

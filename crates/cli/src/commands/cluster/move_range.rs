@@ -2,25 +2,18 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
-use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
-use indicatif::HumanBytes;
-use serde::Serialize;
-use shardroot_groups::records::Stage;
+use anyhow::{Result, anyhow};
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::moves::follow;
 use shardroot_groups::{Position, Positions};
 use shardroot_store::Group;
-use shardroot_wire::pb::{MoveRequest, MoveStage, MoveState};
+use shardroot_wire::pb::MoveRequest;
 
-use crate::admin::fleet::{Patience, Seeds};
-use crate::admin::pool::Pool;
+use crate::admin::Seeds;
 use crate::args::{Size, Span};
 use crate::output::Output;
-use crate::{progress, runtime};
-
-const POLL: Duration = Duration::from_millis(50);
-/// A move's pause is saved just after its take, unless the target's leader changed.
-const PAUSE_POLLS: u32 = 10;
+use crate::runtime;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("what").required(true).args(["group", "range"])))]
@@ -50,23 +43,6 @@ pub struct Args {
     seeds: Seeds,
 }
 
-#[derive(Serialize)]
-struct Line {
-    positions: String,
-    from: u32,
-    to: u32,
-    #[serde(flatten)]
-    end: End,
-}
-
-#[derive(Serialize)]
-#[serde(untagged)]
-enum End {
-    Taken { tenure: u64, bytes: u64, pause_ms: Option<f64> },
-    Cancelled { cancelled: bool },
-    Needless { already_there: bool },
-}
-
 pub fn rate(text: &str) -> Result<u64, String> {
     let Size(bytes) = Size::large(text)?;
     Some(bytes).filter(|&bytes| bytes > 0).ok_or("give a rate above 0".into())
@@ -79,72 +55,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
         None => args.range.clone().expect("one of the two is required"),
     };
-    out.line(&runtime::block_on(follow(&args, positions.to_string()))?)
-}
-
-async fn follow(args: &Args, positions: String) -> Result<Line> {
-    let ((fleet, map), to) = (args.seeds.connect().await?, args.to);
-    let mut pool = Pool::new(&fleet, &map, to, args.patience)?;
-    let (rate, linger) = (args.move_rate.unwrap_or(0), args.linger.map(|it| it.0.as_micros()));
-    let linger_micros = linger.map(|micros| micros.try_into().unwrap_or(u64::MAX));
+    let linger = args.linger.map(|it| it.0.as_micros().try_into().unwrap_or(u64::MAX));
     let request = MoveRequest {
-        positions: positions.clone(),
-        to,
+        positions: positions.to_string(),
+        to: args.to,
         id: None,
         cancel: args.cancel,
-        rate,
-        linger_micros,
+        rate: args.move_rate.unwrap_or(0),
+        linger_micros: linger,
     };
-    let mut ask = async |id| {
-        let request = &MoveRequest { id, ..request.clone() };
-        pool.call(async |mut node| node.r#move(request.clone()).await).await
-    };
-
-    let mut state = ask(None).await?;
-    let MoveState { mut id, mut from, mut shards, .. } = state;
-    let (bar, mut polls) = (progress::items("moving", 2 * u64::from(shards)), 0);
-    let line = |from, end| Ok(Line { positions: positions.clone(), from, to, end });
-    let mut progressed = Instant::now();
-    loop {
-        let (doing, done) = match state.stage() {
-            MoveStage::None if args.cancel => {
-                bail!("{positions} is not moving to partition {to}: see `shardroot ranges`")
-            }
-            MoveStage::None => return line(to, End::Needless { already_there: true }),
-            MoveStage::Cancelled if args.cancel => {
-                return line(from, End::Cancelled { cancelled: true });
-            }
-            // A move that has given way to this one may still seal the range, which ends its tenure.
-            MoveStage::Cancelled if state.reason == Stage::OUTDATED => {
-                state = ask(None).await?;
-                MoveState { id, from, shards, .. } = state;
-                bar.set_length(2 * u64::from(shards));
-                continue;
-            }
-            MoveStage::Cancelled => bail!("the move was cancelled: {}", state.reason),
-            MoveStage::Taken if state.pause_micros.is_some() || polls >= PAUSE_POLLS => {
-                let pause_ms = state.pause_micros.map(|micros| micros as f64 / 1000.0);
-                return line(
-                    from,
-                    End::Taken { tenure: state.tenure, bytes: state.bytes, pause_ms },
-                );
-            }
-            MoveStage::Copying => ("copied", state.shards_done),
-            MoveStage::Checking => ("to check", shards + state.shards_done),
-            MoveStage::Following | MoveStage::Taken => ("to take over", 2 * shards),
-        };
-        polls += u32::from(state.stage() == MoveStage::Taken);
-        bar.set_position(done.into());
-        bar.set_message(format!("{} {doing}", HumanBytes(state.bytes)));
-        tokio::time::sleep(POLL).await;
-        let last = std::mem::replace(&mut state, ask(Some(id)).await?);
-        if state != last {
-            progressed = Instant::now();
-        }
-        ensure!(
-            progressed.elapsed() < args.patience.timeout.0,
-            "the move has made no progress, and goes on when it can: see `cluster status`, then run \
-             this again, or add --cancel"
-        );
-    }
+    out.line(&runtime::block_on(async {
+        let (fleet, map) = args.seeds.connect().await?;
+        follow(&fleet, &map, request, args.patience).await
+    })?)
 }

@@ -2,14 +2,14 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardroot_server::cluster::map::CATALOGUE;
-use shardroot_wire::pb::{ReconcileRequest, Ruling};
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::moves::{lost, reconcile};
+use shardroot_wire::pb::Ruling;
 
-use crate::admin::fleet::{Patience, Seeds};
-use crate::admin::pool::Pool;
+use crate::admin::Seeds;
 use crate::args::Consent;
 use crate::output::Output;
-use crate::{progress, runtime};
+use crate::runtime;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -26,19 +26,8 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let rulings = runtime::block_on(async {
-        let ((fleet, map), _spinner) =
-            (args.seeds.connect().await?, progress::spinner("reconciling"));
-        let mut pool = Pool::new(&fleet, &map, CATALOGUE, args.patience)?;
-        let mut reconcile = async |accept_data_loss| {
-            let request = ReconcileRequest { accept_data_loss };
-            pool.call(async |mut node| node.reconcile(request).await).await.map(|it| it.rulings)
-        };
-        let mut rulings = reconcile(args.consent.is_to_any()).await?;
-        if !lost(&rulings).is_empty() && args.consent.lacking(&lost(&rulings)).is_none() {
-            rulings.retain(|ruling| ruling.partition.is_some());
-            rulings.extend(reconcile(true).await?);
-        }
-        anyhow::Ok(rulings)
+        let (fleet, map) = args.seeds.connect().await?;
+        reconcile(&fleet, &map, &args.consent, args.patience).await
     })?;
     for Ruling { positions, verdict, partition, tenure } in &rulings {
         let tenure = partition.and(Some(tenure));
@@ -52,9 +41,4 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         flag.as_deref().unwrap_or("--accept-data-loss")
     );
     Ok(())
-}
-
-/// The positions of which no copy is left.
-fn lost(rulings: &[Ruling]) -> Vec<String> {
-    rulings.iter().filter(|it| it.partition.is_none()).map(|it| it.positions.clone()).collect()
 }

@@ -1,13 +1,14 @@
 //! `shardroot cluster replace`
 
-use anyhow::{Result, anyhow, bail, ensure};
-use shardroot_server::cluster::map;
-use shardroot_wire::pb::{ClusterMap, Description, Host, Placement, ReplaceRequest};
+use anyhow::{Result, ensure};
+use shardroot_control::admin::create;
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::replace::{Replacement, replace};
+use shardroot_control::admin::topology::parse_address;
 
-use crate::admin::create;
-use crate::admin::fleet::{self, ACTING, ASKING, Fleet, Patience, Report, Seeds};
-use crate::admin::topology::{Machine, check_partition, parse_address};
+use crate::admin::Seeds;
 use crate::output::Output;
+use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -33,126 +34,12 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         args.old != args.new,
         "to give a node a new disk, start it on an empty directory: it rejoins by itself"
     );
-    let placement = crate::runtime::block_on(replace(&args))?;
+    let placement = {
+        let Args { old, new, zone, patience, seeds } = args;
+        block_on(async {
+            let (fleet, map) = seeds.connect().await?;
+            replace(&fleet, map, &Replacement { old, new, zone, patience }).await
+        })?
+    };
     out.line_as(&create::placement_json(&placement), || create::placement_text(&placement))
-}
-
-async fn replace(args: &Args) -> Result<Placement> {
-    let (fleet, mut map) = args.seeds.connect().await?;
-    // An earlier run may have got as far as taking the old node out.
-    let found = fleet::find(&map, &args.old);
-    let placement = found.or_else(|error| fleet::find(&map, &args.new).or(Err(error)))?.0.clone();
-    ensure!(
-        placement.hosts.len() > 1,
-        "{} is the only copy of partition {}. First give it two more with `cluster add-replicas`",
-        args.old,
-        placement.partition
-    );
-    let reports = fleet.survey(&placement, ASKING).await;
-    let hosts = Vec::from_iter(reports.iter().map(|it| it.host.clone()));
-    let at = |addr: &str| hosts.iter().find(|host| host.addr == addr).cloned();
-    match (at(&args.old), at(&args.new)) {
-        (Some(old), Some(new)) if hosts.len() > 3 => {
-            request(&fleet, &placement, args, old, new).await?
-        }
-        (Some(old), None) => {
-            let (new, is_seated) = admit(&fleet, &map, &placement, &hosts, &old, args).await?;
-            let asked = request(&fleet, &placement, args, old, new).await;
-            asked.map_err(|error| match is_seated {
-                true => error.context(format!(
-                    "if {} was a member before, start it on an empty directory",
-                    args.new
-                )),
-                false => error,
-            })?;
-        }
-        (None, Some(_)) => check_has_left(&fleet, &placement, args).await?,
-        (Some(_), Some(_)) => bail!("{} is already a node of that partition", args.new),
-        (None, None) => bail!("{} has already been replaced by another node", args.old),
-    }
-
-    let spinner = crate::progress::spinner("replacing");
-    let done = |reports: &[Report]| {
-        let new = reports.iter().find(|report| report.host.addr == args.new);
-        spinner.set_message(new.map(Report::to_string).unwrap_or_default());
-        let votes = fleet::leader(reports)
-            .iter()
-            .flat_map(|(_, it)| &it.members)
-            .any(|it| it.voter && it.host.as_ref() == new.map(|report| &report.host));
-        votes
-            && new.is_some_and(Report::serves)
-            && reports.iter().all(|it| it.host.addr != args.old)
-    };
-    let placement = create::settled(&fleet, &placement, args.patience, done).await?;
-    map::merge(&mut map, [placement.clone()]);
-    fleet.spread(&map).await;
-    Ok(placement)
-}
-
-/// Checks that the new node can take the old one's place, and gives it an id. True if it had one.
-async fn admit(
-    fleet: &Fleet,
-    map: &ClusterMap,
-    placement: &Placement,
-    hosts: &[Host],
-    old: &Host,
-    args: &Args,
-) -> Result<(Host, bool)> {
-    let zone = args.zone.as_deref().or(old.given_zone()).unwrap_or(&args.new).into();
-    let new = Machine { addr: args.new.clone(), zone, line: None };
-    // With a fourth node another replacement is under way, and the leader rules on that.
-    if let [one, other] = hosts.iter().filter(|host| *host != old).collect::<Vec<_>>()[..] {
-        check_partition(&[one.into(), other.into(), new.clone()], 3).map_err(|why| anyhow!(why))?;
-    }
-    // A leader seats the node before its entry is saved, and the next leader may lack that entry.
-    if let Ok(Description { seat: Some(seat), members, .. }) =
-        fleet.describe(&args.new, ASKING).await
-        && (&seat.cluster, seat.partition, seat.generation)
-            == (&map.cluster, placement.partition, placement.generation)
-        && !members.iter().any(|it| it.voter && it.host.as_ref().is_some_and(|it| it.id == seat.id))
-    {
-        return Ok((Host { id: seat.id, addr: new.addr, zone: new.zone }, true));
-    }
-    Ok((create::recruit(fleet, map, &[new]).await?.remove(0), false))
-}
-
-/// The new node is a member, and the old one is not. That is so after an earlier run, and also if
-/// the two were given in the wrong order, after which the operator would delete a member's data.
-async fn check_has_left(fleet: &Fleet, placement: &Placement, args: &Args) -> Result<()> {
-    let Args { old, new, .. } = args;
-    let was_member = match fleet.describe(old, ASKING).await {
-        Ok(node) => node.seat.is_some_and(|seat| seat.partition == placement.partition),
-        Err(_) => {
-            placement.hosts.iter().map(|it| &it.addr).chain(&placement.former).any(|it| it == old)
-        }
-    };
-    ensure!(
-        was_member,
-        "nothing was changed: {new} is a member of {}, and {old} is not. Name the node to \
-         take out first, and then the blank one",
-        shardroot_server::cluster::map::name(placement.partition)
-    );
-    Ok(())
-}
-
-async fn request(
-    fleet: &Fleet,
-    placement: &Placement,
-    args: &Args,
-    old: Host,
-    new: Host,
-) -> Result<()> {
-    let request = &ReplaceRequest { old: old.id, new: Some(new) };
-    let ask = async |reports: &[Report]| {
-        let Some((leader, _)) = fleet::leader(reports) else {
-            return Ok(Err(
-                "it has no leader; if it cannot get one, see `cluster force-recover`".into()
-            ));
-        };
-        let call = fleet.call(&leader.addr, ACTING, |mut node| async move {
-            node.replace(request.clone()).await
-        });
-        fleet::retry_if_unavailable(call.await.map(drop))
-    };
-    fleet.until(placement, args.patience, ask).await
 }

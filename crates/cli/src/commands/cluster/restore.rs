@@ -3,16 +3,14 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use anyhow::{Result, anyhow};
-use shardroot_server::cluster::map;
-use shardroot_wire::pb::Placement;
+use anyhow::Result;
+use shardroot_control::admin::archive::Archive;
+use shardroot_control::admin::create;
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::init::with_catalogue;
+use shardroot_control::admin::restore::{Restore, fit};
 
-use crate::admin::archive::Archive;
-use crate::admin::create;
-use crate::admin::fleet::{Fleet, Patience};
-use crate::admin::init::with_catalogue;
-use crate::admin::restore::Restore;
-use crate::admin::topology::{Machine, Topology, check_partition};
+use crate::admin::{fleet, read_topology, scratch};
 use crate::args::{BackupKey, Consent, Size, TlsArgs};
 use crate::commands::restore::{InFlightArg, parse_time};
 use crate::output::Output;
@@ -59,18 +57,8 @@ pub struct Args {
 pub fn run(mut args: Args, out: Output) -> Result<()> {
     args.noting.from.clone_from(&args.from);
     args.key.apply()?;
-    let (fleet, archive) = (Fleet::new(&args.tls)?, Archive::open(&args.from)?);
-    let mut topology = match &args.topology {
-        Some(file) => Topology::read(file)?,
-        None => topology_of(&archive)?,
-    };
-    if topology.partitions.len() == map::live(&archive.map).count() {
-        for gone in archive.map.placements.iter().filter(|it| it.retired.is_some()) {
-            topology.partitions.insert(gone.partition as usize, Vec::new());
-        }
-    }
-    // The backups say which data has which number.
-    let topology = Topology { listed: topology.partitions.len(), ..topology };
+    let (fleet, archive) = (fleet(&args.tls)?, Archive::open(&args.from, scratch)?);
+    let topology = fit(args.topology.as_deref().map(read_topology).transpose()?, &archive)?;
     let restore = Restore {
         fleet: &fleet,
         archive: &archive,
@@ -84,10 +72,10 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
     };
     let (map, roots) = match args.dry_run {
         true => (
-            with_catalogue(restore.plan(), &topology),
+            with_catalogue(&fleet, restore.plan(), &topology),
             restore.roots(&Vec::from_iter(0..topology.listed as u32), &[])?,
         ),
-        false => restore.run()?,
+        false => crate::runtime::block_beside(restore.run())?,
     };
     for placement in map.placements.iter().filter(|it| it.retired.is_none()) {
         let mut line = create::placement_json(placement);
@@ -103,23 +91,4 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
         out.line_as(&line, || text)?;
     }
     Ok(())
-}
-
-fn topology_of(Archive { map, catalogue, .. }: &Archive) -> Result<Topology> {
-    let machines = |Placement { partition, hosts, .. }: &Placement| {
-        let machines = Vec::from_iter(hosts.iter().map(Machine::from));
-        // It may have been saved in the middle of a replacement.
-        check_partition(&machines, if machines.len() == 1 { 1 } else { 3 }).map_err(|why| {
-            anyhow!("the saved map will not do for partition {partition} ({why}): give a topology")
-        })?;
-        Ok(machines)
-    };
-    Ok(Topology {
-        groups: false,
-        cluster: map.cluster.clone().unwrap_or_default().name,
-        shards: None,
-        partitions: map::live(map).map(machines).collect::<Result<_>>()?,
-        listed: map.placements.len(),
-        catalogue: catalogue.iter().flat_map(|it| &it.hosts).map(Machine::from).collect(),
-    })
 }

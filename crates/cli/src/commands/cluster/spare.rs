@@ -1,12 +1,11 @@
 //! `shardroot cluster spare`
 
-use anyhow::{Result, ensure};
-use shardroot_wire::pb::{ClusterMap, Host, SparesRequest};
+use anyhow::Result;
+use shardroot_control::admin::fleet::Patience;
+use shardroot_control::admin::spares::change;
+use shardroot_control::admin::topology::{Machine, parse_address, parse_machine};
 
-use crate::admin::controller::Controller;
-use crate::admin::create;
-use crate::admin::fleet::{Fleet, Patience, Seeds};
-use crate::admin::topology::{Machine, parse_address, parse_machine};
+use crate::admin::Seeds;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
@@ -41,35 +40,14 @@ pub struct Cluster {
 
 /// Each prints the spares that there are afterward.
 pub fn run(command: Command, out: Output) -> Result<()> {
-    let (cluster, mut add, remove) = match command {
+    let (cluster, add, remove) = match command {
         Command::Add { nodes, cluster } => (cluster, nodes, vec![]),
         Command::List(cluster) => (cluster, vec![], vec![]),
         Command::Remove { nodes, cluster } => (cluster, vec![], nodes),
     };
     crate::runtime::block_on(async {
         let (fleet, map) = cluster.seeds.connect().await?;
-        let mut controller = Controller::new(&fleet, &map, cluster.patience)?;
-        let mut spares = controller.overview(true).await?.spares;
-        for addr in remove.iter().filter(|addr| spares.iter().all(|it| it.addr != **addr)) {
-            tracing::warn!("{addr} is not a spare");
-        }
-        // One that an earlier run enrolled may be at work already.
-        add.retain(|new| !spares.iter().any(|it| (&it.addr, &it.zone) == (&new.addr, &new.zone)));
-        let request = &SparesRequest { add: recruit(&fleet, &map, &add).await?, remove };
-        if *request != SparesRequest::default() {
-            controller.call(async |mut node| node.change_spares(request.clone()).await).await?;
-            spares = controller.overview(true).await?.spares;
-        }
+        let spares = change(&fleet, &map, (add, remove), cluster.patience).await?;
         spares.iter().try_for_each(|spare| out.line(spare))
     })
-}
-
-async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> Result<Vec<Host>> {
-    for Machine { addr, zone, .. } in machines {
-        ensure!(
-            map.placements.iter().flat_map(|it| &it.hosts).any(|host| host.zone == *zone),
-            "no node is in zone \"{zone}\", so {addr} could replace none: see `cluster status --all`"
-        );
-    }
-    create::recruit(fleet, map, machines).await
 }

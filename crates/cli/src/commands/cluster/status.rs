@@ -2,13 +2,14 @@
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use shardroot_server::cluster::map::{self, CATALOGUE};
+use shardroot_control::admin::fleet::Report;
+use shardroot_control::admin::health::{self, Problem, Severity};
+use shardroot_control::admin::number;
+use shardroot_control::admin::{census, controller, upgrade};
+use shardroot_control::map::{self, CATALOGUE};
 use shardroot_wire::pb::{MoveSummary, Overview, Retiring, Spare};
 
-use crate::admin::fleet::{Report, Seeds};
-use crate::admin::health::{self, Problem, Severity};
-use crate::admin::number;
-use crate::admin::{census, controller, upgrade};
+use crate::admin::{Seeds, fleet};
 use crate::output::Output;
 
 /// In a cluster with more partitions than this, people see only the problems unless they ask.
@@ -87,7 +88,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn gather(args: &Args) -> Result<Status> {
-    let (fleet, mut map) = args.seeds.connect_within(census::PATIENCE).await?;
+    let fleet = fleet(&args.seeds.tls)?;
+    let mut map = fleet.map_from(&args.seeds.addr, census::PATIENCE).await?;
     map.placements.retain(|placement| placement.retired.is_none());
     if let Some(only) = args.partition {
         map.placements.retain(|placement| placement.partition == only);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use futures_util::future::join_all;
 use serde_json::json;
-use shardroot_server::cluster::map;
+use shardroot_control::map;
 
 use crate::args::StoreArgs;
 use crate::local_cluster::{LocalCluster, Node, Shape};
