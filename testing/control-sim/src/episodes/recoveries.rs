@@ -33,10 +33,17 @@ impl Storm {
     fn recover(&mut self, (partition, survivor): (u32, Machine), off: &[Machine], revives: bool) {
         let off = if off.is_empty() { String::new() } else { format!("--off {}", addrs(off)) };
         let flags = format!("{off} {}", if chance(0.4) { "--one-copy" } else { "" });
+        // Its last entries may be ones that the others have replaced.
+        let saved = self.status().seq_of(partition, survivor).unwrap_or(0);
         if let Some(seq) =
             self.force_recover(partition, &flags, survivor).filter(|_| partition != CATALOGUE)
         {
-            self.give_up(Some(partition), if revives { 0 } else { seq }, Duration::ZERO, revives);
+            self.give_up(
+                Some(partition),
+                if revives { 0 } else { seq.min(saved) },
+                Duration::ZERO,
+                revives,
+            );
         }
     }
 
