@@ -21,6 +21,7 @@ export { covers } from "./positions.js";
 export {
   Commit,
   type Data,
+  type Expiry,
   type Get,
   type Identity,
   type Integer,

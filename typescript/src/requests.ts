@@ -39,6 +39,11 @@ export type Scan = Where & {
   cursor?: Uint8Array;
 };
 
+/** Schedules a delete of the key that is written. Only a group has such timers. */
+export interface Expiry {
+  expireAfterMs: number;
+}
+
 /** Over 3,000 years. */
 const LONGEST_MS = 1e14;
 
@@ -125,6 +130,13 @@ export function scanFields(scan: Scan): object {
   return { kind: "scan", range };
 }
 
+function expiryOf(shard: Place, key: Data, isAppended: boolean, expiry: Expiry): object {
+  const { expireAfterMs, ...rest } = expiry;
+  only(rest);
+  const after = micros(expireAfterMs);
+  return { kind: "deleteAfter", shard: place(shard), key: data(key), isAppended, micros: after };
+}
+
 /** Conditions and operations on shards of one partition or lanes of one group, applied all or not at all. */
 export class Commit {
   readonly #ops: object[] = [];
@@ -139,18 +151,18 @@ export class Commit {
   }
 
   /** Sets `key` to `value`. */
-  put(shard: Place, key: Data, value: Data): this {
-    return this.#op({
-      kind: "put",
-      shard: place(shard),
-      key: data(key),
-      value: data(value),
-    });
+  put(shard: Place, key: Data, value: Data, expiry?: Expiry): this {
+    const timer = optional(expiry, (it) => expiryOf(shard, key, false, it));
+    this.#op({ kind: "put", shard: place(shard), key: data(key), value: data(value) });
+    return timer ? this.#op(timer) : this;
   }
 
-  /** Removes `key`. */
-  delete(shard: Place, key: Data): this {
-    return this.#op({ kind: "delete", shard: place(shard), key: data(key) });
+  /** Removes `key`. In a group it can do that later, whatever is written to the key meanwhile. */
+  delete(shard: Place, key: Data, later?: { afterMs: number }): this {
+    if (!later) return this.#op({ kind: "delete", shard: place(shard), key: data(key) });
+    const { afterMs, ...rest } = later;
+    only(rest);
+    return this.#op(expiryOf(shard, key, false, { expireAfterMs: afterMs }));
   }
 
   /**
@@ -175,13 +187,10 @@ export class Commit {
   }
 
   /** Puts `value` under `prefix` and a number of 20 digits that sorts last there. */
-  append(shard: Place, prefix: Data, value: Data): this {
-    return this.#op({
-      kind: "append",
-      shard: place(shard),
-      prefix: data(prefix),
-      value: data(value),
-    });
+  append(shard: Place, prefix: Data, value: Data, expiry?: Expiry): this {
+    const timer = optional(expiry, (it) => expiryOf(shard, prefix, true, it));
+    this.#op({ kind: "append", shard: place(shard), prefix: data(prefix), value: data(value) });
+    return timer ? this.#op(timer) : this;
   }
 
   /** Has the store expire keys that begin with `pattern` at that age. `null` stops that. */

@@ -52,7 +52,8 @@ export interface Reads<Results> {
 /** An operation in the change feed. An `add` or an `append` appears as the put that it became. */
 export type Op =
   | { kind: "put"; shard: number; key: Buffer; value: Buffer }
-  | { kind: "delete"; shard: number; key: Buffer }
+  /** It has `expired` if a timer has made it. */
+  | { kind: "delete"; shard: number; key: Buffer; expired?: true }
   | { kind: "deleteRange"; shard: number; start: Buffer; end?: Buffer; beforeSeq?: bigint }
   | { kind: "expire"; shard: number; pattern: Buffer; beforeSeq: bigint }
   | { kind: "setRetention"; pattern: Buffer; afterMs?: number }

@@ -134,6 +134,8 @@ pub enum Ask {
     Numbers { copy: Copy, positions: Positions, from: Bookmark, limit: u16 },
     /// The sound shards of a copy in which a prefix may have had a number above the `seq`.
     Ahead(Copy),
+    /// The time on a copy's clock, unless no timer has started its partition's.
+    Clock(Copy),
 }
 
 impl Ask {
@@ -203,6 +205,7 @@ pub enum Reply {
     WasLone(bool),
     Numbers(NumberPage),
     Ahead(Vec<ShardId>),
+    Clock(Option<u64>),
 }
 
 /// See [`Ask::Digest`].

@@ -84,6 +84,10 @@ impl Host {
                 let took = store.get(DEEDS_SHARD, records::LONE)?.is_some();
                 Reply::WasLone(took || crate::level4::doubts::was_lone(store))
             }
+            Ask::Clock(copy) => {
+                let skew = Self::survey(store)?.skew(copy);
+                Reply::Clock(store.clock().map(|time| skew.to_copy(time)))
+            }
             Ask::Damaged => Reply::Damaged(Self::damaged(store)),
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())

@@ -259,6 +259,7 @@ impl<F: Fleet> Pool<F> {
                     .end(*copy)
                     .op(Op::DeleteRange { shard, start, end, before_seq: None })
                     .delete(DEEDS_SHARD, ages_key(*copy))
+                    .delete(DEEDS_SHARD, shardroot_types::timers::Skew::key(copy.number))
                     .delete(DEEDS_SHARD, crate::rules::mark(*copy)),
                 Carry::Forget(copy.number),
             );

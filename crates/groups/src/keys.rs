@@ -196,7 +196,7 @@ pub(crate) fn put_name(out: &mut Vec<u8>, name: &[u8]) {
     }
 }
 
-fn put_hex(out: &mut Vec<u8>, number: u64, digits: usize) {
+pub(crate) fn put_hex(out: &mut Vec<u8>, number: u64, digits: usize) {
     out.extend((0..digits).rev().map(|at| b"0123456789abcdef"[(number >> (4 * at)) as usize % 16]));
 }
 
@@ -207,6 +207,8 @@ macro_rules! first_key {
             | Op::PutAt { shard, key, .. }
             | Op::Delete { shard, key }
             | Op::Add { shard, key, .. }
+            | Op::DeleteAfter { shard, key, .. }
+            | Op::PutWith { shard, key, .. }
             | Op::Append { shard, prefix: key, .. }
             | Op::DeleteRange { shard, start: key, .. }
             | Op::Expire { shard, pattern: key, .. } => Some((shard, key)),

@@ -46,6 +46,7 @@ mod rules;
 #[cfg(feature = "host")]
 mod scales;
 mod spread;
+pub mod timers;
 mod weights;
 
 pub use ages::Ages;

@@ -21,7 +21,7 @@ use crate::keys::{self, Copy};
 use crate::records::{
     Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
-use crate::{Fault, Fleet, Pool, Positions, Result};
+use crate::{Fault, Fleet, Pool, Positions, Result, timers};
 
 /// A page, and so a commit, has what the rate allows in 1/64 s, within these. Other groups' commits
 /// wait behind it.
@@ -415,6 +415,8 @@ impl<F: Fleet> Mover<'_, F> {
         let carry = self.hand_over().await?;
         // They count on only from the take, so they are read last.
         let ages = self.pool.ages(self.booked.source, self.booked.from).await?;
+        let clock = self.pool.ask(self.booked.source, Ask::Clock(self.booked.from)).await?;
+        let clock = reply!(clock, Reply::Clock(time) => time);
         // The take must pass their `seq`s, or later commits here would seem as old.
         self.progress.value.read =
             self.progress.value.read.max(ages.seq_older_than(Duration::ZERO));
@@ -424,7 +426,8 @@ impl<F: Fleet> Mover<'_, F> {
             Taken { bytes: self.progress.value.bytes, copy: self.to().number, report: None };
         let commit = self.commit(&Stage::Taken(taken)).replace(self.part, [deed]);
         let commit = commit.delete(DEEDS_SHARD, Stage::numbers_key(self.booked.id));
-        let commit = commit.record(ages_key(self.to()), &ages);
+        let mut commit = commit.record(ages_key(self.to()), &ages);
+        commit.ops.extend(clock.map(|time| timers::resume(self.to(), time)));
         let tenure = self.pool.step(self.target, commit, carry).await?;
 
         let report = Some((tenure, sealed_at.map(|at| self.pool.0.now() - at)));
@@ -496,20 +499,21 @@ impl<F: Fleet> Mover<'_, F> {
         Some((self.to().shard_of(keys::hash(stored.stem)), self.to().key(stored.portable)))
     }
 
-    /// A commit that [spans lanes](Copy::spans_lanes) has one operation in several shards, and no other.
+    /// A commit that [spans lanes](Copy::spans_lanes) has that operation in several shards, and besides
+    /// it changes only its group's own keys.
     fn adopt_all(&self, ops: Vec<Op>) -> Vec<Op> {
         let Move { from, positions, .. } = self.booked;
-        match ops.first().and_then(keys::of_op) {
-            Some((_, key)) if from.spans_lanes(key, positions) => {
-                assert!(ops.iter().filter_map(keys::of_op).all(|other| other.1 == key));
-                let key = self.to().key(&key[from.key(b"").len()..]);
-                let adopt = |shard| self.adopt_op(ops[0].clone(), |_| Some((shard, key.clone())));
-                self.to().all_shards().filter_map(adopt).collect()
-            }
-            _ => {
-                ops.into_iter().filter_map(|op| self.adopt_op(op, |key| self.adopt(key))).collect()
-            }
+        let spans = |op: &Op| keys::of_op(op).is_some_and(|it| from.spans_lanes(it.1, positions));
+        let (wide, others): (Vec<_>, Vec<_>) = ops.into_iter().partition(spans);
+        let mut all = Vec::new();
+        if let Some((_, key)) = wide.first().and_then(keys::of_op) {
+            assert!(wide.iter().filter_map(keys::of_op).all(|other| other.1 == key));
+            let key = self.to().key(&key[from.key(b"").len()..]);
+            let adopt = |shard| self.adopt_op(wide[0].clone(), |_| Some((shard, key.clone())));
+            all.extend(self.to().all_shards().filter_map(adopt));
         }
+        all.extend(others.into_iter().filter_map(|op| self.adopt_op(op, |key| self.adopt(key))));
+        all
     }
 
     /// An operation stays in one group, so a range's end is under the same copy's prefix.

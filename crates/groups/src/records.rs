@@ -7,6 +7,7 @@
 //! | `s/census` | The catalogue whose bookings it takes |
 //! | `s/copies` | The highest number that it has given to a copy |
 //! | `s/founders` | The stores among which the pool's positions were first shared |
+//! | `s/clock/COPY` | The [`Skew`] of a copy that came with a clock |
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `s/lone` | Nothing. It has taken a range that a lone node of 0.5.0 may have had |
 //! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
@@ -19,12 +20,14 @@
 //! | `t/PARTITION` | Its own site, and a `seq` up to which no seal for that target can thaw |
 //! | `a/COPY` | The ages that came with a copy. The version is the `seq` of its take |
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shardroot_types::timers::Skew;
 use shardroot_types::{Answer, DEEDS_SHARD, Error, Item, Origin, Page, Reads, Result, Scan, Seq};
 
 use crate::keys::Copy;
@@ -222,6 +225,8 @@ pub struct Survey {
     pub founders: Option<Saved<Vec<Site>>>,
     /// Set if it is leaving the pool.
     pub retirement: Option<Saved<Retirement>>,
+    /// Those of its copies that have any, by their numbers.
+    pub skews: BTreeMap<u32, Skew>,
     /// Whether it has taken a range that a lone node of 0.5.0 may have had, and lost commits of unnoticed.
     pub took_from_lone: bool,
 }
@@ -301,8 +306,14 @@ impl Survey {
             copies: find(entries, COPIES)?,
             founders: find(entries, FOUNDERS)?,
             retirement: find(entries, RETIREMENT)?,
+            skews: entries.iter().filter_map(skew_in).collect::<Result<_>>()?,
             took_from_lone: find::<()>(entries, LONE)?.is_some(),
         })
+    }
+
+    /// How far the clock of `copy` is ahead of the partition's.
+    pub fn skew(&self, copy: Copy) -> Skew {
+        self.skews.get(&copy.number).copied().unwrap_or_default()
     }
 
     /// Whether `part` is from an earlier epoch of the store.
@@ -360,6 +371,11 @@ impl Survey {
     }
 }
 
+fn skew_in(Item { key, value, .. }: &Item) -> Option<Result<(u32, Skew)>> {
+    let copy = crate::keys::hex(key.strip_prefix(Skew::PREFIX.as_bytes())?);
+    Some(copy.and_then(|it| it.try_into().ok()).zip(Skew::parse(value)).ok_or_else(unreadable))
+}
+
 /// The key of the [`Ages`](crate::Ages) that came with `copy`.
 pub fn ages_key(copy: Copy) -> Bytes {
     format!("a/{:x}", copy.number).into()
@@ -397,6 +413,9 @@ pub fn encode(record: &impl Serialize) -> Bytes {
 /// The other way.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let record = bytes.strip_prefix(&[FORMAT]).and_then(|rest| postcard::from_bytes(rest).ok());
-    let why = "a record of the pool cannot be read by this release: use a newer one";
-    record.ok_or_else(|| Error::Invalid(why.into()))
+    record.ok_or_else(unreadable)
+}
+
+fn unreadable() -> Error {
+    Error::Invalid("a record of the pool cannot be read by this release: use a newer one".into())
 }

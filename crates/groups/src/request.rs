@@ -5,12 +5,13 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use shardroot_types::{
-    Commit, Condition, DEEDS_SHARD, Expect, Group, Op, Read, Scan, Scope, Seq, ShardId, limits,
+    Blank, Commit, Condition, DEEDS_SHARD, Expect, Fill, Group, Level, Op, Read, Scan, Scope, Seq,
+    ShardId, limits,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::keys::{self, Copy};
-use crate::{Author, Position, post, rules};
+use crate::{Author, Position, post, rules, timers};
 
 /// Keys are cut from buffers of this size.
 const ARENA_BYTES: usize = 8 << 10;
@@ -33,6 +34,8 @@ pub struct Seat {
 pub struct Translator {
     /// Set it before each commit with letters.
     pub author: Author,
+    /// The cluster's, while that is below the highest. Set it before each erasure.
+    pub level: Option<Level>,
     /// Each lane's stored prefix, one after another.
     prefixes: Vec<u8>,
     lanes: Vec<Lane>,
@@ -81,9 +84,15 @@ impl Translator {
                 before_seq: None,
             };
             commit.ops = copy.all_shards().map(erase).collect();
+            // Timers have keys' names. There are none before level 5, whose movers first take this.
+            if self.level.is_none_or(|level| level >= Level::FIVE) {
+                let Scan { shard, start, end, .. } = timers::scan(copy, &group.name);
+                commit.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
+            }
         } else {
-            let mut rules = Vec::new();
+            let (mut rules, mut has_timers) = (Vec::new(), false);
             for op in &mut commit.ops {
+                has_timers |= matches!(op, Op::DeleteAfter { .. });
                 let Op::SetRetention { pattern, after } = op else {
                     self.op(op, &mut digest)?;
                     continue;
@@ -100,6 +109,9 @@ impl Translator {
                 // The caller's other operations keep their places.
                 *op = marks;
                 rules.extend([count, rule]);
+            }
+            if has_timers {
+                timers::set_all(copy, &mut commit.ops)?;
             }
             commit.ops.extend(rules);
         }
@@ -219,6 +231,20 @@ impl Translator {
                 rules::check(pattern)?;
                 (11, *before_seq, &[][..], 0)
             }
+            Op::DeleteAfter { is_appended, after, .. } => {
+                let digits = if *is_appended { shardroot_types::commit::NUMBER_DIGITS } else { 0 };
+                (15 + u64::from(*is_appended), after.as_micros() as u64, &[][..], digits)
+            }
+            Op::PutWith { value, blanks, .. } => {
+                for Blank { in_key, at, fill } in blanks {
+                    let Fill::Number(op) = fill else {
+                        return Err("a blank in a group takes only an append's number".into());
+                    };
+                    let place = u64::from(*at) << 32 | u64::from(*op);
+                    digest.add(17 + u64::from(*in_key), self.lane(0)?, place, &[], &[]);
+                }
+                (19, 0, &value[..], Blank::length(blanks, true))
+            }
             Op::PutAt { .. } => return Err("a group takes no put_at: send a put".into()),
             Op::Backdate { .. } => return Err("a group takes no backdate: use `expire`".into()),
             Op::SetRetention { .. } => unreachable!("a rule is no lane's"),
@@ -229,7 +255,16 @@ impl Translator {
             return self.place_range(shard, start, end);
         }
         let (shard, key) = keys::of_op_mut(op).expect("it changes keys");
-        self.place(shard, key, digits)
+        let length = key.len();
+        self.place(shard, key, digits)?;
+        if let Op::PutWith { key, blanks, .. } = op {
+            let prefix = (key.len() - length) as u32;
+            blanks
+                .iter_mut()
+                .filter(|it| it.in_key)
+                .for_each(|it| it.at = it.at.saturating_add(prefix));
+        }
+        Ok(())
     }
 
     fn lane(&self, number: ShardId) -> Result<&Lane, String> {

@@ -164,12 +164,16 @@ impl Memory {
                 }
                 Op::Delete { shard, .. }
                 | Op::DeleteRange { shard, .. }
+                | Op::PutWith { shard, .. }
                 | Op::Expire { shard, .. } => {
-                    sent.last_delete.insert(*shard, sent.commits);
+                    let last = sent.last_delete.entry(*shard).or_default();
+                    *last = sent.commits.max(*last);
                 }
                 Op::Add { shard, key, .. } | Op::PutAt { shard, key, .. } => {
                     puts.retain(|put| put.key != self.hash(*shard, key))
                 }
+                // Its key may go at any later time.
+                Op::DeleteAfter { shard, .. } => _ = sent.last_delete.insert(*shard, u64::MAX),
                 Op::Append { .. } | Op::SetRetention { .. } | Op::Backdate { .. } => {}
             }
         }

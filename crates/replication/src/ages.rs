@@ -53,7 +53,7 @@ pub(crate) struct Exchange {
     /// It is sent none before this.
     due: Duration,
     /// It has given its own.
-    has_given: bool,
+    pub has_given: bool,
 }
 
 impl Exchange {

@@ -144,6 +144,7 @@ impl Listener {
         tokio::spawn(
             cut.clone().run_until_cancelled_owned(pool::keep(service.clone(), is_backed_up)),
         );
+        tokio::spawn(cut.clone().run_until_cancelled_owned(crate::upgrade::watch(service.clone())));
         let deferrals = crate::service::compact::defer_during_fetches(service.clone());
         tokio::spawn(cut.clone().run_until_cancelled_owned(deferrals));
         tokio::spawn(cut.clone().run_until_cancelled_owned(pool::control(service.clone())));

@@ -6,7 +6,7 @@ use bytes::Buf;
 
 use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
-use crate::{Answer, Bytes, DEEDS_SHARD, Error, Page, Reads, Result, Seq};
+use crate::{Answer, Bytes, DEEDS_SHARD, Error, Page, Reads, Result, Scan, Seq};
 
 /// A deed, and the tenure that some reads require of it.
 pub struct Deed {
@@ -15,12 +15,27 @@ pub struct Deed {
     /// A saved root at which it had that tenure, or 0.
     held_at: AtomicU64,
     prefix_len: Option<fn(&[u8]) -> usize>,
+    bar: Option<Box<Bar>>,
+}
+
+/// Timers that must be gone before some reads are answered. Until then those find nothing at hand.
+#[derive(Clone, Debug)]
+pub struct Bar {
+    /// Where they would be.
+    pub late: Scan,
+    /// Some are likely to be there, so a quick read does not look.
+    pub is_likely: bool,
+}
+
+impl Bar {
+    /// What a read that has waited in vain is told.
+    pub const MESSAGE: &str = "keys of this group have expired, and are still being deleted: retry";
 }
 
 impl Deed {
     /// The deed `key` at `tenure`.
     pub fn new(key: Bytes, tenure: Seq) -> Self {
-        Self { key, tenure, held_at: 0.into(), prefix_len: None }
+        Self { key, tenure, held_at: 0.into(), prefix_len: None, bar: None }
     }
 
     /// Has scans under it leave out so many bytes from the start of each key and cursor.
@@ -28,7 +43,18 @@ impl Deed {
         Self { prefix_len: Some(prefix_len), ..self }
     }
 
-    /// Does that to what was `found`.
+    /// The same deed, for reads that have this `bar`, or none.
+    pub fn with_bar(&self, bar: Option<Bar>) -> Self {
+        let (key, held_at) = (self.key.clone(), self.held_at.load(Ordering::Acquire).into());
+        Self { key, held_at, bar: bar.map(Box::new), ..*self }
+    }
+
+    /// See [`with_bar`](Self::with_bar).
+    pub fn bar(&self) -> Option<&Bar> {
+        self.bar.as_deref()
+    }
+
+    /// Trims the keys that were `found`.
     pub(crate) fn trim(&self, found: &mut Reads) {
         let Some(prefix_len) = self.prefix_len else { return };
         for answer in &mut found.answers {
@@ -41,9 +67,32 @@ impl Deed {
         }
     }
 
-    /// Fails unless it has its tenure at the saved root `at`. It reads the key only if the deeds'
-    /// shard has changed, so that most reads write nothing that all cores share.
+    /// Fails unless reads may be answered at the saved root `at`.
     pub(crate) fn check(
+        &self,
+        shared: &Shared,
+        deeds_changed: impl FnOnce() -> Seq,
+        at: Seq,
+        reach: Reach,
+    ) -> Result<Lookup<()>> {
+        let held = self.check_tenure(shared, deeds_changed, at, reach)?;
+        let Some(Bar { late, is_likely }) = self.bar() else { return Ok(held) };
+        held.and_then(|()| {
+            if *is_likely && reach != Reach::Disk {
+                return Ok(Lookup::NeedsDisk);
+            }
+            let found = shared.tree(late.shard).scan(&shared.forest, late, at, reach)?;
+            found.and_then(|page| match page == Page::default() {
+                true => Ok(Lookup::Found(())),
+                false if reach == Reach::Disk => Err(Error::Unavailable(Bar::MESSAGE.into())),
+                false => Ok(Lookup::NeedsDisk),
+            })
+        })
+    }
+
+    /// It reads the key only if the deeds' shard has changed, so that most reads write nothing that
+    /// all cores share.
+    fn check_tenure(
         &self,
         shared: &Shared,
         deeds_changed: impl FnOnce() -> Seq,

@@ -14,12 +14,15 @@ use parking_lot::{Mutex, RwLock};
 use shardroot_tree::retention::RULES_SHARD;
 
 use crate::catalog::{Ages, Catalog, Info, Lines};
+use crate::clock::Clock;
 use crate::disk::Files;
 use crate::env::{Env, Pool};
+use crate::format::batch::Batch;
 use crate::format::manifest::Manifest;
 use crate::governor::Governor;
 use crate::ledger::Ledger;
 use crate::log::{Marks, Segments, ShardLogs, Writer};
+use crate::new_timers::NewTimers;
 use crate::space::SpaceGuard;
 use crate::stats::Counters;
 use crate::tree::{Expiry, Forest, TableSet, Tree};
@@ -66,6 +69,8 @@ pub(crate) struct Shared {
     pub writer: Mutex<Writer>,
     pub marks: Mutex<Marks>,
     pub governor: Governor,
+    pub clock: Clock,
+    pub new_timers: NewTimers,
 
     /// A replica's listener. A lone store gets one if it becomes a replica.
     pub events: OnceLock<Events>,
@@ -188,6 +193,13 @@ impl Shared {
     /// How old the saved commits are now.
     pub fn ages(&self) -> Ages {
         self.ledger.lock().age(&*self.env.clock).clone()
+    }
+
+    /// Notes the timers that the next `batch` sets.
+    pub fn note_timers(&self, batch: &Batch) {
+        if batch.summary.elapsed > 0 {
+            self.new_timers.note(batch, self.visible.load().seq);
+        }
     }
 
     pub fn published(&self) -> Arc<Published> {

@@ -11,6 +11,7 @@ mod own_reads;
 mod retention;
 mod stats;
 mod stream;
+mod timers;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -363,6 +364,11 @@ impl Store {
     /// That of the deed which its reads require, if any.
     pub fn tenure(&self) -> Option<Seq> {
         self.deed.as_ref().map(|deed| deed.tenure)
+    }
+
+    /// That deed.
+    pub fn deed(&self) -> Option<&Arc<Deed>> {
+        self.deed.as_ref()
     }
 
     /// No commit after this `seq` that a read can see has changed the deeds' shard.

@@ -8,10 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::moves::{INHERITED, SCOPED};
 use crate::retention::{self, RULES_SHARD, pattern};
-use crate::{CommitError, Group, Root, Scope, Seq, ShardId};
+use crate::{Blank, CommitError, Group, Root, Scope, Seq, ShardId, blanks, timers};
 
 /// The largest requests that a store accepts.
 pub mod limits {
+    use std::ops::RangeInclusive;
+    use std::time::Duration;
+
     /// Bytes in a key.
     pub const KEY_BYTES: usize = 4 << 10;
     /// Bytes in a value.
@@ -39,6 +42,9 @@ pub mod limits {
     pub const RULE_BYTES: usize = 1 << 20;
     /// The version in a `put_at`. Any `seq` that can follow is exact in JSON.
     pub const VERSION: u64 = 1 << 52;
+    /// How long a timer runs.
+    pub const TIMER: RangeInclusive<Duration> =
+        Duration::from_secs(1)..=Duration::from_hours(3653 * 24);
     /// Shards in a store.
     pub const SHARDS: u32 = 65_536;
 }
@@ -110,7 +116,7 @@ pub struct Identity {
     /// then have taken back an attempt and its receipt, but not its letters.
     pub may_have_posted: bool,
     /// Set by a node. Unless it is a retry, the commit is invalid for this reason, and uses up no number.
-    pub flaw: Option<&'static str>,
+    pub flaw: Option<Box<str>>,
     /// Set by a node, if the sender may write only some groups. Its numbers then count in this one alone.
     pub is_confined: bool,
     /// Set by the process that has the store, if the commit's keys may move. It does not travel.
@@ -154,6 +160,13 @@ pub enum Op {
     /// Retention then expires those from `first` through `last` in `of_shard` that much sooner.
     /// Of several ages in one commit, the lowest counts. It is logged in shard 0.
     Backdate { of_shard: ShardId, first: Bytes, last: Bytes, age: Duration },
+    /// Removes `key` once `after` has passed, whatever is written to it meanwhile. If it
+    /// `is_appended`, `key` is the prefix of one of the commit's appends, and stands for the key
+    /// that this gets. Only a group has such [timers](crate::timers).
+    DeleteAfter { shard: ShardId, key: Bytes, is_appended: bool, after: Duration },
+    /// A put whose `blanks` the store fills in. They are in order, with those of the key first.
+    /// `skip_unchanged` never drops it.
+    PutWith { shard: ShardId, key: Bytes, value: Bytes, blanks: Box<[Blank]> },
 }
 
 /// Something that must hold of one key for a commit to apply.
@@ -296,6 +309,8 @@ impl Op {
             | Op::DeleteRange { shard, .. }
             | Op::Add { shard, .. }
             | Op::Append { shard, .. }
+            | Op::DeleteAfter { shard, .. }
+            | Op::PutWith { shard, .. }
             | Op::Expire { shard, .. } => shard,
             Op::SetRetention { .. } | Op::Backdate { .. } => RULES_SHARD,
         }
@@ -319,6 +334,13 @@ impl Op {
             Op::Append { prefix, value, .. } => [prefix.len() + NUMBER_DIGITS, 0, value.len()],
             Op::Expire { pattern, .. } | Op::SetRetention { pattern, .. } => [pattern.len(), 0, 0],
             Op::Backdate { first, last, .. } => [first.len(), last.len(), 0],
+            Op::DeleteAfter { key, is_appended, .. } => {
+                [key.len() + if *is_appended { NUMBER_DIGITS } else { 0 }, 0, 0]
+            }
+            Op::PutWith { key, value, blanks, .. } => {
+                let added = |in_key| Blank::length(blanks, in_key);
+                [key.len() + added(true), 0, value.len() + added(false)]
+            }
         }
     }
 }
@@ -461,6 +483,10 @@ impl Commit {
                 Op::Backdate { of_shard, age, .. } => {
                     check_key(*of_shard, 0, shards)?;
                     u64::try_from(age.as_micros()).or(Err("backdate's age is too long"))?;
+                }
+                Op::DeleteAfter { after, .. } => timers::check(*after)?,
+                Op::PutWith { key, value, blanks, .. } => {
+                    blanks::check(blanks, [key, value], &self.ops)?;
                 }
                 Op::Expire { pattern, .. } => pattern::check(pattern)?,
                 Op::SetRetention { pattern, after } => {

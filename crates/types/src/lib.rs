@@ -1,6 +1,7 @@
 //! What callers and a store say to each other. It does no I/O.
 
 mod appended;
+mod blanks;
 pub mod commit;
 mod cursor;
 pub mod error;
@@ -16,8 +17,10 @@ pub mod retention;
 pub mod roots;
 mod sieve;
 pub mod stored;
+pub mod timers;
 
 pub use appended::{Ahead, Appends};
+pub use blanks::{Blank, Fill};
 pub use bytes::Bytes;
 pub use commit::{Commit, Condition, Expect, Identity, Op, Outcome, Receipt, appended_key, limits};
 pub use cursor::{Cursor, Origin};

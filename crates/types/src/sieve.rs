@@ -39,7 +39,9 @@ impl<'a> Span<'a> {
                 Some(range(start, prefix_end(start.to_vec())))
             }
             Op::SetRetention { .. } | Op::Backdate { .. } => None,
-            Op::Add { .. } | Op::Append { .. } => unreachable!("these are logged as puts"),
+            Op::Add { .. } | Op::Append { .. } | Op::DeleteAfter { .. } | Op::PutWith { .. } => {
+                unreachable!("these are logged as puts")
+            }
         }
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shardroot_types::{
-    Ahead, Cause, Commit, CommitError, Condition, Expect, Group, Identity, Letter, Op, Receipt,
-    Retention,
+    Ahead, Blank, Cause, Commit, CommitError, Condition, Expect, Fill, Group, Identity, Letter, Op,
+    Receipt, Retention,
 };
 
 use crate::pb::{self, condition, op::Kind};
@@ -121,6 +121,13 @@ impl From<Op> for pb::Op {
             Op::Backdate { of_shard, first, last, age } => {
                 Kind::Backdate(pb::Backdate { of_shard, first, last, age_micros: micros(age) })
             }
+            Op::DeleteAfter { shard, key, is_appended: appended, after } => {
+                let after_micros = micros(after.saturating_add(Duration::from_nanos(999)));
+                Kind::DeleteAfter(pb::DeleteAfter { shard, key, appended, after_micros })
+            }
+            Op::PutWith { shard, key, value, blanks } => {
+                Kind::PutWith(pb::PutWith { shard, key, value, blanks: repeated(blanks.into()) })
+            }
         };
         Self { kind: Some(kind) }
     }
@@ -131,7 +138,7 @@ impl TryFrom<pb::Op> for Op {
 
     fn try_from(op: pb::Op) -> Result<Self, Malformed> {
         let missing = Malformed(
-            "an op needs one of put, delete, delete_range, add, append, expire, set_retention and backdate",
+            "an op needs one of put, put_with, delete, delete_after, delete_range, add, append, expire, set_retention and backdate",
         );
         Ok(match op.kind.ok_or(missing)? {
             Kind::Put(pb::Put { shard, key, value }) => Op::Put { shard, key, value },
@@ -155,7 +162,30 @@ impl TryFrom<pb::Op> for Op {
             Kind::Backdate(pb::Backdate { of_shard, first, last, age_micros }) => {
                 Op::Backdate { of_shard, first, last, age: Duration::from_micros(age_micros) }
             }
+            Kind::DeleteAfter(pb::DeleteAfter { shard, key, appended, after_micros }) => {
+                let after = Duration::from_micros(after_micros);
+                Op::DeleteAfter { shard, key, is_appended: appended, after }
+            }
+            Kind::PutWith(pb::PutWith { shard, key, value, blanks }) => Op::PutWith {
+                shard,
+                key,
+                value,
+                blanks: blanks.into_iter().map(Into::into).collect(),
+            },
         })
+    }
+}
+
+/// Only a store's own process has any other fill. It names no append, so a node refuses it.
+impl From<Blank> for pb::Blank {
+    fn from(Blank { in_key, at, fill }: Blank) -> Self {
+        Self { in_key, at, op: if let Fill::Number(op) = fill { op } else { u32::MAX } }
+    }
+}
+
+impl From<pb::Blank> for Blank {
+    fn from(pb::Blank { in_key, at, op }: pb::Blank) -> Self {
+        Self { in_key, at, fill: Fill::Number(op) }
     }
 }
 

@@ -57,9 +57,11 @@ impl From<Note> for pb::PoolNote {
             ..bare(kind)
         };
         match note {
-            Note::Commit { position, group, change } => {
-                Self { position: position.0, ..with(Kind::Group(group.into()), change) }
-            }
+            Note::Commit { position, group, change, expired } => Self {
+                position: position.0,
+                by_timers: expired,
+                ..with(Kind::Group(group.into()), change)
+            },
             Note::Expiry { positions, change } => {
                 with(Kind::Expired(positions.to_string()), change)
             }
@@ -79,7 +81,7 @@ impl TryFrom<pb::PoolNote> for Note {
     type Error = Malformed;
 
     fn try_from(note: pb::PoolNote) -> Result<Self, Malformed> {
-        let pb::PoolNote { seq, time_micros, ops, position, kind } = note;
+        let pb::PoolNote { seq, time_micros, ops, position, by_timers: expired, kind } = note;
         let change = Change { seq, wall_micros: time_micros, ops: parse_all(ops)? };
         Ok(match kind.ok_or(Malformed("the feed has a note that this release lacks"))? {
             Kind::Group(group) => {
@@ -87,7 +89,7 @@ impl TryFrom<pb::PoolNote> for Note {
                 if !change.ops.iter().all(|op| is_listed(op.shard())) {
                     return Err(Malformed("a change names a lane that it does not list"));
                 }
-                Self::Commit { position: Position(position), group: group.into(), change }
+                Self::Commit { position: Position(position), group: group.into(), change, expired }
             }
             Kind::Expired(it) => Self::Expiry { positions: parse_positions(&it)?, change },
             Kind::Owned(deed) => Self::Owned(deed.try_into()?),

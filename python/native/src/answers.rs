@@ -119,9 +119,10 @@ fn change<'py>(py: Python<'py>, change: &Change) -> Built<'py> {
 fn event<'py>(py: Python<'py>, event: &Event) -> Built<'py> {
     let ends = |all: &Positions| Vec::from_iter(all.intervals().map(|it| (it.start, it.end - 1)));
     match event {
-        Event::Commit { partition, group, change: it } => {
+        Event::Commit { partition, group, change: it, expired } => {
             let lanes = it.ops.iter().map(|op| group.lane_name(op.shard()).map(|it| &it[..]));
-            let ops = Vec::from_iter(lanes.zip(each(py, &it.ops, op)?));
+            let ops =
+                Vec::from_iter(lanes.zip(each(py, &it.ops, if *expired { timed } else { op })?));
             new!(py, GroupChange(&group.name[..], partition, it.seq, time(it), ops))
         }
         Event::Expiry { positions, change: it, .. } => {
@@ -136,6 +137,11 @@ fn event<'py>(py: Python<'py>, event: &Event) -> Built<'py> {
 
 fn time(change: &Change) -> f64 {
     change.wall_micros as f64 / 1e6
+}
+
+fn timed<'py>(py: Python<'py>, delete: &Op) -> Built<'py> {
+    let Op::Delete { shard, key } = delete else { return op(py, delete) };
+    new!(py, Delete(shard, &key[..], true))
 }
 
 fn op<'py>(py: Python<'py>, op: &Op) -> Built<'py> {
@@ -153,8 +159,10 @@ fn op<'py>(py: Python<'py>, op: &Op) -> Built<'py> {
         Op::Backdate { of_shard, first, last, age } => {
             new!(py, Backdate(shard, of_shard, &first[..], &last[..], age.as_micros()))
         }
-        Op::Add { .. } | Op::Append { .. } | Op::PutAt { .. } => {
-            Err(error(py, Fault::unknown_operation()))
-        }
+        Op::Add { .. }
+        | Op::Append { .. }
+        | Op::PutAt { .. }
+        | Op::DeleteAfter { .. }
+        | Op::PutWith { .. } => Err(error(py, Fault::unknown_operation())),
     }
 }

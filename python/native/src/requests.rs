@@ -101,6 +101,10 @@ fn op(kind: &str, shard: ShardId, key: Bytes, rest: &Bound<PyAny>) -> PyResult<O
     Ok(match kind {
         "put" => Op::Put { shard, key, value: rest.extract::<Data>()?.0 },
         "delete" => Op::Delete { shard, key },
+        "delete_after" => {
+            let (is_appended, micros) = rest.extract()?;
+            Op::DeleteAfter { shard, key, is_appended, after: Duration::from_micros(micros) }
+        }
         "delete_range" => {
             let (end, before_seq): (Option<Data>, Option<Seq>) = rest.extract()?;
             Op::DeleteRange { shard, start: key, end: end.map(|it| it.0), before_seq }

@@ -96,13 +96,23 @@ class Commit:
         self._conditions: list[Part] = []
         self._skip_unchanged = skip_unchanged
 
-    def put(self, shard: Place, key: Data, value: Data) -> Self:
-        """Sets `key` to `value`."""
-        return self._op("put", shard, key, encode(value))
+    def put(
+        self, shard: Place, key: Data, value: Data, *, expire_after: float | None = None
+    ) -> Self:
+        """Sets `key` to `value`. `expire_after` schedules a `delete` of it."""
+        if expire_after is None:
+            return self._op("put", shard, key, encode(value))
+        timer = False, age_micros(expire_after)
+        return self.put(shard, key, value)._op("delete_after", shard, key, timer)
 
-    def delete(self, shard: Place, key: Data) -> Self:
-        """Removes `key`."""
-        return self._op("delete", shard, key)
+    def delete(self, shard: Place, key: Data, *, after: float | None = None) -> Self:
+        """Removes `key`.
+
+        In a group it can do that `after` so many seconds, whatever is written to the key meanwhile.
+        """
+        if after is None:
+            return self._op("delete", shard, key)
+        return self._op("delete_after", shard, key, (False, age_micros(after)))
 
     def delete_range(
         self, shard: Place, start: Data, end: Data | None, *, before_seq: int | None = None
@@ -120,9 +130,17 @@ class Commit:
             raise ValueError(f"{by} is not a signed 64-bit number")
         return self._op("add", shard, key, index(by))
 
-    def append(self, shard: Place, prefix: Data, value: Data) -> Self:
-        """Puts `value` under `prefix` and a number that sorts last there: see `appended_key`."""
-        return self._op("append", shard, prefix, encode(value))
+    def append(
+        self, shard: Place, prefix: Data, value: Data, *, expire_after: float | None = None
+    ) -> Self:
+        """Puts `value` under `prefix` and a number that sorts last there: see `appended_key`.
+
+        `expire_after` schedules a `delete` of that key.
+        """
+        if expire_after is None:
+            return self._op("append", shard, prefix, encode(value))
+        timer = True, age_micros(expire_after)
+        return self.append(shard, prefix, value)._op("delete_after", shard, prefix, timer)
 
     def set_retention(self, pattern: Data, seconds: float | None) -> Self:
         """Has the store expire keys that begin with `pattern` at that age. `None` stops that."""

@@ -85,10 +85,11 @@ class Put:
 
 @dataclass(frozen=True)
 class Delete:
-    """A delete in the change feed."""
+    """A delete in the change feed. It has `expired` if a timer has made it."""
 
     shard: int
     key: bytes
+    expired: bool = False
 
 
 @dataclass(frozen=True)

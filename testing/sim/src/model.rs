@@ -223,6 +223,7 @@ impl Model {
                 varint(log, age.as_micros() as u64);
             }
             Op::Add { .. } | Op::Append { .. } => unreachable!("resolved into puts"),
+            Op::DeleteAfter { .. } | Op::PutWith { .. } => unreachable!("no workload has them"),
         }
     }
 

@@ -90,7 +90,7 @@ pub struct Change {
 #[napi(object_from_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum Op {
     Put { shard: u32, key: Data, value: Data },
-    Delete { shard: u32, key: Data },
+    Delete { shard: u32, key: Data, expired: Option<bool> },
     DeleteRange { shard: u32, start: Data, end: Option<Data>, before_seq: Option<Exact> },
     Expire { shard: u32, pattern: Data, before_seq: Exact },
     SetRetention { pattern: Data, after_ms: Option<f64> },
@@ -176,10 +176,15 @@ fn event(event: client::Event) -> Option<Event> {
         all.intervals().map(|it| (it.start as i64, it.end as i64 - 1)).collect()
     };
     Some(match event {
-        client::Event::Commit { partition, group, change: it } => {
+        client::Event::Commit { partition, group, change: it, expired } => {
             let lane = |op: &client::Op| group.lane_name(op.shard()).cloned().map(Data);
             let lanes = Vec::from_iter(it.ops.iter().map(lane));
-            let Change { seq, time_ms, ops } = change(it)?;
+            let Change { seq, time_ms, mut ops } = change(it)?;
+            for op in ops.iter_mut().filter(|_| expired) {
+                if let Op::Delete { expired, .. } = op {
+                    *expired = Some(true);
+                }
+            }
             let ops = lanes.into_iter().zip(ops).collect();
             Event::Commit { group: Data(group.name), partition, seq, time_ms, ops }
         }
@@ -214,7 +219,7 @@ fn op(op: client::Op) -> Option<Op> {
         client::Op::Put { shard, key, value } => {
             Op::Put { shard, key: Data(key), value: Data(value) }
         }
-        client::Op::Delete { shard, key } => Op::Delete { shard, key: Data(key) },
+        client::Op::Delete { shard, key } => Op::Delete { shard, key: Data(key), expired: None },
         client::Op::DeleteRange { shard, start, end, before_seq } => {
             let (end, before_seq) = (end.map(Data), before_seq.map(Exact));
             Op::DeleteRange { shard, start: Data(start), end, before_seq }
@@ -228,7 +233,11 @@ fn op(op: client::Op) -> Option<Op> {
         client::Op::Backdate { of_shard, first, last, age } => {
             Op::Backdate { shard: of_shard, first: Data(first), last: Data(last), age_ms: ms(age) }
         }
-        client::Op::Add { .. } | client::Op::Append { .. } | client::Op::PutAt { .. } => {
+        client::Op::Add { .. }
+        | client::Op::Append { .. }
+        | client::Op::PutAt { .. }
+        | client::Op::DeleteAfter { .. }
+        | client::Op::PutWith { .. } => {
             return None;
         }
     })

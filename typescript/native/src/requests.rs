@@ -48,6 +48,7 @@ pub enum Asked {
 pub enum Write {
     Put { shard: Where, key: Data, value: Data },
     Delete { shard: Where, key: Data },
+    DeleteAfter { shard: Where, key: Data, is_appended: bool, micros: Exact },
     DeleteRange { shard: Where, start: Data, end: Option<Data>, before_seq: Option<Exact> },
     Add { shard: Where, key: Data, by: BigInt },
     Append { shard: Where, prefix: Data, value: Data },
@@ -134,6 +135,10 @@ fn op(write: Write, places: &mut Places) -> Op {
             Op::Put { shard: at(shard), key: key.0, value: value.0 }
         }
         Write::Delete { shard, key } => Op::Delete { shard: at(shard), key: key.0 },
+        Write::DeleteAfter { shard, key, is_appended, micros } => {
+            let after = Duration::from_micros(micros.0);
+            Op::DeleteAfter { shard: at(shard), key: key.0, is_appended, after }
+        }
         Write::DeleteRange { shard, start, end, before_seq } => {
             let (end, before_seq) = (end.map(|it| it.0), before_seq.map(|it| it.0));
             Op::DeleteRange { shard: at(shard), start: start.0, end, before_seq }

@@ -74,11 +74,11 @@ pub async fn print(
 
 fn print_event(event: &Event, lines: &mut impl Sink) -> Result<()> {
     match event {
-        Event::Commit { partition, group, change } => {
-            lines.push(&commit(Some(group), Vec::new(), *partition, change))
+        Event::Commit { partition, group, change, expired } => {
+            lines.push(&commit(Some(group), Vec::new(), *partition, (change, *expired)))
         }
         Event::Expiry { partition, positions, change } => {
-            lines.push(&commit(None, intervals(positions), *partition, change))
+            lines.push(&commit(None, intervals(positions), *partition, (change, false)))
         }
         Event::Entries(Entries { group, lane, items }) => items.iter().try_for_each(|item| {
             let (group, lane, item) = (Field::Group(group), Field::Lane(lane), ItemLine(item));
@@ -92,14 +92,14 @@ fn commit<'a>(
     group: Option<&'a Group>,
     positions: Vec<[String; 2]>,
     partition: u32,
-    change: &'a Change,
+    (change, expired): (&'a Change, bool),
 ) -> Line<'a> {
     let lane = |op: &Op| match group.and_then(|it| it.lane_name(op.shard())) {
         Some(name) => Where::Lane(Field::Lane(name)),
         None => Where::AllLanes { lane: () },
     };
     let group = group.map(|it| Field::Group(&it.name));
-    let ops = change.ops.iter().map(|op| OpLine::new(op, lane(op))).collect();
+    let ops = change.ops.iter().map(|op| OpLine::new(op, lane(op)).by_timer(expired)).collect();
     Line::Commit { group, positions, partition, seq: change.seq, time: time_of(change), ops }
 }
 

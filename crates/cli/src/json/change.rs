@@ -33,6 +33,9 @@ pub struct OpLine<'a> {
     of_shard: Option<ShardId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     age: Option<String>,
+    /// It is a delete that a timer has made.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    expired: bool,
 }
 
 /// What an operation applies to.
@@ -52,6 +55,11 @@ pub fn time_of(change: &Change) -> String {
 }
 
 impl<'a> OpLine<'a> {
+    /// Says whether a timer has made it.
+    pub fn by_timer(self, expired: bool) -> Self {
+        Self { expired, ..self }
+    }
+
     /// One that a feed gave.
     pub fn new(op: &'a Op, place: Where<'a>) -> Self {
         let line = |name, first, second| OpLine {
@@ -65,6 +73,7 @@ impl<'a> OpLine<'a> {
             after: None,
             of_shard: None,
             age: None,
+            expired: false,
         };
         match op {
             Op::Put { key, value, .. } => line("put", Field::Key(key), Some(Field::Value(value))),
@@ -94,7 +103,9 @@ impl<'a> OpLine<'a> {
                     ..line("backdate", Field::First(first), Some(Field::Last(last)))
                 }
             }
-            Op::Add { .. } | Op::Append { .. } => unreachable!("these are logged as puts"),
+            Op::Add { .. } | Op::Append { .. } | Op::DeleteAfter { .. } | Op::PutWith { .. } => {
+                unreachable!("these are logged as puts")
+            }
         }
     }
 }

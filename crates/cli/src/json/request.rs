@@ -104,6 +104,10 @@ struct RawOp {
     keys_base64: Option<String>,
     #[serde(default, deserialize_with = "given")]
     after: Option<Option<String>>,
+    #[serde(default, deserialize_with = "not_null")]
+    expire_after: Option<String>,
+    /// A feed's deletes have it, and may be applied as they are.
+    expired: Option<bool>,
     of_shard: Option<ShardId>,
     first: Option<String>,
     first_base64: Option<String>,
@@ -268,9 +272,7 @@ impl RawLine {
             (true, None, None, None) => Ok(Asked::Commit(Commit {
                 id: self.id.map(RawId::identity).transpose()?,
                 conditions: each("if", self.conditions.unwrap_or_default(), |it| it.build(places))?,
-                ops: each("ops", self.ops.ok_or("a commit needs `ops`, even if empty")?, |it| {
-                    it.build(places)
-                })?,
+                ops: RawOp::all(self.ops.ok_or("a commit needs `ops`, even if empty")?, places)?,
                 skip_unchanged: self.skip_unchanged.unwrap_or(false),
                 // Letters are valid only with one. Any other commit gets it as it is sent.
                 group: self.send.as_ref().and_then(|_| places.group.clone()).map(Box::new),
@@ -341,6 +343,21 @@ fn each<R, T>(list: &str, raw: Vec<R>, mut build: impl FnMut(R) -> Result<T>) ->
 }
 
 impl RawOp {
+    /// The timers of puts and appends come last, so that the others keep their places.
+    fn all(raw: Vec<Self>, places: &mut Places) -> Result<Vec<Op>> {
+        let mut timers = Vec::new();
+        let mut ops = each("ops", raw, |mut it| {
+            let (after, op) = (it.expire_after.take(), it.build(places)?);
+            if let Some(after) = after {
+                let timer = op.expiry(after.parse::<Span>()?.0);
+                timers.push(timer.ok_or("this operation takes no `expire_after`")?);
+            }
+            Ok(op)
+        })?;
+        ops.append(&mut timers);
+        Ok(ops)
+    }
+
     fn build(mut self, places: &mut Places) -> Result<Op> {
         let has_lane = self.lane.is_some() || self.lane_base64.is_some() || places.lane.is_some();
         let shard = places.number(self.shard, self.lane, self.lane_base64)?;
@@ -355,7 +372,14 @@ impl RawOp {
         let mut last = Spelled::new("last", self.last, self.last_base64)?;
         let op = match self.op {
             Kind::Put => Op::Put { shard, key: key.take()?, value: value.take()? },
-            Kind::Delete => Op::Delete { shard, key: key.take()? },
+            Kind::Delete => match (self.after.take(), self.expired.take()) {
+                (None, _) => Op::Delete { shard, key: key.take()? },
+                (Some(after), _) => {
+                    let Span(after) =
+                        after.ok_or("`after` is null: leave it out to delete now")?.parse()?;
+                    Op::DeleteAfter { shard, key: key.take()?, is_appended: false, after }
+                }
+            },
             // A forgotten `end` must not delete the rest of the shard.
             Kind::DeleteRange if end.1.is_none() && !open_ended => {
                 return Err("missing field `end`; give null for the shard's end".into());
@@ -399,6 +423,7 @@ impl RawOp {
             self.after.and(Some("after")),
             self.of_shard.and(Some("of_shard")),
             self.age.and(Some("age")),
+            self.expired.and(Some("expired")),
         ];
         match bytes.into_iter().chain(numbers).flatten().next() {
             Some(unused) => Err(format!("this operation takes no `{unused}`")),
@@ -411,7 +436,7 @@ impl RawLetter {
     fn build(self) -> Result<Letter> {
         let name = Spelled::new("group", self.group, self.group_base64)?.take()?;
         let mut places = Places { group: Some(Group::new(name)), lane: None };
-        let ops = each("ops", self.ops, |it| it.build(&mut places))?;
+        let ops = RawOp::all(self.ops, &mut places)?;
         Ok(Letter { to: places.group.expect("it was given one"), ops })
     }
 }

@@ -36,7 +36,8 @@ const ENOUGH: usize = 256;
 #[expect(missing_docs, reason = "the variants' docs cover their fields")]
 pub enum Event {
     /// A commit that `partition` saved. Its shards are the numbers of the group's lanes, or [`ALL_LANES`].
-    Commit { partition: u32, group: Group, change: Change },
+    /// If it has `expired`, it has only deletes, which timers have made.
+    Commit { partition: u32, group: Group, change: Change, expired: bool },
     /// A commit that expired keys in all lanes of all groups at `positions`.
     Expiry { partition: u32, positions: Positions, change: Change },
     /// Part of a snapshot.
@@ -124,7 +125,7 @@ pub struct Deed {
 #[expect(missing_docs, reason = "the variants' docs cover their fields")]
 pub enum Note {
     /// See [`Event::Commit`].
-    Commit { position: Position, group: Group, change: Change },
+    Commit { position: Position, group: Group, change: Change, expired: bool },
     /// See [`Event::Expiry`].
     Expiry { positions: Positions, change: Change },
     /// It saved this deed.
@@ -336,9 +337,9 @@ impl<S: Source> Feed<S> {
                     divert(&positions, &|it| (it.revived != revived).then_some(Leg::Lost))
                 }
                 Note::Left { positions, .. } => divert(&positions, &|_| Some(Leg::Lost)),
-                Note::Commit { position, group, change } => {
+                Note::Commit { position, group, change, expired } => {
                     if due.any(|(_, own)| own.contains(position)) {
-                        events.push(Event::Commit { partition, group, change });
+                        events.push(Event::Commit { partition, group, change, expired });
                     }
                 }
                 Note::Expiry { positions, change } => {

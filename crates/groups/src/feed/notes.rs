@@ -6,7 +6,7 @@ use shardroot_types::{Change, DEEDS_SHARD, Group, Item, Op, Scan};
 use super::{ALL_LANES, Answer, Deed, Entries, Note};
 use crate::keys::{self, Copy};
 use crate::records::{self, DROPPED, HOLD, PARTS, Part, Saved, Stage, State};
-use crate::{Position, Positions};
+use crate::{Position, Positions, timers};
 
 /// In a commit that expires keys of a whole range, the record of its positions.
 pub(crate) const EXPIRED: &str = "x/";
@@ -27,8 +27,10 @@ impl Scope {
     /// What the keys of the operations that it needs of `copy` begin with. With none, it needs all.
     pub fn prefixes(&self, copy: u32) -> Vec<Bytes> {
         let Self::Group(group) = self else { return Vec::new() };
-        let lanes = Copy { number: copy, first_shard: 0, shards: 1 }.lane_prefixes(group);
-        lanes.into_iter().chain([format!("{PARTS}{copy:x}/").into()]).collect()
+        let (parts, copy) =
+            (format!("{PARTS}{copy:x}/"), Copy { number: copy, first_shard: 0, shards: 1 });
+        let others = [parts.into(), timers::scan(copy, &group.name).start];
+        copy.lane_prefixes(group).into_iter().chain(others).collect()
     }
 
     /// What to read for a snapshot of `positions` in `copy`.
@@ -51,7 +53,8 @@ impl Scope {
             let is_drop = !is_verdict && !records_in::<Copy>(&ops, DROPPED).is_empty();
             return if is_drop { Vec::new() } else { steps(seq, records_in(&ops, PARTS)) };
         }
-        let expired = Positions::from_iter(&records_in::<Positions>(&ops, EXPIRED));
+        let ruled = Positions::from_iter(&records_in::<Positions>(&ops, EXPIRED));
+        let expired = ops.last().is_some_and(timers::has_run_out);
         let mut owners: Vec<(Owner, Group, Vec<Op>)> = Vec::new();
         for (mut owner, lane, mut op) in ops.into_iter().filter_map(unplace) {
             owner.take_if(|_| matches!(self, Self::Group(_)));
@@ -73,10 +76,10 @@ impl Scope {
                 (Self::Group(own), _) => (Position::of(&own.name), own.name.clone()),
                 (Self::Pool, Some(spelled)) => keys::group_in(&spelled)?,
                 (Self::Pool, None) => {
-                    return Some(Note::Expiry { positions: expired.clone(), change });
+                    return Some(Note::Expiry { positions: ruled.clone(), change });
                 }
             };
-            Some(Note::Commit { position, group: Group { name, ..group }, change })
+            Some(Note::Commit { position, group: Group { name, ..group }, change, expired })
         };
         owners.into_iter().filter_map(note).collect()
     }

@@ -163,13 +163,18 @@ impl<F: Fleet> Round<'_, F> {
         // If the fault is not the letter's, these fail too.
         if let Err(Fault::Changed(why)) = &saved {
             let text = Bytes::from(describe(self.outbox, why, &group, &ops));
+            // The text has the letter's values, so it lasts no longer than any of them would have.
+            let after =
+                |op: &Op| if let Op::DeleteAfter { after, .. } = op { Some(*after) } else { None };
+            let timed =
+                |it| ops.iter().filter_map(after).min().into_iter().fold(it, Commit::expire_after);
             let aside = Commit::new().append(0, UNDELIVERED, text.clone());
-            saved = self.apply(&group, aside, &notes).await;
+            saved = self.apply(&group, timed(aside), &notes).await;
             // The receiver's keys may leave no number for an append.
             if let Err(Fault::Changed(_)) = saved {
                 let from = self.outbox.position();
                 let key = format!("{UNDELIVERED}from-{from}-{course:x}-{id:x}");
-                saved = self.apply(&group, Commit::new().put(0, key, text), &notes).await;
+                saved = self.apply(&group, timed(Commit::new().put(0, key, text)), &notes).await;
             }
         }
         self.seen = self.courier.heard(self.partition(), saved)?;
@@ -264,6 +269,8 @@ fn describe(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> String {
             Op::Put { value, .. } => ("put", quote(value)),
             Op::Append { value, .. } => ("append", quote(value)),
             Op::Add { by, .. } => ("add", by.to_string()),
+            Op::PutWith { value, .. } => ("put_with", quote(value)),
+            Op::DeleteAfter { after, .. } => ("delete_after", format!("{after:?}")),
             Op::Delete { .. } => ("delete", String::new()),
             Op::Expire { before_seq, .. } => ("expire", before_seq.to_string()),
             Op::DeleteRange { end, before_seq, .. } => {

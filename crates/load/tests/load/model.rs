@@ -127,6 +127,8 @@ impl State {
                 self.data.extract_if((shard, start)..(shard, end.unwrap()), |_, _| true).count();
             }
             Op::PutAt { .. }
+            | Op::PutWith { .. }
+            | Op::DeleteAfter { .. }
             | Op::Expire { .. }
             | Op::SetRetention { .. }
             | Op::Backdate { .. } => {

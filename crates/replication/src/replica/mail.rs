@@ -68,6 +68,9 @@ impl Replica {
         match body {
             Body::Beat(beat, dating) => {
                 self.ages.hear(node.log(), &dating);
+                if let Some(time) = node.log().tell_time().filter(|_| dating.wants_ages) {
+                    node.send(from, Body::Time(time));
+                }
                 node.disk.try_for(&node.store, node.raft.term, beat.trial);
                 node.warmth.warm_up(&node.store, node.raft.term, beat.warm_up);
                 self.hear_leader(from);
@@ -89,6 +92,7 @@ impl Replica {
                 self.follower.learn_commit(node, answer.commit);
                 self.reads.answered(answer);
             }
+            Body::Time(time) => node.log().hear_time(time, true),
             Body::TakeOver => self.election.take_over(node.raft.term),
             _ => {}
         }

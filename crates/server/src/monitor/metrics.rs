@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     pub relayed_reads: Counter,
     pub feeds_behind: Gauge,
     pub feed_commits_read: Counter,
+    pub expiry_lateness: Gauge<f64, std::sync::atomic::AtomicU64>,
     pub backups: backups::Report,
     pub commit_seconds: Histogram,
     pub commit_stages: Stages<{ commit_clock::STAGES.len() }>,
@@ -59,6 +60,7 @@ impl Metrics {
             relayed_reads: Counter::default(),
             feeds_behind: Gauge::default(),
             feed_commits_read: Counter::default(),
+            expiry_lateness: Gauge::default(),
             backups: backups::Report::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
             commit_stages: Stages::new("commit", commit_clock::STAGES, slow),
@@ -85,6 +87,8 @@ impl Metrics {
         self.commit_stages.register(registry);
         registry.register("connections", "Open connections", self.connections.clone());
         registry.register("feeds_behind", "Feeds that are catching up", self.feeds_behind.clone());
+        let late = self.expiry_lateness.clone();
+        registry.register("expiry_late_seconds", "Since the oldest timer fell due", late);
         for (name, help, counter) in [
             ("feed_commits_read", "Commits read from history for feeds", &self.feed_commits_read),
             ("connections_turned_away", "Connections closed at the limit", &self.turned_away),

@@ -84,7 +84,7 @@ impl Service {
                     // A peer will repair them.
                     Ok(Reply::Damaged(_)) if !standing.is_lone() => Ok(Reply::Damaged(Vec::new())),
                     Ok(Reply::Weigh(mut weights)) => {
-                        weights.load = self.deeds.1.take();
+                        weights.load = self.deeds.meter.take();
                         Ok(Reply::Weigh(weights))
                     }
                     reply => reply,

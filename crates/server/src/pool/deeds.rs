@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use rangemap::RangeMap;
 use shardroot_groups::level4::doubts::may_lack_attempt;
 use shardroot_groups::records::{Site, Survey};
+use shardroot_groups::timers::Agenda;
 use shardroot_groups::{Author, Position, Seat, Translator, keys};
 use shardroot_store::{
     Answer, Cause, Commit, CommitError, Deed, Error, Group, Page, Read, Reads, Result, Store,
@@ -20,6 +21,7 @@ use tonic::Status;
 use super::meter::Meter;
 use crate::Replica;
 use crate::service::blocking;
+use crate::upgrade::{Unfinished, Upgrade};
 
 pub(super) const PLAIN: &str = "this partition is plain, and holds no groups: name a shard, or use a \
                      partition that was made with --groups";
@@ -32,7 +34,12 @@ thread_local! {
 }
 
 #[derive(Default)]
-pub(crate) struct Deeds(RwLock<Option<Arc<View>>>, pub(super) Arc<Meter>);
+pub(crate) struct Deeds {
+    view: RwLock<Option<Arc<View>>>,
+    pub(super) meter: Arc<Meter>,
+    pub(super) agenda: Arc<Agenda>,
+    pub upgrade: Upgrade,
+}
 
 /// A store's deeds at one root.
 pub(crate) struct View {
@@ -44,7 +51,7 @@ pub(crate) struct View {
 }
 
 /// The same for the commits of one message. A plain store has none.
-pub(crate) struct Placer<'a>(Option<(Arc<View>, Store)>, &'a dyn Replica);
+pub(crate) struct Placer<'a>(Option<(Arc<View>, Store)>, &'a dyn Replica, Option<Unfinished>);
 
 impl Deeds {
     /// Those of a pooled `store`, at its latest root.
@@ -52,7 +59,7 @@ impl Deeds {
         let site = Site { partition, origin: store.info().into() };
         let seq = store.head().seq.min(store.deeds_changed());
         let is_current = |view: &Arc<View>| view.survey.site == site && view.survey.seq >= seq;
-        if let Some(view) = self.0.read().clone().filter(is_current) {
+        if let Some(view) = self.view.read().clone().filter(is_current) {
             return Ok(view);
         }
         let (scan, reader) = ([Read::Scan(Survey::scan())], store.clone());
@@ -64,15 +71,16 @@ impl Deeds {
             }
             _ => blocking(move || reader.read(&scan)).await?,
         };
-        let view = Arc::new(View::new(site, &found, self.1.clone()).map_err(status_of)?);
-        let mut held = self.0.write();
+        let view = Arc::new(View::new(site, &found, self.meter.clone()).map_err(status_of)?);
+        let mut held = self.view.write();
         held.take_if(|held| held.survey.site != site || held.survey.seq < view.survey.seq);
         Ok(held.get_or_insert(view).clone())
     }
 
     /// Call it after [`refresh`](Self::refresh), and as late as may be.
     pub fn placer<'a>(&self, store: &Store, replica: &'a dyn Replica) -> Placer<'a> {
-        Placer(self.last(store).map(|view| (view, store.clone())), replica)
+        let upgrade = self.upgrade.unfinished(store);
+        Placer(self.last(store).map(|view| (view, store.clone())), replica, upgrade)
     }
 
     /// Places `reads`. Those of a group get the handle to make them with.
@@ -86,15 +94,28 @@ impl Deeds {
             return if reads.is_empty() { Ok(None) } else { check_plain(store).map(|()| None) };
         };
         let view = self.last(store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
-        let (position, (seat, deed)) = view.seat(&group).map_err(status_of)?;
+        let (position, seat, handle) = self.handle(&view, store, &group)?;
         TRANSLATOR
             .with_borrow_mut(|it| it.reads((&group, position), seat.copy, reads))
             .map_err(Status::invalid_argument)?;
-        Ok(Some(store.clone().under_deed(deed.clone())))
+        Ok(Some(handle))
+    }
+
+    /// Where `group` is, and the handle for reads of its keys that begin now.
+    pub(super) fn handle<'a>(
+        &self,
+        view: &'a View,
+        store: &Store,
+        group: &Group,
+    ) -> Result<(Position, &'a Seat, Store), Status> {
+        let (position, (seat, deed)) = view.seat(group).map_err(status_of)?;
+        let bar = self.agenda.bar(store, (&view.survey, seat), (position, &group.name));
+        let deed = bar.map_or_else(|| deed.clone(), |bar| deed.with_bar(Some(bar)).into());
+        Ok((position, seat, store.clone().under_deed(deed)))
     }
 
     pub(crate) fn last(&self, store: &Store) -> Option<Arc<View>> {
-        store.info().is_pooled().then(|| self.0.read().clone().expect("the caller refreshed it"))
+        store.info().is_pooled().then(|| self.view.read().clone().expect("the caller refreshed it"))
     }
 }
 
@@ -134,6 +155,7 @@ impl Placer<'_> {
         // Its retry may have been saved elsewhere, and no receipt of that comes back with the group.
         // So it must not run under a tenure that began after it was sent.
         let stays = commit.id.as_ref().is_some_and(|id| !id.follows_group());
+        self.2.iter().try_for_each(|upgrade| upgrade.check(commit))?;
         let placed = match (&self.0, commit.group.take()) {
             (None, None) => Ok(()),
             (Some(_), None) if commit.parts() == 0 => Ok(()),
@@ -162,6 +184,7 @@ impl Placer<'_> {
                     if !commit.letters.is_empty() {
                         it.author = Author::of(store, is_in_doubt, commit.id.as_ref());
                     }
+                    it.level = self.2.as_ref().map(|upgrade| upgrade.level);
                     it.commit((&group, position), seat, commit)
                 });
                 commit.id.iter_mut().for_each(|id| id.may_have_posted |= is_in_doubt);

@@ -54,6 +54,7 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
         tidy(&service),
         super::scour::scour(&service),
         super::post::post(&service),
+        super::timers::keep_time(&service),
         expire(&service),
         inherit(&service)
     );

@@ -9,6 +9,7 @@
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
 //! | `scour` | Has every replica compact what was dropped |
 //! | `expiry` | Has a leader carry out retention rules |
+//! | `timers` | Has a leader carry out timers, and reads wait for late ones |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
 //! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
 //! | `posted` | Tells those tasks of new letters and rules |
@@ -32,6 +33,7 @@ mod rpc;
 mod scour;
 mod shares;
 mod steering;
+mod timers;
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;

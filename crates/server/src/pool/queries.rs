@@ -143,6 +143,17 @@ impl Service {
         Ok((first, Dumping { snapshot, ages, scans }))
     }
 
+    /// As [`copy_of`](Self::copy_of), once the group has none of the timers that are late now.
+    pub(crate) async fn copy_to_read(
+        &self,
+        store: Store,
+        group: &Group,
+    ) -> Result<(Copy, Store), Status> {
+        let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
+        let (_, seat, handle) = self.deeds.handle(&view, &store, group)?;
+        Ok((seat.copy, self.await_timers(handle).await?))
+    }
+
     /// The copy that serves `group`, and a handle whose reads require that it still does.
     pub(crate) fn copy_of(&self, store: Store, group: &Group) -> Result<(Copy, Store), Status> {
         let view = self.deeds.last(&store).ok_or_else(|| Status::invalid_argument(PLAIN))?;

@@ -17,10 +17,10 @@ pub(super) fn mark_identity(commit: &mut Commit, who: &Who) {
     let Some(id) = &mut commit.id else { return };
     id.is_confined = who.is_confined();
     id.flaw = if needs_born && id.born.is_none() {
-        Some(UNBORN)
+        Some(UNBORN.into())
     } else {
         // Any other name's numbers count in the whole store, so it must be none that others would choose.
-        (id.is_confined && !is_in_group && !Identity::is_drawn(&id.client)).then_some(SHARED)
+        (id.is_confined && !is_in_group && !Identity::is_drawn(&id.client)).then(|| SHARED.into())
     };
 }
 

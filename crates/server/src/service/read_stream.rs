@@ -22,6 +22,7 @@ use super::read_batches::{BARRIERS, Batch};
 use super::read_line::Origin;
 use super::read_threads::SHARE_QUERIES;
 use super::reads::found;
+use super::relay::is_damage;
 use super::replies::{Outgoing, Outlet, lone_reply, size_of_reply};
 use crate::net::Requests;
 use crate::net::outflow::SMALL_ANSWER;
@@ -213,8 +214,16 @@ impl Query {
             let (outlet, memory) = (alone.outlet.clone(), alone.store.memory());
             let _place = outlet.backlog.take_small(memory, COLD_OVERHEAD + bytes).await;
             tokio::spawn(async move {
+                // A read that waits for its group's timers must not take another's turn.
+                let store = match service.await_timers(alone.store.clone()).await {
+                    Err(late) if !is_damage(&late) => {
+                        let reply = lone_reply(&alone.store, alone.tag, Err(late), 0);
+                        return outlet.send_small(alone.store.memory(), reply).await;
+                    }
+                    free => free.unwrap_or_else(|_| alone.store.clone()),
+                };
                 let _held = (_place, outlet.cold_turns.acquire().await);
-                service.answer_alone(alone, later).await;
+                service.answer_alone(Alone { store, ..alone }, later).await;
             });
         });
     }

@@ -115,7 +115,9 @@ impl Service {
         reads: Arc<[Read]>,
         header: &pb::Header,
     ) -> Result<Reads, Status> {
-        match self.read_disk(store.clone(), reads.clone()).await {
+        let read =
+            async { self.read_disk(self.await_timers(store.clone()).await?, reads.clone()).await };
+        match read.await {
             Err(damage) if is_damage(&damage) && self.may_relay(header) => {
                 // Another copy takes no stored keys.
                 let mut reads = reads.to_vec();

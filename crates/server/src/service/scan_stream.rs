@@ -66,7 +66,7 @@ impl Service {
         match &group {
             Some(group) => {
                 let copy;
-                (copy, store) = self.copy_of(store, group)?;
+                (copy, store) = self.copy_to_read(store, group).await?;
                 let placed = Translator::default().reads(
                     (group, Position::of(&group.name)),
                     copy,

@@ -282,6 +282,11 @@ impl Snapshot {
         Ok(KeyAges { commits: self.commit_ages(), loads: expiry.loads() })
     }
 
+    /// What its partition's clock says now at least, unless no timer has started that.
+    pub fn clock(&self) -> Option<u64> {
+        Some(self.catalog().overview.clock(&self.commit_ages())).filter(|time| *time > 0)
+    }
+
     /// How old its commits are now, at least.
     pub fn commit_ages(&self) -> crate::catalog::Ages {
         let live = self.source().context.own().map(|store| store.commit_ages());

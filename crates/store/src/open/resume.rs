@@ -57,6 +57,7 @@ impl Tail {
             shared.trees[shard as usize].get_or_init(|| Box::new(tree));
         }
         for (batch, _) in &self.unsaved {
+            shared.note_timers(batch);
             for part in &batch.parts {
                 shared.tree(part.shard).append(&shared.forest, batch.entries(part));
             }

@@ -10,6 +10,7 @@ use super::repair::Repaired;
 use super::resume::Tail;
 use crate::catalog::Lines;
 use crate::checkpoint::Checkpointer;
+use crate::clock::Clock;
 use crate::core::Core;
 use crate::format::Name;
 use crate::format::record::Place;
@@ -45,6 +46,7 @@ impl Opening {
         let random = (env.random)();
         let Layout { manifest, checkpointed, catalog, .. } = layout;
         let (info, levels) = (tail.saved.overview.info, tail.saved.overview.levels());
+        let time = tail.durable.overview.clock(&catalog.overview.ages);
         let ledger = Ledger::new(catalog, last.head.seq, recovery.replayed_bytes, started);
         let governor = Governor::new(options.memory, env.scheduler.cores(), started);
         let descriptors = descriptors.for_shards(info.shards);
@@ -86,6 +88,8 @@ impl Opening {
             writer: Mutex::new(writer),
             marks: Mutex::new(marks),
             governor,
+            clock: Clock::new(env.clock.clone(), time, last.head.seq),
+            new_timers: Default::default(),
             events: events.map_or_else(OnceLock::new, OnceLock::from),
             counters: Counters::default(),
             damage: Default::default(),

@@ -9,6 +9,7 @@ use super::Pipeline;
 use super::encoded::{Asked, Encoded};
 use crate::catalog::Handover;
 use crate::catalog::RuleChanges;
+use crate::clock::Moment;
 use crate::format::Digest;
 use crate::format::batch::{Batch, ClientCommits, Identified, Part, Summary};
 use crate::{Head, Identity, Seq, ShardId};
@@ -28,6 +29,9 @@ pub(super) struct Draft {
     clients: Vec<ClientCommits>,
     pub handovers: Vec<Handover>,
     rules: RuleChanges,
+    /// When it is ordered, and whether any of its commits has needed that.
+    pub moment: Moment,
+    pub is_timed: bool,
 }
 
 struct Drafted {
@@ -43,8 +47,9 @@ impl Draft {
         Self { unshown: vec![None; shards as usize], ..Self::default() }
     }
 
-    pub fn begin(&mut self, base_seq: Seq) {
+    pub fn begin(&mut self, base_seq: Seq, moment: Moment) {
         (self.base_seq, self.skipped, self.size) = (base_seq, 0, 0);
+        (self.moment, self.is_timed) = (moment, false);
         self.commits.clear();
         self.entries.clear();
     }
@@ -68,6 +73,7 @@ impl Draft {
     pub fn add(&mut self, mut encoded: Encoded) -> Seq {
         let seq = self.seq_for(&encoded).expect("only a batch's first commit skips");
         self.skipped += seq - 1 - self.seq();
+        self.is_timed |= encoded.is_timed;
         let commit = self.commits.len() as u32;
         self.op_shards.extend_from_slice(encoded.op_order());
         encoded.stamp(seq, |shard, range| {

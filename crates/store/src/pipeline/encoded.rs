@@ -2,8 +2,9 @@
 //!
 //! The order stage is serial, and following a commit's many small allocations from another core
 //! would be most of its work. So every commit is encoded on its caller's thread, into one buffer.
-//! Ordering only stamps it, once any `add` or `append` in it has been [resolved](super::resolve).
+//! Ordering only stamps it, once any `add`, `append` or blank in it has been [resolved](super::resolve).
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use shardroot_tree::retention::micros;
@@ -11,6 +12,7 @@ use shardroot_types::Ahead;
 
 use shardroot_types::numbers::Effect;
 
+use super::blanks::Blanks;
 use crate::commit::{Number, number_ahead};
 use crate::format::batch::{put_op_order, take_op_order};
 use crate::format::entry::{self, LoggedOp};
@@ -24,7 +26,8 @@ const HOLES: u32 = 1 << 31;
 /// Room for an operation's tag, lengths and shard.
 const OP_ROOM: usize = 16;
 
-/// These come before a put that stands for an `add` or an `append`. No log has them.
+/// These come before a put that has blanks, or stands for an `add` or an `append`. No log has them.
+const BLANKS: u8 = 0xfd;
 const ADD: u8 = 0xfe;
 const APPEND: u8 = 0xff;
 
@@ -37,6 +40,9 @@ pub(super) struct Encoded {
     pub has_holes: bool,
     /// So has the entry that is being written.
     is_entry_holed: bool,
+    pub has_blanks: bool,
+    /// It has taken the time from the partition's clock.
+    pub is_timed: bool,
     pub has_puts: bool,
     /// It makes, replaces or removes a retention rule.
     pub has_rules: bool,
@@ -63,6 +69,7 @@ pub(super) enum Asked<'a> {
     Logged(LoggedOp<'a>),
     Add { key: &'a [u8], by: i64 },
     Append { prefix: &'a [u8], value: &'a [u8] },
+    PutWith { key: &'a [u8], value: &'a [u8], blanks: Blanks<'a> },
 }
 
 impl Encoded {
@@ -73,9 +80,10 @@ impl Encoded {
         let mut encoded = Self { entries_at: bytes.len() as u32, bytes, ..Self::default() };
         let mut by_shard: Vec<(ShardId, &Op)> = ops.iter().map(|op| (op.shard(), op)).collect();
         by_shard.sort_by_key(|&(shard, _)| shard);
+        let mut blanks = Vec::new();
         for run in by_shard.chunk_by(|a, b| a.0 == b.0) {
             let start = encoded.begin_entry();
-            run.iter().for_each(|(_, op)| encoded.push(Asked::of(op)));
+            run.iter().for_each(|(_, op)| encoded.push(Asked::of(op, &mut blanks)));
             encoded.end_entry(run[0].0, start);
         }
         encoded
@@ -111,6 +119,7 @@ impl Encoded {
         let (hole, key, value) = match asked {
             Asked::Add { key, by } => (ADD, key, &by.to_le_bytes()[..]),
             Asked::Append { prefix, value } => (APPEND, prefix, value),
+            Asked::PutWith { key, value, .. } => (BLANKS, key, value),
             Asked::Logged(op) => {
                 if let LoggedOp::Put { key, version, .. } = op {
                     self.highest_version = self.highest_version.max(version.unwrap_or(0));
@@ -128,6 +137,10 @@ impl Encoded {
         (self.has_holes, self.is_entry_holed) = (true, true);
         self.bytes.push(hole);
         LoggedOp::put(key, value).encode(&mut self.bytes);
+        if let Asked::PutWith { blanks, .. } = asked {
+            self.has_blanks = true;
+            entry::put_bytes(&mut self.bytes, blanks.0);
+        }
     }
 
     /// The operations so far of the entry that began at `start`.
@@ -156,16 +169,16 @@ impl Encoded {
         self.bytes.splice(..before as usize, order);
     }
 
-    /// Notes that the `nth` operation on `shard` is an append whose `number` is above the `seq`.
-    pub fn note_ahead(&mut self, shard: ShardId, nth: usize, number: Number) {
-        self.ahead = match (self.ahead, number.try_into()) {
-            (Ahead::None, Ok(number)) => {
-                let shards = take_op_order(&mut self.op_order()).expect("it was encoded here");
-                let found = (0..).zip(shards).filter(|it| it.1 == shard).nth(nth);
-                Ahead::One { op: found.expect("each operation has its place").0, number }
-            }
-            _ => Ahead::Unknown,
+    /// The `numbers` of some appends, by their places in the commit. Each came with its shard, and its
+    /// place among that shard's operations.
+    pub fn by_place(&self, numbers: &BTreeMap<(ShardId, usize), Number>) -> BTreeMap<u32, Number> {
+        let shards = take_op_order(&mut self.op_order()).expect("it was encoded here");
+        let mut counts = BTreeMap::<ShardId, usize>::new();
+        let number = |(place, shard)| {
+            let nth = counts.entry(shard).and_modify(|it| *it += 1).or_default();
+            Some((place, *numbers.get(&(shard, *nth))?))
         };
+        (0..).zip(shards).filter_map(number).collect()
     }
 
     pub fn size(&self) -> u64 {
@@ -244,8 +257,14 @@ impl<'a> Entry<'a> {
 }
 
 impl<'a> Asked<'a> {
-    fn of(op: &'a Op) -> Self {
+    fn of(op: &'a Op, buffer: &'a mut Vec<u8>) -> Self {
         Self::Logged(match *op {
+            Op::DeleteAfter { .. } => unreachable!("a store takes it only as a group's timer"),
+            Op::PutWith { ref key, ref value, ref blanks, .. } => {
+                buffer.clear();
+                Blanks::encode(blanks, buffer);
+                return Self::PutWith { key, value, blanks: Blanks(buffer) };
+            }
             Op::Add { ref key, by, .. } => return Self::Add { key, by },
             Op::Append { ref prefix, ref value, .. } => return Self::Append { prefix, value },
             Op::Put { ref key, ref value, .. } => LoggedOp::put(key, value),
@@ -269,7 +288,7 @@ impl<'a> Asked<'a> {
 
     fn decode(input: &mut &'a [u8]) -> Option<Self> {
         let (&tag, rest) = input.split_first()?;
-        if let ADD | APPEND = tag {
+        if let BLANKS | ADD | APPEND = tag {
             *input = rest;
         }
         Some(match (tag, LoggedOp::decode(input)?) {
@@ -277,6 +296,9 @@ impl<'a> Asked<'a> {
                 Self::Add { key, by: i64::from_le_bytes(value.try_into().ok()?) }
             }
             (APPEND, LoggedOp::Put { key, value, .. }) => Self::Append { prefix: key, value },
+            (BLANKS, LoggedOp::Put { key, value, .. }) => {
+                Self::PutWith { key, value, blanks: Blanks(entry::take_bytes(input)?) }
+            }
             (_, op) => Self::Logged(op),
         })
     }

@@ -23,6 +23,7 @@
 mod admit;
 mod backpressure;
 mod batching;
+mod blanks;
 mod directory;
 mod draft;
 mod encoded;

@@ -1,8 +1,11 @@
-//! The part of a commit that reads: its conditions, its `add`s and `append`s, and `skip_unchanged`.
+//! The part of a commit that reads: its conditions, its `add`s, `append`s and blanks, and `skip_unchanged`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 
+use shardroot_types::Ahead;
+
+use super::blanks::Facts;
 use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
 use super::tally::Tally;
@@ -11,7 +14,7 @@ use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
 use crate::deed::check_tenure;
 use crate::format::entry::LoggedOp;
 use crate::table::Moment;
-use crate::{Cause, CommitError, Condition, Error, Expect, Seq, ShardId, Versioned};
+use crate::{Cause, CommitError, Condition, DEEDS_SHARD, Error, Expect, Seq, ShardId, Versioned};
 
 /// The most characters in a counter.
 pub(super) const COUNTER_BYTES: usize = 20;
@@ -83,6 +86,7 @@ impl Request {
     pub fn keys_read(&self) -> impl Iterator<Item = (ShardId, &[u8], Need)> {
         let by_ops = self.ops_to_resolve().filter_map(|(shard, op)| match op {
             Asked::Add { key, .. } => Some((shard, key, Need::Value)),
+            Asked::PutWith { blanks, .. } => Some((DEEDS_SHARD, blanks.key_read()?, Need::Value)),
             Asked::Logged(LoggedOp::Put { key, .. } | LoggedOp::Delete { key }) => {
                 self.skip_unchanged.then_some((shard, key, Need::Value))
             }
@@ -111,11 +115,11 @@ impl Request {
         Ok(())
     }
 
-    /// Checks the other conditions, and gives the entries to log if the commit becomes `seq`.
-    /// That uses the request up. After a stop it is as it was.
+    /// Checks the other conditions, and gives the entries to log if the commit becomes `seq`, at
+    /// the time `now` on the partition's clock. That uses the request up. After a stop it is as it was.
     pub fn resolve(
         &mut self,
-        seq: Seq,
+        (seq, now): (Seq, u64),
         is_pooled: bool,
         earlier: &mut impl Earlier,
     ) -> Result<Encoded, Stop> {
@@ -129,7 +133,29 @@ impl Request {
         if self.is_final() {
             return Ok(std::mem::take(&mut self.ops));
         }
-        let mut out = self.ops.blank();
+        // An append nearly always gets the `seq`, so blanks are first filled in as if all did.
+        let mut facts = Facts { seq, now, ahead: BTreeMap::new() };
+        let (out, ahead) = self.resolve_ops(&facts, is_pooled, earlier)?;
+        if ahead.is_empty() || !self.ops.has_blanks {
+            return Ok(out);
+        }
+        facts.ahead = ahead;
+        let (out, ahead) = self.resolve_ops(&facts, is_pooled, earlier)?;
+        if ahead != facts.ahead {
+            let why = "an append cannot go after a key that has the append's own number";
+            return Err(Stop::Failed(CommitError::Invalid(why.into())));
+        }
+        Ok(out)
+    }
+
+    /// The entries, and what [`Facts::ahead`] should have been.
+    fn resolve_ops(
+        &self,
+        facts: &Facts,
+        is_pooled: bool,
+        earlier: &mut impl Earlier,
+    ) -> Result<(Encoded, BTreeMap<u32, Number>), Stop> {
+        let (mut out, mut ahead) = (self.ops.blank(), BTreeMap::new());
         // With `skip_unchanged`: for each shard, whether each of its operations stays.
         let mut stays: BTreeMap<ShardId, VecDeque<bool>> = BTreeMap::new();
         for asked in self.ops.entries() {
@@ -138,7 +164,7 @@ impl Request {
                 continue;
             }
             let shard = asked.shard;
-            let mut entry = Resolving::begin(&mut out, shard, seq, self.skip_unchanged);
+            let mut entry = Resolving::begin(&mut out, shard, facts, self.skip_unchanged);
             for (nth, op) in asked.ops().enumerate() {
                 let is_kept = match op {
                     Asked::Add { key, by }
@@ -152,14 +178,20 @@ impl Request {
                     stays.entry(shard).or_default().push_back(is_kept);
                 }
             }
-            entry.end();
+            ahead.extend(entry.end().into_iter().map(|(nth, number)| ((shard, nth), number)));
         }
+        let ahead = if ahead.is_empty() { BTreeMap::new() } else { out.by_place(&ahead) };
+        out.ahead = match ahead.first_key_value().map(|(op, it)| (*op, u64::try_from(*it))) {
+            None => Ahead::None,
+            Some((op, Ok(number))) if ahead.len() == 1 => Ahead::One { op, number },
+            Some(_) => Ahead::Unknown,
+        };
         if self.skip_unchanged {
             out.retain_in_order(|shard| {
                 stays.get_mut(&shard).and_then(VecDeque::pop_front) == Some(true)
             });
         }
-        Ok(out)
+        Ok((out, ahead))
     }
 
     /// Undoes a [`resolve`](Self::resolve) that gave `encoded`.
@@ -190,22 +222,25 @@ struct Resolving<'a> {
     out: &'a mut Encoded,
     start: usize,
     shard: ShardId,
-    seq: Seq,
+    facts: &'a Facts,
     skip_unchanged: bool,
-    /// The numbers of `seq` or more that the entry has put so far, by prefix.
-    numbers: BTreeMap<&'a [u8], Number>,
+    /// The numbers of the commit's `seq` or more that the entry has put so far, by prefix.
+    numbers: BTreeMap<Vec<u8>, Number>,
+    /// Those above it that its appends have got, with their places in the entry.
+    ahead: Vec<(usize, Number)>,
     /// Made when an operation first reads behind another.
     own: Option<Box<OwnWrites>>,
 }
 
 impl<'a> Resolving<'a> {
-    fn begin(out: &'a mut Encoded, shard: ShardId, seq: Seq, skip_unchanged: bool) -> Self {
-        let start = out.begin_entry();
-        Self { out, start, shard, seq, skip_unchanged, numbers: BTreeMap::new(), own: None }
+    fn begin(out: &'a mut Encoded, shard: ShardId, facts: &'a Facts, skip_unchanged: bool) -> Self {
+        let (start, (numbers, ahead, own)) = (out.begin_entry(), Default::default());
+        Self { out, start, shard, facts, skip_unchanged, numbers, ahead, own }
     }
 
-    fn end(self) {
+    fn end(self) -> Vec<(usize, Number)> {
         self.out.end_entry(self.shard, self.start);
+        self.ahead
     }
 
     /// Logs what `asked` comes to, and says whether that is anything.
@@ -215,14 +250,12 @@ impl<'a> Resolving<'a> {
         asked: Asked<'a>,
         earlier: &mut impl Earlier,
     ) -> Result<bool, Stop> {
-        let Self { shard, seq, skip_unchanged, .. } = *self;
-        if let Asked::Logged(LoggedOp::Put { key, .. }) | Asked::Add { key, .. } = asked
-            && let Some((prefix, number)) = split_number(key).filter(|it| it.1 >= seq.into())
-        {
-            let last = self.numbers.entry(prefix).or_insert(number);
-            *last = number.max(*last);
+        let Self { shard, facts: facts @ &Facts { seq, .. }, skip_unchanged, .. } = *self;
+        if let Asked::Logged(LoggedOp::Put { key, .. }) | Asked::Add { key, .. } = asked {
+            self.note_number(key);
         }
-        let (mut counter, numbered) = ([0; COUNTER_BYTES], &mut Vec::new());
+        let (mut counter, numbered, filled) =
+            ([0; COUNTER_BYTES], &mut Vec::new(), &mut Vec::new());
         let op = match asked {
             Asked::Logged(op) => op,
             Asked::Add { key, by } => {
@@ -234,14 +267,25 @@ impl<'a> Resolving<'a> {
                 let last = earlier.last_number(shard, prefix, seq)?.max(own_last);
                 let number = next_number(shard, prefix, seq, last)?;
                 if number != seq.into() {
-                    self.out.note_ahead(shard, nth, number);
+                    self.ahead.push((nth, number));
                 }
                 *numbered = numbered_key(prefix, number);
                 LoggedOp::put(numbered, value)
             }
+            Asked::PutWith { key, value, blanks } => {
+                *numbered = blanks.fill((key, true), facts, earlier)?;
+                *filled = blanks.fill((value, false), facts, earlier)?;
+                self.note_number(numbered);
+                self.out.is_timed |= blanks.are_timed();
+                LoggedOp::put(numbered, filled)
+            }
         };
         let is_kept = match op {
-            _ if !skip_unchanged || matches!(asked, Asked::Append { .. }) => true,
+            _ if !skip_unchanged
+                || matches!(asked, Asked::Append { .. } | Asked::PutWith { .. }) =>
+            {
+                true
+            }
             LoggedOp::Put { key, value, version: None } => {
                 self.current(key, earlier)? != Some(value)
             }
@@ -254,7 +298,15 @@ impl<'a> Resolving<'a> {
         Ok(is_kept)
     }
 
-    /// The same for an `add` to a group's `rule`, whose [`Tally`] is at `key`.
+    fn note_number(&mut self, key: &[u8]) {
+        if let Some((prefix, number)) = split_number(key).filter(|it| it.1 >= self.facts.seq.into())
+        {
+            let last = self.numbers.entry(prefix.into()).or_insert(number);
+            *last = number.max(*last);
+        }
+    }
+
+    /// As [`take`](Self::take), for an `add` to a group's `rule`, whose [`Tally`] is at `key`.
     fn count_rule(
         &mut self,
         key: &[u8],
@@ -280,7 +332,7 @@ impl<'a> Resolving<'a> {
         key: &[u8],
         earlier: &'b mut impl Earlier,
     ) -> Result<Option<&'b [u8]>, Stop> {
-        let (ops, seq) = (self.out.ops_from(self.start), self.seq);
+        let (ops, seq) = (self.out.ops_from(self.start), self.facts.seq);
         if ops.is_empty() {
             return Ok(earlier.get(self.shard, key, Need::Value)?.map(|stored| stored.value));
         }

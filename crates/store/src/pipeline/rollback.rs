@@ -105,6 +105,8 @@ impl Pipeline {
         self.shared.logs.roll_back(shards, last.head.seq, parts);
         self.hash_tree.write().update(roots);
         self.sequencer.lock().rewind(last);
+        self.shared.clock.rewind(last.head.seq);
+        self.shared.new_timers.rewind(last.head.seq);
     }
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::catalog::Lines;
+use crate::clock::Time;
 use crate::pipeline::{Peers, Pipeline, Role, State};
 use crate::{Cause, Headroom, LogEntry, Seq, ShardId};
 
@@ -155,6 +156,22 @@ impl ReplicaLog {
         // An age counts from when some copy saw the commit saved.
         let ago = ledger.catalog.overview.ages.of(ledger.saved().head.seq);
         self.0.releaser.stamp_saved(&mut ledger, ago);
+    }
+
+    /// What its partition's clock says, for a copy with the same log. It tells nothing before the
+    /// first timer, or while a batch is on its way.
+    pub fn tell_time(&self) -> Option<Time> {
+        let shared = &self.0.shared;
+        let seq = shared.visible.load().seq;
+        Some(Time { micros: shared.clock.tell(seq)?, seq, line: shared.lines.read().of(seq) })
+    }
+
+    /// Takes in what its leader has told, or else a follower.
+    pub fn hear_time(&self, Time { micros, seq, line }: Time, is_leaders: bool) {
+        let shared = &self.0.shared;
+        if shared.visible.load().seq == seq && shared.lines.read().of(seq) == line {
+            shared.clock.hear(seq, micros, is_leaders);
+        }
     }
 
     /// Orders nothing more until [`follow`](Self::follow). Says whether every commit that was

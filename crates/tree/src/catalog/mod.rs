@@ -96,6 +96,8 @@ pub struct Overview {
     pub last_returned: Option<Head>,
     /// The roots at which those runs ended.
     pub landmarks: Landmarks,
+    /// The [`elapsed`](crate::format::batch::Summary::elapsed) of the last batch with commits.
+    pub elapsed: u64,
 }
 
 impl Overview {
@@ -103,6 +105,12 @@ impl Overview {
     pub fn levels(&self) -> Levels {
         let noted = self.note.as_ref().map(|(_, note)| crate::format::note::levels(note));
         if self.replicated { noted.unwrap_or(Levels::LOWEST) } else { Levels::HIGHEST }
+    }
+
+    /// The partition's clock by `ages`, which are this copy's, or 0 if it has not started.
+    pub fn clock(&self, ages: &Ages) -> u64 {
+        let since = ages.of(self.position.head.seq).as_micros() as u64;
+        if self.elapsed == 0 { 0 } else { self.elapsed.saturating_add(since) }
     }
 
     /// The last root that is known to have been returned.
@@ -212,6 +220,7 @@ impl Catalog {
         }
         if position.head.seq > overview.position.head.seq {
             overview.last_returned = Some(overview.returned());
+            overview.elapsed = record.summary.elapsed;
         }
         overview.position = position;
     }

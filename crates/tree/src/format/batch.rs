@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shardroot_types::Ahead;
 
 use super::entry::{self, put_varint, take_varint};
-use super::{BATCH_VERSION, Digest, UNNAMED, Versioned};
+use super::{BATCH_VERSION, Digest, TIMED, UNNAMED, Versioned};
 use crate::catalog::Handover;
 use crate::catalog::RuleChanges;
 use crate::{Head, Receipt, Seq, ShardId};
@@ -44,6 +44,10 @@ pub struct Summary {
     /// alone do not say how a commit's operations were interleaved. With no commits, it may instead
     /// have the two ends of what the batch [`compacts`](Self::compacts).
     pub op_shards: Bytes,
+    /// The partition's [clock](shardroot_types::timers) when its commits were ordered, or 0 until the
+    /// first timer starts that. From format 5 on it is stored after the other fields.
+    #[serde(skip)]
+    pub elapsed: u64,
 }
 
 /// Says that the commits up to `seq` had been saved by a time.
@@ -115,6 +119,13 @@ pub struct Batch {
 }
 
 impl Summary {
+    /// Takes one off the front of `bytes`, which are in format `version`.
+    pub(super) fn take(version: u32, bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (summary, mut rest) = Self::take_as(version, bytes)?;
+        let elapsed = if version >= TIMED { take_varint(&mut rest)? } else { 0 };
+        Some((Self { elapsed, ..summary }, rest))
+    }
+
     /// The last `seq` before the batch.
     pub fn base_seq(&self) -> Seq {
         self.first_seq().saturating_sub(self.skipped).saturating_sub(1)
@@ -189,7 +200,12 @@ impl Batch {
         let lengths: Vec<_> =
             self.parts.iter().map(|part| (part.shard, part.range.len())).collect();
         let mut out = Vec::with_capacity(self.data.len() + self.data.len() / 8 + 128);
-        super::serialize(&(0u8, BATCH_VERSION, &self.summary, lengths), &mut out);
+        match (&self.summary, self.summary.elapsed) {
+            (summary, 0) => super::serialize(&(0u8, BATCH_VERSION, summary, lengths), &mut out),
+            (summary, elapsed) => {
+                super::serialize(&(0u8, TIMED, summary, elapsed, lengths), &mut out);
+            }
+        }
         out.extend_from_slice(&self.data);
         out.into()
     }
@@ -208,7 +224,7 @@ impl Batch {
     /// Reads what [`encode`](Self::encode) wrote, and checks each entry of it.
     pub fn decode(bytes: &Bytes, shards: u32) -> Option<Batch> {
         let (version, rest) = split_version(bytes)?;
-        let (summary, rest) = Summary::take_as(version, rest)?;
+        let (summary, rest) = Summary::take(version, rest)?;
         let (lengths, data): (Vec<(ShardId, usize)>, _) = postcard::take_from_bytes(rest).ok()?;
         let mut parts: Vec<Part> = Vec::with_capacity(lengths.len());
         let mut end = 0usize;

@@ -55,6 +55,13 @@ impl Digest {
                 Op::Backdate { of_shard, first, last, age } => {
                     chain.item(13, *of_shard, age.as_micros() as u64, [first, last]);
                 }
+                Op::DeleteAfter { shard, key, is_appended, after } => {
+                    chain.item(16 + u64::from(*is_appended), *shard, micros(Some(*after)), [key]);
+                }
+                Op::PutWith { shard, key, value, blanks } => {
+                    let blanks = super::seal(blanks).into();
+                    chain.item(15, *shard, 0, [key, value, &blanks]);
+                }
             }
         }
         Digest(chain.0.max(1).to_le_bytes())

@@ -23,8 +23,11 @@ const MAGIC: &[u8; 9] = b"shardroot";
 /// The version of the format that this release writes.
 pub const VERSION: u32 = 5;
 
-/// The last format that changed a batch. Batches name this one, so that earlier peers can read them.
+/// Batches name this format until their partition's clock starts, so that earlier peers can read them.
 const BATCH_VERSION: u32 = 3;
+
+/// The format that gave a batch that clock.
+const TIMED: u32 = 5;
 
 /// The format of a record, a batch or a small file that does not name its own.
 const UNNAMED: u32 = 2;

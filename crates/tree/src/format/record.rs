@@ -1,7 +1,7 @@
 //! A commit record: one batch, and where this store put its parts. It alone decides what exists.
 //!
 //! ```text
-//! record = header  postcard(version, note, summary, parts)  carried copies  zeros to 4 KiB
+//! record = header  postcard(version, note, summary, elapsed, parts)  carried copies  zeros to 4 KiB
 //! header = checksum:u32 body_checksum:u32 body_length:u32 previous:u32
 //!          index:u64 term:u64 seq:u64 vouched:u64
 //! ```
@@ -205,7 +205,7 @@ impl Record {
             _ => postcard::take_from_bytes(body).ok()?,
         };
         let (note, rest) = postcard::take_from_bytes(rest).ok()?;
-        let (summary, rest) = Summary::take_as(version, rest)?;
+        let (summary, rest) = Summary::take(version, rest)?;
         let (parts, copies) = Vec::take_as(version, rest)?;
         let legacy = (version != VERSION).then(|| body[..body.len() - copies.len()].into());
         let record = Record { header, extent, note, summary, parts, legacy };
@@ -223,7 +223,7 @@ impl Record {
         entries: impl Iterator<Item = &'a [u8]>,
         out: &mut Vec<u8>,
     ) {
-        super::serialize(&(VERSION, note, summary, parts), out);
+        super::serialize(&(VERSION, note, summary, summary.elapsed, parts), out);
         for (_, entries) in parts.iter().zip(entries).filter(|(part, _)| part.carried) {
             out.extend_from_slice(entries);
         }

@@ -1,4 +1,4 @@
-//! Format 4 had no [`Landmarks`](catalog::Landmarks).
+//! Format 4 had no [`Landmarks`](catalog::Landmarks), and no clock.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,7 @@ impl From<Overview> for catalog::Overview {
             lines: old.lines,
             last_returned: old.last_returned,
             landmarks: Default::default(),
+            elapsed: 0,
         }
     }
 }

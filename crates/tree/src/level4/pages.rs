@@ -20,12 +20,12 @@ impl Catalog {
     }
 }
 
-/// The landmarks are its last field.
+/// The fields that format 5 has added are its last.
 fn overview(overview: &Overview) -> Vec<u8> {
-    let (mut bytes, mut landmarks) = (Vec::new(), Vec::new());
+    let (mut bytes, mut added) = (Vec::new(), Vec::new());
     serialize(overview, &mut bytes);
-    serialize(&overview.landmarks, &mut landmarks);
-    bytes.strip_suffix(&landmarks[..]).expect("no field has been added since").into()
+    serialize(&(&overview.landmarks, overview.elapsed), &mut added);
+    bytes.strip_suffix(&added[..]).expect("no field has been added since").into()
 }
 
 fn shards(page: &ShardPage) -> Option<Vec<u8>> {

@@ -194,7 +194,7 @@ impl Consumer {
                 }
                 self.news.push("fed a snapshot");
             }
-            Event::Commit { partition, group, mut change } => {
+            Event::Commit { partition, group, mut change, .. } => {
                 let index = index_of(&group.name);
                 let (mirror, seq) = (&mut self.mirrors[index], change.seq);
                 let (before, truth) = tenants[index].commits.get(&seq).expect("no caller's commit");
@@ -224,7 +224,10 @@ impl Consumer {
             Event::Expiry { partition, positions, change } => {
                 for tenant in tenants.iter().filter(|it| positions.contains(it.position)) {
                     let (group, change) = (tenant.group.clone(), change.clone());
-                    self.take_in(Event::Commit { partition, group, change }, tenants);
+                    self.take_in(
+                        Event::Commit { partition, group, change, expired: false },
+                        tenants,
+                    );
                 }
             }
         }

@@ -215,7 +215,7 @@ fn puts_only_records(commit: &Encoded) -> bool {
                 && key.split(|it| *it == b'/').count() == 2
         }
         Asked::Logged(_) => true,
-        Asked::Add { .. } | Asked::Append { .. } => false,
+        Asked::Add { .. } | Asked::Append { .. } | Asked::PutWith { .. } => false,
     })
 }
 

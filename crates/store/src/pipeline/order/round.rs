@@ -77,7 +77,7 @@ impl<'a> Round<'a> {
     /// Judges the parked commits that are ready, and then `queued`.
     pub fn run(mut self, queued: Vec<Pending>) -> Vec<(Reply, Verdict)> {
         self.sequencer.round += 1;
-        self.sequencer.draft.begin(self.sequencer.seq);
+        self.sequencer.draft.begin(self.sequencer.seq, self.pipeline.shared.clock.begin());
         self.verdicts.reserve(queued.len());
         self.unpark();
         let (mut queued, mut left, mut errands) = (queued.into_iter(), None, Vec::new());
@@ -372,7 +372,7 @@ impl<'a> Round<'a> {
             sequencer.load_room.renew(&pipeline.shared, reach)?;
         }
         let encoded = request.resolve(
-            seq,
+            (seq, sequencer.draft.moment.time),
             pipeline.shared.info.is_pooled(),
             &mut CommitReads::new(pipeline, sequencer, reach),
         )?;
@@ -384,6 +384,10 @@ impl<'a> Round<'a> {
         }
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
+        }
+        if encoded.is_timed && pipeline.shared.levels.load().may_have_old_peers() {
+            let why = "timers wait until every node of this partition has been upgraded";
+            return Err(Stop::Failed(CommitError::Invalid(why.into())));
         }
         if encoded.has_puts && pipeline.shared.governor.refuses() {
             pipeline.shared.emit(Event::Full);

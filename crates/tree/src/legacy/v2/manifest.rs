@@ -145,6 +145,7 @@ impl Upgrade<catalog::Overview> for Overview {
             lines: catalog::Lines::default(),
             last_returned: None,
             landmarks: catalog::Landmarks::default(),
+            elapsed: 0,
         }
     }
 }

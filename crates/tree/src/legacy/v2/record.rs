@@ -73,6 +73,7 @@ impl Upgrade<batch::Summary> for Summary {
             clients: self.clients.upgrade(),
             handovers: Vec::new(),
             op_shards,
+            elapsed: 0,
         }
     }
 }

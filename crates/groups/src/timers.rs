@@ -1,0 +1,117 @@
+//! A group's [timers](shardroot_types::timers). These always hold:
+//!
+//! 1. A key never goes early. Time is lost while no copy runs, and while its range is sealed.
+//! 2. By the partition's clock, no linearizable read that begins 100 ms after the deadline shows it.
+//!    If commits stall, such a read waits.
+//! 3. Only a saved delete hides it, so all copies agree and nothing reappears.
+//! 4. Nothing is written until a timer is due, and then only its key's shard and the copy's first.
+
+#[cfg(feature = "host")]
+mod agenda;
+#[cfg(feature = "host")]
+mod timekeeper;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardroot_types::timers::{self, PLACE_DIGITS, QUEUE, Skew};
+use shardroot_types::{Blank, DEEDS_SHARD, Fill, Item, Op, Scan};
+
+#[cfg(feature = "host")]
+pub use self::agenda::Agenda;
+#[cfg(feature = "host")]
+pub use self::timekeeper::{Expiry, Timekeeper};
+use crate::Position;
+use crate::keys::{self, Copy};
+
+/// A timer on a caller's key, as a dump has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Timer {
+    /// The name of the key's lane.
+    pub lane: Bytes,
+    /// As its caller wrote it.
+    pub key: Bytes,
+    /// How long it had still to run, at most.
+    pub left: Duration,
+}
+
+impl Timer {
+    /// The one that is stored as `item`, when its copy's clock has `now`. `None` if it is on an own key.
+    pub fn of(item: &Item, now: u64) -> Option<Self> {
+        let (key, (_, deadline)) = (target(item), timers::split(&item.key)?);
+        let (lane, left) = (keys::lane_of(&key)?.into(), deadline.saturating_sub(now));
+        let key = key.slice(keys::prefix_len(&key)..);
+        Some(Self { lane, key, left: Duration::from_micros(left) })
+    }
+}
+
+/// What the timers of the group `name` begin with.
+pub fn queue(copy: Copy, (position, name): (Position, &[u8])) -> Bytes {
+    copy.own_key(position, name, &QUEUE[1..])
+}
+
+/// All of them.
+pub fn scan(copy: Copy, name: &[u8]) -> Scan {
+    Scan::prefix(copy.first_shard, queue(copy, (Position::of(name), name)))
+}
+
+/// The operation, at `place` in its commit, that has the stored `key` deleted `after` that long. If the
+/// append at the place `appended` is to complete it, `key` is that one's prefix.
+pub fn set(copy: Copy, key: &Bytes, appended: Option<u32>, after: Duration, place: usize) -> Op {
+    let group = keys::group_len(key);
+    let mut own = Vec::with_capacity(group + QUEUE.len() + 2 + PLACE_DIGITS);
+    own.extend(key[..group].iter().chain(&QUEUE).chain(b"--"));
+    keys::put_hex(&mut own, place as u64, PLACE_DIGITS);
+    let (at, value) = (group + QUEUE.len(), key.slice(group..));
+    let deadline = Blank::of_key(at, Fill::Deadline(after, Skew::key(copy.number)));
+    let number = appended.map(|op| Blank::of_value(value.len(), Fill::Number(op)));
+    let blanks = [deadline, Blank::of_key(at + 1, Fill::Seq)].into_iter().chain(number).collect();
+    Op::PutWith { shard: copy.first_shard, key: own.into(), value, blanks }
+}
+
+/// Turns each [`Op::DeleteAfter`] among `ops`, which have stored keys, into its timer.
+pub(crate) fn set_all(copy: Copy, ops: &mut [Op]) -> Result<(), String> {
+    let mut appends = None;
+    for place in 0..ops.len() {
+        let Op::DeleteAfter { key, is_appended, after, .. } = &ops[place] else { continue };
+        timers::check(*after)?;
+        let prefix = |(at, op): (u32, &Op)| match op {
+            Op::Append { prefix, .. } => Some((prefix.clone(), at)),
+            _ => None,
+        };
+        let all = || HashMap::<_, _>::from_iter((0..).zip(&*ops).filter_map(prefix));
+        let appended = match place.checked_sub(1).and_then(|at| prefix((at as u32, &ops[at]))) {
+            _ if !is_appended => None,
+            Some((before, at)) if before == key => Some(at),
+            _ => Some(*appends.get_or_insert_with(all).get(key).ok_or(
+                "a timer is for an appended key, but the commit has no append to that prefix",
+            )?),
+        };
+        ops[place] = set(copy, key, appended, *after, place);
+    }
+    Ok(())
+}
+
+/// The operation of a take that sets the clock of `copy` going from `time`.
+pub(crate) fn resume(copy: Copy, time: u64) -> Op {
+    let (key, value) = (Skew::key(copy.number), Bytes::copy_from_slice(&timers::spell(time)));
+    let blanks = [Blank::of_value(value.len(), Fill::Now)].into();
+    Op::PutWith { shard: DEEDS_SHARD, key, value, blanks }
+}
+
+/// Whether `op` ends a timer that has run out. An erasure ends them by a range.
+pub(crate) fn has_run_out(op: &Op) -> bool {
+    matches!(op, Op::Delete { key, .. } if timers::split(key).is_some())
+}
+
+/// The stored key that `timer` deletes.
+fn target(timer: &Item) -> Bytes {
+    [&timer.key[..keys::group_len(&timer.key)], &timer.value].concat().into()
+}
+
+/// The bound below the timers in `queue` with that `deadline` or a later one.
+#[cfg(feature = "host")]
+fn bound(queue: &[u8], deadline: u64) -> Bytes {
+    [queue, &timers::spell(deadline)].concat().into()
+}

@@ -1,0 +1,340 @@
+//! Keeps the [`Agenda`], and on a leader finds the commits that carry out what is due.
+//!
+//! It learns of timers in two ways: it searches each deed once, and the store tells it of all that are
+//! set from then on. It keeps nothing that cannot be read again.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardroot_store::timers::{self, PLACE_DIGITS, QUEUE};
+use shardroot_store::{Bytes, Commit, Error, Expect, Item, Result, Scan, Seq, Store};
+
+use super::agenda::{Agenda, Queue};
+use super::{bound, target};
+use crate::keys::{self, Copy};
+use crate::records::{Part, Saved, Survey};
+
+/// The most timers that one commit ends: in a queue's first turn, and while it is behind. So a flood in
+/// many groups holds up another's for little, and other groups' commits never wait for long.
+const TURNS: [usize; 2] = [32, 256];
+/// How many are read first. Most looks find one that is due, and the next.
+const GLANCE: usize = 4;
+/// A slice takes no further queue once it has so many timers, and each look counts for some.
+const SLICE: usize = 1024;
+const LOOK: usize = 4;
+/// The most seeks of a search in one slice.
+const SEEKS: usize = 512;
+/// A follower looks at a queue so many microseconds after it fell due, when its leader should be done.
+const FOLLOWERS_WAIT: u64 = 45_000;
+
+/// See the [module](self).
+pub struct Timekeeper {
+    agenda: Arc<Agenda>,
+    /// See [`Store::opening`].
+    opening: Option<u64>,
+    /// The queues that are neither behind nor in an [`Expiry`], by when they are due on the partition's clock.
+    waiting: BTreeSet<(u64, Bytes)>,
+    /// They take turns.
+    behind: VecDeque<Bytes>,
+    /// The deeds that are still to be searched, each with where that goes on.
+    unsearched: VecDeque<(Saved<Part>, Bytes)>,
+    /// The `seq` of the last survey.
+    surveyed: Option<Seq>,
+    /// When the first queue in an `Expiry` fell due.
+    expiring: Option<u64>,
+    /// The last slice had no room for all the queues that were due.
+    is_cut_short: bool,
+}
+
+/// A commit that deletes some of one group's keys and their timers.
+pub struct Expiry {
+    /// It depends on the deed and on those timers, so it may be made at any time.
+    pub commit: Commit,
+    queue: Bytes,
+    /// What is left once it is saved.
+    rest: Option<Queue>,
+}
+
+impl Timekeeper {
+    /// One that keeps `agenda`.
+    pub fn new(agenda: Arc<Agenda>) -> Self {
+        let (opening, waiting, behind, unsearched, surveyed, expiring) = Default::default();
+        Self {
+            agenda,
+            opening,
+            waiting,
+            behind,
+            unsearched,
+            surveyed,
+            expiring,
+            is_cut_short: false,
+        }
+    }
+
+    /// Does a slice of work. Only if it `leads` does it give expiries, which must all be
+    /// [settled](Self::settle) before the next. One queue's failure holds up no other.
+    pub fn tend(&mut self, store: &Store, survey: &Survey, leads: bool) -> Vec<Result<Expiry>> {
+        if self.opening != Some(store.opening()) {
+            self.agenda.begin(store);
+            *self = Self { opening: Some(store.opening()), ..Self::new(self.agenda.clone()) };
+        }
+        assert!(self.expiring.is_none(), "the last slice was settled");
+        let Some(now) = store.clock() else { return Vec::new() };
+        store.take_new_timers(|new| {
+            if new.is_none() {
+                self.agenda.known.write().searched.clear();
+                self.unsearched.clear();
+                self.surveyed = None;
+            }
+            self.follow(survey);
+            new.into_iter().flatten().for_each(|it| self.note(survey, it.queue, it.deadline));
+            self.publish();
+        });
+        let mut found = Vec::from_iter(self.search(store, survey).err().map(Err));
+
+        let now = if leads { now } else { now.saturating_sub(FOLLOWERS_WAIT) };
+        let (mut spent, mut turns_behind) = (0, self.behind.len());
+        while spent < SLICE && self.waiting.first().is_some_and(|it| it.0 <= now) {
+            let (_, queue) = self.waiting.pop_first().expect("it has a first");
+            found.extend(self.turn(store, survey, (queue, leads.then_some(TURNS[0])), &mut spent));
+        }
+        self.is_cut_short = spent >= SLICE;
+        spent = spent.min(SLICE - 1);
+        while spent < SLICE && turns_behind > 0 {
+            let queue = self.behind.pop_front().expect("they were counted");
+            found.extend(self.turn(store, survey, (queue, leads.then_some(TURNS[1])), &mut spent));
+            turns_behind -= 1;
+        }
+        self.publish();
+        found
+    }
+
+    /// Takes back all of a slice's expiries, each with whether its commit is known to be saved.
+    pub fn settle(&mut self, survey: &Survey, ended: impl IntoIterator<Item = (Expiry, bool)>) {
+        for (Expiry { queue, rest, .. }, is_saved) in ended {
+            if is_saved { self.place(survey, queue, rest) } else { self.put_behind(queue) }
+        }
+        self.expiring = None;
+        self.publish();
+    }
+
+    /// How long it has nothing to do, unless new timers come. Those run for a second at least.
+    pub fn rest(&self, store: &Store) -> Duration {
+        let next =
+            self.waiting.first().zip(store.clock()).map(|(it, now)| it.0.saturating_sub(now));
+        match self.behind.is_empty() && self.unsearched.is_empty() {
+            true => next.map_or(Duration::MAX, Duration::from_micros),
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Whether its last slice has left work that a leader should not put off.
+    pub fn is_behind(&self) -> bool {
+        self.is_cut_short || !self.behind.is_empty()
+    }
+
+    /// How long ago the oldest timer that it knows of fell due.
+    pub fn lateness(&self, store: &Store, survey: &Survey) -> Duration {
+        let known = self.agenda.known.read();
+        let behind = self.behind.iter().map(|it| on_partition(survey, it, known.queues[it].due));
+        let due = behind.chain(self.waiting.first().map(|it| it.0)).min();
+        Duration::from_micros(
+            due.zip(store.clock()).map_or(0, |(due, now)| now.saturating_sub(due)),
+        )
+    }
+
+    /// Takes in the deeds of `survey`. A queue that has left is forgotten when it falls due.
+    fn follow(&mut self, survey: &Survey) {
+        if self.surveyed.replace(survey.seq) == Some(survey.seq) {
+            return;
+        }
+        let deeds = BTreeSet::from_iter(survey.deeds().map(name_of));
+        let searched = &mut self.agenda.known.write().searched;
+        searched.retain(|it| deeds.contains(it));
+        self.unsearched.retain(|it| deeds.contains(&name_of(&it.0)));
+        for deed in survey.deeds().filter(|it| !searched.contains(&name_of(it))) {
+            if self.unsearched.iter().all(|it| it.0 != *deed) {
+                self.unsearched.push_back((deed.clone(), Bytes::new()));
+            }
+        }
+    }
+
+    /// Goes on looking for each group's first timer, with two seeks a group.
+    fn search(&mut self, store: &Store, survey: &Survey) -> Result<()> {
+        for _ in 0..SEEKS {
+            let Some((deed, mut start)) = self.unsearched.pop_front() else { break };
+            let Part { copy, positions, .. } = &deed.value;
+            let spans = positions.intervals().map(|it| copy.span(copy.first_shard, it));
+            let Some(span) = spans.into_iter().find(|it| it.end.as_ref() > Some(&start)) else {
+                self.agenda.known.write().searched.insert(name_of(&deed));
+                continue;
+            };
+            let first = match store.scan(span.clone().resume(start.clone()).limit(1)) {
+                Ok(mut page) => page.entries.pop(),
+                Err(error) => {
+                    self.unsearched.push_back((deed, start));
+                    return Err(error);
+                }
+            };
+            start =
+                first.as_ref().map_or(span.end.expect("a span ends"), |Item { key, .. }| {
+                    let group = &key[..keys::group_len(key)];
+                    let queue = [group, &QUEUE].concat();
+                    // Both `!` and `/` lie below `0`, and no byte of a name does.
+                    if *key < queue { queue } else { [group, b"0"].concat() }.into()
+                });
+            if let Some((queue, deadline)) = first.as_ref().and_then(|it| timers::split(&it.key)) {
+                self.note(survey, Bytes::copy_from_slice(queue), deadline);
+            }
+            self.unsearched.push_front((deed, start));
+        }
+        Ok(())
+    }
+
+    /// Takes in that `queue` has a timer with that `deadline`.
+    fn note(&mut self, survey: &Survey, queue: Bytes, deadline: u64) {
+        // A later deed is searched, and its skew is not known yet.
+        if deed_of(survey, &queue).is_none() {
+            return;
+        }
+        let before = self.agenda.known.read().queues.get(&queue).copied();
+        match before {
+            Some(before) if before.due <= deadline => {}
+            Some(Queue { is_behind: true, .. }) => {
+                let earlier = Queue { due: deadline, is_behind: true };
+                self.agenda.known.write().queues.insert(queue, earlier);
+            }
+            _ => {
+                if let Some(Queue { due, .. }) = before {
+                    self.waiting.remove(&(on_partition(survey, &queue, due), queue.clone()));
+                }
+                self.place(survey, queue, Some(Queue { due: deadline, is_behind: false }));
+            }
+        }
+    }
+
+    /// Looks at `queue`, and ends at `most` so many of its timers.
+    fn turn(
+        &mut self,
+        store: &Store,
+        survey: &Survey,
+        (queue, most): (Bytes, Option<usize>),
+        spent: &mut usize,
+    ) -> Option<Result<Expiry>> {
+        *spent += LOOK;
+        let Some(deed) = deed_of(survey, &queue) else {
+            self.place(survey, queue, None);
+            return None;
+        };
+        let (copy, from) = (deed.value.copy, self.agenda.known.read().queues[&queue].due);
+        let all = Scan::prefix(copy.first_shard, queue.clone()).resume(bound(&queue, from));
+        let (due, rest) = match read_due(store, survey, (copy, all), most) {
+            Ok(found) => found,
+            Err(error) => {
+                self.put_behind(queue);
+                return Some(Err(error));
+            }
+        };
+        if due.is_empty() {
+            self.place(survey, queue, rest);
+            return None;
+        }
+        *spent += due.len();
+        self.expiring = self.expiring.into_iter().chain([on_partition(survey, &queue, from)]).min();
+        let commit = Commit::new().under(deed.value.key(), deed.version);
+        let commit = due.into_iter().fold(commit, |commit, timer| end(commit, copy, timer));
+        Some(Ok(Expiry { commit, queue, rest }))
+    }
+
+    /// Says how a `queue` stands that is in neither line.
+    fn place(&mut self, survey: &Survey, queue: Bytes, state: Option<Queue>) {
+        let queues = &mut self.agenda.known.write().queues;
+        let Some(state) = state else {
+            queues.remove(&queue);
+            return;
+        };
+        queues.insert(queue.clone(), state);
+        match state.is_behind {
+            true => self.behind.push_back(queue),
+            false => _ = self.waiting.insert((on_partition(survey, &queue, state.due), queue)),
+        }
+    }
+
+    fn put_behind(&mut self, queue: Bytes) {
+        self.agenda.known.write().queues.get_mut(&queue).expect("it is known").is_behind = true;
+        self.behind.push_back(queue);
+    }
+
+    fn publish(&self) {
+        let through = self.unsearched.iter().map(|it| it.0.version - 1).chain(self.surveyed).min();
+        let due = self.waiting.first().map(|it| it.0).into_iter().chain(self.expiring).min();
+        let calm_until = if self.behind.is_empty() { due.unwrap_or(u64::MAX) } else { 0 };
+        self.agenda.publish(through.unwrap_or(0), calm_until);
+    }
+}
+
+/// At `most` so many of the timers in `rest` that are due, and how their queue stands without them. A
+/// follower takes none.
+fn read_due(
+    store: &Store,
+    survey: &Survey,
+    (copy, mut rest): (Copy, Scan),
+    most: Option<usize>,
+) -> Result<(Vec<Item>, Option<Queue>)> {
+    let (most, wait) = most.map_or((0, FOLLOWERS_WAIT), |most| (most, 0));
+    let (mut due, mut limit) = (Vec::<Item>::new(), GLANCE.min(most + 1));
+    loop {
+        let page = store.scan(rest.clone().limit(limit))?;
+        let now = store.clock().ok_or_else(Error::closed)?.saturating_sub(wait);
+        let now = survey.skew(copy).to_copy(now);
+        for timer in page.entries {
+            let deadline = deadline_of(&timer)?;
+            if deadline > now {
+                return Ok((due, Some(Queue { due: deadline, is_behind: false })));
+            } else if due.len() == most {
+                // One commit's keys go together, unless they are too many for any turn.
+                let whole = due.partition_point(|it| setting(it) != setting(&timer));
+                due.truncate(if whole > 0 || most < TURNS[1] { whole } else { most });
+                return Ok((due, Some(Queue { due: deadline, is_behind: true })));
+            }
+            due.push(timer);
+        }
+        let Some(cursor) = page.cursor else { return Ok((due, None)) };
+        (rest, limit) = (rest.resume(cursor), (8 * limit).min(most + 1 - due.len()));
+    }
+}
+
+/// Adds what deletes `timer` and its key. An erasure, or another leader, may have ended it first.
+fn end(commit: Commit, copy: Copy, timer: Item) -> Commit {
+    let key = target(&timer);
+    let stem = keys::split(&key).map_or(&[][..], |(_, stored)| stored.stem);
+    let commit = commit.when(copy.first_shard, timer.key.clone(), Expect::Present);
+    commit.delete(copy.shard_of(keys::hash(stem)), key).delete(copy.first_shard, timer.key)
+}
+
+fn deadline_of(timer: &Item) -> Result<u64> {
+    let why = || Error::Invalid("a timer cannot be read by this release: use a newer one".into());
+    timers::split(&timer.key).map(|it| it.1).ok_or_else(why)
+}
+
+/// What the timers share that one commit has set for one time.
+fn setting(timer: &Item) -> &[u8] {
+    &timer.key[..timer.key.len() - PLACE_DIGITS]
+}
+
+fn name_of(deed: &Saved<Part>) -> (Bytes, Seq) {
+    (deed.value.key(), deed.version)
+}
+
+fn deed_of<'a>(survey: &'a Survey, queue: &[u8]) -> Option<&'a Saved<Part>> {
+    let (copy, keys::Stored { position, .. }) = keys::split(queue)?;
+    let mut parts = survey.parts.iter().filter(|it| it.value.copy.number == copy);
+    parts.find(|it| survey.serves(&it.value) && it.value.positions.contains(position))
+}
+
+/// When the partition's clock reaches a `deadline` of `queue`.
+fn on_partition(survey: &Survey, queue: &[u8], deadline: u64) -> u64 {
+    let skew = keys::split(queue).and_then(|(copy, _)| survey.skews.get(&copy).copied());
+    skew.unwrap_or_default().to_partition(deadline)
+}

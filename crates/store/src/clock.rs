@@ -1,0 +1,142 @@
+//! The partition's clock, by which [timers](shardroot_types::timers) fall due.
+//!
+//! Each batch has the time at which it was ordered, and a copy counts on from the last that it has
+//! heard of, by its monotonic clock. So since any batch in its log it has counted no more than has
+//! really passed, and no timer of that batch is early. For that it must go *back* when a new leader
+//! has lost time. Between batches, copies with the same log tell each other what they have counted.
+//!
+//! It stands at 0 until the first timer, and costs nothing until then.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::Seq;
+use crate::format::batch::Summary;
+
+const STOPPED: i64 = i64::MIN;
+/// The most that news may be taken to have been held up, in microseconds. Fresh news comes sooner.
+const MOST_DELAY: u64 = 500_000;
+/// Two machines' clocks differ by less than one part in so many.
+const DRIFT: u64 = 1000;
+
+pub(crate) struct Clock {
+    machine: Arc<dyn crate::env::Clock>,
+    /// What it has more than the machine's clock.
+    offset: AtomicI64,
+    /// How much earlier news of this term has shown that the last was held up.
+    delay: AtomicU64,
+    last: Mutex<Last>,
+}
+
+/// What it last went by.
+struct Last {
+    /// The last commit that was ordered. There is none while a batch is being drafted.
+    seq: Option<Seq>,
+    term: u64,
+    heard_at: u64,
+}
+
+/// The time of a batch that is being drafted.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Moment {
+    pub time: u64,
+    at: u64,
+}
+
+/// One copy's reading of the clock, and the last commit in its log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Time {
+    pub(crate) micros: u64,
+    pub(crate) seq: Seq,
+    pub(crate) line: u64,
+}
+
+impl Clock {
+    /// One that has `time` now, and whose log ends at `seq`.
+    pub fn new(machine: Arc<dyn crate::env::Clock>, time: u64, seq: Seq) -> Self {
+        let last = Mutex::new(Last { seq: Some(seq), term: 0, heard_at: 0 });
+        let clock = Self { machine, offset: STOPPED.into(), delay: 0.into(), last };
+        clock.set(time, clock.ticks());
+        clock
+    }
+
+    /// The time, unless it has not started.
+    pub fn now(&self) -> Option<u64> {
+        let offset = Some(self.offset.load(SeqCst)).filter(|it| *it != STOPPED)?;
+        Some(self.ticks().saturating_add_signed(offset))
+    }
+
+    /// What the leader's is likely to have. It may be ahead, so nothing may be deleted by it.
+    pub fn leaders(&self) -> Option<u64> {
+        self.now().map(|now| now + self.delay.load(SeqCst))
+    }
+
+    /// Gives the time of the next batch. It takes no other copy's word until [`end`](Self::end).
+    pub fn begin(&self) -> Moment {
+        self.last.lock().seq = None;
+        self.delay.store(0, SeqCst);
+        let (offset, at) = (self.offset.load(SeqCst), self.ticks());
+        Moment { time: at.saturating_add_signed(offset).max(1), at }
+    }
+
+    /// Says that the log now ends at `seq`, and gives the batch's [`Summary::elapsed`].
+    pub fn end(&self, moment: Moment, seq: Seq, is_needed: bool) -> u64 {
+        let mut last = self.last.lock();
+        let runs = is_needed || self.offset.load(SeqCst) != STOPPED;
+        let elapsed = if runs { moment.time } else { 0 };
+        self.set(elapsed, moment.at);
+        last.seq = Some(seq);
+        elapsed
+    }
+
+    /// Takes in a leader's batch of `term`.
+    pub fn follow(&self, summary: &Summary, term: u64) {
+        let mut last = self.last.lock();
+        if summary.commits > 0 {
+            self.go_by(&mut last, summary.elapsed);
+        }
+        last.seq = Some(summary.head.seq);
+        if std::mem::replace(&mut last.term, term) != term {
+            self.delay.store(0, SeqCst);
+        }
+    }
+
+    /// Says that the batches after `seq` are gone. It had counted no more than was right for the others.
+    pub fn rewind(&self, seq: Seq) {
+        self.last.lock().seq = Some(seq);
+    }
+
+    /// Its time, if that holds for a log which ends at `seq`.
+    pub fn tell(&self, seq: Seq) -> Option<u64> {
+        let last = self.last.lock();
+        self.now().filter(|_| last.seq == Some(seq))
+    }
+
+    /// Takes what another copy has [told](Self::tell) of the same history. A follower goes by its
+    /// leader, and a leader only makes up for time that it has lost.
+    pub fn hear(&self, seq: Seq, time: u64, is_leaders: bool) {
+        let mut last = self.last.lock();
+        if last.seq == Some(seq) && self.now().is_some_and(|now| is_leaders || time > now) {
+            self.go_by(&mut last, time);
+        }
+    }
+
+    fn go_by(&self, last: &mut Last, time: u64) {
+        let (expected, at) = (self.leaders().unwrap_or(0), self.ticks());
+        let drift = at.saturating_sub(std::mem::replace(&mut last.heard_at, at)).div_ceil(DRIFT);
+        self.delay.store(expected.saturating_sub(time + drift).min(MOST_DELAY), SeqCst);
+        self.set(time, at);
+    }
+
+    fn set(&self, time: u64, at: u64) {
+        let offset = time.checked_signed_diff(at).filter(|_| time > 0);
+        self.offset.store(offset.unwrap_or(STOPPED), SeqCst);
+    }
+
+    fn ticks(&self) -> u64 {
+        self.machine.monotonic().as_micros() as u64
+    }
+}

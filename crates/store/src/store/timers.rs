@@ -1,0 +1,32 @@
+//! What a node needs to carry out its groups' [timers](shardroot_types::timers).
+
+use crate::{NewTimer, Store};
+
+impl Store {
+    /// The partition's clock, unless no timer has started it. A timer that was read before this call
+    /// is due if its deadline is no later. The clock may go back, so the other order proves nothing.
+    pub fn clock(&self) -> Option<u64> {
+        self.core.clock.now()
+    }
+
+    /// What the leader's is likely to say. It may be ahead, so only reads may wait by it.
+    pub fn leaders_clock(&self) -> Option<u64> {
+        self.core.clock.leaders()
+    }
+
+    /// Gives `take` the timers that saved commits have set since the last call, or none if they were
+    /// too many to keep. Only one thread may call this.
+    pub fn take_new_timers(&self, take: impl FnOnce(Option<Vec<NewTimer>>)) {
+        self.core.new_timers.hand_over(self.head().seq, take);
+    }
+
+    /// On the partition's clock, no timer that has yet to be taken so is due before this.
+    pub fn earliest_new_timer(&self) -> u64 {
+        self.core.new_timers.earliest()
+    }
+
+    /// Tells this open of the store from every other.
+    pub fn opening(&self) -> u64 {
+        self.core.table_seed
+    }
+}
