@@ -151,3 +151,15 @@ tests:
           - exp_labels: {job: shardroot, instance: a, severity: ticket}
             exp_annotations:
               summary: "A revocation list of a is past its next update, and may lack revocations. Renew it."
+  - name: Timers fall behind
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_expiry_late_seconds{job="shardroot",instance="a",partition="0"}', values: "9 0 30+60x3"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: ShardrootExpiryLate, exp_alerts: []}
+      - eval_time: 4m
+        alertname: ShardrootExpiryLate
+        exp_alerts:
+          - exp_labels: {job: shardroot, partition: "0", severity: page}
+            exp_annotations:
+              summary: "Timers of partition 0 are late, so their groups' reads wait. Its leader's log says why."

@@ -120,6 +120,13 @@ groups:
           summary: "A reader pins over 5% of the disk of {{ $labels.instance }}. Look for a stuck dump or backup."
 
       # The highest, since a node that has just started knows of no age beyond its own.
+      - alert: ShardrootExpiryLate
+        expr: max by (job, partition) (shardroot_expiry_late_seconds) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Timers of partition {{ $labels.partition }} are late, so their groups' reads wait. Its leader's log says why."
+
       - alert: ShardrootBackupOverdue
         expr: max by (job, partition) (shardroot_backup_age_seconds / shardroot_backup_period_seconds) > 3
         for: 5m

@@ -43,6 +43,7 @@ def test_the_start_page_deploys_serves_replaces_and_restores(tmp_path):
     later = [
         blocks("concepts/groups.md", "sh")[0],
         blocks("building/retention.md", "sh")[0],
+        blocks("building/timers.md", "sh")[0],
         f"shardroot apply --addr ANY <<'END'\n{blocks('reference/cli.md', 'json')[0]}END\n",
         f"python3 <<'END'\n{blocks('building/python.md', 'python')[0]}END\n",
     ]
@@ -61,3 +62,5 @@ def test_the_start_page_deploys_serves_replaces_and_restores(tmp_path):
     assert (load["loaded"], load["unchanged"]) == (6, 0)
     assert [entry["value"] for entry in page["entries"]] == ["hi", "lunch?"]
     assert sum(line.endswith(" b'hi'") for line in lines[end:]) == 3
+    assert sum('"see you"' in line for line in lines[end:]) == 1
+    assert not any("the code is" in line for line in lines[end:])

@@ -256,3 +256,21 @@ test("the chat example runs on the package, installed outside the checkout", asy
   const stdout = await call(process.execPath, "chat.mjs", (await serve(t)).addr);
   assert.match(stdout, /pushed: hi\n(.|\n)*unread: 2\n/);
 });
+
+test("timers delete their keys, and a feed names those", async (t) => {
+  const size = ["--partitions", "1", "--replicas", "1", "--shards", "16", "--groups"];
+  const [{ addr }] = (await start(t, "cluster", "up", "--dir", folder(), ...size)).nodes;
+  const [acme, expiry] = [connect(t, addr).group("acme"), { expireAfterMs: 1000 }];
+  assert.throws(() => new Commit().put("c", "k", "", { expireAfter: 1000 }), TypeError);
+  const feed = acme.follow();
+  await feed.next();
+  const commit = new Commit().append("c", "m/", "hi", expiry).put("c", "k", "", expiry);
+  const { appended } = await acme.commit(commit.delete("c", "read", { afterMs: 1000 }));
+  for await (const { events } of feed) {
+    const gone = events.flatMap((it) => it.ops).filter(([, op]) => op.expired);
+    if (gone.length === 0) continue;
+    assert.equal(`${gone.map(([, op]) => op.key)}`, `${appended[0]},k,read`);
+    break;
+  }
+  assert.deepEqual(texts(await acme.scan({ lane: "c" })), []);
+});

@@ -18,8 +18,16 @@ use crate::{Error, Place, Result, Target, Work};
 const COMMIT_BYTES: usize = 8 << 20;
 const OP_BYTES: usize = 256;
 
+/// Some shards of a backup.
+pub struct Extracted {
+    /// It has no others, so its root, ages and clock are not the store's.
+    pub snapshot: Snapshot,
+    /// What the partition's clock has reached at least, if a timer had started it.
+    pub clock: Option<u64>,
+}
+
 /// Builds a scratch store in the empty `dir`, whose `shards` have the keys, values and versions that they
-/// had at `target`. It has no others, so its root and ages are not the store's.
+/// had at `target`.
 ///
 /// It reads those shards' files, and all history between the backup before `target` and that.
 pub fn extract(
@@ -28,13 +36,14 @@ pub fn extract(
     shards: Range<ShardId>,
     dir: &Path,
     work: &Work,
-) -> Result<Snapshot> {
+) -> Result<Extracted> {
     let (numbers, stock) = (Numbers::list(place)?, Stock::list(place)?);
     let Route { head, covering, base, history } = Route::find(place, &numbers, &stock, target)?;
     let Contents { image, blobs } = match base {
         Some(base) => base.contents(place, &stock)?,
         None => Contents { image: Image::empty(covering.info), blobs: <_>::default() },
     };
+    let mut clock = image.clock();
     let (contents, env) = (Contents { image: image.only(shards.clone()), blobs }, Env::os(dir));
     work.run(|meter| install(place, &contents, &env, meter))?;
 
@@ -46,6 +55,9 @@ pub fn extract(
     };
     for (_, run) in history.iter().flat_map(|history| history.runs_to(head.seq)) {
         for (batch, _) in read_run(place, run, covering.info.shards)? {
+            if batch.summary.commits > 0 && batch.summary.first_seq() <= head.seq {
+                clock = batch.summary.elapsed;
+            }
             let changes = changes_of(&batch);
             for mut change in
                 changes.ok_or_else(|| Error::damaged(run.pack, "a batch is not whole"))?
@@ -64,5 +76,6 @@ pub fn extract(
     }
     save(draft)?;
     store.close()?;
-    Ok(Snapshot::durable(env, <_>::default())?)
+    let snapshot = Snapshot::durable(env, <_>::default())?;
+    Ok(Extracted { snapshot, clock: (clock > 0).then_some(clock) })
 }

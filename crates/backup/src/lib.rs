@@ -68,7 +68,7 @@ pub use ages::age_backups;
 pub use backup::{Made, Scope, backup, backup_checked, backup_latest, backup_rival};
 pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
 pub use error::{Error, Result};
-pub use extract::extract;
+pub use extract::{Extracted, extract};
 pub use fork::expect_no_fork;
 pub use key::{Keys, rekey};
 pub use latest::{Latest, Look};

@@ -40,6 +40,7 @@ mod window;
 use std::time::Duration;
 
 pub use shardroot_groups::feed::{ALL_LANES, Entries, Event, PoolCursor};
+pub use shardroot_groups::timers::Timer;
 pub use shardroot_groups::{Position, Positions};
 pub use shardroot_types::{Ahead, Appends, Change, Cursor, Group, Letter, Proof, Selection};
 pub use shardroot_types::{

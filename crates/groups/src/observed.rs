@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardroot_store::observer::Snapshot;
+use shardroot_store::timers::Skew;
 use shardroot_store::{Answer, DEEDS_SHARD, Error, Group, Item, Read, Result, Scan, Seq};
 
 use crate::keeper::{DEPARTED, decided_key};
 use crate::keys;
 use crate::records::{Part, Pass, Saved, Site, Stage, State, Survey, decode};
+use crate::timers::{self, Timer};
 use crate::{Letters, Outbox, Position, Positions, Translator};
 
 /// The groups of one store at one root.
@@ -30,6 +32,8 @@ pub struct Entry {
     pub item: Item,
     /// That of its copy.
     pub tenure: Seq,
+    /// If it stands for a timer on that key, and so has no value: how long that had still to run.
+    pub timer: Option<Duration>,
 }
 
 impl Observed {
@@ -112,7 +116,13 @@ impl Observed {
         Ok(answers)
     }
 
-    /// The keys of the lanes that `group` lists, or of all its lanes. With no group, those of every one.
+    /// How far the clock of `part` is ahead of its partition's.
+    pub fn skew(&self, part: &Part) -> Skew {
+        self.survey.skew(part.copy)
+    }
+
+    /// The keys of the lanes that `group` lists, or of all its lanes, and then their timers. With no
+    /// group, those of every one.
     /// That is refused while some may be served nowhere, unless sealed copies are shown.
     pub fn entries(&self, group: Option<&Group>) -> Result<impl Iterator<Item = Result<Entry>>> {
         let mut scans = Vec::new();
@@ -135,7 +145,11 @@ impl Observed {
                 }
             }
         }
-        Ok(scans.into_iter().flat_map(|(part, scans)| entries(&self.snapshot, part, scans)))
+        let (clock, group) = (self.snapshot.clock(), group.cloned());
+        Ok(scans.into_iter().flat_map(move |(part, scans)| {
+            let now = clock.map(|now| self.skew(&part.value).to_copy(now));
+            entries((&self.snapshot, now), part, group.clone(), scans)
+        }))
     }
 
     /// The outboxes of `group`, or of every one, that have letters, waiting or kept.
@@ -254,29 +268,53 @@ impl Observed {
 }
 
 impl Entry {
-    /// What [`Observed::entries`] gives of `group`, from a `snapshot` that has only the shards of its `part`.
+    /// What [`Observed::entries`] gives of `group`, from a `snapshot` that has only the shards of its
+    /// `part`, whose clock had the time `now` if it had started.
     pub fn all_of(
-        snapshot: &Snapshot,
+        (snapshot, now): (&Snapshot, Option<u64>),
         part: &Saved<Part>,
         group: &Group,
     ) -> Result<impl Iterator<Item = Result<Self>>> {
         group.check().map_err(Error::Invalid)?;
-        Ok(entries(snapshot, part, part.value.copy.scans(group)))
+        Ok(entries((snapshot, now), part, Some(group.clone()), part.value.copy.scans(group)))
     }
 }
 
-/// A group's own keys are in no lane, and are left out.
+/// `scans` are those of `group`, or else of whole positions. Of own keys, only timers are given.
 fn entries(
-    snapshot: &Snapshot,
+    (snapshot, now): (&Snapshot, Option<u64>),
     part: &Saved<Part>,
+    group: Option<Group>,
     scans: Vec<Scan>,
 ) -> impl Iterator<Item = Result<Entry>> {
-    let entry = |item: Item| {
-        let spelled = item.key.slice_ref(item.key.split(|&byte| byte == b'/').nth(1)?);
-        let (group, lane) = (keys::group_in(&spelled)?.1, keys::lane_of(&item.key)?.into());
-        let key = item.key.slice(keys::prefix_len(&item.key)..);
-        Some(Entry { group, lane, item: Item { key, ..item }, tenure: part.tenure()? })
+    let name = |key: &Bytes| {
+        let start = key.iter().position(|byte| *byte == b'/')? + 1;
+        Some(keys::group_in(&key.slice(start..keys::group_len(key)))?.1)
     };
-    let items = scans.into_iter().flat_map(|scan| snapshot.items(scan));
-    items.filter_map(move |item| item.map(entry).transpose())
+    let entry = move |item: Item| {
+        let (lane, group) = (keys::lane_of(&item.key)?.into(), name(&item.key)?);
+        let key = item.key.slice(keys::prefix_len(&item.key)..);
+        Some(Entry { group, lane, item: Item { key, ..item }, tenure: part.tenure()?, timer: None })
+    };
+    let copy = part.value.copy;
+    let queues = match &group {
+        _ if now.is_none() => Vec::new(),
+        Some(group) => vec![timers::scan(copy, &group.name)],
+        None => scans.iter().filter(|it| it.shard == copy.first_shard).cloned().collect(),
+    };
+    let timer = move |stored: Item| {
+        let is_wanted = |it: &Timer| group.as_ref().is_none_or(|group| it.is_in(group));
+        let Timer { lane, key, left } = Timer::of(&stored, now?).filter(is_wanted)?;
+        let item = Item { key, value: Bytes::new(), version: stored.version };
+        Some(Entry {
+            group: name(&stored.key)?,
+            lane,
+            item,
+            tenure: part.tenure()?,
+            timer: Some(left),
+        })
+    };
+    let items = |scans: Vec<Scan>| scans.into_iter().flat_map(|scan| snapshot.items(scan));
+    let entries = items(scans).filter_map(move |item| item.map(entry).transpose());
+    entries.chain(items(queues).filter_map(move |item| item.map(&timer).transpose()))
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardroot_types::timers::{self, PLACE_DIGITS, QUEUE, Skew};
-use shardroot_types::{Blank, DEEDS_SHARD, Fill, Item, Op, Scan};
+use shardroot_types::{Blank, DEEDS_SHARD, Fill, Group, Item, Op, Scan};
 
 #[cfg(feature = "host")]
 pub use self::agenda::Agenda;
@@ -37,9 +37,14 @@ pub struct Timer {
 }
 
 impl Timer {
+    /// Whether it is in a lane that `group` lists, or that lists none.
+    pub fn is_in(&self, group: &Group) -> bool {
+        group.lanes.is_empty() || group.lanes.contains(&self.lane)
+    }
+
     /// The one that is stored as `item`, when its copy's clock has `now`. `None` if it is on an own key.
     pub fn of(item: &Item, now: u64) -> Option<Self> {
-        let (key, (_, deadline)) = (target(item), timers::split(&item.key)?);
+        let ((_, deadline), key) = (timers::split(&item.key)?, target(item));
         let (lane, left) = (keys::lane_of(&key)?.into(), deadline.saturating_sub(now));
         let key = key.slice(keys::prefix_len(&key)..);
         Some(Self { lane, key, left: Duration::from_micros(left) })

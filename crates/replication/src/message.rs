@@ -102,7 +102,10 @@ pub(crate) enum Body {
     /// The leader asks this follower to take over at once.
     TakeOver,
     /// The sender's reading of the partition's clock. There is none before level 5.
-    Time(shardroot_store::Time),
+    Time {
+        time: shardroot_store::Time,
+        leads: bool,
+    },
 }
 
 /// What a follower can take.
@@ -263,7 +266,7 @@ impl Body {
             Body::Echo(..) | Body::Answer(_) | Body::Voted { .. } => Traffic::Replies,
             Body::Hello(_)
             | Body::Beat(..)
-            | Body::Time(_)
+            | Body::Time { .. }
             | Body::Ask { .. }
             | Body::Vote { .. }
             | Body::TakeOver => Traffic::Calls,

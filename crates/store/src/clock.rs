@@ -35,6 +35,8 @@ pub(crate) struct Clock {
 struct Last {
     /// The last commit that was ordered. There is none while a batch is being drafted.
     seq: Option<Seq>,
+    /// That one's [line](crate::catalog::Lines), or 0 if it is not known.
+    line: u64,
     term: u64,
     heard_at: u64,
 }
@@ -49,15 +51,23 @@ pub(crate) struct Moment {
 /// One copy's reading of the clock, and the last commit in its log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Time {
-    pub(crate) micros: u64,
-    pub(crate) seq: Seq,
-    pub(crate) line: u64,
+    micros: u64,
+    seq: Seq,
+    line: u64,
+}
+
+impl Last {
+    /// What tells its log from any other.
+    fn end(&self, saved: (Seq, u64)) -> Option<(Seq, u64)> {
+        let end = self.seq.map(|seq| if seq == saved.0 { saved } else { (seq, self.line) });
+        end.filter(|(_, line)| *line != 0)
+    }
 }
 
 impl Clock {
-    /// One that has `time` now, and whose log ends at `seq`.
-    pub fn new(machine: Arc<dyn crate::env::Clock>, time: u64, seq: Seq) -> Self {
-        let last = Mutex::new(Last { seq: Some(seq), term: 0, heard_at: 0 });
+    /// One that has `time` now, and whose log ends at `seq` in `line`.
+    pub fn new(machine: Arc<dyn crate::env::Clock>, time: u64, (seq, line): (Seq, u64)) -> Self {
+        let last = Mutex::new(Last { seq: Some(seq), line, term: 0, heard_at: 0 });
         let clock = Self { machine, offset: STOPPED.into(), delay: 0.into(), last };
         clock.set(time, clock.ticks());
         clock
@@ -88,7 +98,7 @@ impl Clock {
         let runs = is_needed || self.offset.load(SeqCst) != STOPPED;
         let elapsed = if runs { moment.time } else { 0 };
         self.set(elapsed, moment.at);
-        last.seq = Some(seq);
+        (last.seq, last.line) = (Some(seq), 0);
         elapsed
     }
 
@@ -97,6 +107,7 @@ impl Clock {
         let mut last = self.last.lock();
         if summary.commits > 0 {
             self.go_by(&mut last, summary.elapsed);
+            last.line = summary.line;
         }
         last.seq = Some(summary.head.seq);
         if std::mem::replace(&mut last.term, term) != term {
@@ -106,21 +117,24 @@ impl Clock {
 
     /// Says that the batches after `seq` are gone. It had counted no more than was right for the others.
     pub fn rewind(&self, seq: Seq) {
-        self.last.lock().seq = Some(seq);
-    }
-
-    /// Its time, if that holds for a log which ends at `seq`.
-    pub fn tell(&self, seq: Seq) -> Option<u64> {
-        let last = self.last.lock();
-        self.now().filter(|_| last.seq == Some(seq))
-    }
-
-    /// Takes what another copy has [told](Self::tell) of the same history. A follower goes by its
-    /// leader, and a leader only makes up for time that it has lost.
-    pub fn hear(&self, seq: Seq, time: u64, is_leaders: bool) {
         let mut last = self.last.lock();
-        if last.seq == Some(seq) && self.now().is_some_and(|now| is_leaders || time > now) {
-            self.go_by(&mut last, time);
+        (last.seq, last.line) = (Some(seq), 0);
+    }
+
+    /// Its time, for a copy with the same log. `saved` is the last saved commit and its line.
+    pub fn tell(&self, saved: (Seq, u64)) -> Option<Time> {
+        let last = self.last.lock();
+        let (seq, line) = last.end(saved)?;
+        Some(Time { micros: self.now()?, seq, line })
+    }
+
+    /// Takes what another copy has [told](Self::tell). A follower goes by its leader. Any other
+    /// reading only makes up for time that was lost.
+    pub fn hear(&self, Time { micros, seq, line }: Time, is_leaders: bool, saved: (Seq, u64)) {
+        let mut last = self.last.lock();
+        let is_news = self.now().is_some_and(|now| is_leaders || micros > now);
+        if is_news && last.end(saved) == Some((seq, line)) {
+            self.go_by(&mut last, micros);
         }
     }
 

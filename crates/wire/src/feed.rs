@@ -1,7 +1,10 @@
-//! The pieces of a feed of groups, to and from the wire.
+//! The pieces of a feed or a dump of groups, to and from the wire.
+
+use std::time::Duration;
 
 use shardroot_groups::feed::{ALL_LANES, Deed, Entries, Note};
 use shardroot_groups::records::Site;
+use shardroot_groups::timers::Timer;
 use shardroot_groups::{Position, Positions};
 use shardroot_types::{Change, Cursor, Seq};
 
@@ -99,5 +102,17 @@ impl TryFrom<pb::PoolNote> for Note {
             }
             Kind::Left(it) => Self::Left { seq, positions: parse_positions(&it)? },
         })
+    }
+}
+
+impl From<Timer> for pb::Timer {
+    fn from(Timer { lane, key, left }: Timer) -> Self {
+        Self { lane, key, left_micros: left.as_micros() as u64 }
+    }
+}
+
+impl From<pb::Timer> for Timer {
+    fn from(pb::Timer { lane, key, left_micros }: pb::Timer) -> Self {
+        Self { lane, key, left: Duration::from_micros(left_micros) }
     }
 }

@@ -26,6 +26,6 @@ pub use node::Node;
 pub use releases::{Release, Upgrade};
 pub use storm::{
     born_storm, growth_storm, hang_storm, member_storm, stop_storm, storm, succession_storm,
-    traced_storm, upgrade_storm,
+    timed_storm, traced_storm, upgrade_storm,
 };
 pub use trace::Trace;

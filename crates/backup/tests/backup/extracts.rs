@@ -16,7 +16,7 @@ fn an_extract_has_just_its_shards_keys_and_versions_at_any_root() {
     }
     for (&seq, model) in subject.roots.iter().step_by(30) {
         let (target, dir) = (Target { backup: None, seq: Some(seq) }, tempfile::tempdir().unwrap());
-        let found = extract(&place, target, 1..4, dir.path(), &Work::default()).unwrap();
+        let found = extract(&place, target, 1..4, dir.path(), &Work::default()).unwrap().snapshot;
         for all in (1..4).map(Scan::all) {
             assert!(found.scan(all.clone()).unwrap() == model.scan(&all), "{all:?} at {seq}");
         }

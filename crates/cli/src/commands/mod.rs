@@ -51,7 +51,7 @@ pub enum Command {
     /// Set one key
     Put(put::PutArgs),
     /// Remove one key
-    Delete(put::Change),
+    Delete(put::DeleteArgs),
     /// Read one key
     Get(get::GetArgs),
     /// Read a range of one shard's keys

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStringExt;
 use anyhow::{Context, Result};
 use shardroot_store::{Bytes, Commit, Expect, Seq, ShardId, limits};
 
+use crate::args::Span;
 use crate::groups::GroupArgs;
 use crate::json::{Failure, ResultLine};
 use crate::output::Output;
@@ -24,11 +25,23 @@ pub struct PutArgs {
     /// Only if the key has no value
     #[arg(long, conflicts_with = "if_version", help_heading = None)]
     if_absent: bool,
+    /// Deletes the key that long from now, whatever is written to it meanwhile
+    #[arg(long, value_name = "DURATION", conflicts_with = "shard", help_heading = None)]
+    expire_after: Option<Span>,
+}
+
+#[derive(clap::Args)]
+pub struct DeleteArgs {
+    #[command(flatten)]
+    change: Change,
+    /// Deletes it only that long from now, whatever is written to it meanwhile
+    #[arg(long, value_name = "DURATION", conflicts_with = "shard", help_heading = None)]
+    after: Option<Span>,
 }
 
 #[derive(clap::Args)]
 #[command(mut_arg("group", |group| group.conflicts_with("dir")))]
-pub struct Change {
+struct Change {
     /// The key's shard
     #[arg(long, value_name = "N", required_unless_present = "group", conflicts_with = "group")]
     shard: Option<ShardId>,
@@ -47,11 +60,16 @@ pub fn put(args: PutArgs, out: Output) -> Result<()> {
     let value = args.value.map_or_else(read_value, |value| Ok(value.into_vec()))?;
     let (shard, key) = (args.change.shard(), args.change.key());
     let put = Commit::new().put(shard, key.clone(), value);
+    let put = args.expire_after.into_iter().fold(put, |put, Span(after)| put.expire_after(after));
     args.change.save(if args.if_absent { put.when(shard, key, Expect::Absent) } else { put }, out)
 }
 
-pub fn delete(change: Change, out: Output) -> Result<()> {
-    change.save(Commit::new().delete(change.shard(), change.key()), out)
+pub fn delete(DeleteArgs { change, after }: DeleteArgs, out: Output) -> Result<()> {
+    let commit = match after {
+        Some(Span(after)) => Commit::new().delete_after(change.shard(), change.key(), after),
+        None => Commit::new().delete(change.shard(), change.key()),
+    };
+    change.save(commit, out)
 }
 
 fn read_value() -> Result<Vec<u8>> {

@@ -6,9 +6,10 @@ use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::{Config, LaneEntries};
+use shardroot_groups::timers::Timer;
 use shardroot_groups::{Entry, Letters, Observed, Position};
 use shardroot_store::observer::Snapshot;
-use shardroot_store::{Bytes, Group, Seq};
+use shardroot_store::{Bytes, Group, Item, Seq};
 
 use super::saved::Extract;
 use super::watch::intervals;
@@ -73,7 +74,10 @@ struct Line<'a> {
     #[serde(flatten)]
     key: Field<'a>,
     #[serde(flatten)]
-    value: Field<'a>,
+    value: Option<Field<'a>>,
+    /// A timer's line has this in its place.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expire_after: Option<String>,
     #[serde(flatten)]
     extra: Extra,
     /// So that `load` can miss it.
@@ -109,12 +113,23 @@ impl Dump {
         let (head, partition) = (HeadLine::new(dump.head), Some(dump.partition));
         let entry = |lane: &Bytes, (item, age): (_, Duration)| {
             let extra = Extra { age_s: has_ages.then_some(age.as_secs()), tenure: None };
-            Ok((Entry { group: Bytes::new(), lane: lane.clone(), item, tenure: 0 }, extra))
+            Ok((
+                Entry { group: Bytes::new(), lane: lane.clone(), item, tenure: 0, timer: None },
+                extra,
+            ))
+        };
+        let timer = |Timer { lane, key, left }| {
+            let item = Item { key, value: Bytes::new(), version: 0 };
+            Ok((
+                Entry { group: Bytes::new(), lane, item, tenure: 0, timer: Some(left) },
+                <_>::default(),
+            ))
         };
         let chunks = std::iter::from_fn(|| runtime::block_on(dump.next()).transpose());
         let entries = chunks.flat_map(|chunk| match chunk {
-            Ok(LaneEntries { lane, entries }) => {
-                entries.into_iter().map(|it| entry(&lane, it)).collect()
+            Ok(LaneEntries { lane, entries, timers }) => {
+                let entries = entries.into_iter().map(|it| entry(&lane, it));
+                entries.chain(timers.into_iter().map(timer)).collect()
             }
             Err(error) => vec![Err(error.into())],
         });
@@ -218,7 +233,7 @@ impl Dump {
             self.check_letters(&found, |receiver| super::saved::find(from, at, receiver))?;
         }
         drop(spinner);
-        let entries = Entry::all_of(&found.snapshot, &found.part, self.named())?;
+        let entries = Entry::all_of((&found.snapshot, found.clock), &found.part, self.named())?;
         let mut entries =
             entries.filter(|it| it.as_ref().map_or(true, |it| self.selects(it))).peekable();
         // The live group is erased next, and nothing tells an empty one from one that came later.
@@ -281,10 +296,12 @@ impl Dump {
                 let group = self.group.as_ref().map(|group| Field::Group(&group.name));
                 lines.push(&FirstLine { head, group, partition, cover, last })
             }
-            Some((Entry { group, lane, item, .. }, extra)) => {
+            Some((Entry { group, lane, item, timer, .. }, extra)) => {
                 let group = self.group.is_none().then_some(Field::Group(&group));
-                let (key, value) = (Field::Key(&item.key), Field::Value(&item.value));
-                lines.push(&Line { group, lane: Field::Lane(&lane), key, value, extra, last })
+                let (lane, key) = (Field::Lane(&lane), Field::Key(&item.key));
+                let value = timer.is_none().then_some(Field::Value(&item.value));
+                let expire_after = timer.map(|it| format!("{}ms", it.as_micros().div_ceil(1000)));
+                lines.push(&Line { group, lane, key, value, expire_after, extra, last })
             }
         };
         for entry in entries {

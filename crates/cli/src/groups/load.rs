@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::stdin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use shardroot_client::{Client, Error};
-use shardroot_store::{Answer, Bytes, Commit, Expect, Group, Read, Seq, ShardId};
+use shardroot_store::{Answer, Bytes, Commit, Expect, Group, Read, Seq, ShardId, limits, timers};
 
-use crate::args::Remote;
+use crate::args::{Remote, Span};
 use crate::json::{CUT_SHORT, Failure, Input, Spelled, in_plain_words, key_mark};
 use crate::output::Output;
 use crate::progress;
@@ -36,6 +37,7 @@ struct RawLine {
     key_base64: Option<String>,
     value: Option<String>,
     value_base64: Option<String>,
+    expire_after: Option<String>,
     age_s: Option<IgnoredAny>,
     #[serde(default)]
     last: bool,
@@ -63,7 +65,14 @@ struct Signs {
 
 enum Line {
     First(Ending),
-    Entry { lane: Bytes, key: Bytes, value: Bytes, signs: Signs },
+    /// It has a value, a timer, or both.
+    Entry {
+        lane: Bytes,
+        key: Bytes,
+        value: Option<Bytes>,
+        timer: Option<Duration>,
+        signs: Signs,
+    },
 }
 
 impl Ending {
@@ -95,13 +104,23 @@ struct Summary {
     loaded: usize,
     /// Keys that had their value already, as after a load that was cut short.
     unchanged: usize,
+    #[serde(skip_serializing_if = "is_zero")]
+    timers: usize,
     /// The `seq`s of its commits. A key with such a version was given before.
     #[serde(skip)]
     written: BTreeSet<Seq>,
 }
 
-/// By lane and key.
-type Entries = BTreeMap<(Bytes, Bytes), Bytes>;
+fn is_zero(count: &usize) -> bool {
+    *count == 0
+}
+
+/// What the next commit is to save, by lane and key. A timer comes after its key, so it cannot miss that.
+#[derive(Default)]
+struct Entries {
+    values: BTreeMap<(Bytes, Bytes), Bytes>,
+    timers: Vec<((Bytes, Bytes), Duration)>,
+}
 
 /// Saves a dump from standard input in `group`. Lines with no lane go to `lane`.
 pub async fn run(
@@ -114,7 +133,7 @@ pub async fn run(
     Task::AllKeys(Some(&group)).begin(&client);
     client.group(group.clone()).locate().await?;
     let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
-    let (mut summary, mut entries, mut bytes) = (Summary::default(), Entries::new(), 0);
+    let (mut summary, mut entries, mut bytes) = (Summary::default(), Entries::default(), 0);
     let (mut ending, mut may_end, mut is_empty) = (Ending::Anywhere, true, true);
     while let Some(line) =
         input.read_with(|it| parse(it, &group, &lane)).context("cannot read standard input")?
@@ -126,16 +145,17 @@ pub async fn run(
                 may_end = matches!(next, Ending::Anywhere);
                 ending = next;
             }
-            Line::Entry { lane, key, value, signs } => {
+            Line::Entry { lane, key, value, timer, signs } => {
                 may_end = ending.take(&key, signs).map_err(|why| anyhow!(input.mistake(why)))?;
-                bytes += key.len() + value.len();
+                bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+                entries.timers.extend(timer.map(|left| ((lane.clone(), key.clone()), left)));
                 ensure!(
-                    entries.insert((lane, key), value).is_none(),
+                    value.is_none_or(|value| entries.values.insert((lane, key), value).is_none()),
                     input.mistake("this key was given before")
                 );
             }
         }
-        if entries.len() >= COMMIT_KEYS || bytes >= COMMIT_BYTES {
+        if entries.values.len() + entries.timers.len() >= COMMIT_KEYS || bytes >= COMMIT_BYTES {
             save(&client, group.clone(), std::mem::take(&mut entries), overwrites, &mut summary)
                 .await?;
             bytes = 0;
@@ -184,10 +204,16 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
     if lane.is_none() && raw.shard.is_some() {
         return Err("a group has no shards: give this line a `lane`, or all of them --lane".into());
     }
+    // One that was due, or nearly so, runs for as little as a timer can.
+    let timer = raw.expire_after.map(|it| it.parse::<Span>()).transpose()?;
+    let timer = timer.map(|Span(left)| left.max(*limits::TIMER.start()));
+    timer.map_or(Ok(()), timers::check)?;
+    let value = Spelled::new("value", raw.value, raw.value_base64)?.take();
     Ok(Line::Entry {
         lane: lane.unwrap_or_default(),
         key: Spelled::new("key", raw.key, raw.key_base64)?.take()?,
-        value: Spelled::new("value", raw.value, raw.value_base64)?.take()?,
+        value: if timer.is_some() { value.ok() } else { Some(value?) },
+        timer,
         signs,
     })
 }
@@ -195,13 +221,12 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
 async fn save(
     client: &Client,
     mut group: Group,
-    entries: Entries,
+    Entries { values, timers }: Entries,
     overwrites: bool,
     summary: &mut Summary,
 ) -> Result<()> {
-    let entries = entries
-        .into_iter()
-        .map(|((lane, key), value)| (group.lane(lane.clone()), lane, key, value));
+    let entries =
+        values.into_iter().map(|((lane, key), value)| (group.lane(lane.clone()), lane, key, value));
     let entries = Vec::from_iter(entries);
     let (reader, mut commit) = (client.group(group.clone()), Commit::new());
     let (mut rest, mut at_once) = (&entries[..], entries.len());
@@ -243,6 +268,10 @@ async fn save(
             commit = commit.put(*shard, key.clone(), value.clone());
         }
         rest = others;
+    }
+    summary.timers += timers.len();
+    for ((lane, key), left) in timers {
+        commit = commit.delete_after(group.lane(lane), key, left);
     }
     let saved = client.commit(commit.in_group(group)).await.map_err(Failure::from);
     let receipt = saved.context("the load is incomplete: run it again")?;

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
-use shardroot_backup::{Found, Moment, Place, Target};
+use shardroot_backup::{Extracted, Found, Moment, Place, Target};
 use shardroot_control::admin::archive::{Archive, check_label, read_shards, target_at};
 use shardroot_control::admin::desk::Folder;
 use shardroot_groups::Observed;
 use shardroot_groups::records::{Part, Saved, State};
 use shardroot_store::observer::Snapshot;
+use shardroot_store::timers::Skew;
 use shardroot_store::{DEEDS_SHARD, Group, Head};
 
 use crate::admin::scratch;
@@ -20,8 +21,13 @@ pub struct Extract {
     pub part: Saved<Part>,
     pub partition: Option<u32>,
     pub head: Head,
+    /// The time on the clock of `part`, if that had started.
+    pub clock: Option<u64>,
     _dir: Folder,
 }
+
+/// A complete copy, and the skew of its clock.
+type Complete = (Saved<Part>, Skew);
 
 /// What one partition's backups say of a group at a time.
 enum Sight {
@@ -30,7 +36,7 @@ enum Sight {
     /// It had not begun, was plain, or was retired.
     NoGroups,
     /// Its root, and the complete copy that it had, if any.
-    Root(Box<(Found, Option<Saved<Part>>)>),
+    Root(Box<(Found, Option<Complete>)>),
 }
 
 /// The copy of `group` that counted `at` that time, or in the newest backups, under `from`.
@@ -69,14 +75,14 @@ pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     }
 
     let copies = roots.iter().filter_map(|(&it, (found, part))| Some((it, found, part.as_ref()?)));
-    let latest = copies.max_by_key(|(.., part)| part.tenure());
-    let serves = latest.is_some_and(|(_, found, Saved { value, .. })| {
+    let latest = copies.max_by_key(|(.., (part, _))| part.tenure());
+    let serves = latest.is_some_and(|(_, found, (Saved { value, .. }, _))| {
         value.state == State::Owned && value.origin == found.info.into()
     });
     if let Some(failure) = failure.filter(|_| !serves || at.is_none()) {
         return Err(failure);
     }
-    let (partition, found, part) = latest.with_context(|| {
+    let (partition, found, (part, skew)) = latest.with_context(|| {
         format!("no backup under {from} has that group's range: give a pool's --backup-to")
     })?;
     let target = match &part.value.state {
@@ -101,9 +107,10 @@ pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     if part.value.state != State::Owned {
         tracing::warn!("this is the group as it was when it moved: {from} has no later copy");
     }
-    let (snapshot, _dir) =
+    let (Extracted { snapshot, clock }, _dir) =
         read_shards(&place(partition)?, found, part.value.copy.all_shards(), scratch)?;
-    Ok(Extract { snapshot, part: part.clone(), partition, head: found.head, _dir })
+    let clock = clock.map(|time| skew.to_copy(time));
+    Ok(Extract { snapshot, part: part.clone(), partition, head: found.head, clock, _dir })
 }
 
 fn open(from: &str, partition: Option<u32>) -> Result<Option<Place>> {
@@ -114,7 +121,7 @@ fn look(from: &str, partition: Option<u32>, at: Option<Moment>, group: &Group) -
     let Some(place) = open(from, partition)? else { return Ok(Sight::NoBackup) };
     let observe = |found: &Found| {
         let (deeds, dir) = read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1, scratch)?;
-        anyhow::Ok((Observed::new(deeds, true)?, dir))
+        anyhow::Ok((Observed::new(deeds.snapshot, true)?, dir))
     };
     let Some(newest) = Target::default().find(&place)? else { return Ok(Sight::NoBackup) };
     // A retired partition has made its last backup, and no later time needs one.
@@ -127,6 +134,7 @@ fn look(from: &str, partition: Option<u32>, at: Option<Moment>, group: &Group) -
         None => Some(newest),
     };
     let Some(found) = found.filter(|it| it.info.is_pooled()) else { return Ok(Sight::NoGroups) };
-    let part = observe(&found)?.0.part(group).ok().cloned();
+    let (all, _dir) = observe(&found)?;
+    let part = all.part(group).ok().map(|it| (it.clone(), all.skew(&it.value)));
     Ok(Sight::Root(Box::new((found, part))))
 }

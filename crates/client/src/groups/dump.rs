@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shardroot_wire::{parse_head, pb};
+use shardroot_groups::timers::Timer;
+use shardroot_wire::{parse_head, pb, repeated};
 use tonic::Streaming;
 
 use super::{GroupReader, rpc};
@@ -28,13 +29,19 @@ pub struct LaneEntries {
     pub lane: Bytes,
     /// Each with its least age.
     pub entries: Vec<(Item, Duration)>,
+    /// Timers of any lanes, which come after all entries. Whoever loads those must set these too.
+    pub timers: Vec<Timer>,
 }
 
 impl GroupReader {
     /// Starts a dump of the lanes that the group lists, or of all if it lists none.
     pub async fn dump(&self) -> Result<GroupDump> {
         let open = |node, header, group| async move {
-            let request = pb::GroupDumpRequest { header: Some(header), group: Some(group) };
+            let request = pb::GroupDumpRequest {
+                header: Some(header),
+                group: Some(group),
+                takes_timers: true,
+            };
             let mut chunks = rpc(&node).dump(request).await?.into_inner();
             let first = chunks.message().await?.ok_or_else(cut_short)?;
             Ok((parse_head(first.head.as_ref())?, first, Some(chunks)))
@@ -49,7 +56,7 @@ impl GroupDump {
     /// The next entries, or `None` once all have been given. After an error, start a new dump.
     pub async fn next(&mut self) -> Result<Option<LaneEntries>> {
         let Some(chunks) = &mut self.chunks else { return Ok(None) };
-        let pb::GroupChunk { lane, entries, ages, last, .. } =
+        let pb::GroupChunk { lane, entries, ages, timers, last, .. } =
             chunks.message().await?.ok_or_else(cut_short)?;
         if last {
             self.chunks = None;
@@ -57,7 +64,7 @@ impl GroupDump {
         }
         let entries =
             entries.into_iter().map(Item::from).zip(ages.into_iter().map(Duration::from_secs));
-        Ok(Some(LaneEntries { lane, entries: entries.collect() }))
+        Ok(Some(LaneEntries { lane, entries: entries.collect(), timers: repeated(timers) }))
     }
 }
 

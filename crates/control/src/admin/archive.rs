@@ -6,7 +6,9 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rayon::prelude::*;
-use shardroot_backup::{Error, Found, Lease, Moment, Place, Restart, Target, Work, extract};
+use shardroot_backup::{
+    Error, Extracted, Found, Lease, Moment, Place, Restart, Target, Work, extract,
+};
 use shardroot_groups::records::{Site, State, Survey};
 use shardroot_groups::{Observed, Positions, letters_gone};
 use shardroot_store::format::Label;
@@ -184,7 +186,8 @@ impl Archive {
     fn deeds(&self, partition: u32, found: &Found) -> Result<(Snapshot, Folder)> {
         let place = Place::of_partition(&self.from, partition)?;
         let place = place.with_context(|| format!("{} has changed meanwhile", self.from))?;
-        read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1, self.scratch)
+        let (deeds, dir) = read_shards(&place, found, DEEDS_SHARD..DEEDS_SHARD + 1, self.scratch)?;
+        Ok((deeds.snapshot, dir))
     }
 
     /// The root `head` of partition `number`, if its backups still cover that.
@@ -268,7 +271,7 @@ pub fn target_at(place: &Place, at: Moment, scratch: Scratch) -> Result<Option<T
         && let Some(found) = last.find(place)?.filter(|it| it.info.is_pooled())
     {
         let (deeds, _dir) = read_shards(place, &found, DEEDS_SHARD..DEEDS_SHARD + 1, scratch)?;
-        if Observed::new(deeds, true)?.is_retired() {
+        if Observed::new(deeds.snapshot, true)?.is_retired() {
             return Ok(Some(last));
         }
     }
@@ -281,7 +284,7 @@ pub fn read_shards(
     found: &Found,
     shards: Range<ShardId>,
     scratch: Scratch,
-) -> Result<(Snapshot, Folder)> {
+) -> Result<(Extracted, Folder)> {
     // A backup that ends meanwhile must not change the root.
     let target = Target { backup: Some(found.backup), seq: Some(found.head.seq) };
     let dir = scratch()?;

@@ -119,7 +119,6 @@ impl Leader {
             Body::Echo(echo, fitness, dating) => {
                 self.receive_echo(node, reads, from, (&echo, fitness, &dating))
             }
-            Body::Time(time) => node.log().hear_time(time, false),
             Body::Accepted { index } => self.followers.receive_ack(node, from, index, None),
             Body::Rejected { index, hint } => {
                 self.followers.receive_ack(node, from, index, Some(hint))

@@ -38,9 +38,18 @@ impl Replica {
         match body {
             Body::Hello(_) => unreachable!("handled above"),
             Body::Vote { round, last } => {
+                // The candidate may have lost time, which its first commit would lose for all.
+                if let Some(time) =
+                    (!self.node.only_votes()).then(|| self.node.log().tell_time()).flatten()
+                {
+                    self.node.send(envelope.from, Body::Time { time, leads: false });
+                }
                 self.receive_bid(Bid { from: envelope.from, term: envelope.term, round, last })
             }
             _ if self.node.only_votes() => {}
+            Body::Time { time, leads } => {
+                self.node.log().hear_time(time, leads && envelope.term >= self.node.raft.term)
+            }
             // A refusal counts only for its term, below.
             Body::Voted { round, granted: true, blank, unwritten } => {
                 let grant = Grant { trusted: envelope.trusted, blank, unwritten };
@@ -69,7 +78,7 @@ impl Replica {
             Body::Beat(beat, dating) => {
                 self.ages.hear(node.log(), &dating);
                 if let Some(time) = node.log().tell_time().filter(|_| dating.wants_ages) {
-                    node.send(from, Body::Time(time));
+                    node.send(from, Body::Time { time, leads: false });
                 }
                 node.disk.try_for(&node.store, node.raft.term, beat.trial);
                 node.warmth.warm_up(&node.store, node.raft.term, beat.warm_up);
@@ -92,7 +101,6 @@ impl Replica {
                 self.follower.learn_commit(node, answer.commit);
                 self.reads.answered(answer);
             }
-            Body::Time(time) => node.log().hear_time(time, true),
             Body::TakeOver => self.election.take_over(node.raft.term),
             _ => {}
         }

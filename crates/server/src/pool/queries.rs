@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use shardroot_groups::keys::{self, Copy};
 use shardroot_groups::records::{Part, State, Survey};
+use shardroot_groups::timers::{self, Timer};
 use shardroot_groups::{Ages, Fleet, Host, Letters, Outbox, Positions};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
@@ -25,6 +26,8 @@ use crate::service::{Pages, Pieces, Service, SharedSnapshot, blocking};
 const KEPT_FOR: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
 const CATALOGUE_WAIT: Duration = Duration::from_millis(500);
 const CHUNK_BYTES: usize = 256 << 10;
+const DROPS_TIMERS: &str = "this group has timers, and its keys would never expire if a dump left \
+                            those out: upgrade the client, or set `takes_timers`";
 
 /// The catalogue's routes or else each partition's own, and when to fetch them again. An idle node fetches none.
 #[derive(Default)]
@@ -112,7 +115,7 @@ impl Service {
 
     async fn open_group(
         self: &Arc<Self>,
-        pb::GroupDumpRequest { header, group }: pb::GroupDumpRequest,
+        pb::GroupDumpRequest { header, group, takes_timers }: pb::GroupDumpRequest,
     ) -> Result<(pb::GroupChunk, Dumping), Status> {
         let (header, group) = (header.unwrap_or_default(), Group::from(group.unwrap_or_default()));
         let store = self.for_reads(&header).await?;
@@ -122,11 +125,22 @@ impl Service {
         let (own, last) = (vec![Outbox::new(&group.name, &group.name)], store.head().seq);
         self.await_letters(&store, copy, own, last, super::drain::deadline()).await?;
         let snapshot = self.snapshot(&header).await?;
-        let live = store.clone();
+        let (live, skew) = (store.clone(), self.deeds.last(&store).map(|it| it.survey.skew(copy)));
+        let now = skew.zip(live.clock()).map(|(skew, now)| skew.to_copy(now));
+        let timers = now.map(|now| (timers::scan(copy, &group.name), now));
         // This checks the tenure again. It held before the snapshot too, and so at its root.
         let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
         let scans = VecDeque::from_iter(copy.scans(&group));
-        self.check_sound(&header, |shard| scans.iter().any(|it| it.shard == shard)).await?;
+        self.check_sound(&header, |shard| {
+            scans.iter().chain(timers.iter().map(|it| &it.0)).any(|it| it.shard == shard)
+        })
+        .await?;
+        if let Some((all, _)) = timers.clone().filter(|_| !takes_timers) {
+            let read = snapshot.clone();
+            if !self.read_history(move || read.scan(all.limit(1))).await?.entries.is_empty() {
+                return Err(Status::invalid_argument(DROPS_TIMERS));
+            }
+        }
         let (read, name) = (snapshot.clone(), group.name.clone());
         let sent = self.read_history(move || {
             let letters = Letters::new(copy, |it| read.scan(it));
@@ -140,7 +154,7 @@ impl Service {
                 .is_empty();
         let head = Some(snapshot.head().into());
         let first = pb::GroupChunk { head, has_letters, awaits_letters, ..<_>::default() };
-        Ok((first, Dumping { snapshot, ages, scans }))
+        Ok((first, Dumping { snapshot, ages, scans, timers, group: group.into() }))
     }
 
     /// As [`copy_of`](Self::copy_of), once the group has none of the timers that are late now.
@@ -168,15 +182,33 @@ struct Dumping {
     snapshot: SharedSnapshot,
     ages: Arc<Ages>,
     scans: VecDeque<Scan>,
+    /// With the time on their clock.
+    timers: Option<(Scan, u64)>,
+    group: Arc<Group>,
+}
+
+impl Dumping {
+    fn read_timers(mut self) -> shardroot_store::Result<(Bytes, Option<Self>)> {
+        let Some((scan, now)) = self.timers.take() else {
+            return Ok((frame(&pb::GroupChunk { last: true, ..<_>::default() }), None));
+        };
+        let page = self.snapshot.scan(chunk_of(&scan))?;
+        let found = page.entries.iter().filter_map(|it| Timer::of(it, now));
+        let timers = found.filter(|it| it.is_in(&self.group)).map(Into::into).collect();
+        self.timers = page.cursor.map(|cursor| (scan.resume(cursor), now));
+        Ok((frame(&pb::GroupChunk { timers, ..<_>::default() }), Some(self)))
+    }
+}
+
+fn chunk_of(scan: &Scan) -> Scan {
+    Scan { max_bytes: CHUNK_BYTES, limit: CHUNK_BYTES / 32, ..scan.clone() }
 }
 
 impl Pages for Dumping {
     type Chunk = pb::GroupChunk;
 
     fn read(mut self) -> shardroot_store::Result<(Bytes, Option<Self>)> {
-        let Some(scan) = self.scans.pop_front() else {
-            return Ok((frame(&pb::GroupChunk { last: true, ..<_>::default() }), None));
-        };
+        let Some(scan) = self.scans.pop_front() else { return self.read_timers() };
         let (chunks, rest) = page_of(&self.snapshot, scan, &self.ages)?;
         rest.into_iter().for_each(|rest| self.scans.push_front(rest));
         Ok((Vec::from_iter(chunks.iter().map(frame)).concat().into(), Some(self)))
@@ -189,8 +221,7 @@ fn page_of(
     scan: Scan,
     ages: &Ages,
 ) -> shardroot_store::Result<(Vec<pb::GroupChunk>, Option<Scan>)> {
-    let page =
-        snapshot.scan(Scan { max_bytes: CHUNK_BYTES, limit: CHUNK_BYTES / 32, ..scan.clone() })?;
+    let page = snapshot.scan(chunk_of(&scan))?;
     let prefix = |item: &Item| item.key.slice(..keys::prefix_len(&item.key));
     let chunks = page.entries.chunk_by(|left, right| prefix(left) == prefix(right)).map(|items| {
         let prefix = prefix(&items[0]);

@@ -31,7 +31,10 @@ pub(super) async fn keep_time(service: &Arc<Service>) {
         let store = service.serving(&pb::Header::default()).ok().filter(|it| it.clock().is_some());
         let rest = match store {
             Some(store) => slice(service, store, &mut keeper).await.unwrap_or(LONGEST_REST),
-            None => LONGEST_REST,
+            None => {
+                service.metrics.expiry_lateness.set(0.0);
+                LONGEST_REST
+            }
         };
         sleep_until(began + rest).await;
     }

@@ -86,6 +86,11 @@ impl Image {
         self.catalog.overview.info
     }
 
+    /// What its partition's clock said when it was made, or 0 if that had not started.
+    pub fn clock(&self) -> u64 {
+        self.catalog.overview.clock(&self.catalog.overview.ages)
+    }
+
     /// Its root.
     pub fn head(&self) -> Head {
         self.catalog.position().head

@@ -88,7 +88,11 @@ impl Opening {
             writer: Mutex::new(writer),
             marks: Mutex::new(marks),
             governor,
-            clock: Clock::new(env.clock.clone(), time, last.head.seq),
+            clock: Clock::new(
+                env.clock.clone(),
+                time,
+                (last.head.seq, tail.durable.overview.lines.of(last.head.seq)),
+            ),
             new_timers: Default::default(),
             events: events.map_or_else(OnceLock::new, OnceLock::from),
             counters: Counters::default(),

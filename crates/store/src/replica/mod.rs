@@ -159,19 +159,19 @@ impl ReplicaLog {
     }
 
     /// What its partition's clock says, for a copy with the same log. It tells nothing before the
-    /// first timer, or while a batch is on its way.
+    /// first timer.
     pub fn tell_time(&self) -> Option<Time> {
-        let shared = &self.0.shared;
-        let seq = shared.visible.load().seq;
-        Some(Time { micros: shared.clock.tell(seq)?, seq, line: shared.lines.read().of(seq) })
+        self.0.shared.clock.tell(self.last_saved_commit())
     }
 
-    /// Takes in what its leader has told, or else a follower.
-    pub fn hear_time(&self, Time { micros, seq, line }: Time, is_leaders: bool) {
-        let shared = &self.0.shared;
-        if shared.visible.load().seq == seq && shared.lines.read().of(seq) == line {
-            shared.clock.hear(seq, micros, is_leaders);
-        }
+    /// Takes in what its leader has told, or else any other copy.
+    pub fn hear_time(&self, time: Time, is_leaders: bool) {
+        self.0.shared.clock.hear(time, is_leaders, self.last_saved_commit());
+    }
+
+    fn last_saved_commit(&self) -> (Seq, u64) {
+        let seq = self.0.shared.visible.load().seq;
+        (seq, self.0.shared.lines.read().of(seq))
     }
 
     /// Orders nothing more until [`follow`](Self::follow). Says whether every commit that was

@@ -20,6 +20,7 @@ mod rounds;
 mod steering;
 mod storm;
 mod tenant;
+mod timers;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -111,6 +112,21 @@ fn no_appended_key_repeats_or_falls_however_many_prefixes_were_imported() {
         storm
     };
     blow_on(storm, 12, &["appended after a move", "appended after a revival", "lost an append"]);
+}
+
+#[test]
+fn no_key_goes_early_or_shows_late_through_moves_crashes_restores_and_jumping_clocks() {
+    let storm = |seed| {
+        let mut storm =
+            Storm::new(seed, Weather { restores: seed % 2 == 1, loses_catalogue: false });
+        storm.timers = Some(timers::Timers::new(seed));
+        storm
+    };
+    blow_on(
+        storm,
+        12,
+        &["expired after a move", "a read waited", "a late expiry failed", "revived"],
+    );
 }
 
 fn with_feeds(seed: u64, restores: bool) -> Storm {

@@ -108,6 +108,10 @@ impl Partition {
         while is_full && self.store.commit(filler()).is_ok() {}
     }
 
+    pub fn jump_wall_clock(&self, micros: i64) {
+        self.machine.jump_wall_clock(micros);
+    }
+
     pub fn back_up(&mut self) {
         self.backup = self.saved();
     }

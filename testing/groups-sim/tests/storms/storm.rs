@@ -21,6 +21,7 @@ use crate::mail::Mail;
 use crate::network::Network;
 use crate::partition::Partition;
 use crate::tenant::Tenant;
+use crate::timers::Timers;
 
 const PARTITIONS: u32 = 3;
 const TENANTS: usize = 3;
@@ -51,6 +52,7 @@ pub struct Storm {
     pub forgets_moves: bool,
     pub mail: Option<Mail>,
     pub importer: Option<Importer>,
+    pub timers: Option<Timers>,
     pub consumers: Vec<Consumer>,
     rules: Option<rules::Rules>,
     seed: u64,
@@ -97,6 +99,7 @@ impl Storm {
             consumers: Vec::new(),
             mail: None,
             importer: None,
+            timers: None,
             seed,
             weather,
             rng,
@@ -134,6 +137,7 @@ impl Storm {
             self.act();
             self.stir_mail();
             self.stir_importer();
+            self.stir_timers();
             self.consumers.iter_mut().for_each(|it| it.step(&self.partitions, &self.tenants));
             let pause = Duration::from_millis(self.rng.u64(..40));
             self.pass(pause);
@@ -150,6 +154,7 @@ impl Storm {
             }
         }
         self.end_importer();
+        self.end_timers();
         self.end_rules();
         self.check_all();
         for mut consumer in std::mem::take(&mut self.consumers) {

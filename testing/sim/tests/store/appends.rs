@@ -1,7 +1,7 @@
 //! An append goes after every key of its own form under its prefix.
 
 use shardroot_sim::{CallKind, Fault, Rig, Survival};
-use shardroot_store::{Commit, CommitError, Op, Scan, Store};
+use shardroot_store::{Blank, Commit, CommitError, Fill, Op, Scan, Store};
 
 use crate::{on_commit_log, put_in, roomy_options, strike_once};
 
@@ -265,5 +265,38 @@ fn every_one_of_very_many_prefixes_goes_on_from_its_own_number_after_a_crash_at_
             Vec::from_iter((0..600).map(|at| format!("{at}/{}", key(number(at) + 1))));
         expected.sort();
         assert!(found.iter().map(|it| &it.key).eq(&expected), "after {steps} steps");
+    }
+}
+
+/// A put in `shard` of `before-NUMBER`, whose value is `NUMBER.`, for the append at `place`.
+fn pointer(shard: u32, place: u32) -> Op {
+    let blanks = [Blank::of_key(7, Fill::Number(place)), Blank::of_value(0, Fill::Number(place))];
+    Op::PutWith { shard, key: "before-".into(), value: ".".into(), blanks: blanks.into() }
+}
+
+#[test]
+fn a_blank_gets_the_number_of_its_append_in_any_shard_and_order() {
+    for imported in [None, Some(500), Some(1 << 64)] {
+        let rig = rig();
+        let store = rig.store();
+        let first = imported.map_or(Commit::new(), |it| import(it).put(2, key(2 * it), ""));
+        let seq = store.commit(first.put(3, "x", "")).unwrap().seq + 1;
+        let commit = Commit::new().op(pointer(1, 2)).append(0, "m/", "").append(2, "m/", "");
+        store.commit(commit.op(pointer(3, 1))).unwrap();
+        for (shard, times) in [(1, 2), (3, 1)] {
+            let number = format!("{:020}", imported.map_or(seq.into(), |it| times * it + 1));
+            let found = store.get(shard, format!("before-{number}")).unwrap();
+            assert_eq!(found.unwrap().value, number + ".");
+        }
+    }
+}
+
+#[test]
+fn a_blank_that_names_no_append_or_would_push_its_own_on_is_invalid() {
+    let rig = rig();
+    let blanks = [Blank::of_key(2, Fill::Number(1))].into();
+    let same = Op::PutWith { shard: 0, key: "m/".into(), value: "".into(), blanks };
+    for commit in [Commit::new().op(pointer(0, 0)), Commit::new().op(same).append(0, "m/", "")] {
+        assert!(matches!(rig.store().commit(commit), Err(CommitError::Invalid(_))));
     }
 }

@@ -219,7 +219,7 @@ impl Followers {
             if let Some(time) = node.log().tell_time() {
                 // One that has yet to give its own may know of time that this node has lost.
                 let told = self.tracked.iter().filter(|it| it.1.ages.has_given);
-                told.for_each(|(&id, _)| node.send(id, Body::Time(time)));
+                told.for_each(|(&id, _)| node.send(id, Body::Time { time, leads: true }));
             }
             self.marks.rotate_right(1);
             self.marks[0] = node.raft.raft_log.committed;

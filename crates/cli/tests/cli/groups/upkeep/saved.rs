@@ -162,7 +162,8 @@ fn a_store_does_not_list_its_groups_between_a_seal_and_its_take() {
     let keys_at = |seq| {
         let (target, dir) = (Target { backup: None, seq: Some(seq) }, tempdir().unwrap());
         let shards = 0..target.find(&place).unwrap().unwrap().info.shards;
-        let snapshot = extract(&place, target, shards, dir.path(), &Work::default()).unwrap();
+        let snapshot =
+            extract(&place, target, shards, dir.path(), &Work::default()).unwrap().snapshot;
         Observed::new(snapshot, false).unwrap().entries(None).map(Iterator::count).ok()
     };
     let take = all[1]["tenure"].as_u64().unwrap();
