@@ -100,6 +100,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [raft-library](raft-library.md) | How much of the `raft` crate to use |
 | [untrusted-start](untrusted-start.md) | Surviving a disk that was emptied or rolled back |
 | [failover](failover.md) | Closed connections as evidence, patience that follows the link, and warm heirs |
+| [sick-leaders](sick-leaders.md) | Telling a sick leader from a busy one, and where leaders belong |
 | [catalogue](catalogue.md) | Elections that an old disk could win, and whom they ask |
 | [notes](notes.md) | Noting each partition's position, so that an old disk shows |
 | [replication-speed](replication-speed.md) | Making three copies fast |

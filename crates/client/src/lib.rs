@@ -16,6 +16,7 @@
 mod client;
 mod commits;
 mod compact;
+mod complaint;
 mod crowd;
 mod error;
 mod feed_lines;

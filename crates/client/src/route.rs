@@ -51,6 +51,8 @@ pub(crate) struct Route {
     pub seen: Arc<Seen>,
     pub vigils: Vigils,
     pub crowd: Crowd,
+    /// Held by the caller that [complains](Self::complain).
+    pub complaining: tokio::sync::Mutex<()>,
     /// Its caller has waited for room, so it would rather wait than be refused under overload.
     pub is_loader: AtomicBool,
     /// The leader's place among the members, or too high for one.
@@ -84,6 +86,7 @@ impl Route {
             seen,
             vigils,
             crowd,
+            complaining: Default::default(),
             is_loader,
             leader,
             has_copies,
@@ -258,7 +261,12 @@ impl Route {
     /// given addresses must belong to it.
     pub async fn find(&self, want: Want, is_named: bool) -> Result<Node> {
         self.seen.check()?;
-        let node = Search::new(self, want, is_named).run().await?;
+        let node = tokio::select! {
+            biased;
+            found = Search::new(self, want, is_named).run() => found?,
+            // A search for a successor outlasts the requests that wanted it.
+            never = self.complain(), if want == Want::LEADER => match never {},
+        };
         if let Want::Replica { turn } = want {
             self.absent[turn % REPLICAS].store(!want.prefers(&node.info), Ordering::Relaxed);
         }
@@ -273,7 +281,10 @@ impl Route {
             sleep(MEMBERS_POLL).await;
         }
         if let Want::Leader { .. } = want {
-            return successor(self, node.info.term).await;
+            return tokio::select! {
+                found = successor(self, node.info.term) => found,
+                never = self.complain() => match never {},
+            };
         }
         let mut pause = SUSPECT_AFTER;
         loop {

@@ -172,8 +172,8 @@ impl<'a> Search<'a> {
 
     fn ask(&mut self, addr: String, after: Duration, known: Option<pb::NodeInfo>) {
         let hold = known.as_ref().map(|_| if self.lost_at.is_some() { LOST_AFTER } else { HOLD });
-        let request =
-            pb::LocateRequest { known, hold_ms: hold.unwrap_or_default().as_millis() as u32 };
+        let hold_ms = hold.unwrap_or_default().as_millis() as u32;
+        let request = pb::LocateRequest { known, hold_ms, ..Default::default() };
         let (route, is_named, lost) = (self.route, self.is_named, self.is_lost());
         self.asking.push(Box::pin(async move {
             if !after.is_zero() {

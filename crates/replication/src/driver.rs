@@ -60,6 +60,8 @@ pub enum Input {
     /// The peer at this address has closed the last of its connections to this node, as a process
     /// does that dies. It may be wrong, late or missing, at a cost in time only.
     HungUp(String),
+    /// A caller says that it cannot reach the node at this address. It may be wrong.
+    Complaint(String),
     /// Asks for the moment from which a read of this replica's store is linearizable.
     Read(Reply<()>),
     /// An operator's request.

@@ -16,7 +16,7 @@
 //! | `replica` | Gives each input to a part, and changes the node's role |
 //! | `standing` | Says how the parts stand |
 //! | `election`, `leader`, `follower` | One role each, with its state. None uses another |
-//! | `reads`, `inquiry`, `requests`, `ages`, `fetchers` | What goes on in every role |
+//! | `reads`, `inquiry`, `requests`, `ages`, `fetchers`, `probes` | What goes on in every role |
 //! | `node` | The store, Raft, the members, the peers and the time |
 
 mod ages;
@@ -35,6 +35,7 @@ mod membership;
 mod message;
 mod node;
 mod peers;
+mod probes;
 mod process;
 mod promise;
 mod reads;
@@ -54,7 +55,8 @@ pub use node::MESSAGE_BYTES;
 pub use node::epoch::era;
 pub use node::lease::LEASE_WAIT;
 pub use node::milestone::{Milestone, how_to_leave_old_disks};
-pub use process::Process;
+pub use probes::{Cores, PACKETS_SPELL, Packets};
+pub use process::{HomeZone, Process};
 pub use promise::CLUSTER_NAME_BYTES;
 pub use replica::Replica;
 pub use sides::Sides;

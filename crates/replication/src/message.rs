@@ -1,6 +1,7 @@
 //! What replicas say to one another. No byte from the network reaches the Raft library's parser.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardroot_store::{Bytes, Headroom, Info, Level, Seq, ShardId};
@@ -106,6 +107,34 @@ pub(crate) enum Body {
         time: shardroot_store::Time,
         leads: bool,
     },
+    /// Times the way to another voter. This and the rest need a floor of level 5.
+    Probe {
+        /// When it was to be sent, on the sender's clock.
+        due: Duration,
+        /// The sender leads, and its followers are to probe each other.
+        is_examined: bool,
+    },
+    Probed {
+        due: Duration,
+        findings: Findings,
+    },
+    /// A caller has told this follower that it cannot reach the leader.
+    Complaint,
+}
+
+/// What a follower could offer as a leader.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    /// The total [harm](crate::probes::Harm) on its way to the other follower.
+    pub harm: Duration,
+    /// The same for the packets that are lost there.
+    pub loss: Duration,
+    /// It probes that way, and no probe is overdue.
+    pub is_on_time: bool,
+    /// See [`Cores::crowding`](crate::Cores::crowding).
+    pub crowding: u8,
+    /// Leadership belongs in its zone, and it has not lately been sick.
+    pub is_home: bool,
 }
 
 /// What a follower can take.
@@ -263,12 +292,16 @@ impl Body {
         match self {
             Body::Append { .. } => Traffic::Entries,
             Body::Accepted { .. } | Body::Rejected { .. } => Traffic::Acks,
-            Body::Echo(..) | Body::Answer(_) | Body::Voted { .. } => Traffic::Replies,
+            Body::Echo(..) | Body::Answer(_) | Body::Voted { .. } | Body::Probed { .. } => {
+                Traffic::Replies
+            }
             Body::Hello(_)
             | Body::Beat(..)
             | Body::Time { .. }
             | Body::Ask { .. }
             | Body::Vote { .. }
+            | Body::Probe { .. }
+            | Body::Complaint
             | Body::TakeOver => Traffic::Calls,
         }
     }

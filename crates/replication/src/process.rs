@@ -17,6 +17,15 @@ const NAME_BITS: u64 = !0 << 44;
 /// A file counts as damaged once it has been unreadable for this long.
 const LASTING: Duration = Duration::from_secs(10);
 
+/// Where a partition's leader should be.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HomeZone {
+    /// The zone. Leadership moves only to a node that has been told the same.
+    pub zone: String,
+    /// How long a leader elsewhere waits before each try.
+    pub after: Duration,
+}
+
 /// A process, which may open its replica many times. Give each opening a clone.
 #[derive(Clone, Debug)]
 pub struct Process {
@@ -34,6 +43,7 @@ pub struct Process {
     /// The term and the end of the log, when a trusted replica last closed to fetch an image.
     left: Arc<Mutex<Option<(u64, Position)>>>,
     milestone: Arc<Mutex<Option<Milestone>>>,
+    home_zone: Arc<Mutex<Option<HomeZone>>>,
     /// Since when every opening has met a file that it could not read.
     unreadable_since: Arc<Mutex<Option<Duration>>>,
 }
@@ -52,6 +62,7 @@ impl Process {
             lease: Arc::default(),
             left: Arc::default(),
             milestone: Arc::default(),
+            home_zone: Arc::default(),
             unreadable_since: Arc::default(),
         }
     }
@@ -108,6 +119,15 @@ impl Process {
 
     pub(crate) fn milestone(&self) -> MutexGuard<'_, Option<Milestone>> {
         self.milestone.lock()
+    }
+
+    /// Tells its replica where the partition's leader should be, if that matters.
+    pub fn note_home_zone(&self, home_zone: Option<HomeZone>) {
+        *self.home_zone.lock() = home_zone;
+    }
+
+    pub(crate) fn home_zone(&self) -> MutexGuard<'_, Option<HomeZone>> {
+        self.home_zone.lock()
     }
 
     pub(crate) fn lease(&self) -> Duration {

@@ -72,6 +72,9 @@ pub trait Replica: Send + Sync + 'static {
         pb::ClusterMap::default()
     }
 
+    /// Takes in that a caller cannot reach the node at that address.
+    fn hear_complaint(&self, _addr: String) {}
+
     /// Takes in that its disk has brought back no group that had moved away.
     fn note_vouched(&self) {}
 

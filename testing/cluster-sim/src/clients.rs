@@ -170,6 +170,9 @@ impl Cluster {
     }
 
     fn serve(&mut self, node: usize, at: usize, attempt: u64, commits: Vec<(Ticket, Commit)>) {
+        if self.nodes[node].is_secluded {
+            return;
+        }
         let Some(store) = self.nodes[node].store() else { return self.hang_up(at, attempt) };
         let stream = store.stream();
         for (ticket, commit) in commits {

@@ -15,6 +15,7 @@ mod network;
 mod node;
 mod observers;
 mod releases;
+mod sickness;
 mod storm;
 mod trace;
 
@@ -24,8 +25,9 @@ pub use history::History;
 pub use network::Network;
 pub use node::Node;
 pub use releases::{Release, Upgrade};
+pub use sickness::Sickness;
 pub use storm::{
-    born_storm, growth_storm, hang_storm, member_storm, stop_storm, storm, succession_storm,
-    timed_storm, traced_storm, upgrade_storm,
+    born_storm, growth_storm, hang_storm, member_storm, sick_storm, stop_storm, storm,
+    succession_storm, timed_storm, traced_storm, upgrade_storm,
 };
 pub use trace::Trace;

@@ -1,11 +1,11 @@
 //! Runs seeded faults on a partition, on a lone node that grows into one, on one whose first
 //! machines have been replaced, on one whose disks hang, on one whose members change, on
-//! one whose nodes are drained, on one whose clock runs, and on one that is upgraded.
+//! one whose nodes are drained, on one whose clock runs, on one whose nodes are sick, and on one that is upgraded.
 
 use std::process::ExitCode;
 
 use shardroot_cluster_sim::{
-    Arbiter, born_storm, growth_storm, hang_storm, member_storm, stop_storm, storm,
+    Arbiter, born_storm, growth_storm, hang_storm, member_storm, sick_storm, stop_storm, storm,
     succession_storm, timed_storm, upgrade_storm,
 };
 use shardroot_sim::{Tally, storm_command};
@@ -35,6 +35,7 @@ fn main() -> ExitCode {
             born_storm,
             stop_storm,
             timed_storm,
+            sick_storm,
             upgrade_storm,
         ];
         for (what, count) in others.into_iter().flat_map(|storm| storm(seed, arbiter)) {

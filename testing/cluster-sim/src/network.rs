@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shardroot_replication::{Message, Traffic};
+use shardroot_replication::{Message, Packets, Traffic};
 use shardroot_sim::Rng;
 
 /// The network. Set its fields to change the weather.
@@ -19,6 +19,9 @@ pub struct Network {
     pub held: u8,
     /// From whom to whom nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// For some nodes, the packets in a hundred that are lost on their way to or from there. TCP sends
+    /// each again, and all behind it on its connection wait.
+    pub lossy: BTreeMap<usize, u8>,
     /// Nodes that get everything but entries.
     pub starved: BTreeSet<usize>,
     /// Nodes whose small messages pass, and none that has a batch.
@@ -37,6 +40,8 @@ pub struct Network {
     pub image_bytes: BTreeMap<usize, u64>,
     /// The most bytes that one message may have on a connection that fetches an image.
     pub line_bytes: usize,
+    /// The packets from each node to each, since they were last counted.
+    pub(crate) packets: BTreeMap<(usize, usize), Packets>,
     /// When the last message on each connection arrives.
     arrivals: BTreeMap<(usize, usize, Traffic), Duration>,
 }
@@ -50,6 +55,7 @@ impl Network {
             repeated: 0,
             held: 0,
             cuts: BTreeSet::new(),
+            lossy: BTreeMap::new(),
             starved: BTreeSet::new(),
             choked: BTreeSet::new(),
             late: BTreeSet::new(),
@@ -59,6 +65,7 @@ impl Network {
             batch_bytes: BTreeMap::new(),
             image_bytes: BTreeMap::new(),
             line_bytes: usize::MAX,
+            packets: BTreeMap::new(),
             arrivals: BTreeMap::new(),
         }
     }
@@ -133,7 +140,18 @@ impl Network {
             return Vec::new();
         }
         let mut delays = self.delays();
+        let loss = self.lossy.get(&from).max(self.lossy.get(&to)).copied();
         let arrival = self.arrivals.entry((from, to, traffic)).or_default();
+        let is_lost = loss.is_some_and(|percent| self.rng.u8(..100) < percent);
+        if traffic.answers().is_none() {
+            let packets = self.packets.entry((from, to)).or_default();
+            (packets.sent, packets.lost) = (packets.sent + 1, packets.lost + u32::from(is_lost));
+        }
+        if is_lost {
+            // The next packet shows the loss, unless that is lost too and a timer must.
+            let millis = if Some(self.rng.u8(..100)) < loss { 200 } else { self.rng.u64(1..14) };
+            *arrival = (now + Duration::from_millis(millis)).max(*arrival);
+        }
         for delay in delays.iter_mut().filter(|delay| **delay < self.latency) {
             let crossing = self.rate.map_or(0.0, |rate| bytes as f64 / rate as f64);
             *arrival = (now + *delay).max(*arrival) + Duration::from_secs_f64(crossing);

@@ -23,6 +23,10 @@ pub struct MemberArgs {
     /// quarter while they hold up commits [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     fetch_rate: Option<Size>,
+    /// Keep each partition's leader in this zone, while its node there is sound. Give every node the
+    /// same [default: leaders are spread over the zones]
+    #[arg(long, value_name = "ZONE", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    lead_in: Option<String>,
 }
 
 impl MemberArgs {
@@ -30,7 +34,7 @@ impl MemberArgs {
     pub fn settings(self, listen: &str, tls: Option<Tls>) -> Result<Settings> {
         ensure!(
             self.cluster.is_some() || self == Self::default(),
-            "--advertise and --fetch-rate need --cluster: \
+            "--advertise, --fetch-rate and --lead-in need --cluster: \
              leave them out, or make this a cluster of one node"
         );
         let advertise = self.advertise.unwrap_or_else(|| listen.into());
@@ -40,6 +44,6 @@ impl MemberArgs {
         }
         let fetch_rate = self.fetch_rate.map_or(512 * MIB, |size| size.0);
         ensure!(fetch_rate > 0, "with --fetch-rate 0 a node would never catch up");
-        Ok(Settings { cluster: self.cluster, advertise, tls, fetch_rate })
+        Ok(Settings { cluster: self.cluster, advertise, tls, fetch_rate, lead_in: self.lead_in })
     }
 }

@@ -43,6 +43,8 @@ struct Term {
     leader_commit: u64,
     /// When it last asked on its observers' behalf.
     asked: Duration,
+    /// When it last passed a caller's complaint on.
+    complained: Option<Duration>,
     /// What the leader had committed when it first sent this node for an image.
     dismissed_at: Option<Position>,
     image_asked: Option<Duration>,
@@ -254,6 +256,14 @@ impl Follower {
             node.send(leader, Body::Accepted { index: durable });
         }
         debug_assert!(self.term.acknowledged <= self.term.matched, "only compared entries count");
+    }
+
+    /// Tells the leader that a caller cannot reach it, once a heartbeat at most.
+    pub fn complain(&mut self, node: &mut Node, leader: NodeId) {
+        if self.term.complained.is_none_or(|at| node.now >= at + node.heartbeat()) {
+            self.term.complained = Some(node.now);
+            node.send(leader, Body::Complaint);
+        }
     }
 
     /// Whether it has been sent for an image.

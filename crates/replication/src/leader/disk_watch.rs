@@ -1,50 +1,36 @@
-//! Whether commits would fare better under another leader, because of this one's disk.
+//! Whether a leader must give way at once, because its disk is full or has stopped.
+//!
+//! One that is only slow is left to the [examination](super::Examination).
 
 use std::time::Duration;
 
 use super::followers::Followers;
+use super::patience::Patience;
 use crate::node::Node;
 
-/// A commit waits for the leader's disk even when both followers have it. A wait this long is slow.
-const SLOW: Duration = Duration::from_millis(10);
-
-/// The leader gives way when a run of slow waits has lasted this long, and has this many.
-const SLOW_FOR: (Duration, u32) = (Duration::from_secs(1), 5);
-
-/// Or when a single wait takes this long.
+/// The leader gives way when a commit that both followers have waits this long for its own disk.
 pub(super) const STALLED: Duration = Duration::from_millis(500);
 
 /// Or when commits have waited this long and the store has not even proposed them.
 const STUCK: Duration = Duration::from_secs(2);
 
-/// How long a node that gave way for being slow, stuck or full leads before it does so again. It
-/// doubles each time, so that a load which makes any leader slow does not pass leadership round and round.
-const PATIENCE: Duration = Duration::from_secs(10);
-
-/// Compares a leader's disk with its followers'. It outlasts a term.
+/// Watches a leader's disk. It outlasts a term.
 #[derive(Default)]
 pub(crate) struct DiskWatch {
     /// A commit was just refused for lack of space.
     full: bool,
-    /// Another node would fare better: it has the room, or reads of this one's disk hang.
-    is_unfit: bool,
     /// See [`Replica::set_syncs_quick`](crate::Replica::set_syncs_quick).
     are_syncs_quick: bool,
-    /// The last commit index that was looked at.
-    seen: u64,
-    /// Since when that index has been committed without being durable here.
-    behind: Option<Duration>,
-    /// When the present run of slow waits began, and how many it has.
-    slow: Option<(Duration, u32)>,
+    /// An index that is committed without being durable here, and since when.
+    behind: Option<(u64, Duration)>,
     /// Since when commits have waited, with nothing in flight and no sign of life from the store.
     stuck: Option<Duration>,
-    /// When this node last gave way for being slow, and how often it has.
-    gave_way: Option<(Duration, u32)>,
+    patience: Patience,
 }
 
 impl DiskWatch {
     pub fn reset(&mut self) {
-        (self.behind, self.slow, self.stuck) = (None, None, None);
+        (self.behind, self.stuck) = (None, None);
     }
 
     pub fn set_syncs_quick(&mut self, are_syncs_quick: bool) {
@@ -62,47 +48,22 @@ impl DiskWatch {
 
     /// Says whether the leader should give way.
     pub(super) fn judge(&mut self, node: &Node, followers: &Followers) -> bool {
-        let is_full = std::mem::take(&mut self.full);
-        self.is_unfit =
-            node.disk.has_a_hung_read() || (is_full && followers.have_others_more_room(node));
-        let log = &node.raft.raft_log;
+        let (log, now) = (&node.raft.raft_log, node.now);
+        let is_full = std::mem::take(&mut self.full) && followers.have_others_more_room(node);
         let idling = log.committed == log.last_index() && node.log().has_work();
-        self.observe(node.now, log.committed, log.persisted, idling)
-    }
-
-    fn observe(&mut self, now: Duration, committed: u64, durable: u64, idling: bool) -> bool {
         self.stuck = idling.then(|| self.stuck.unwrap_or(now));
-        if let Some(since) = self.behind.take_if(|_| durable >= self.seen) {
-            self.count_wait(since, now);
+        self.behind.take_if(|(index, _)| log.persisted >= *index);
+        if log.committed > log.persisted {
+            self.behind.get_or_insert((log.committed, now));
         }
-        if self.behind.is_none() && committed > self.seen {
-            self.seen = committed;
-            self.behind = (committed > durable).then_some(now);
-            if committed <= durable {
-                self.count_wait(now, now);
-            }
-        }
-        let patient =
-            self.gave_way.is_some_and(|(at, times)| now < at + PATIENCE * (1 << times.min(6)));
-        let slow = self
-            .slow
-            .is_some_and(|(start, waits)| now - start >= SLOW_FOR.0 && waits >= SLOW_FOR.1);
-        let stuck = self.stuck.is_some_and(|since| now - since >= STUCK);
+        let is_stuck = self.stuck.is_some_and(|since| now - since >= STUCK);
         let stalled = if self.are_syncs_quick { STUCK } else { STALLED };
-        ((self.is_unfit || slow || stuck) && !patient)
-            || self.behind.is_some_and(|since| now - since >= stalled)
-    }
-
-    /// A slow disk has a quick sync now and then, so that only shortens a run of slow ones.
-    fn count_wait(&mut self, since: Duration, now: Duration) {
-        let (start, waits) = self.slow.unwrap_or((since, 0));
-        let waits =
-            if now - since >= SLOW && !self.are_syncs_quick { waits + 1 } else { waits / 2 };
-        self.slow = (waits > 0).then_some((start, waits));
+        ((node.disk.has_a_hung_read() || is_full || is_stuck) && !self.patience.lasts(now))
+            || self.behind.is_some_and(|(_, since)| now - since >= stalled)
     }
 
     pub(super) fn give_way(&mut self, now: Duration) {
-        self.gave_way = Some((now, self.gave_way.map_or(0, |(_, times)| times + 1)));
+        self.patience.give_way(now);
         self.reset();
     }
 }

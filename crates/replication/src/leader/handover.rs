@@ -1,17 +1,22 @@
-//! Passing leadership on: on request, or because this node's disk is slow, damaged or broken.
+//! Passing leadership on: on request, or because this node is sick or in the wrong zone.
 
 use std::time::Duration;
 
 use super::Leader;
 use super::disk_watch::{DiskWatch, STALLED};
+use super::examination::{Examination, Verdict};
 use crate::NodeId;
 use crate::message::Body;
 use crate::node::Node;
+use crate::probes::Probes;
 
 /// How long a healthy leader waits for the commits in flight before it hands over. One that changed
 /// nothing is in no log, so the next leader could not give its answer. The wait ends with the last
 /// of them, so its limit is only for a partition that has stalled.
 pub(super) const LAST_ANSWERS: Duration = STALLED;
+
+/// The same wait for a sick leader, whose callers are better off sending their commits again.
+const SICK_ANSWERS: Duration = Duration::from_millis(50);
 
 pub(super) struct Handover {
     to: NodeId,
@@ -48,11 +53,29 @@ impl Leader {
             if slow {
                 disk_watch.give_way(node.now);
             }
-            let reason = if slow { "the disk is slow or full" } else { "a shard is damaged" };
+            let reason =
+                if slow { "the disk has stopped or is full" } else { "a shard is damaged" };
             self.hand_over(node, heir, Duration::ZERO, reason);
         }
         self.wind_down(node);
         self.tell_the_heir(node);
+    }
+
+    /// Hands over if its callers would fare better under a follower.
+    pub fn examine(&mut self, node: &mut Node, examination: &mut Examination, probes: &mut Probes) {
+        if !self.serving || self.handover.is_some() {
+            return probes.stop();
+        }
+        let verdict = examination.judge(node, &self.followers, probes, self.uses);
+        let Some(Verdict { heir, reason, is_sick }) = verdict else { return };
+        let is_fit =
+            |&id: &NodeId| self.followers.can_inherit(node, id) && !self.followers.is_damaged(id);
+        if let Some(heir) = heir.or_else(|| self.followers.heir(node)).filter(is_fit) {
+            if is_sick {
+                examination.give_way(node.now);
+            }
+            self.hand_over(node, heir, if is_sick { SICK_ANSWERS } else { LAST_ANSWERS }, reason);
+        }
     }
 
     fn wind_down(&mut self, node: &mut Node) {

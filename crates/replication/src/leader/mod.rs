@@ -3,9 +3,11 @@
 mod answers;
 mod changes;
 mod disk_watch;
+mod examination;
 mod followers;
 mod handover;
 mod levels;
+mod patience;
 mod requests;
 mod roll_call;
 mod rounds;
@@ -16,6 +18,7 @@ use raft::eraftpb::Entry;
 use shardroot_store::{LogEntry, Result};
 
 pub(crate) use self::disk_watch::DiskWatch;
+pub(crate) use self::examination::Examination;
 pub use self::followers::{FIRST_GEAR, TOP_GEAR};
 
 use self::changes::{Changes, Next};
@@ -49,6 +52,8 @@ pub(crate) struct Leader {
     /// By then the leases of any earlier era are over.
     leases_end: Option<Duration>,
     is_one_copy_enough: bool,
+    /// Rises with each batch of commits, and each round of reads.
+    uses: u64,
 }
 
 impl Leader {
@@ -75,6 +80,7 @@ impl Leader {
             renewal: (1, node.now),
             leases_end: None,
             is_one_copy_enough: false,
+            uses: 0,
         }
     }
 
@@ -173,6 +179,7 @@ impl Leader {
         assert_eq!((first.term, first.index), next, "the store and Raft number entries alike");
         assert!(node.raft.append_entry(&mut entries), "Raft was given no limit");
         node.settle_entries();
+        self.uses += 1;
         self.followers.note_proposed(node.raft.raft_log.last_index(), node.now);
         if node.reread_members(&entries).expect(OWN_MEMBERS) {
             node.log().set_votes_alone(node.votes_alone());

@@ -11,6 +11,7 @@ use crate::follower::Append;
 use crate::message::{Body, Envelope, Hello, Round};
 use crate::node::epoch::era;
 use crate::peers::Met;
+use crate::probes::other_voters;
 use crate::{Listing, Message, NodeId};
 
 impl Replica {
@@ -64,11 +65,24 @@ impl Replica {
                 if envelope.term > self.node.raft.term {
                     self.stand_down(envelope.term);
                 }
-                match &mut self.leader {
-                    Some(it) => it.receive(&mut self.node, &mut self.reads, envelope.from, body),
+                match self.leader {
+                    Some(_) => self.receive_as_leader(envelope.from, body),
                     None => self.receive_as_follower(envelope.from, body, message.batches),
                 }
             }
+        }
+    }
+
+    fn receive_as_leader(&mut self, from: NodeId, body: Body) {
+        let Self { node, leader: Some(leader), examination, probes, reads, .. } = self else {
+            return;
+        };
+        match body {
+            Body::Probed { due, findings } => {
+                examination.receive(node, probes, from, (due, findings))
+            }
+            Body::Complaint => examination.hear_complaint(from, node.now),
+            body => leader.receive(node, reads, from, body),
         }
     }
 
@@ -102,7 +116,24 @@ impl Replica {
                 self.reads.answered(answer);
             }
             Body::TakeOver => self.election.take_over(node.raft.term),
+            Body::Probe { due, is_examined } => {
+                let is_home = self.examination.is_home(node);
+                self.probes.answer(node, from, (due, is_examined), is_home);
+            }
+            Body::Probed { due, findings } => {
+                _ = self.probes.receive(node.now, from, (due, findings), false)
+            }
             _ => {}
+        }
+    }
+
+    /// Tells the leader, if it is the node at `address` that a caller cannot reach.
+    pub(super) fn pass_complaint_on(&mut self, address: &str) {
+        let leader = self.standing().leading_member().filter(|it| it.address == address);
+        if let Some(leader) =
+            leader.filter(|_| self.leader.is_none() && other_voters(&self.node).is_some())
+        {
+            self.follower.complain(&mut self.node, leader.id);
         }
     }
 

@@ -20,15 +20,18 @@ use crate::election::doubt::has_a_blank_voter;
 use crate::election::{Doubt, Election};
 use crate::follower::Follower;
 use crate::inquiry::Inquiry;
-use crate::leader::{DiskWatch, Leader};
+use crate::leader::{DiskWatch, Examination, Leader};
 use crate::log::Position;
 use crate::message::Body;
 use crate::node::{Inbox, Node, Opened, open_store};
+use crate::probes::Probes;
 use crate::promise::{Claim, Promise};
 use crate::reads::{Ask, Reads};
 use crate::requests::Requests;
 use crate::standing::Standing;
-use crate::{Config, Input, Internal, NodeId, Output, Reply, Status, fetchers, log};
+use crate::{
+    Config, Cores, Input, Internal, NodeId, Output, Packets, Reply, Status, fetchers, log,
+};
 
 /// One copy of a partition.
 ///
@@ -47,6 +50,8 @@ pub struct Replica {
     ages: Ages,
     requests: Requests,
     disk_watch: DiskWatch,
+    probes: Probes,
+    examination: Examination,
 
     // The driver's side.
     announced: Option<Status>,
@@ -95,6 +100,8 @@ impl Replica {
             ages: Ages::default(),
             requests: Requests::default(),
             disk_watch: DiskWatch::default(),
+            probes: Probes::default(),
+            examination: Examination::default(),
             announced: None,
             wake_at: node.now,
             node,
@@ -136,6 +143,25 @@ impl Replica {
     /// its followers is so because it has more to do, and an heir would fare no better.
     pub fn set_syncs_quick(&mut self, are_syncs_quick: bool) {
         self.disk_watch.set_syncs_quick(are_syncs_quick);
+        self.examination.are_syncs_quick = are_syncs_quick;
+    }
+
+    /// Whether the leader is being examined, so that the next two calls are of use.
+    pub fn is_examining(&self) -> bool {
+        match self.leader {
+            Some(_) => self.examination.is_under_way(self.node.now),
+            None => self.probes.due().is_some(),
+        }
+    }
+
+    /// Says what the process has had of its cores, up to the inputs that come next.
+    pub fn set_cores(&mut self, cores: Cores) {
+        self.probes.cores = cores;
+    }
+
+    /// Says what `peer` has been sent in the last [`PACKETS_SPELL`](crate::PACKETS_SPELL).
+    pub fn note_packets(&mut self, peer: NodeId, packets: Packets) {
+        self.probes.note_packets(peer, packets);
     }
 
     /// Takes one input.
@@ -153,6 +179,7 @@ impl Replica {
             _ if self.node.failure.is_some() => {}
             Input::Message(message) => self.receive(message),
             Input::HungUp(address) => self.peer_hung_up(&address),
+            Input::Complaint(address) => self.pass_complaint_on(&address),
             Input::Unseated(id) => self.node.peers.note_unseated(id, self.node.now),
             Input::Stranger(stranger) => self.node.peers.refuse(stranger, self.node.now),
             Input::Internal(internal) if internal.incarnation != self.node.incarnation => {}
@@ -202,6 +229,8 @@ impl Replica {
                 self.lead();
             } else {
                 self.follow();
+                let leader = self.known_leader();
+                self.probes.follow(&mut self.node, leader);
                 self.read_list_if_needed();
             }
             self.greet_the_silent();
@@ -258,6 +287,8 @@ impl Replica {
         // tell its own stall from the leader's silence.
         let quarters = if self.known_leader().is_some() { 5 } else { 4 };
         let latest = next_feed.unwrap_or(node.now + node.heartbeat() * quarters / 4);
+        let latest =
+            self.probes.due().filter(|&it| it > node.now).map_or(latest, |it| it.min(latest));
         // A timer that is due but cannot fire is waiting for an input.
         if due <= node.now { latest } else { latest.min(due) }
     }
@@ -272,6 +303,7 @@ impl Replica {
             self.election.wait_until(grace);
             self.leader.iter_mut().for_each(|it| it.forgive_stall(&mut self.node, stall, grace));
             self.follower.forgive_stall(now);
+            self.examination.forgive_stall();
             self.disk_watch.reset();
         }
     }
@@ -356,6 +388,7 @@ impl Replica {
         }
         self.finish_reads();
         if let Some(leader) = &mut self.leader {
+            leader.examine(&mut self.node, &mut self.examination, &mut self.probes);
             leader.advance(&mut self.node, &mut self.inquiry, &mut self.disk_watch);
         }
         self.give_way_if_due();

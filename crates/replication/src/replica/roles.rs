@@ -32,6 +32,7 @@ impl Replica {
             self.leader = Some(Leader::take_office(&mut self.node, is_unanimous));
             self.inquiry.end();
             self.disk_watch.reset();
+            self.examination.reset();
         }
         if let Err(error) = self.node.write_entries() {
             self.fail(error.to_string());
@@ -86,6 +87,7 @@ impl Replica {
         debug_assert!(term >= node.raft.term, "a term never falls");
         if let Some(mut leader) = self.leader.take() {
             leader.stop_serving(node);
+            self.probes.stop();
             self.inquiry.end();
             self.election.campaign_after(node, node.config.timing.election);
         }
@@ -117,6 +119,7 @@ impl Replica {
     pub(super) fn give_way_if_due(&mut self) {
         let now = self.node.now;
         if self.leader.as_ref().is_some_and(|it| it.has_handover_failed(now)) {
+            self.examination.note_failed_handover();
             self.lead_anew();
         }
         let (Some(leader), term) = (&self.leader, self.node.raft.term) else { return };

@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use shardroot_replication::life::Exit;
 use shardroot_replication::{
-    Config, Input, MESSAGE_BYTES, Member, Message, Output, Question, Refusal, Replica, Reply,
-    Request, Role, Status,
+    Config, Input, MESSAGE_BYTES, Member, Message, Output, PACKETS_SPELL, Question, Refusal,
+    Replica, Reply, Request, Role, Status,
 };
 use shardroot_store::{Options, Result, Store};
 use shardroot_wire::pb::{self, Seat};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::core_watch::CoreWatch;
 use super::link::{Accepted, Links};
 use super::sync_watch::SyncWatch;
 use super::{Shared, View, blocking, lone, map, notes, seat};
@@ -159,6 +160,7 @@ impl Driver {
         let mut events = Vec::with_capacity(TURN);
         let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
         let (mut syncs, mut now) = (SyncWatch::new(), Instant::now());
+        let mut machine = None;
         loop {
             tokio::select! {
                 biased;
@@ -168,6 +170,7 @@ impl Driver {
             self.replica.set_received(self.shared.received.load(Ordering::Relaxed));
             let are_quick = syncs.are_quick(self.replica.store(), now);
             self.replica.set_syncs_quick(are_quick);
+            self.tell_of_machine(&mut machine);
             for event in events.drain(..) {
                 match event {
                     Event::Input(input) => self.replica.handle(input),
@@ -193,6 +196,25 @@ impl Driver {
             let due = now + self.replica.wait();
             if alarm.is_elapsed() || due + Duration::from_millis(1) < alarm.deadline() {
                 alarm.as_mut().reset(due);
+            }
+        }
+    }
+
+    /// Measures the cores and the links, for as long as the leader is examined.
+    fn tell_of_machine(&mut self, watch: &mut Option<(CoreWatch, Instant)>) {
+        if !self.replica.is_examining() {
+            return *watch = None;
+        }
+        let now = Instant::now();
+        let (cores, counted) = watch.get_or_insert_with(|| {
+            self.links.take_packets();
+            (CoreWatch::default(), now)
+        });
+        self.replica.set_cores(cores.look(now));
+        if now >= *counted + PACKETS_SPELL {
+            *counted = now;
+            for (peer, packets) in self.links.take_packets() {
+                self.replica.note_packets(peer, packets);
             }
         }
     }

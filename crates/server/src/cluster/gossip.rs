@@ -334,6 +334,8 @@ impl Shared {
         if let Some(catalogue) = catalogue::find(&map, seat) {
             self.process.note_catalogue(catalogue.generation);
         }
+        let lead_in = self.settings.lead_in.as_deref();
+        self.process.note_home_zone(super::zones::home(&map, seat.partition, lead_in));
         let own = map::placement(&map, seat.partition);
         if let Some(own) = own.filter(|own| own.generation == seat.generation) {
             self.process.note_sides(map::sides_of([own]));
@@ -433,7 +435,8 @@ mod tests {
 
     fn blank(dir: &std::path::Path, addr: &str) -> Arc<Shared> {
         let cluster = Some("c".into());
-        let settings = Settings { cluster, advertise: addr.into(), tls: None, fetch_rate: 1 };
+        let settings =
+            Settings { cluster, advertise: addr.into(), fetch_rate: 1, ..Settings::default() };
         Member::open(shardroot_store::env::Env::os(dir), Default::default(), settings).unwrap().0
     }
 

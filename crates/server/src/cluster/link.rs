@@ -13,14 +13,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use shardroot_replication::{Input, Message, NodeId, Traffic};
+use parking_lot::Mutex;
+use shardroot_replication::{Input, Message, NodeId, Packets, Traffic};
 use shardroot_wire::pb::{Envelope, Hello, Seat};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinHandle;
 use tonic::{Code, Status, Streaming};
 
 use super::{Shared, hello};
-use crate::peers::Purpose;
+use crate::peers::{Meter, Purpose};
 
 /// The most bytes queued on one link: entries, and everything else.
 const BULK_BYTES: usize = 128 << 20;
@@ -47,6 +48,7 @@ pub struct Links {
 struct Dialled {
     queue: Queue,
     task: JoinHandle<()>,
+    meter: Arc<Mutex<Meter>>,
 }
 
 /// A link that a peer opened.
@@ -102,6 +104,17 @@ impl Links {
         self.dialled.remove(&(peer, Traffic::Entries)).inspect(|link| link.task.abort());
     }
 
+    /// The packets that each peer has been sent since the last call.
+    pub fn take_packets(&mut self) -> HashMap<NodeId, Packets> {
+        let mut all = HashMap::<_, Packets>::new();
+        for (&(peer, _), link) in &self.dialled {
+            let (sum, Packets { sent, lost }) =
+                (all.entry(peer).or_default(), link.meter.lock().take());
+            (sum.sent, sum.lost) = (sum.sent.saturating_add(sent), sum.lost.saturating_add(lost));
+        }
+        all
+    }
+
     /// Hangs up on every node but those that `keep` names.
     pub fn retain(&mut self, keep: impl Fn(NodeId) -> bool) {
         self.dialled.retain(|&(id, _), _| keep(id));
@@ -114,10 +127,13 @@ impl Dialled {
         let peer = hello.to.as_ref().map_or(0, |seat| seat.id);
         let opening = Envelope { hello: Some(hello), ..Envelope::default() };
         let envelopes = stream::iter([opening]).chain(queued);
+        let meter = Arc::<Mutex<Meter>>::default();
+        let metered = meter.clone();
         let task = tokio::spawn(async move {
             let carried = async {
                 let purpose = if is_bulk { Purpose::Entries } else { Purpose::Heartbeats };
-                let channel = shared.peers.open(&addr, purpose).await?;
+                let (channel, meter) = shared.peers.open_metered(&addr, purpose).await?;
+                *metered.lock() = meter;
                 let answers = uncopied::link(channel, envelopes).await?;
                 deliver(&shared, answers.into_inner(), None).await
             };
@@ -128,7 +144,7 @@ impl Dialled {
                 tokio::time::sleep(report(&addr, &status)).await;
             }
         });
-        Self { queue, task }
+        Self { queue, task, meter }
     }
 }
 

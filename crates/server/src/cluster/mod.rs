@@ -8,10 +8,10 @@
 //! | `seat`, `admission` | Which node a directory belongs to, and whether a blank one may become it |
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
 //! | `lone` | Serves the only copy, until it grows to three |
-//! | `driver`, `sync_watch` | Feeds the replica its inputs, and carries out its outputs |
+//! | `driver`, `sync_watch`, `core_watch` | Feeds the replica its inputs, and carries out its outputs |
 //! | `hello`, `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
-//! | `map`, `gossip` | Where every partition lives |
+//! | `map`, `gossip`, `zones` | Where every partition lives, and where its leader should |
 //! | `level`, `releases` | When an upgrade has reached them all, and whose calls are refused from then on |
 //! | `catalogue`, `lone_listing` | Who may vote in each |
 //! | `notes`, `old_disk` | How far each has come, and a lone store that has gone back |
@@ -22,6 +22,7 @@ mod admission;
 mod catalogue;
 
 mod control;
+mod core_watch;
 mod driver;
 pub(crate) mod files;
 mod founding;
@@ -45,6 +46,7 @@ mod seat;
 mod source;
 mod sync_watch;
 mod transfer;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -53,7 +55,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use shardroot_control::claims::Claims;
-use shardroot_replication::Process;
+use shardroot_replication::{Input, Process};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::{Error, Head, Level, Levels, Options, Result, ShardId, Store, watermark};
@@ -76,7 +78,7 @@ pub use seat::seat_of;
 const PEER_MESSAGE_BYTES: usize = 256 << 20;
 
 /// What a node needs to be told in order to take part in a cluster.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Settings {
     /// The cluster's name. `None` for a node that serves [alone](Member::alone).
     pub cluster: Option<String>,
@@ -86,6 +88,8 @@ pub struct Settings {
     pub tls: Option<Tls>,
     /// The most bytes a second to fetch when catching up from an image.
     pub fetch_rate: u64,
+    /// The zone to keep leaders in. With none, they are spread over the zones.
+    pub lead_in: Option<String>,
 }
 
 /// A node of a cluster. Give it to a listener to serve, and [`run`](Self::run) it.
@@ -312,6 +316,10 @@ impl Replica for Member {
 
     fn map(&self) -> pb::PartitionMap {
         map::for_clients(self.cluster_map())
+    }
+
+    fn hear_complaint(&self, addr: String) {
+        self.0.inbox().into_iter().for_each(|inbox| inbox.post(Input::Complaint(addr.clone())));
     }
 
     fn note_vouched(&self) {

@@ -410,7 +410,8 @@ mod tests {
     async fn a_seat_that_no_replica_could_open_in_is_not_taken() {
         let (dir, addr) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".to_owned());
         let cluster = Some("c".into());
-        let settings = Settings { cluster, advertise: addr.clone(), tls: None, fetch_rate: 1 };
+        let settings =
+            Settings { cluster, advertise: addr.clone(), fetch_rate: 1, ..Settings::default() };
         let env = shardroot_store::env::Env::os(dir.path());
         let shared = super::super::Member::open(env, Default::default(), settings).unwrap().0;
         let cluster = Some(ClusterId { name: "c".into(), nonce: 1 });
@@ -428,7 +429,8 @@ mod tests {
     async fn a_lone_seat_that_names_no_directory_may_be_a_copy() {
         let (dir, addr) = (tempfile::tempdir().unwrap(), "127.0.0.1:1".to_owned());
         let cluster = Some("c".into());
-        let settings = Settings { cluster, advertise: addr.clone(), tls: None, fetch_rate: 1 };
+        let settings =
+            Settings { cluster, advertise: addr.clone(), fetch_rate: 1, ..Settings::default() };
         let env = shardroot_store::env::Env::os(dir.path());
         let shared = super::super::Member::open(env, Default::default(), settings).unwrap().0;
         let cluster = Some(ClusterId { name: "c".into(), nonce: 1 });

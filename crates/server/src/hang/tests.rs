@@ -159,8 +159,12 @@ async fn a_node_with_no_replica_has_stalled_while_a_read_hangs() {
         let hanging = Hanging::new(true);
         let store = hanging.store.clone();
         let replica: Arc<dyn Replica> = if is_member {
-            let settings =
-                Settings { cluster: None, advertise: String::new(), tls: None, fetch_rate: 0 };
+            let settings = Settings {
+                cluster: None,
+                advertise: String::new(),
+                fetch_rate: 0,
+                ..Settings::default()
+            };
             let member =
                 Arc::new(Member::alone(store.clone(), Options::default(), settings).unwrap());
             let running = member.clone();

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -23,6 +24,7 @@ use tokio_util::io::InspectReader;
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
+use super::Meter;
 use crate::level4::crowd;
 
 /// TCP ends a connection whose machine has acknowledged nothing for this long, idle or not. Its own
@@ -48,6 +50,8 @@ pub struct Connection {
     pub channel: Channel,
     /// `None` for one in memory.
     pub place: Option<SocketAddr>,
+    /// It counts only on a link for replication.
+    pub meter: Meter,
     /// The bytes that have come. Its socket owns the count.
     received: Weak<AtomicU64>,
 }
@@ -86,18 +90,23 @@ impl Connection {
             _ => Arc::default(),
         };
         let count = Arc::downgrade(&received);
-        let socket = counted(dial(place).await.map_err(|why| failed(&why))?, received);
+        let socket = dial(place).await.map_err(|why| failed(&why))?;
+        let is_metered = matches!(purpose, Purpose::Heartbeats | Purpose::Entries);
+        let twin =
+            is_metered.then(|| socket.as_fd().try_clone_to_owned().ok()).flatten().map(Arc::new);
+        let meter = Meter::of(twin.as_ref().map(Arc::downgrade).unwrap_or_default());
+        let socket = counted(socket, received, twin);
         let stream = target.secure(socket, tls, PING_TIMEOUT).await.map_err(|why| failed(&why))?;
         let channel = speak(stream, purpose.endpoint(target)).await.map_err(|why| failed(&why))?;
-        Ok(Self { channel, place: Some(place), received: count })
+        Ok(Self { channel, place: Some(place), meter, received: count })
     }
 
     pub async fn in_memory(stream: DuplexStream, target: &Target) -> Result<Self, Status> {
         let received = Arc::default();
         let count = Arc::downgrade(&received);
-        let channel = speak(counted(stream, received), Purpose::Calls.endpoint(target)).await;
+        let channel = speak(counted(stream, received, None), Purpose::Calls.endpoint(target)).await;
         let channel = channel.map_err(|why| Status::unavailable(why.to_string()))?;
-        Ok(Self { channel, place: None, received: count })
+        Ok(Self { channel, place: None, meter: Meter::default(), received: count })
     }
 
     pub fn is_open(&self) -> bool {
@@ -144,11 +153,16 @@ async fn dial(place: SocketAddr) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
+/// A meter's `twin` of the socket is closed with it.
 fn counted<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     received: Arc<AtomicU64>,
+    twin: Option<Arc<OwnedFd>>,
 ) -> impl AsyncRead + AsyncWrite + Unpin {
-    InspectReader::new(stream, move |bytes| _ = received.fetch_add(bytes.len() as u64, Relaxed))
+    InspectReader::new(stream, move |bytes| {
+        let _kept = &twin;
+        received.fetch_add(bytes.len() as u64, Relaxed);
+    })
 }
 
 /// Starts HTTP/2 on `stream`. The channel's calls fail once that has ended.

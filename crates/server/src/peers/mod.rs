@@ -7,6 +7,7 @@
 //! - **A node answers itself in memory,** since it may have no route to its own address.
 
 mod connection;
+mod meter;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ use tonic::{Response, Status};
 use crate::Replica;
 use connection::Connection;
 pub(crate) use connection::Purpose;
+pub(crate) use meter::Meter;
 
 /// For a call that may take as long as its node lives. Pings still find one that does not.
 pub(crate) const NO_LIMIT: Duration = Duration::MAX;
@@ -108,8 +110,18 @@ impl Peers {
 
     /// A connection to the node named `addr` for one stream, which no other call can hold up.
     pub(crate) async fn open(&self, addr: &str, purpose: Purpose) -> Result<Channel, Status> {
+        Ok(self.open_metered(addr, purpose).await?.0)
+    }
+
+    /// The same, with a count of its packets.
+    pub(crate) async fn open_metered(
+        &self,
+        addr: &str,
+        purpose: Purpose,
+    ) -> Result<(Channel, Meter), Status> {
         let (target, way) = self.find(addr).await?;
-        Ok(self.connect(addr, &target, way, &purpose).await?.channel)
+        let Connection { channel, meter, .. } = self.connect(addr, &target, way, &purpose).await?;
+        Ok((channel, meter))
     }
 
     /// Waits until `addr` has been looked up, so that calls to it then take no longer than their limits.

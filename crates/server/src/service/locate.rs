@@ -27,6 +27,9 @@ pub(super) struct Mirror(Mutex<Option<watch::Sender<pb::NodeInfo>>>);
 
 impl Service {
     pub(super) async fn locate(self: &Arc<Self>, request: pb::LocateRequest) -> pb::NodeInfo {
+        if !request.unreached.is_empty() {
+            self.replica.hear_complaint(request.unreached);
+        }
         if let Some(known) = request.known.map(gist) {
             let hold = Duration::from_millis(request.hold_ms.into()).min(LONGEST_HOLD);
             timeout(hold, self.await_news(known)).await.ok();

@@ -76,7 +76,7 @@ async fn a_held_locate_ends_with_news_and_not_with_a_commit() {
     let mut rpc = StoreClient::new(shardroot_wire::dial(&trio.proxy(1).addr, None).unwrap());
     let known = Some(rpc.locate(pb::LocateRequest::default()).await.unwrap().into_inner());
     let asked = || trio.members[1].0.asked.load(SeqCst);
-    let request = pb::LocateRequest { known, hold_ms: u32::MAX };
+    let request = pb::LocateRequest { known, hold_ms: u32::MAX, ..Default::default() };
     let held = tokio::spawn(async move { rpc.locate(request).await });
     for number in 0..2 {
         let before = asked();

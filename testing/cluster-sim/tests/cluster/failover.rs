@@ -63,7 +63,8 @@ fn followers_wait_longer_for_a_leader_that_has_been_late_and_then_forget() {
         cluster.pause(leader);
         cluster.run_for(ms(millis));
         cluster.resume(leader);
-        cluster.run_for(ms(500));
+        // Pauses that come closer are a sickness, for which it gives way by itself.
+        cluster.run_for(ms(10_000));
         cluster.leader() == Some(leader)
     };
     assert!([200, 400, 450].into_iter().all(|millis| outlasts_pause(&mut cluster, millis)));

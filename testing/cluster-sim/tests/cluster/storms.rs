@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use shardroot_cluster_sim::{
-    Arbiter, growth_storm, hang_storm, member_storm, stop_storm, storm, succession_storm,
-    traced_storm, upgrade_storm,
+    Arbiter, growth_storm, hang_storm, member_storm, sick_storm, stop_storm, storm,
+    succession_storm, traced_storm, upgrade_storm,
 };
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -94,6 +94,15 @@ fn every_promise_holds_through_planned_stops() {
     {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 5, "too few {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_while_nodes_are_sick() {
+    let runs = run_seeds(sick_storm, 40);
+    for what in ["sick leaders that gave way", "changes of the leaders' zone"] {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 3, "too few {what}");
     }
 }
 

@@ -1,0 +1,258 @@
+//! Whether callers would fare better under another leader.
+//!
+//! A leader whose commits or probes wait is *examined*: all three voters time the ways between them.
+//! It gives way once it has done far more harm than its followers would have. Only a difference
+//! between the nodes counts, so noise and load that all of them share move nobody. See
+//! journal/sick-leaders.md.
+
+mod account;
+mod callers;
+mod home;
+mod lag;
+
+use std::time::Duration;
+
+use self::account::Account;
+use self::callers::Callers;
+use self::home::Home;
+use self::lag::Lag;
+use super::followers::Followers;
+use super::patience::Patience;
+use crate::NodeId;
+use crate::message::Findings;
+use crate::node::Node;
+use crate::probes::{GAP, Probes, SLOW, other_voters};
+
+/// How long an examination lasts after the last slow wait, and how long after its last use a
+/// partition counts as idle.
+const SPAN: Duration = Duration::from_secs(3);
+
+/// A busy leader is starved if other programs take this much more of its cores than of its
+/// followers', in percent.
+const STARVED: u8 = 30;
+
+/// A node's record as a leader. It outlasts a term.
+#[derive(Default)]
+pub(crate) struct Examination {
+    reign: Reign,
+    patience: Patience,
+    /// See [`Replica::set_syncs_quick`](crate::Replica::set_syncs_quick).
+    pub are_syncs_quick: bool,
+}
+
+/// What has been seen of one leader beside one pair of followers.
+#[derive(Default)]
+struct Reign {
+    followers: [NodeId; 2],
+    /// The leader's count of uses, and when that last rose.
+    used: Option<(u64, Duration)>,
+    examined_until: Duration,
+    /// The entry that is being timed on its way to being saved, and since when.
+    timed: Option<(u64, Duration)>,
+    /// The harm on the way to each follower, against that between them.
+    ways: [Account; 2],
+    /// The same for lost packets, which no noise of the cores hides.
+    losses: [Account; 2],
+    /// Since when both of either pair have been overdrawn.
+    suspected: Option<Duration>,
+    own_lag: Lag,
+    lags: [Lag; 2],
+    /// The harm of this node's disk, against that of each follower's.
+    disks: [Account; 2],
+    callers: Callers,
+    home: Home,
+}
+
+/// Why a leader should hand over, and to whom if only one will do.
+pub(crate) struct Verdict {
+    pub heir: Option<NodeId>,
+    pub reason: &'static str,
+    pub is_sick: bool,
+}
+
+impl Examination {
+    /// The node has been elected.
+    pub fn reset(&mut self) {
+        self.reign = Reign::default();
+    }
+
+    /// The node has not been running, which its callers could not tell from a cut.
+    pub fn forgive_stall(&mut self) {
+        self.reign.callers.forget_complaints();
+    }
+
+    pub fn is_under_way(&self, now: Duration) -> bool {
+        now < self.reign.examined_until
+    }
+
+    /// Whether leadership should come back to this node. After a sickness it stays away for long.
+    pub fn is_home(&self, node: &Node) -> bool {
+        node.config
+            .process
+            .home_zone()
+            .as_ref()
+            .is_some_and(|home| home.zone == node.config.me.zone)
+            && !self.patience.is_convalescent(node.now)
+    }
+
+    /// A caller has told the follower `from` that it cannot reach this node.
+    pub fn hear_complaint(&mut self, from: NodeId, now: Duration) {
+        self.reign.callers.complain(from, now);
+    }
+
+    /// Takes a follower's answer to a probe.
+    pub fn receive(
+        &mut self,
+        node: &Node,
+        probes: &mut Probes,
+        from: NodeId,
+        answer: (Duration, Findings),
+    ) {
+        let is_excused = !self.is_under_way(node.now) || self.is_overloaded(probes);
+        if probes.receive(node.now, from, answer, is_excused) {
+            self.reign.note_slow(node.now);
+        }
+    }
+
+    /// Whether it waits for cores that would be as full under any leader.
+    fn is_overloaded(&self, probes: &Probes) -> bool {
+        let has_more_room = |&id: &NodeId| {
+            let findings = probes.way(id).and_then(|way| way.findings);
+            findings.is_some_and(|it| probes.cores.crowding.saturating_sub(it.crowding) >= STARVED)
+        };
+        probes.cores.is_busy && !self.reign.followers.iter().all(has_more_room)
+    }
+
+    /// Probes and times what is due. `uses` rises with each commit and read.
+    pub fn judge(
+        &mut self,
+        node: &mut Node,
+        followers: &Followers,
+        probes: &mut Probes,
+        uses: u64,
+    ) -> Option<Verdict> {
+        let are_following =
+            |ids: &[NodeId; 2]| ids.iter().all(|&id| followers.is_following(node, id));
+        let Some(ids) = other_voters(node).filter(are_following) else {
+            probes.stop();
+            (self.reign.examined_until, self.reign.home) = Default::default();
+            return None;
+        };
+        if self.reign.followers != ids {
+            self.reign = Reign { followers: ids, ..Reign::default() };
+        }
+        let is_own_work = self.are_syncs_quick && self.is_overloaded(probes);
+        let (reign, now) = (&mut self.reign, node.now);
+        reign.used.take_if(|(counted, _)| *counted != uses);
+        reign.used.get_or_insert((uses, now));
+        let saved = node.log().bounds().saved_index;
+        reign.time_commits(node, saved, probes);
+        reign.weigh_disks(node, saved, is_own_work);
+        reign.callers.count(node.raft.store().grown, now);
+        let on_trial = reign.home.on_trial(node, ids);
+        if on_trial.is_some() || now < reign.examined_until {
+            probes.send_if_due(node, &ids, GAP);
+        } else if reign.is_in_use(now) {
+            probes.send_if_due(node, &ids, node.heartbeat());
+        } else {
+            probes.stop();
+        }
+        let sickness = reign.diagnose(probes, now).filter(|_| !self.patience.lasts(now));
+        sickness.or_else(|| reign.try_home(probes, on_trial?, now))
+    }
+
+    /// It has begun to hand over for being sick.
+    pub fn give_way(&mut self, now: Duration) {
+        self.patience.give_way(now);
+    }
+
+    /// No heir took over in time, as may happen on a bad network. It may try again at once.
+    pub fn note_failed_handover(&mut self) {
+        self.patience.end();
+    }
+}
+
+impl Reign {
+    fn is_in_use(&self, now: Duration) -> bool {
+        self.used.is_some_and(|(uses, at)| uses > 0 && now < at + SPAN)
+    }
+
+    fn note_slow(&mut self, now: Duration) {
+        if self.is_in_use(now) {
+            self.examined_until = now + SPAN;
+        }
+    }
+
+    /// A commit that waits begins an examination sooner than the few probes before one would.
+    fn time_commits(&mut self, node: &Node, saved: u64, probes: &Probes) {
+        let log = &node.raft.raft_log;
+        if let Some((_, since)) = self.timed.take_if(|(index, _)| saved >= *index) {
+            let allowances = self.followers.map(|id| probes.way(id).map(|way| way.allowance()));
+            if node.now >= since + allowances.into_iter().flatten().min().unwrap_or(SLOW) {
+                self.note_slow(node.now);
+            }
+        }
+        if self.timed.is_none() && saved < log.last_index() {
+            self.timed = Some((log.last_index(), node.now));
+        }
+    }
+
+    /// A commit waits for the leader's disk even when both followers have it.
+    fn weigh_disks(&mut self, node: &Node, saved: u64, is_own_work: bool) {
+        let (log, now) = (&node.raft.raft_log, node.now);
+        self.own_lag.watch(log.committed, saved, now, !is_own_work);
+        for (at, id) in self.followers.into_iter().enumerate() {
+            self.lags[at].watch(log.committed, node.matched(id), now, true);
+            self.disks[at].enter(self.own_lag.harm.total, self.lags[at].harm.total, now);
+        }
+    }
+
+    fn diagnose(&mut self, probes: &Probes, now: Duration) -> Option<Verdict> {
+        let sick = |heir, reason| Some(Verdict { heir, reason, is_sick: true });
+        if self.are_ways_at_fault(probes, now) == Some(true) {
+            sick(None, "it answers far more slowly than its followers, or loses packets")
+        } else if self.disks.iter().any(Account::is_overdrawn) {
+            sick(None, "its disk is far slower than its followers'")
+        } else {
+            sick(Some(self.callers.heir(now)?), "its callers cannot reach it")
+        }
+    }
+
+    /// Whether the ways to both followers are bad, and the one between them is not.
+    fn are_ways_at_fault(&mut self, probes: &Probes, now: Duration) -> Option<bool> {
+        let ways = [probes.way(self.followers[0])?, probes.way(self.followers[1])?];
+        let findings = [ways[0].findings?, ways[1].findings?];
+        let between = (findings[0].harm + findings[1].harm) / 2;
+        let lost_between = (findings[0].loss + findings[1].loss) / 2;
+        for (at, way) in ways.into_iter().enumerate() {
+            self.ways[at].enter(way.harm.total, between, now);
+            self.losses[at].enter(way.loss, lost_between, now);
+        }
+        let is_suspect =
+            [&self.ways, &self.losses].iter().any(|it| it.iter().all(Account::is_overdrawn));
+        self.suspected = is_suspect.then(|| self.suspected.unwrap_or(now));
+        // A pause of all three shows here before the followers have told of their part.
+        let heard_from = self.suspected? + 2 * GAP;
+        let are_heard = ways.iter().all(|way| way.answered >= heard_from);
+        Some(are_heard && findings.iter().all(|it| it.is_on_time))
+    }
+
+    fn try_home(&mut self, probes: &Probes, heir: NodeId, now: Duration) -> Option<Verdict> {
+        let at = usize::from(heir == self.followers[1]);
+        let (way, other) = (probes.way(heir)?, probes.way(self.followers[1 - at])?);
+        let findings = way.findings?;
+        // A follower that is only far lags too, by its round trip.
+        let lag =
+            if way.allowance() < 2 * SLOW { self.lags[at].harm.total } else { Duration::ZERO };
+        let is_fit = self.home.has_passed(
+            way.harm.total + way.loss + lag,
+            other.harm.total + other.loss,
+            now,
+        );
+        (is_fit && findings.is_home && findings.is_on_time).then_some(Verdict {
+            heir: Some(heir),
+            reason: "the partition's leader belongs in another zone",
+            is_sick: false,
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! Tells a node that is starved or paused from one that is only busy.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats};
+use rustix::time::{ClockId, clock_gettime};
+use shardroot_replication::Cores;
+use tokio::time::Instant;
+
+/// How much of the past the process's own work is judged by. A pause is within one such spell.
+const SPELL: Duration = Duration::from_millis(20);
+/// The same for its cores, whose time the kernel counts in hundredths of a second.
+const LONG_SPELL: Duration = Duration::from_millis(150);
+/// A process that uses this much of a core is at work.
+const AT_WORK: f64 = 0.6;
+
+#[derive(Default)]
+pub struct CoreWatch {
+    /// When the present spell began, and the process's CPU time then.
+    spell: Option<(Instant, Duration)>,
+    long_spell: Option<(Instant, Duration, Totals)>,
+    room: Room,
+    cores: Cores,
+}
+
+/// What the kernel has counted of the cores that this process may use, in seconds.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    /// That of programs at the usual priority, and of other virtual machines.
+    taken: f64,
+    /// Programs at a low priority give way, so theirs counts too.
+    spare: f64,
+    /// How often its control group has used up its quota.
+    throttled: u64,
+}
+
+/// How the cores fared in the last long spell.
+#[derive(Clone, Copy, Default)]
+struct Room {
+    /// In cores.
+    spare: f64,
+    crowding: u8,
+}
+
+impl CoreWatch {
+    /// What the process has had of its cores in the last spell.
+    pub fn look(&mut self, now: Instant) -> Cores {
+        if self.spell.is_some_and(|(began, _)| now < began + SPELL) {
+            return self.cores;
+        }
+        let used = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        if self.long_spell.is_none_or(|(began, ..)| now >= began + LONG_SPELL) {
+            let totals = Totals::read().unwrap_or_default();
+            if let Some((began, then, before)) = self.long_spell.replace((now, used, totals)) {
+                self.room = Room::of(before, totals, used - then, now - began);
+            }
+        }
+        let own = self.spell.replace((now, used));
+        let own = own.map_or(AT_WORK, |(began, then)| (used - then).div_duration_f64(now - began));
+        self.cores = self.room.cores(own);
+        self.cores
+    }
+}
+
+impl Room {
+    fn of(before: Totals, after: Totals, own: Duration, span: Duration) -> Self {
+        let (taken, spare) = (after.taken - before.taken, after.spare - before.spare);
+        if taken + spare <= 0.0 {
+            // The kernel does not say, so only the process's own work can excuse it.
+            return Self { spare: AT_WORK, crowding: 0 };
+        }
+        let crowding = (100.0 * (taken - own.as_secs_f64()) / (taken + spare)) as u8;
+        // A quota is used up by the process's own work, and an heir would have the same.
+        let spare = if after.throttled > before.throttled { 0.0 } else { spare };
+        Self { spare: spare / span.as_secs_f64(), crowding }
+    }
+
+    /// How a process stands that has just used `own` cores. Ticks are coarse, so a little spare time is none.
+    fn cores(self, own: f64) -> Cores {
+        Cores { is_busy: own >= AT_WORK || self.spare < 0.25, crowding: self.crowding }
+    }
+}
+
+impl Totals {
+    fn read() -> Option<Self> {
+        let allowed = rustix::thread::sched_getaffinity(None).ok()?;
+        let all = KernelStats::current().ok()?.cpu_time.into_iter().enumerate();
+        let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
+        let mut totals = Self { throttled: times_throttled().unwrap_or(0), ..Self::default() };
+        for (_, core) in all.filter(|&(at, _)| allowed.is_set(at)) {
+            totals.taken += seconds(core.user + core.system + core.steal.unwrap_or(0));
+            totals.spare += seconds(core.idle + core.nice + core.iowait.unwrap_or(0));
+        }
+        Some(totals)
+    }
+}
+
+fn times_throttled() -> Option<u64> {
+    let groups = Process::myself().ok()?.cgroups().ok()?.0;
+    let own = groups.iter().find(|group| group.hierarchy == 0)?.pathname.trim_start_matches('/');
+    let path = PathBuf::from_iter(["/sys/fs/cgroup", own, "cpu.stat"]);
+    let counts = std::fs::read_to_string(path).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("nr_throttled ")?.parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a second on one core, in which the process used `own` of it and other programs `others`.
+    fn after(own: f64, others: f64, throttled: u64) -> (bool, u8) {
+        let totals = Totals { taken: own + others, spare: 1.0 - own - others, throttled };
+        let (used, span) = (Duration::from_secs_f64(own), Duration::from_secs(1));
+        let Cores { is_busy, crowding } =
+            Room::of(Totals::default(), totals, used, span).cores(own);
+        (is_busy, crowding)
+    }
+
+    #[test]
+    fn only_work_and_full_cores_excuse_a_wait() {
+        let (overloaded, starved) = (after(1.0, 0.0, 0), after(0.25, 0.75, 0));
+        let (paused, out_of_quota) = (after(0.0, 0.0, 0), after(0.25, 0.0, 1));
+        assert_eq!([overloaded, starved], [(true, 0), (true, 75)]);
+        assert_eq!([paused, out_of_quota], [(false, 0), (true, 0)]);
+    }
+}

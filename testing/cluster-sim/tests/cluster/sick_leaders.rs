@@ -1,0 +1,187 @@
+//! A sick leader gives way within 3 s, and no other does.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use shardroot_cluster_sim::{Cluster, Sickness, ms};
+use shardroot_replication::{HomeZone, Input, Request};
+
+use crate::{await_commit, id, loaded};
+
+const LONG: Duration = Duration::from_secs(3600);
+
+fn elections(cluster: &Cluster) -> u64 {
+    cluster.counts["elections"]
+}
+
+fn await_heir(cluster: &mut Cluster, leader: usize) -> Duration {
+    cluster.wait_for("an heir", |it| it.leader().is_some_and(|it| it != leader))
+}
+
+#[test]
+fn a_sick_leader_gives_way_within_3_s_and_once() {
+    let seeds = std::env::var("SICK_SEEDS").map_or(3, |it| it.parse().unwrap());
+    for sickness in Sickness::CURABLE {
+        let give_way = |seed| {
+            let (mut cluster, [leader, ..]) = loaded(seed);
+            cluster.sicken(leader, sickness, LONG);
+            let took = await_heir(&mut cluster, leader);
+            cluster.run_for(ms(1000));
+            await_commit(&mut cluster);
+            assert_eq!(elections(&cluster), 2, "{sickness:?}, seed {seed}");
+            took
+        };
+        let mut times: Vec<_> = (0..seeds).into_par_iter().map(give_way).collect();
+        times.sort();
+        let (median, longest) = (times[times.len() / 2], times[times.len() - 1]);
+        println!("{sickness:?}: {median:?} at the median, {longest:?} at most");
+        assert!(longest < ms(3000), "{sickness:?}: {times:?}");
+    }
+}
+
+#[test]
+fn sick_followers_and_a_sickness_of_all_three_move_nobody() {
+    let cases = Sickness::CURABLE.map(|it| [(it, 1..2), (it, 1..3), (it, 0..3)]).concat();
+    cases.into_par_iter().for_each(|(sickness, places)| {
+        let (mut cluster, nodes) = loaded(0);
+        if sickness != Sickness::Seclusion || places.start > 0 {
+            nodes[places.clone()].iter().for_each(|&node| cluster.sicken(node, sickness, LONG));
+            cluster.run_for(ms(5000));
+            assert_eq!(elections(&cluster), 1, "{sickness:?} of {places:?}");
+        }
+    });
+}
+
+#[test]
+fn nor_does_a_leaders_own_load() {
+    let (mut cluster, [leader, ..]) = loaded(0);
+    cluster.sicken(leader, Sickness::Overload, LONG);
+    cluster.run_for(ms(5000));
+    assert_eq!(elections(&cluster), 1);
+}
+
+#[test]
+fn nor_two_bad_moments() {
+    let (mut cluster, [leader, ..]) = loaded(0);
+    for _ in 0..2 {
+        cluster.stall_for(leader, ms(480));
+        cluster.run_for(ms(600));
+        cluster.stop_for(leader, ms(200));
+        cluster.run_for(ms(300));
+    }
+    assert_eq!(elections(&cluster), 1);
+}
+
+#[test]
+fn nor_a_caller_that_cannot_reach_a_leader_which_others_use() {
+    let (mut cluster, [leader, follower, _]) = loaded(0);
+    for _ in 0..20 {
+        cluster.deliver(follower, Input::Complaint(leader.to_string()));
+        cluster.run_for(ms(250));
+    }
+    assert_eq!(elections(&cluster), 1);
+}
+
+/// Clients that reach no leader at all, say.
+#[test]
+fn a_trouble_that_follows_the_leader_moves_it_less_and_less_often() {
+    let mut cluster = Cluster::created(0);
+    for _ in 0..600 {
+        if let Some(leader) = cluster.leader() {
+            cluster.deliver((leader + 1) % 3, Input::Complaint(leader.to_string()));
+        }
+        cluster.run_for(ms(500));
+    }
+    assert!((4..=19).contains(&elections(&cluster)), "{}", elections(&cluster));
+}
+
+#[test]
+fn a_sound_partition_sends_few_probes_and_an_idle_one_none() {
+    let (mut cluster, _) = loaded(0);
+    cluster.stop_clients();
+    let messages = |cluster: &mut Cluster| {
+        let before = cluster.network.tape.len();
+        cluster.run_for(ms(1000));
+        cluster.network.tape.len() - before
+    };
+    cluster.run_for(ms(1200));
+    // Ten heartbeats to each follower, as many probes, and their answers.
+    assert!(messages(&mut cluster) <= 80);
+    cluster.run_for(ms(2000));
+    assert!(messages(&mut cluster) <= 40);
+}
+
+/// Each node has a pause of up to 150 ms and a stall of up to 300, each every 5 s on average, and loses
+/// one packet in a hundred. `NOISE_MINUTES` lengthens it.
+#[test]
+fn noise_that_all_share_moves_nobody() {
+    let minutes = std::env::var("NOISE_MINUTES").map_or(1, |it| it.parse().unwrap());
+    (0..2).into_par_iter().for_each(|seed| {
+        let mut cluster = Cluster::created(seed);
+        cluster.add_client(ms(100));
+        let mut rng = cluster.world.rng();
+        (0..3).for_each(|node| _ = cluster.network.lossy.insert(node, 1));
+        for tenth in 0..minutes * 600 {
+            for node in 0..3 {
+                let mut span = |most: f64| ms(5).mul_f64((most / 5.0).powf(rng.f64()));
+                let (pause, stall) = (span(150.0), span(300.0));
+                match rng.u8(..50) {
+                    0 => _ = cluster.stop_for(node, pause),
+                    1 => _ = cluster.stall_for(node, stall),
+                    _ => {}
+                }
+            }
+            cluster.run_for(ms(100));
+            cluster.network.tape.clear();
+            assert_eq!(elections(&cluster), 1, "seed {seed}, after {} s", tenth / 10);
+        }
+    });
+}
+
+fn draw_to(cluster: &Cluster, nodes: &[usize], home: usize) {
+    let home = HomeZone { zone: cluster.nodes[home].config.me.zone.clone(), after: ms(1000) };
+    nodes
+        .iter()
+        .for_each(|&it| cluster.nodes[it].config.process.note_home_zone(Some(home.clone())));
+}
+
+#[test]
+fn leadership_goes_to_its_zone_once_the_node_there_agrees() {
+    let (mut cluster, [leader, home, _]) = loaded(0);
+    draw_to(&cluster, &[leader], home);
+    cluster.run_for(ms(5000));
+    assert_eq!(elections(&cluster), 1);
+    draw_to(&cluster, &[0, 1, 2], home);
+    await_heir(&mut cluster, leader);
+    cluster.run_for(ms(5000));
+    assert_eq!((cluster.leader(), elections(&cluster)), (Some(home), 2));
+    assert_eq!(cluster.counts.get("refused"), None);
+}
+
+#[test]
+fn but_not_to_a_node_that_is_sick_or_drained() {
+    for sickness in [Sickness::Pauses, Sickness::Starvation, Sickness::Stalls, Sickness::Loss] {
+        let (mut cluster, [_, home, _]) = loaded(0);
+        draw_to(&cluster, &[0, 1, 2], home);
+        cluster.sicken(home, sickness, LONG);
+        cluster.run_for(ms(5000));
+        assert_eq!(elections(&cluster), 1, "{sickness:?}");
+    }
+    let (mut cluster, [leader, home, _]) = loaded(0);
+    draw_to(&cluster, &[0, 1, 2], home);
+    assert_eq!(cluster.request(leader, Request::Reserve { node: id(home), token: 1 }), Ok(()));
+    cluster.run_for(ms(5000));
+    assert_eq!(elections(&cluster), 1);
+}
+
+/// No trial shows that clients cannot reach a follower.
+#[test]
+fn nor_for_five_minutes_to_one_that_was_sick_as_a_leader() {
+    let mut cluster = Cluster::created(0);
+    let home = cluster.await_health();
+    draw_to(&cluster, &[0, 1, 2], home);
+    cluster.sicken(home, Sickness::Seclusion, ms(3000));
+    await_heir(&mut cluster, home);
+    assert!(!cluster.run_until(ms(295_000), |it| it.leader() == Some(home)));
+    cluster.wait_for("its return", |it| it.leader() == Some(home));
+}
