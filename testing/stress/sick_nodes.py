@@ -50,9 +50,11 @@ class Rig(Pool):
         self.dirs[0] = self.disk / self.dirs[0].name
         for n in nodes:
             where = ("--cluster", self.name, "--dir", self.dirs[n], "--listen", self.addrs[n])
-            with open(TMP / f"{self.name}-{n}.log", "ab") as log:
+            with (TMP / f"{self.name}-{n}.log").open("ab") as log:
                 words = ("serve", *where, *self.flags)
-                self.children[n] = spawn(*words, wrap=self.on(n % 3), stderr=log, group=FIRST_GROUP + n)
+                self.children[n] = spawn(
+                    *words, wrap=self.on(n % 3), stderr=log, group=FIRST_GROUP + n
+                )
 
     def leader(self) -> int:
         nodes = run("cluster", "status", *self.at)[0]["partitions"][0]["nodes"]
@@ -64,7 +66,9 @@ class Rig(Pool):
 
 
 @contextlib.contextmanager
-def now_and_then(begin: Callable[[], None], end: Callable[[], None], span: float, gap: float) -> Iterator[None]:
+def now_and_then(
+    begin: Callable[[], None], end: Callable[[], None], span: float, gap: float
+) -> Iterator[None]:
     over = threading.Event()
 
     def repeat() -> None:

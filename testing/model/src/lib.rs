@@ -1,17 +1,18 @@
 //! A model of the rules that replication adds to Raft, checked over every order of events.
 //!
 //! It has votes, delayed and repeated messages, restarts with the same, an old or an empty disk,
-//! repairs, changes of voters from one voter on, machines that were replaced, and the catalogue.
+//! repairs, changes of voters from one voter on, machines that were replaced, the catalogue, and reliefs.
 //! `docs/internals/replication.md` states the rules. Each [`Weakening`] drops one, to show
 //! that the rule is needed and that the checks can fail.
 
+mod relief;
 mod rules;
 mod state;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 pub use rules::Step;
-pub use state::{Set, State, Voters, only};
+pub use state::{Relief, Set, State, Voters, only};
 
 /// How much may happen in one history.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -37,6 +38,15 @@ pub struct Bounds {
     /// A doubtful election asks the catalogue of voters, and not an operator.
     #[arg(long)]
     pub catalogue: bool,
+    /// One of two voters may go on with a learner in the other's place.
+    #[arg(long, requires = "catalogue")]
+    pub reliefs: bool,
+    /// A quorum elects whose disks an operator says are not old copies.
+    #[arg(long)]
+    pub confirms: bool,
+    /// Three settled voters need no such word in a doubtful election, as in the catalogue itself.
+    #[arg(long, conflicts_with = "catalogue")]
+    pub own_witness: bool,
 }
 
 /// A rule to drop.
@@ -90,6 +100,26 @@ pub enum Weakening {
     UnfencedLists,
     /// Any answer from a listed node will do, whatever its log holds.
     AnyAnswerWillDo,
+    /// A voter that has restarted begins a relief.
+    RelieveUntrusted,
+    /// One begins though its log does not allow that.
+    RelieveUnannounced,
+    /// One wins before the catalogue has its list.
+    RelieveUnlisted,
+    /// The catalogue takes the list of one node's relief in place of the other's.
+    RivalReliefs,
+    /// One entry allows reliefs, or ends the watch for them.
+    SuddenReliefs,
+    /// A leader vouches for a voter that may have forgotten a relief.
+    VouchUnwarily,
+    /// An election with such a voter asks nobody.
+    ElectUnwarily,
+    /// It takes the answer of a learner that has voted in its term, or a later one.
+    AnyTermWillDo,
+    /// A relieved voter is sent the entry that says so, before that is committed.
+    FeedTheRelieved,
+    /// An operator confirms a disk that is an old copy.
+    ConfirmOldDisks,
     /// Not a rule but the assumption: a second disk is lost before the first has caught up.
     TwoDisksLost,
 }
@@ -125,7 +155,8 @@ const SAVES: &str = "a new entry is saved";
 impl Partition {
     /// A healthy partition of `nodes`, of which the first `voters` vote.
     pub fn new(nodes: usize, voters: usize, bounds: Bounds) -> Self {
-        let start = State::healthy(nodes, only(voters) - 1);
+        let relief = if bounds.reliefs && voters == 2 { Relief::Allowed } else { Relief::Barred };
+        let start = State::healthy(nodes, Voters { relief, ..Voters::settled(only(voters) - 1) });
         Self { start, down: 0, former: 0, bounds, weakening: None }
     }
 

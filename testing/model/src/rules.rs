@@ -9,6 +9,8 @@ use crate::{Partition, Weakening};
 pub enum Step {
     /// A node bids for the next term.
     Campaign { node: usize },
+    /// One of two voters bids `with` a learner in the other's place.
+    Relieve { node: usize, with: usize },
     /// A request for a vote arrives.
     Vote { reign: usize, node: usize },
     /// It arrives at a node whose disk has hung, and which answers all the same.
@@ -40,7 +42,7 @@ pub enum Step {
 }
 
 impl Partition {
-    fn weakened(&self, weakening: Weakening) -> bool {
+    pub(crate) fn weakened(&self, weakening: Weakening) -> bool {
         self.weakening == Some(weakening)
     }
 
@@ -93,7 +95,7 @@ impl Partition {
         each(self.up()).filter(confirms).map(only).sum()
     }
 
-    fn up(&self) -> Set {
+    pub(crate) fn up(&self) -> Set {
         (only(self.start.nodes.len()) - 1) & !self.down
     }
 
@@ -102,6 +104,9 @@ impl Partition {
         for node in each(self.up()) {
             if state.reigns.len() <= self.bounds.campaigns as usize {
                 steps.push(Step::Campaign { node });
+                if self.may_relieve(state, node) {
+                    self.relief_steps(state, node, steps);
+                }
             }
             if state.restarts < self.bounds.restarts {
                 steps.push(Step::Restart { node });
@@ -150,6 +155,9 @@ impl Partition {
     fn catalogue_steps(&self, state: &State, at: usize, steps: &mut Vec<Step>) {
         let reign = &state.reigns[at];
         steps.extend((reign.offered != 0).then_some(Step::List { reign: at }));
+        if reign.charter.is_some() {
+            return;
+        }
         if reign.live && !reign.won {
             steps.extend(reign.unheard.is_none().then_some(Step::ReadList { reign: at }));
             let canvassed = each(reign.canvassed & self.up());
@@ -215,7 +223,7 @@ impl Partition {
         if now.is_swap() && !now.is_sealed {
             proposals.push(Voters { is_sealed: true, ..now });
         } else if now.incoming != now.outgoing {
-            proposals.push(Voters::settled(now.incoming));
+            proposals.push(Voters { relief: now.relief, ..Voters::settled(now.incoming) });
         } else if state.changes < self.bounds.changes {
             let is_step = |set: &Set| match (set ^ now.incoming).count_ones() {
                 1 => (2..=3).contains(&set.count_ones()),
@@ -225,8 +233,9 @@ impl Partition {
             let next = (0..only(state.nodes.len())).filter(is_step);
             let next = next.filter(|set| set & self.former & !now.incoming == 0);
             proposals.extend(next.map(|incoming| Voters { incoming, ..now }));
+            proposals.push(now);
         }
-        proposals
+        proposals.into_iter().flat_map(|it| self.with_reliefs(it)).filter(|it| *it != now).collect()
     }
 
     /// The state after `step`, or `None` if the rules forbid it.
@@ -234,6 +243,7 @@ impl Partition {
         let mut state = before.clone();
         match step {
             Step::Campaign { node } => self.campaign(&mut state, node)?,
+            Step::Relieve { node, with } => self.relieve(&mut state, node, with),
             Step::Vote { reign, node } => self.vote(&mut state, reign, node, true)?,
             Step::VoteUnwritten { reign, node } => {
                 let Node { term, written, .. } = state.nodes[node];
@@ -249,6 +259,10 @@ impl Partition {
             Step::Answer { reign, node } => {
                 let agrees = self.would_vote(&state, node, &state.reigns[reign].log);
                 (agrees || self.weakened(Weakening::AnyAnswerWillDo)).then_some(())?;
+                let is_ahead = state.nodes[node].term >= state.reigns[reign].term
+                    && self.is_wary(&state.reigns[reign])
+                    && !self.weakened(Weakening::AnyTermWillDo);
+                (!is_ahead).then_some(())?;
                 state.reigns[reign].canvassed &= !only(node);
                 *state.reigns[reign].unheard.as_mut()? &= !only(node);
             }
@@ -256,11 +270,15 @@ impl Partition {
                 let reign = &mut state.reigns[reign];
                 reign.is_listed &= std::mem::replace(&mut reign.offered, voters) == voters;
             }
+            Step::List { reign } if state.reigns[reign].charter.is_some() => {
+                self.list_relief(&mut state, reign)?
+            }
             Step::List { reign } => {
                 let reign = &mut state.reigns[reign];
-                let is_fenced = reign.term < state.listed.1;
+                let is_fenced = (reign.term, false) < (state.listed.1, state.reliever.is_some());
                 (!is_fenced || self.weakened(Weakening::UnfencedLists)).then_some(())?;
                 (state.listed, reign.is_listed) = ((reign.offered, reign.term), reign.live);
+                state.reliever = None;
             }
             Step::Win { reign } => self.win(&mut state, reign)?,
             Step::Propose { reign, voters } => propose(&mut state, reign, voters),
@@ -305,6 +323,7 @@ impl Partition {
         let mut reign =
             Reign { term, node: node as u8, log, asked, live: true, ..Reign::default() };
         record_vote(&mut reign, node, state.nodes[node].trusted);
+        reign.old_votes = self.known_old(state, node);
         state.reigns.push(reign);
         state.reigns.sort_by_key(|reign| (reign.term, reign.node));
         Some(())
@@ -317,6 +336,7 @@ impl Partition {
         let again = self.weakened(Weakening::VoteAgainInATerm)
             && state.reigns.iter().any(|old| old.won && (old.term, old.node) == (term, candidate));
         let is_complete = self.would_vote(state, node, &state.reigns[at].log);
+        let old = self.known_old(state, node);
         let (voter, reign) = (&mut state.nodes[node], &mut state.reigns[at]);
         if (!voter.voted || again) && is_complete {
             voter.voted = true;
@@ -324,11 +344,17 @@ impl Partition {
                 let is_kept = is_written || self.weakened(Weakening::TrustUnwrittenVotes);
                 record_vote(reign, node, voter.trusted && is_kept);
                 reign.unwritten_votes |= if is_written { 0 } else { only(node) };
+                reign.old_votes |= old;
                 let is_blank = voter.log.end() == 0 && voter.witnessed == (0, 0);
                 reign.blank_votes |= if is_blank { only(node) } else { 0 };
             }
         }
         Some(())
+    }
+
+    /// The set of `node`, if an operator would say that it is on an old copy of its disk.
+    fn known_old(&self, state: &State, node: usize) -> Set {
+        if self.bounds.confirms { state.old_copies & only(node) } else { 0 }
     }
 
     /// Whether a win by the votes of all would rest on a log that may be too old to know who votes.
@@ -338,6 +364,7 @@ impl Partition {
             || (reign.trusted_votes & own != 0
                 && self.weakened(Weakening::TrustedCandidatesAskNobody));
         match self.voters(&reign.log).all().count_ones() {
+            _ if self.is_wary(reign) && !self.weakened(Weakening::ElectUnwarily) => true,
             // Nothing is committed without a node that is one of two voters, or the only one.
             ..=2 if reign.trusted_votes & own != 0 => false,
             1 => !self.weakened(Weakening::SoleVotersAskNobody),
@@ -348,6 +375,13 @@ impl Partition {
     /// Whether all that the catalogue lists have answered. With no catalogue, whether an operator could
     /// confirm that no log in this election is an old copy, or a replaced machine's.
     fn is_cleared(&self, state: &State, reign: &Reign) -> bool {
+        let voters = reign.log.voters();
+        if self.bounds.own_witness
+            && voters.incoming == voters.outgoing
+            && voters.all().count_ones() == 3
+        {
+            return true;
+        }
         match self.bounds.catalogue {
             true => reign.unheard == Some(0),
             false => reign.votes & !reign.blank_votes & (state.old_copies | self.former) == 0,
@@ -358,31 +392,54 @@ impl Partition {
     /// them blank. A vote that is not written counts only beside two that are, and with no change under way.
     fn win(&self, state: &mut State, at: usize) -> Option<()> {
         let reign = &state.reigns[at];
-        let is_complete = self.satisfies(&state.nodes[reign.node as usize], &reign.log)
-            && (!self.is_doubtful(reign) || self.is_cleared(state, reign));
+        let is_satisfied = self.satisfies(&state.nodes[reign.node as usize], &reign.log);
+        let is_complete =
+            is_satisfied && (!self.is_doubtful(reign) || self.is_cleared(state, reign));
         let reign = &mut state.reigns[at];
-        let voters = self.voters(&reign.log);
+        let voters = reign.charter.unwrap_or(self.voters(&reign.log));
         let is_recorded = reign.unwritten_votes == 0
             || ((reign.votes & !reign.unwritten_votes).count_ones() >= 2
                 && voters.incoming == voters.outgoing)
             || self.weakened(Weakening::OneDiskRecordsATerm);
         let unanimous =
             voters.all() & !reign.votes == 0 && reign.blank_votes.count_ones() <= 1 && is_recorded;
+        // An operator says which disks are not old copies.
+        let excluded = match self.weakened(Weakening::ConfirmOldDisks) {
+            true => 0,
+            false => reign.old_votes | self.former,
+        };
+        let sound = reign.votes & !(reign.blank_votes | reign.unwritten_votes | excluded);
+        let is_confirmed = self.bounds.confirms && voters.is_quorum(sound) && is_satisfied;
         let counted = if self.weakened(Weakening::CountUntrustedVotes) {
             reign.votes
         } else {
             reign.trusted_votes
         };
-        ((unanimous && is_complete) || voters.is_quorum(counted)).then_some(())?;
-        let vouched = if unanimous { reign.asked & !reign.trusted_votes } else { 0 };
-        for node in each(vouched) {
+        let is_won = match reign.charter {
+            Some(charter) => self.is_relief_won(reign, charter),
+            None => (unanimous && is_complete) || voters.is_quorum(counted) || is_confirmed,
+        };
+        is_won.then_some(())?;
+        let vouched = if unanimous {
+            Set::MAX
+        } else if is_confirmed {
+            sound
+        } else {
+            0
+        };
+        for node in each(vouched & reign.asked & !reign.trusted_votes) {
             reign.vouch(node, reign.log.end() + 1);
         }
         (reign.votes, reign.trusted_votes, reign.blank_votes) = (0, 0, 0);
-        (reign.won, reign.asked, reign.unwritten_votes) = (true, 0, 0);
-        let (node, voters) = (reign.node as usize, reign.log.voters());
+        (reign.won, reign.asked, reign.unwritten_votes, reign.old_votes) = (true, 0, 0, 0);
+        let (node, charter, changes) = (reign.node as usize, reign.charter.take(), state.changes);
+        if charter.is_some() {
+            (reign.offered, reign.is_listed) = (0, false);
+        }
+        let voters = charter.unwrap_or(reign.log.voters());
         state.trust(node);
         propose(state, at, voters);
+        state.changes = changes;
         Some(())
     }
 
@@ -390,6 +447,7 @@ impl Partition {
         let reign = &state.reigns[at];
         let (term, sent, target) = (reign.term, reign.log.prefix(len), reign.vouched[node]);
         (term >= state.nodes[node].term && self.counts(state, reign, node)).then_some(())?;
+        self.may_feed(reign, node, &sent).then_some(())?;
         let committed = reign.log.prefix(reign.vouched_at[node]);
         state.hear(node, term);
         // A candidate that hears its own term's leader gives up too.
@@ -424,7 +482,7 @@ impl Partition {
             .rfind(|&len| self.voters(&reign.log).is_quorum(holders(len)))?;
         let committed = reign.log.prefix(len);
         (committed.rank().0 == reign.term).then_some(())?;
-        reign.committed = len;
+        (reign.committed, reign.is_established) = (len, self.bounds.reliefs);
         reign
             .matched
             .iter_mut()
@@ -443,6 +501,9 @@ impl Partition {
         let reign = &state.reigns[at];
         (!state.nodes[node].trusted && reign.vouched[node] == 0).then_some(())?;
         let (voters, confirmers) = (self.voters(&reign.log), self.confirmers(state, reign));
+        let is_settled = voters.incoming & voters.outgoing & only(node) != 0;
+        (!(is_settled && self.is_wary(reign)) || self.weakened(Weakening::VouchUnwarily))
+            .then_some(())?;
         let confirmed = if self.weakened(Weakening::VouchOnAMajority) {
             voters.is_quorum(confirmers | only(node))
         } else {
@@ -452,6 +513,13 @@ impl Partition {
         let (term, len) = (reign.term, reign.log.end());
         state.reigns[at].vouch(node, len);
         state.reigns[at].level &= !only(node);
+        if self.bounds.confirms {
+            // Only that rule needs these two: a leader forgets what an earlier start acknowledged, and
+            // a candidate that echoes its own term's leader gives up.
+            state.reigns[at].matched[node] = 0;
+            let leader = only(state.reigns[at].node as usize);
+            each(voters.all() & confirmers & !only(node) & !leader).for_each(|it| state.depose(it));
+        }
         each(voters.all() & confirmers & !only(node)).for_each(|voter| state.hear(voter, term));
         Some(())
     }
@@ -464,7 +532,9 @@ fn record_vote(reign: &mut Reign, node: usize, trusted: bool) {
 
 fn propose(state: &mut State, at: usize, voters: Voters) {
     let reign = &mut state.reigns[at];
-    state.changes += u8::from(voters.incoming != reign.log.voters().incoming);
+    let before = reign.log.voters();
+    let is_settling = before.incoming != before.outgoing;
+    state.changes += u8::from(!is_settling && voters != before);
     reign.level = 0;
     reign.log.0.push(Entry { term: reign.term, voters });
     state.nodes[reign.node as usize].log = reign.log.clone();

@@ -27,12 +27,26 @@ pub struct Voters {
     pub outgoing: Set,
     /// The first entry of a [swap](Self::is_swap) was committed, and this is a later one.
     pub is_sealed: bool,
+    /// Whether one of two voters may go on with a learner.
+    pub relief: Relief,
+}
+
+/// What a log says of reliefs. It changes by one step in each entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Relief {
+    /// No voter has begun one.
+    #[default]
+    Barred,
+    /// This log allows none, but the other voter's may.
+    Watched,
+    /// Either voter may begin one.
+    Allowed,
 }
 
 impl Voters {
     /// `set`, with no change under way.
     pub fn settled(set: Set) -> Self {
-        Self { incoming: set, outgoing: set, is_sealed: false }
+        Self { incoming: set, outgoing: set, ..Self::default() }
     }
 
     /// Whether one node is taking the place of another, so that four vote.
@@ -68,7 +82,7 @@ pub struct Entry {
 
 /// A log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Log(pub ArrayVec<Entry, 10>);
+pub struct Log(pub ArrayVec<Entry, 11>);
 
 impl Log {
     /// The last entry's term and the length: a greater value is a more complete log.
@@ -86,14 +100,22 @@ impl Log {
         Log(self.0[..len as usize].iter().copied().collect())
     }
 
+    /// Adds entries of the first term.
+    pub fn extend(&mut self, voters: [Voters; 2]) {
+        self.0.extend(voters.map(|voters| Entry { term: 1, voters }));
+    }
+
     /// Whether it starts with all of `other`.
     pub fn holds(&self, other: &Log) -> bool {
         self.0.starts_with(&other.0)
     }
 
-    /// How many of its entries it shows to be committed: a change of voters waits for all before it.
+    /// How many of its entries it shows to be committed: a change of voters waits for all before it,
+    /// unless it is a relief.
     pub fn before_last_change(&self) -> u8 {
-        let change = self.0.windows(2).rposition(|pair| pair[0].voters != pair[1].voters);
+        let is_change = |[old, new]: [Voters; 2]| old != new && new.outgoing & !old.all() == 0;
+        let change =
+            self.0.windows(2).rposition(|pair| is_change([pair[0].voters, pair[1].voters]));
         change.map_or(0, |at| at as u8 + 1)
     }
 
@@ -135,6 +157,8 @@ pub struct Reign {
     pub log: Log,
     /// Whether it won.
     pub won: bool,
+    /// Whether it has committed an entry, if reliefs are modelled.
+    pub is_established: bool,
     /// False once the node has restarted or seen a higher term. Only its messages are left.
     pub live: bool,
     /// Who voted for it.
@@ -143,6 +167,8 @@ pub struct Reign {
     pub trusted_votes: Set,
     /// Those of them that held nothing.
     pub blank_votes: Set,
+    /// Those of them that were on an old copy, if an operator is to say so.
+    pub old_votes: Set,
     /// Those of them that had not written the term.
     pub unwritten_votes: Set,
     /// The nodes that have not restarted since the bid began. It asks only those starts.
@@ -165,6 +191,8 @@ pub struct Reign {
     pub unheard: Option<Set>,
     /// Those of them that have not restarted since.
     pub canvassed: Set,
+    /// In a relief, until it is won: who is to vote.
+    pub charter: Option<Voters>,
 }
 
 impl Reign {
@@ -194,6 +222,8 @@ pub struct State {
     pub old_copies: Set,
     /// The voters that the catalogue lists, and the term of the leader that said so.
     pub listed: (Set, u8),
+    /// If that list is a relief's: its node, and the length of its log.
+    pub reliever: Option<(u8, u8)>,
     /// Restarts so far.
     pub restarts: u8,
     /// Changes of voters begun so far.
@@ -204,8 +234,8 @@ pub struct State {
 
 impl State {
     /// `nodes` trusted nodes with one log, led by node 0, of which `voters` vote.
-    pub fn healthy(nodes: usize, voters: Set) -> Self {
-        let log = Log([Entry { term: 1, voters: Voters::settled(voters) }].into_iter().collect());
+    pub fn healthy(nodes: usize, voters: Voters) -> Self {
+        let log = Log([Entry { term: 1, voters }].into_iter().collect());
         let node =
             Node { term: 1, voted: true, trusted: true, log: log.clone(), ..Node::default() };
         let leader = Reign {
@@ -214,22 +244,29 @@ impl State {
             won: true,
             live: true,
             committed: 1,
+            is_established: voters.relief != Relief::Barred,
             ..Reign::default()
         };
         let nodes = std::iter::repeat_n(node, nodes).collect();
-        Self { nodes, reigns: vec![leader], saved: log, listed: (voters, 1), ..Self::default() }
+        Self {
+            nodes,
+            reigns: vec![leader],
+            saved: log,
+            listed: (voters.all(), 1),
+            ..Self::default()
+        }
     }
 
     /// Node 3 leads node 0. Node 1 was replaced while it was dead, and still has its log. Node 2 was
     /// replaced later, and has been emptied.
     pub fn succeeded() -> Self {
-        let mut state = Self::healthy(4, 0b0111);
+        let mut state = Self::healthy(4, Voters::settled(0b0111));
         state.nodes[1].trusted = false;
         state.nodes[2] = Node::default();
         let log = &mut state.saved;
         for incoming in [0b0101, 0b1101, 0b1001] {
             let steps = [Voters { incoming, ..log.voters() }, Voters::settled(incoming)];
-            log.0.extend(steps.map(|voters| Entry { term: 1, voters }));
+            log.extend(steps);
         }
         (state.nodes[0].log, state.nodes[3].log) = (log.clone(), log.clone());
         let leader = &mut state.reigns[0];
@@ -242,7 +279,9 @@ impl State {
     pub fn depose(&mut self, node: usize) {
         for reign in self.reigns.iter_mut().filter(|reign| reign.node as usize == node) {
             let Reign { term, node, won, asked, vouched, vouched_at, .. } = *reign;
-            let sent = Reign { log: reign.log.clone(), offered: reign.offered, ..Reign::default() };
+            let (log, offered, charter) = (reign.log.clone(), reign.offered, reign.charter);
+            let is_established = reign.is_established;
+            let sent = Reign { log, offered, charter, is_established, ..Reign::default() };
             *reign = Reign { term, node, won, asked, vouched, vouched_at, ..sent };
         }
     }

@@ -1,13 +1,24 @@
 //! The rules hold within small bounds, each is needed, and demoting a dead voter pays.
 
-use shardroot_model::{Bounds, Partition, State, Step, Voters, Weakening, only};
+use shardroot_model::{Bounds, Partition, Relief, State, Step, Voters, Weakening, only};
 use stateright::Model;
 
 const THREADS: usize = 2;
 
 fn bounds(campaigns: u8, restarts: u8, changes: u8) -> Bounds {
-    let (repairs, hangs, catalogue) = Default::default();
-    Bounds { campaigns, restarts, changes, commit_below: 0, repairs, hangs, catalogue }
+    let (repairs, hangs, catalogue, reliefs, confirms, own_witness) = Default::default();
+    Bounds {
+        campaigns,
+        restarts,
+        changes,
+        commit_below: 0,
+        repairs,
+        hangs,
+        catalogue,
+        reliefs,
+        confirms,
+        own_witness,
+    }
 }
 
 fn with_catalogue(bounds: Bounds) -> Bounds {
@@ -216,4 +227,104 @@ fn demoting_a_dead_voter_lets_the_others_restart() {
 fn demoting_costs_only_when_the_absent_voter_never_restarted() {
     assert_eq!(heals(&[], 1), [false, true]);
     assert_eq!(heals(&[2], 1), [false, false]);
+}
+
+fn with_reliefs(bounds: Bounds) -> Bounds {
+    Bounds { reliefs: true, ..with_catalogue(bounds) }
+}
+
+#[test]
+fn the_rules_hold_through_reliefs_and_each_of_theirs_is_needed() {
+    let partition = Partition::new(3, 2, with_reliefs(bounds(2, 1, 0)));
+    let report = partition.clone().explore(THREADS);
+    assert_eq!(report.failure, None);
+    assert!(report.saves && report.states > 100_000, "{report:?}");
+    let mut unannounced = Partition::new(3, 2, with_reliefs(bounds(2, 1, 0)));
+    unannounced.start = State::healthy(3, Voters::settled(0b011));
+    let changing = Partition::new(3, 2, with_reliefs(bounds(1, 1, 1)));
+    let with_terms = Partition::new(3, 2, with_reliefs(bounds(3, 1, 0)));
+    for (weakening, partition) in [
+        (Weakening::RelieveUntrusted, &partition),
+        (Weakening::RelieveUnannounced, &unannounced),
+        (Weakening::RelieveUnlisted, &partition),
+        (Weakening::RivalReliefs, &partition),
+        (Weakening::SuddenReliefs, &changing),
+        (Weakening::VouchUnwarily, &partition),
+        (Weakening::ElectUnwarily, &partition),
+        (Weakening::AnyTermWillDo, &with_terms),
+        (Weakening::FeedTheRelieved, &partition),
+    ] {
+        let weakened = Partition { weakening: Some(weakening), ..partition.clone() };
+        assert!(weakened.explore(THREADS).failure.is_some(), "{weakening:?} did no harm");
+    }
+}
+
+#[test]
+fn a_relief_heals_the_loss_of_either_voter_unless_the_other_has_restarted() {
+    let heals = |restarted: &[usize], gone| {
+        let mut partition = Partition::new(3, 2, with_reliefs(bounds(1, 0, 0)));
+        assert_eq!(partition.start.saved.voters().relief, Relief::Allowed);
+        restarted.iter().for_each(|&node| partition.start.restart(node));
+        partition.down = only(gone);
+        partition.explore(THREADS).saves
+    };
+    assert_eq!(
+        [heals(&[], 0), heals(&[], 1), heals(&[2], 1), heals(&[0], 1)],
+        [true, true, true, false]
+    );
+}
+
+#[test]
+fn a_quorum_may_elect_if_an_operator_truly_says_that_its_disks_are_not_old() {
+    let confirms = |bounds| Bounds { confirms: true, ..bounds };
+    let mut partition = Partition::new(3, 3, confirms(bounds(1, 2, 0)));
+    assert_eq!(partition.clone().explore(THREADS).failure, None);
+    let weakened = Partition {
+        weakening: Some(Weakening::ConfirmOldDisks),
+        ..Partition::new(3, 3, confirms(bounds(2, 1, 0)))
+    };
+    assert!(weakened.explore(THREADS).failure.is_some());
+    (0..3).for_each(|node| partition.start.restart(node));
+    partition.down = only(2);
+    assert!(partition.explore(THREADS).saves);
+}
+
+/// Each of `replaced` has had its place taken by a new node, in turn, and all that stayed have the
+/// whole log. One that was `told` has its own demotion, and any other its log from before that.
+fn after_replacements(replaced: &[usize], told: &[usize], emptied: &[usize]) -> Partition {
+    let bounds = Bounds { own_witness: true, ..bounds(1, 1, 0) };
+    let mut partition = Partition::new(3 + replaced.len(), 3, bounds);
+    let state = &mut partition.start;
+    for (&old, new) in replaced.iter().zip(3..) {
+        let stay = state.saved.voters().all() & !only(old);
+        for incoming in [stay, stay | only(new)] {
+            let steps = [Voters { incoming, ..state.saved.voters() }, Voters::settled(incoming)];
+            let knows = incoming | if told.contains(&old) { state.saved.voters().all() } else { 0 };
+            state.saved.extend(steps);
+            for node in (0..state.nodes.len()).filter(|&node| knows & only(node) != 0) {
+                state.nodes[node].log = state.saved.clone();
+            }
+        }
+        state.nodes[old].trusted = false;
+        partition.former |= only(old);
+    }
+    emptied.iter().for_each(|&node| state.nodes[node] = Default::default());
+    (state.reigns[0].log, state.reigns[0].committed) = (state.saved.clone(), state.saved.end());
+    partition
+}
+
+/// So a removal waits while the one before it is unaccounted for.
+#[test]
+fn three_voters_are_their_own_witness_while_only_the_last_to_leave_may_have_an_old_log() {
+    let holds = |partition: Partition| partition.explore(THREADS).failure.is_none();
+    assert!(holds(after_replacements(&[], &[], &[])));
+    for emptied in [&[][..], &[1]] {
+        assert!(holds(after_replacements(&[1], &[], emptied)));
+    }
+    for emptied in [&[][..], &[1], &[2], &[1, 2]] {
+        assert!(holds(after_replacements(&[1, 2], &[1], emptied)), "{emptied:?}");
+    }
+    let unaccounted = after_replacements(&[1, 2], &[], &[2]);
+    assert!(holds(Partition { down: only(1), ..unaccounted.clone() }));
+    assert!(!holds(unaccounted));
 }
