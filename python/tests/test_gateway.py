@@ -14,6 +14,7 @@ from gateways import JSON, Gateway, answer, head
 from test_grants import pool  # noqa: F401
 
 PUT = {"ops": [{"op": "put", "shard": 1, "key": "k", "value": "v"}]}
+RETRY = {**PUT, "id": {"client": "api", "n": 1}}
 GET = {"get": {"shard": 1, "key": "k"}}
 
 
@@ -114,6 +115,7 @@ def test_an_outage_ends_commits_as_refused_or_unknown_and_readiness(processes, n
         status, failure = gateway.apply(request)
         assert (status, failure["error"]) in {(503, "refused"), (504, "unknown")}
     assert status == 503
+    assert [gateway.apply(it, "?partition=0")[0] for it in [PUT, RETRY]] == [503, 504]
     gateway.addr = gateway.ready["metrics"]
     assert [gateway.call("GET", it)[0] for it in ["/livez", "/readyz"]] == [200, 503]
     assert gateway.apply(GET)[0] == 404
@@ -223,7 +225,8 @@ def test_slow_callers_hold_bounded_memory_and_are_told_so(plain):
         uploads = [stack.enter_context(plain.dial(sent)) for _ in range(30)]
         assert plain.metric("held_bytes") <= plain.metric("memory_bytes")
         assert plain.apply(PUT)[0] == 200
-        assert {answer(raw)[0] for raw in uploads} == {408, 429}
+        answers = {(status, it["error"]) for status, it in map(answer, uploads)}
+        assert answers == {(408, "unknown"), (504, "unknown")}
         assert answer(headless)[0] == answer(promised)[0] == 408
     eventually(lambda: plain.metric("held_bytes") < 200_000)
 
@@ -232,7 +235,8 @@ def test_connections_beyond_the_limit_are_told_so(plain):
     with ExitStack() as stack:
         for _ in range(100):
             stack.enter_context(plain.dial())
-        assert plain.apply(PUT)[0] == 429
+        assert [plain.apply(it)[0] for it in [PUT, GET, RETRY]] == [429, 429, 504]
+        assert plain.apply(PUT, key="k")[0] in {400, 504}
         assert plain.call("GET", "/livez")[0] == 200
     eventually(lambda: plain.apply(PUT)[0] == 200)
 

@@ -26,6 +26,7 @@ impl Gateway {
         &self,
         request: Request<Incoming>,
         permit: &Permit,
+        seated: Result<(), Trouble>,
     ) -> Result<Reply, Trouble> {
         let (head, body) = request.into_parts();
         browsers::check_is_json(&head.headers)?;
@@ -36,7 +37,7 @@ impl Gateway {
         let partition = query.parsed("partition", str::parse)?;
         query.finish()?;
 
-        let (text, held) = upload::receive(body, &self.passing).await?;
+        let (text, held) = upload::receive(body, seated.map(|()| &self.passing)).await?;
         let (parsed, held) = sized(text.len(), move || (parse(&text), held)).await;
         let (asked, group) = parsed.map_err(Trouble::invalid)?;
         if group.is_some() && partition.is_some() {
@@ -45,8 +46,10 @@ impl Gateway {
         match asked {
             Asked::Commit(commit) => {
                 let commit = group.into_iter().fold(commit, Commit::in_group);
-                permit.check_commit(&commit).map_err(Trouble::denied)?;
-                Ok(save(&self.client_of(partition).await?, commit, held).await)
+                let has_id = commit.id.is_some();
+                let weigh = |it: Trouble| if has_id { it.of_a_possible_retry() } else { it };
+                permit.check_commit(&commit).map_err(Trouble::denied).map_err(weigh)?;
+                Ok(save(&self.client_of(partition).await.map_err(weigh)?, commit, held).await)
             }
             Asked::Read(read) => {
                 self.read((vec![read], true), (group, partition), permit, held).await

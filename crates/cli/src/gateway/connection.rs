@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use hyper::StatusCode;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -24,8 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Gateway;
 use super::metrics::Counted;
-use super::reply::{self, JSON};
-use crate::json::Failure;
+use super::reply::{self, JSON, Trouble};
 
 /// The most that a connection holds: a request's head, and TLS's buffers.
 pub const BYTES: usize = HEAD_BYTES + (32 << 10);
@@ -161,8 +159,8 @@ async fn converse(
 
 /// The whole response to a head that never ended, which the HTTP library has no way to answer.
 fn too_slow() -> Vec<u8> {
-    let why = format!("no whole request came in {PATIENCE:?}");
-    let (status, body) = (StatusCode::REQUEST_TIMEOUT, reply::line(&Failure::new("invalid", why)));
+    let Trouble { status, failure } = Trouble::too_slow(format!("no head came in {PATIENCE:?}"));
+    let body = reply::line(&failure);
     let fields = format!("content-type: {JSON}\r\ncontent-length: {}", body.len());
     [format!("HTTP/1.1 {status}\r\n{fields}\r\nconnection: close\r\n\r\n").into(), body].concat()
 }

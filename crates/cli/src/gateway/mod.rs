@@ -133,7 +133,7 @@ impl Gateway {
         }
         let reply = match self.answer(call, request, permit, entrance).await {
             Ok(reply) => reply,
-            Err(trouble) if is_keyed => trouble.of_keyed_request().into(),
+            Err(trouble) if is_keyed => trouble.of_a_possible_retry().into(),
             Err(trouble) => trouble.into(),
         };
         self.metrics.note(call, reply.status(), began);
@@ -150,14 +150,20 @@ impl Gateway {
         if call.touches_keys() {
             let hosts = self.settings.tls.is_none().then_some(&self.settings.hosts[..]);
             browsers::check(request.headers(), hosts)?;
-            if entrance == Entrance::Spare {
-                self.metrics.turned_away.inc();
-                return Err(Trouble::overloaded("it has too many connections: reuse them"));
-            }
         }
+        let seated = || match entrance {
+            Entrance::Spare => {
+                self.metrics.turned_away.inc();
+                Err(Trouble::overloaded("it has too many connections: reuse them"))
+            }
+            _ => Ok(()),
+        };
         Ok(match call {
-            Call::Apply => self.apply(request, permit).await?,
-            Call::Watch => self.watch(request.uri().query().unwrap_or_default(), permit).await?,
+            Call::Apply => self.apply(request, permit, seated()).await?,
+            Call::Watch => {
+                seated()?;
+                self.watch(request.uri().query().unwrap_or_default(), permit).await?
+            }
             Call::OpenApi => reply::whole(StatusCode::OK, JSON, OPEN_API),
             Call::Metrics => reply::whole(StatusCode::OK, OPEN_METRICS, self.render_metrics()),
             Call::Live => reply::whole(StatusCode::OK, TEXT, "ok\n"),

@@ -74,10 +74,19 @@ impl Trouble {
         Self { status, ..self }
     }
 
+    /// For a request that never came whole, and so may have been a retry.
+    pub fn too_slow(why: String) -> Self {
+        let failure = Failure::new("unknown", format!("the request came too slowly: {why}"));
+        Self { status: StatusCode::REQUEST_TIMEOUT, failure }
+    }
+
     /// The gateway's own refusal says nothing of an earlier attempt, which another may have taken.
-    pub fn of_keyed_request(self) -> Self {
+    pub fn of_a_possible_retry(self) -> Self {
         match self.failure.error {
             "refused" => Failure { error: "unknown", ..self.failure }.into(),
+            _ if self.status == StatusCode::FORBIDDEN => {
+                Self { failure: Failure { error: "unknown", ..self.failure }, ..self }
+            }
             _ => self,
         }
     }

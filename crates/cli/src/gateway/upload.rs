@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::connection::PATIENCE;
 use super::reply::Trouble;
-use super::room::{Held, Room};
+use super::room::{Buffer, Held, Room};
 
 /// Room for the largest commit in base64, and its punctuation.
 const MOST_BYTES: usize = 2 * limits::COMMIT_BYTES;
@@ -22,61 +22,116 @@ const MOST_PARTS: usize = 2 * limits::COMMIT_OPS + 16;
 const PART_BYTES: usize = 1 << 10;
 /// Each of these that has come earns a body another second.
 const SLOWEST_BYTES: u32 = 256 << 10;
+/// How long a body that is refused is read on, to see whether it may be a retry.
+const GLANCE: Duration = Duration::from_secs(1);
+
+/// What the bytes of a request show before it is parsed.
+#[derive(Default)]
+struct Outline {
+    length: usize,
+    /// Its objects and lists.
+    parts: usize,
+    depth: usize,
+    is_quoted: bool,
+    is_escaped: bool,
+    /// How the last string begins.
+    word: Vec<u8>,
+    /// One of its own fields is `id`, or is spelled with an escape.
+    may_have_id: bool,
+}
 
 /// The whole of `body`, and the room to parse and send it. Room is taken only as bytes come, so a
 /// length that is merely promised holds none.
-pub async fn receive(mut body: Incoming, room: &Arc<Room>) -> Result<(Vec<u8>, Held), Trouble> {
-    let (mut buffer, began) = (room.buffer(), Instant::now());
+///
+/// It fails as `refused` only if it has seen all of a request with no `id`. Any other may be the
+/// retry of a commit that is saved.
+pub async fn receive(
+    mut body: Incoming,
+    room: Result<&Arc<Room>, Trouble>,
+) -> Result<(Vec<u8>, Held), Trouble> {
+    let (mut buffer, mut outline) = (room.map(Room::buffer), Outline::default());
+    let (began, mut refused_at) = (Instant::now(), None);
     loop {
-        let length = buffer.as_ref().len();
-        if body.size_hint().lower().saturating_add(length as u64) > MOST_BYTES as u64 {
+        let length = outline.length as u64;
+        if body.size_hint().lower().saturating_add(length) > MOST_BYTES as u64 {
             return Err(too_large(format!("the limit is {MOST_BYTES} bytes of JSON")));
         }
         if body.is_end_stream() {
             break;
         }
-        let deadline = began + PATIENCE + Duration::from_secs(length as u64) / SLOWEST_BYTES;
-        let frame = match body.frame().now_or_never() {
-            Some(frame) => frame,
-            None => timeout_at(deadline, body.frame()).await.map_err(|_| {
-                let why = format!("the body came too slowly, and stopped at {length} bytes");
-                Trouble::refused(why).with_status(StatusCode::REQUEST_TIMEOUT)
-            })?,
+        let deadline = match buffer {
+            Ok(_) => began + PATIENCE + Duration::from_secs(length) / SLOWEST_BYTES,
+            Err(_) => *refused_at.get_or_insert_with(Instant::now) + GLANCE,
         };
-        let Some(frame) = frame else { break };
-        let frame = frame.map_err(|error| Trouble::invalid(format!("bad body: {error}")))?;
-        buffer.extend(frame.data_ref().map_or(&[], |it| it))?;
+        let frame = match body.frame().now_or_never() {
+            Some(frame) => Ok(frame),
+            None => timeout_at(deadline, body.frame()).await,
+        };
+        let frame = match frame {
+            Ok(Some(frame)) => frame.map_err(|it| Trouble::invalid(format!("bad body: {it}")))?,
+            Ok(None) => break,
+            Err(_) => {
+                let slow = || Trouble::too_slow(format!("the body stopped at {length} bytes"));
+                return Err(buffer.err().map_or_else(slow, Trouble::of_a_possible_retry));
+            }
+        };
+        let bytes = frame.into_data().unwrap_or_default();
+        outline.read(&bytes);
+        buffer = buffer.and_then(|mut it| Ok(it.extend(&bytes).map(|()| it)?));
     }
-    let (text, mut held) = buffer.into_parts();
-    let parts = count_parts(&text);
-    if parts > MOST_PARTS {
+    if outline.parts > MOST_PARTS {
         let most = limits::COMMIT_OPS;
         return Err(too_large(format!("the limit is {most} operations, and as many conditions")));
     }
-    // Its strings are copied once by the parser, and once more for the wire.
-    held.grow(2 * text.len() + PART_BYTES * parts)?;
-    Ok((text, held))
+    let kept = buffer.map(Buffer::into_parts).and_then(|(text, mut held)| {
+        // Its strings are copied once by the parser, and once more for the wire.
+        held.grow(2 * text.len() + PART_BYTES * outline.parts)?;
+        Ok((text, held))
+    });
+    kept.map_err(|it| if outline.may_have_id { it.of_a_possible_retry() } else { it })
 }
 
 fn too_large(why: String) -> Trouble {
     Trouble::invalid(format!("request too large: {why}")).with_status(StatusCode::PAYLOAD_TOO_LARGE)
 }
 
-/// The objects and lists in a JSON `text`.
-fn count_parts(text: &[u8]) -> usize {
-    let (mut count, mut is_quoted, mut bytes) = (0, false, text.iter());
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'"' => is_quoted = !is_quoted,
-            b'\\' => drop(bytes.next()),
-            b'{' | b'[' if !is_quoted => count += 1,
-            _ => {}
+impl Outline {
+    fn read(&mut self, bytes: &[u8]) {
+        self.length += bytes.len();
+        for &byte in bytes {
+            if self.is_quoted {
+                self.is_quoted = self.is_escaped || byte != b'"';
+                self.is_escaped = !self.is_escaped && byte == b'\\';
+                if self.depth == 1 && self.word.len() < 3 {
+                    self.word.push(byte);
+                }
+                continue;
+            }
+            match byte {
+                b'"' => {
+                    self.is_quoted = true;
+                    self.word.clear();
+                }
+                b'{' | b'[' => (self.parts, self.depth) = (self.parts + 1, self.depth + 1),
+                b'}' | b']' => self.depth = self.depth.saturating_sub(1),
+                b':' => self.may_have_id |= self.word == b"id\"" || self.word.contains(&b'\\'),
+                _ => {}
+            }
         }
     }
-    count
 }
 
 #[test]
-fn brackets_in_strings_are_no_parts() {
-    assert_eq!(count_parts(br#"{"a":"{[\"{\\","b":[{},[]]}"#), 4);
+fn an_outline_is_the_same_in_any_pieces_and_misses_no_id() {
+    for (text, parts, has_id) in [
+        (r#"{"a":"{[\"{\\","b":[{"id":1},[]],"idx":"id"}"#, 4, false),
+        (r#"{"ops":[], "id" :{}}"#, 3, true),
+        (r#"{"i\u0064":{}}"#, 2, true),
+    ] {
+        for size in 1..=text.len() {
+            let mut outline = Outline::default();
+            text.as_bytes().chunks(size).for_each(|piece| outline.read(piece));
+            assert_eq!((outline.parts, outline.may_have_id), (parts, has_id), "{text}");
+        }
+    }
 }
