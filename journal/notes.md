@@ -57,6 +57,8 @@ A sole voter has the callee note its root before it sends a commit, and the call
 At first a note that was taken counted as a change like any other. Each letter between two lone nodes then waited for five commits in a row, where it had waited for two: 4,000 letters missed their script's minute on a busy machine, and a full disk was kept busy by refused letters. Even one note there drew on the reserve and ended a dump, in 2 runs of 6, so a full partition takes none.
 At its start it asks all other partitions, and waits half a second. Two lone nodes that start together cannot answer each other, so it then serves, goes on asking, and says *unknown* where it would refuse a commit with letters.
 
+A tester broke that twice within ten minutes. A note outlived its cluster in a backup, and stopped a sound node of the next one for good, so its key names the cluster. And a retired witness took its notes with it, so it leaves them to another.
+
 What is left needs the node's and the catalogue's disks to go back, *and* the receiver to be down: a client whose answer was lost, and that is still trying, then sends its commit again, and the letter can apply twice. Waiting for all partitions would close that, and let any one outage keep a lone node from starting.
 
 ## Cost

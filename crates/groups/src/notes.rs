@@ -1,11 +1,12 @@
-//! How far each partition has come, as the catalogue notes it at `note/PARTITION`.
+//! How far each partition has come, as the catalogue notes it at `note/PARTITION/`.
 //!
 //! A disk that is rolled back keeps its store and its epoch, so only a witness can tell. A note lags, so
 //! it can prove that a disk is old, and never that one is current. But a sole voter shows other partitions
 //! nothing beyond its note. So if its disk has the noted commit, it has lost nothing that they have seen.
 //!
 //! The catalogue may go back with it. So the other side of each commit across partitions is a witness too,
-//! and keeps a note under the same key. Whoever has had a letter or a move can then prove the disk old.
+//! and keeps a note at `note/PARTITION/CLUSTER/`. Whoever has had a letter or a move can then prove the
+//! disk old. A partition that retires leaves its notes to another, with its own number added to each key.
 //!
 //! Each note replaces the one that its writer has checked, and no other. So two courses of one store
 //! cannot both go on being noted, even those of a machine that was put back with its memory.
@@ -15,14 +16,12 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use shardroot_store::observer::{Cursor, Observer, ObserverOptions};
 use shardroot_store::{Head, Store};
-use shardroot_types::{Answer, Commit, DEEDS_SHARD, Op, Origin, Read};
+use shardroot_types::{Answer, Commit, DEEDS_SHARD, Op, Origin, Read, Scan};
 
 use crate::edits::Edits;
 use crate::fleet::{Ask, Call, Carry, Reply, reply};
-use crate::records::{self, Saved};
+use crate::records::{self, NOTES, Saved, notes_key};
 use crate::{Fault, Result};
-
-const NOTES: &str = "note/";
 
 /// A root that a partition has saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,7 +85,10 @@ impl Note {
 
     /// The one that the catalogue's own `store` has of `partition`. It may wait for the disk.
     pub fn held_in(store: &Store, partition: u32) -> shardroot_store::Result<Option<Self>> {
-        store.get(DEEDS_SHARD, key(partition))?.map(|it| records::decode(&it.value)).transpose()
+        store
+            .get(DEEDS_SHARD, notes_key(partition))?
+            .map(|it| records::decode(&it.value))
+            .transpose()
     }
 
     /// Whether it proves that `led` is on an old disk.
@@ -130,9 +132,24 @@ impl Note {
 }
 
 impl Notary {
-    /// One for a node of `partition`.
+    /// One for a node of `partition`, at the catalogue.
     pub fn new(partition: u32) -> Self {
-        Self { key: key(partition), held: None, taken: None, offered: None }
+        Self { key: notes_key(partition), held: None, taken: None, offered: None }
+    }
+
+    /// The same at another partition. Its store may seed another cluster, where generations begin anew.
+    pub fn in_cluster(partition: u32, nonce: u64) -> Self {
+        Self { key: format!("{}{nonce:x}/", notes_key(partition)), ..Self::new(partition) }
+    }
+
+    /// The latest note that the witness has of the partition, with those that were left to it.
+    pub async fn latest(&self, witness: &impl Witness) -> Result<Option<Note>> {
+        let ask = Ask::Read(vec![Read::Scan(Scan::prefix(DEEDS_SHARD, self.key.clone()))]);
+        let (_, reply) = witness.call(Call { origin: None, ask }).await?;
+        let found = reply!(reply, Reply::Read(reads) => reads);
+        let notes = records::all_of(&found)?.iter().map(|it| records::decode::<Note>(&it.value));
+        let notes: Vec<_> = notes.collect::<shardroot_types::Result<_>>()?;
+        Ok(notes.into_iter().max_by_key(|it| (it.history(), it.head.seq)))
     }
 
     /// Asks the catalogue for the partition's note.
@@ -207,8 +224,4 @@ impl Notary {
 pub fn is_note(ask: &Ask) -> bool {
     let puts_one = |op: &Op| matches!(op, Op::Put { shard: DEEDS_SHARD, key, .. } if key.starts_with(NOTES.as_bytes()));
     matches!(ask, Ask::Commit { ops, .. } if matches!(&ops[..], [op] if puts_one(op)))
-}
-
-fn key(partition: u32) -> String {
-    format!("{NOTES}{partition}")
 }

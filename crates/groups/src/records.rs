@@ -11,7 +11,7 @@
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `s/lone` | Nothing. It has taken a range that a lone node of 0.5.0 may have had |
 //! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
-//! | `note/PARTITION` | How far that partition's sole voter had come at its last commit with this one |
+//! | `note/PARTITION/CLUSTER/` | How far that partition's sole voter had come at its last commit with this one |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
 //! | `n/ID` | Where it goes on with its source's numbers, or that it has them all. It goes when the move ends |
@@ -374,6 +374,13 @@ impl Survey {
 fn skew_in(Item { key, value, .. }: &Item) -> Option<Result<(u32, Skew)>> {
     let copy = crate::keys::hex(key.strip_prefix(Skew::PREFIX.as_bytes())?);
     Some(copy.and_then(|it| it.try_into().ok()).zip(Skew::parse(value)).ok_or_else(unreadable))
+}
+
+pub(crate) const NOTES: &str = "note/";
+
+/// What the keys of all notes about `partition` begin with.
+pub(crate) fn notes_key(partition: u32) -> String {
+    format!("{NOTES}{partition}/")
 }
 
 /// The key of the [`Ages`](crate::Ages) that came with `copy`.

@@ -3,11 +3,11 @@
 //! Its own store has the record, and makes no new copy while that stands. So once it is empty it stays
 //! so, whatever becomes of the catalogue.
 
-use shardroot_types::{Commit, DEEDS_SHARD, Expect, Scope};
+use shardroot_types::{Commit, DEEDS_SHARD, Expect, Read, Scan, Scope};
 
 use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Reply, reply};
-use crate::records::{RETIREMENT, Retirement, Site};
+use crate::records::{self, NOTES, RETIREMENT, Retirement, Site, notes_key};
 use crate::{Fault, Fleet, Listing, Pool, Result};
 
 impl<F: Fleet> Pool<F> {
@@ -63,9 +63,40 @@ impl<F: Fleet> Pool<F> {
         if begun.is_some() && holds.is_empty() && booked.is_empty() {
             self.bequeath(survey.site).await?;
             self.bequeath_gone(survey.site).await?;
+            self.bequeath_notes(survey.site).await?;
             let commit = Commit::new().unchanged(RETIREMENT, begun);
             self.step(survey, commit.record(RETIREMENT, &Retirement::Ended), Carry::Nothing)
                 .await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves each note that `site` has taken to a partition that stays, and that the note is not about.
+    async fn bequeath_notes(&self, site: Site) -> Result<()> {
+        let scan = vec![Read::Scan(Scan::prefix(DEEDS_SHARD, NOTES))];
+        let (_, found) = self.read(site.partition, Some(site.origin), scan).await?;
+        for note in records::all_of(&found)? {
+            let left = [&note.key[..], format!("{}/", site.partition).as_bytes()].concat();
+            let leave_to = async |heir| {
+                let commit = Commit::new().when(DEEDS_SHARD, RETIREMENT, Expect::Absent);
+                let commit = commit.put(DEEDS_SHARD, left.clone(), note.value.clone());
+                self.commit(self.survey(heir).await?.site, commit, Carry::Nothing).await
+            };
+            let mut silence = None;
+            for heir in self.0.partitions() {
+                if heir == site.partition || note.key.starts_with(notes_key(heir).as_bytes()) {
+                    continue;
+                }
+                match leave_to(heir).await {
+                    Ok(_) => {
+                        silence = None;
+                        break;
+                    }
+                    Err(Fault::Plain(_) | Fault::Changed(_)) => {}
+                    Err(fault) => silence = Some(fault),
+                }
+            }
+            silence.map_or(Ok(()), Err)?;
         }
         Ok(())
     }

@@ -81,7 +81,7 @@ pub async fn prepare(shared: &Shared, seat: &Seat) {
 async fn learn(shared: &Shared, seat: &Seat, witness: u32) -> Result<()> {
     let book = shared.notes.book(witness);
     if !book.first.initialized() && seat.partition != CATALOGUE {
-        let note = match Notary::new(seat.partition).read(&Other(shared, seat, witness)).await {
+        let note = match notary_at(seat, witness).latest(&Other(shared, seat, witness)).await {
             Err(Fault::Plain(_)) => None,
             note => note?,
         };
@@ -89,6 +89,13 @@ async fn learn(shared: &Shared, seat: &Seat, witness: u32) -> Result<()> {
         book.first.set(note).ok();
     }
     Ok(())
+}
+
+fn notary_at(seat: &Seat, witness: u32) -> Notary {
+    match witness {
+        CATALOGUE => Notary::new(seat.partition),
+        _ => Notary::in_cluster(seat.partition, seat.cluster.as_ref().map_or(0, |it| it.nonce)),
+    }
 }
 
 fn tell_replica(shared: &Shared, seat: &Seat, note: &Note, seq: Seq) {
@@ -222,7 +229,7 @@ async fn write(
                 return Ok(Noting::Old(note));
             }
         }
-        let notary = notary.get_or_insert_with(|| Notary::new(seat.partition));
+        let notary = notary.get_or_insert_with(|| notary_at(seat, witness));
         if rereads {
             notary.read(&other).await?;
         }
