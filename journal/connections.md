@@ -10,7 +10,7 @@
 | Replication's links too? | No: their hello names the seat | It would add a round trip to an election, and a lone node that was outgrown learns that from a link meant for another name |
 | Slow lookups | Each connection asks again, and after 250 ms uses the last answer | Only starting the limit after the lookup. A name server that is dead for 70 s would still end a lease. Only keeping the connection to the catalogue fails at its next restart |
 | A name that moves while its connection works | A name in use is looked up every 10 s, in the background | Closing each connection after a minute. A controller would make 15 handshakes a second for 900 nodes |
-| A silent link for entries | `TCP_USER_TIMEOUT` of 20 s, beneath the leader's own rule | Pings time out behind the entries on a slow network |
+| A silent link for entries | The leader's own rule alone | Pings time out behind the entries on a slow network. `TCP_USER_TIMEOUT` beneath that rule ended links that were only slow (1482) |
 | The node itself | A pipe in memory to its own services | A branch in each loop over members, which the next loop would forget |
 
 **A wrong guess.** A limit on connecting made the first script of 1340 pass, so that seemed to be all. Its kill still closed the connections. With a true power cut the follower took 18 s, which was TCP's new limit at work.

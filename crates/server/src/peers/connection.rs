@@ -90,7 +90,7 @@ impl Connection {
             _ => Arc::default(),
         };
         let count = Arc::downgrade(&received);
-        let socket = dial(place).await.map_err(|why| failed(&why))?;
+        let socket = dial(place, purpose).await.map_err(|why| failed(&why))?;
         let is_metered = matches!(purpose, Purpose::Heartbeats | Purpose::Entries);
         let twin =
             is_metered.then(|| socket.as_fd().try_clone_to_owned().ok()).flatten().map(Arc::new);
@@ -143,13 +143,17 @@ impl Connection {
     }
 }
 
-async fn dial(place: SocketAddr) -> io::Result<TcpStream> {
+async fn dial(place: SocketAddr, purpose: &Purpose) -> io::Result<TcpStream> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(place)).await;
     let socket = socket.map_err(|_| io::ErrorKind::TimedOut)??;
     socket.set_nodelay(true)?;
     let (options, probes) = (SockRef::from(&socket), SILENCE / 4);
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(probes).with_interval(probes))?;
-    options.set_tcp_user_timeout(Some(SILENCE))?;
+    // TCP counts from the first loss of a recovery, so it would end a slow link that still delivers. The
+    // leader dials again by itself when entries stop arriving.
+    if !matches!(purpose, Purpose::Entries) {
+        options.set_tcp_user_timeout(Some(SILENCE))?;
+    }
     Ok(socket)
 }
 
