@@ -43,6 +43,11 @@ impl Deed {
         Self { prefix_len: Some(prefix_len), ..self }
     }
 
+    /// How many bytes it trims from a key that begins with `start`.
+    pub(crate) fn trimmed(&self, start: &[u8]) -> usize {
+        self.prefix_len.map_or(0, |prefix_len| prefix_len(start))
+    }
+
     /// The same deed, for reads that have this `bar`, or none.
     pub fn with_bar(&self, bar: Option<Bar>) -> Self {
         let (key, held_at) = (self.key.clone(), self.held_at.load(Ordering::Acquire).into());

@@ -8,6 +8,7 @@ mod faults;
 mod handover;
 mod levels;
 mod own_reads;
+mod peeks;
 mod retention;
 mod stats;
 mod stream;
@@ -229,21 +230,6 @@ impl Store {
     /// As [`read`](Self::read), but gives `None` rather than hold more than about 1 MiB.
     pub fn read_light(&self, reads: &[Read]) -> Result<Option<Reads>> {
         self.read_within(reads, Reach::Light)
-    }
-
-    /// If `read` is a get of a small value that was written lately, lends that and its version to
-    /// `take`, which must be quick. No copy is made. Otherwise it says false, and that tells nothing.
-    pub fn peek(&self, read: &Read, take: impl FnOnce(Head, &[u8], Seq)) -> bool {
-        const SMALL_VALUE: usize = 16 << 10;
-        let (Read::Get { shard, key }, core, None) = (read, &self.core, &self.deed) else {
-            return false;
-        };
-        let (tree, head) = (core.trees.get(*shard as usize).and_then(|it| it.get()), self.head());
-        let take = |value: &[u8], version| {
-            let stands = self.check_open().and_then(|()| self.check_epoch()).is_ok();
-            (stands && value.len() <= SMALL_VALUE).then(|| take(head, value, version))
-        };
-        tree.and_then(|tree| tree.peek(&core.forest, key, head.seq, take)).is_some()
     }
 
     /// Says that `reads` are about to be made, so that their waits for memory can overlap. A few

@@ -67,7 +67,7 @@ pub fn answer<T: std::ops::Deref<Target = Tree>>(
             Read::Get { key, .. } => tree.get(forest, key, head.seq, reach)?.map(Answer::Value),
             Read::Scan(scan) => {
                 let scan = within(scan, room.min(scan_room), reach);
-                tree.scan(forest, &scan, head.seq, reach)?.map(Answer::Page)
+                tree.scan_latest(forest, &scan, head.seq, reach)?.map(Answer::Page)
             }
         };
         let answer = match found {

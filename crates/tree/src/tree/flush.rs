@@ -100,6 +100,7 @@ impl Tree {
             rest.start = end;
         }
         let numbers = spiller.keep(numbers, seq);
+        self.pass_pages(forest, seq, || (output.pause)(0));
         prepare_successor(&view.memtable, seq, || (output.pause)(0));
         let has_expiry = expiry != view.tables.expiry;
         Ok(Flushed { seq, tables, has_expiry, expiry, numbers, is_oldest })

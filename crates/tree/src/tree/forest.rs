@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, ReentrantMutex};
 
+use super::pages::Shelves;
 use super::recall::Recall;
 use crate::ShardId;
 use crate::disk::Files;
@@ -19,6 +20,9 @@ const GROWTH_PER_READ: u64 = 1 << 20;
 /// Rings read past the kernel's cache once the tables are this many times the memory that is left
 /// for it. Filling it then costs more than its hits save.
 const BUFFERED_MULTIPLE: u64 = 8;
+
+/// Kept pages may take one part in so many of the budget, while the logs leave that.
+const PAGES_SHARE: u64 = 4;
 
 /// What all of a store's shards share.
 pub struct Forest {
@@ -35,6 +39,7 @@ pub struct Forest {
     most_buffered: u64,
     cache: Cache,
     recall: Recall,
+    shelves: Shelves,
     /// Bytes in all memtables. The cache has the rest of the budget.
     logs: Arc<AtomicU64>,
     /// Bytes that appends have ever added to them.
@@ -71,6 +76,7 @@ impl Forest {
             most_buffered: left.saturating_mul(BUFFERED_MULTIPLE),
             cache,
             recall: Recall::new(memory / 6),
+            shelves: Shelves::new(memory / PAGES_SHARE),
             logs: Arc::default(),
             growth: 0.into(),
             read_until: 0.into(),
@@ -97,7 +103,7 @@ impl Forest {
 
     /// Bytes of cached blocks, and of what scans have learned.
     pub fn cache_memory(&self) -> u64 {
-        self.cache.memory() + self.recall.memory()
+        self.cache.memory() + self.recall.memory() + self.shelves.memory()
     }
 
     /// How many blocks reads have fetched from tables because they were not cached.
@@ -175,7 +181,9 @@ impl Forest {
             + self.withheld()
             + self.lent.load(Ordering::Relaxed);
         let left = self.memory.saturating_sub(taken + slack);
-        self.cache.resize(left.max(self.memory / 8), slack);
+        let least = self.memory / 8;
+        self.shelves.resize(left.saturating_sub(least).min(self.memory / PAGES_SHARE), slack);
+        self.cache.resize(left.saturating_sub(self.shelves.memory()).max(least), slack);
     }
 
     /// The shards whose logs have changed size, or that have changed since their last review.
@@ -194,6 +202,10 @@ impl Forest {
 
     pub(super) fn recall(&self) -> &Recall {
         &self.recall
+    }
+
+    pub(super) fn shelves(&self) -> &Shelves {
+        &self.shelves
     }
 
     pub(super) fn notice(&self, shard: ShardId) {

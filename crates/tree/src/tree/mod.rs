@@ -25,6 +25,7 @@ mod node;
 mod numbers;
 mod order;
 mod output;
+mod pages;
 mod patterns;
 mod prefetch;
 mod read;
@@ -53,6 +54,7 @@ pub use merge::Merge;
 pub(crate) use numbers::Inherited;
 pub use numbers::{Learned, Numbers};
 pub use output::Output;
+pub use pages::{LentItem, LentPage};
 pub use prefetch::prefetch_reads;
 pub use run::{Run, Totals};
 pub use sample::Sample;
@@ -101,6 +103,7 @@ pub struct Tree {
     loading: Mutex<()>,
     /// How often it has forgotten entries. What scans learned before that may no longer hold.
     rollbacks: AtomicU64,
+    pages: pages::Pages,
 }
 
 /// What maintenance asks of a shard that it has had notice of.
@@ -160,7 +163,8 @@ impl Tree {
             waiting: Mutex::default(),
             has_waiting: false.into(),
         };
-        Self { shard, state: RwLock::new(state), loading: Mutex::new(()), rollbacks: 0.into() }
+        let (loading, rollbacks, pages) = Default::default();
+        Self { shard, state: RwLock::new(state), loading, rollbacks, pages }
     }
 
     /// Adds whole log entries, with rising `seq`. It only copies them, and waits for no read: on a

@@ -23,6 +23,7 @@ pub fn prefetch_reads<'a>(
     slots.clone().for_each(|(slot, _)| prefetch(slot));
     let trees = slots.filter_map(|(slot, key)| Some((&**slot.get()?, key)));
     trees.clone().for_each(|(tree, _)| prefetch(tree));
+    trees.clone().filter(|(_, key)| key.is_none()).for_each(|(tree, _)| tree.pages.prefetch());
     let states = trees.filter_map(|(tree, key)| Some((tree.state.try_read()?, key)));
     for (state, _) in states.clone() {
         prefetch_counts(&state.tables.runs);

@@ -4,6 +4,7 @@ mod conversations;
 mod erasure;
 mod indexing;
 mod numbers;
+mod pages;
 mod scans;
 
 use std::cell::Cell;
