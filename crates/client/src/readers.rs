@@ -34,14 +34,15 @@ impl Readers {
         self.lane(replica).query(query, is_timed, is_named, done);
     }
 
-    /// As [`Spread::choose`], but a read is turned away only if no lane has room for it.
+    /// As [`Spread::choose`], but a read is turned away only if no lane that may take it has room.
     fn choose(self: &Arc<Self>, shard: ShardId) -> (usize, bool) {
         let (leader, absent) = (self.route.leaders_turn(), self.route.absent());
         let (chosen, is_timed) = self.spread.choose(shard, leader, absent, self.backlogs());
         if self.lane(chosen).has_room() {
             return (chosen, is_timed);
         }
-        let others = (0..REPLICAS).filter(|&at| at != chosen && self.lane(at).has_room());
+        let may_help = |at| at != chosen && (at != leader || !self.spread.is_swamped(chosen));
+        let others = (0..REPLICAS).filter(|&at| may_help(at) && self.lane(at).has_room());
         (others.min_by_key(|&at| (absent[at], at == leader)).unwrap_or(chosen), is_timed)
     }
 

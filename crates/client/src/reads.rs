@@ -209,6 +209,9 @@ impl Traffic for Queries {
     ) -> Result<()> {
         let (mut result, readers, mut reached) = (Ok(()), self.readers(), None);
         route.seen.reach(answers.reached);
+        if let Some(readers) = readers.as_ref().filter(|_| answers.is_swamped) {
+            readers.spread.note_swamped(self.replica, Instant::now());
+        }
         for pb::Reply { tag, result: reply } in answers.replies {
             let reads = match reply {
                 Some(pb::reply::Result::Response(response)) => Ok(Reads::try_from(response)?),

@@ -2,8 +2,10 @@
 //!
 //! Each shard has its usual follower, so that two caches hold different halves of the data, and the
 //! leader is left to commit. One that is slow or absent, or has a backlog, loses its shards to the
-//! other for as long as that lasts. The leader helps only while both are far slower. A shard so hot
-//! that it unbalances the two is read from both.
+//! other for as long as that lasts. A shard so hot that it unbalances the two is read from both.
+//!
+//! The leader helps only while both are far slower, and not if reads themselves have made them so.
+//! Those reads would slow its commits, and with them the followers, so they wait or are shed.
 //!
 //! A read costs several times as much where it is not cached. So replicas that are all a little slow
 //! must keep their shards, or they make each other slower.
@@ -22,6 +24,8 @@ pub(crate) const REPLICAS: usize = 3;
 const WAIT_SLACK: Duration = Duration::from_millis(10);
 /// It takes this much more again to bring the leader in, or to hedge against one that still answers.
 const PATIENCE: Duration = Duration::from_millis(40);
+/// A replica that has said that it has too many reads is believed for this long.
+const SWAMPED_FOR: Duration = Duration::from_millis(500);
 /// As [`WAIT_SLACK`], for the cost of its unanswered reads: about 150 gets.
 const BACKLOG_SLACK: usize = 32 << 10;
 /// One read in this many is timed. It is a prime, so that reads of shards in turn time each replica.
@@ -45,6 +49,8 @@ pub(crate) struct Spread {
     waits: [AtomicU64; REPLICAS],
     /// When the read that each answered last was queued, and when it was answered.
     reached: Mutex<[Option<(Instant, Instant)>; REPLICAS]>,
+    /// When each last said that it has too many reads.
+    swamped: Mutex<[Option<Instant>; REPLICAS]>,
 }
 
 impl Spread {
@@ -73,13 +79,15 @@ impl Spread {
         let followers = choices.into_iter().filter(|&at| at != leader && !absent[at]);
         let best = followers.min_by_key(|&at| waits[at]);
         // What the leader once took would otherwise keep it out for good.
-        let may_need_leader = best.is_some_and(|at| wait(at) > PATIENCE);
+        let may_need_leader = best.is_some_and(|at| wait(at) > PATIENCE && !self.is_swamped(at));
         if may_need_leader && leader < REPLICAS && count.is_multiple_of(2 * PROBE_EVERY) {
             return (leader, true);
         }
         let is_quick = |at: usize| best.is_some_and(|best| wait(at) <= slow_beside(waits[best]));
         let is_open = |&at: &usize| match at == leader {
-            true => best.is_none_or(|best| wait(best) > slow_beside(waits[at]) + PATIENCE),
+            true => best.is_none_or(|best| {
+                may_need_leader && wait(best) > slow_beside(waits[at]) + PATIENCE
+            }),
             false => (is_quick(at) && !absent[at]) || is_probe,
         };
         let open = choices.into_iter().filter(is_open);
@@ -110,6 +118,7 @@ impl Spread {
         let reached = *self.reached.lock();
         let answers = reached[replica].is_some_and(|(_, answered)| now < answered + WAIT_SLACK);
         let others = (1..REPLICAS).map(|step| (replica + step) % REPLICAS);
+        let others = others.filter(|&at| at != leader || !self.is_swamped(replica));
         let offers = others.filter_map(|at| {
             let reached = if backlogs[at] == 0 { now } else { reached[at]?.0 };
             let patience = if answers || at == leader { PATIENCE } else { Duration::ZERO };
@@ -122,6 +131,15 @@ impl Spread {
     /// Notes that `replica` has answered a read that was `queued` then.
     pub fn reach(&self, replica: usize, queued: Instant, now: Instant) {
         self.reached.lock()[replica] = Some((queued, now));
+    }
+
+    pub fn note_swamped(&self, replica: usize, now: Instant) {
+        self.swamped.lock()[replica] = Some(now);
+    }
+
+    /// Whether `replica` has lately said that it has too many reads.
+    pub fn is_swamped(&self, replica: usize) -> bool {
+        self.swamped.lock()[replica].is_some_and(|at| at.elapsed() < SWAMPED_FOR)
     }
 
     pub fn note(&self, replica: usize, wait: Duration) {
@@ -189,6 +207,21 @@ mod tests {
             spread.waits[2].store(micros, Relaxed);
             assert_eq!(backlogs.map(choose), chosen);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_leader_is_spared_while_the_followers_say_that_reads_swamp_them() {
+        let (spread, full) = (Spread::default(), 2 * BACKLOG_SLACK);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        let stand_in = || spread.stand_in(1, 0, [0, full, full], Instant::now()).map(|it| it.0);
+        (1..REPLICAS).for_each(|replica| spread.note_swamped(replica, Instant::now()));
+        assert_eq!(shares(&spread, [1, 100, 100])[0], 0);
+        assert_eq!(spread.choose(0, 0, [false; 3], [0, full, full]).0, 1);
+        assert_eq!(stand_in(), None);
+        // They may have stopped since.
+        tokio::time::advance(SWAMPED_FOR).await;
+        assert_eq!(spread.choose(0, 0, [false; 3], [0, full, full]).0, 0);
+        assert_eq!(stand_in(), Some(0));
     }
 
     #[test]

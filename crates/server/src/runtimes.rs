@@ -1,37 +1,36 @@
 //! The threads that serve the network.
 //!
-//! Tokio wakes an idle worker for each task that a busy one makes ready, and a connection's state
-//! then moves between cores. So a second worker adds a third to their CPU, and streams do not
-//! need it: their messages grow with the load. Single calls and crowds of connections do, and get
-//! threads of their own, where they cannot hold up replication. See journal/four-cores.md.
+//! A node's own runtime drives replication, and serves its peers. Each caller's connection belongs
+//! to one of a few other threads, which does all its work from the socket on. So callers cannot hold
+//! up replication, and a node can take more of their requests than one core can decode. These
+//! threads share no runtime: tokio wakes an idle worker for each task that a busy one makes ready,
+//! which adds a third to their CPU. See journal/callers-threads.md.
 
+use std::os::fd::AsFd;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, thread};
 
 use shardroot_store::env::Urgency;
+use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::Notify;
-use tokio_util::task::AbortOnDropHandle;
 
-/// A connection moves away once it has made so many single calls.
-const MANY_CALLS: usize = 256;
-/// So does one that finds this many open.
-const MANY_CONNECTIONS: usize = 32;
+/// The most threads for callers. Each has three descriptors, so a low limit on those allows fewer.
+const MOST_DESKS: usize = 8;
+const CONNECTIONS_PER_DESK: usize = 64;
 
-/// A runtime sized for a node, whose store does its work on threads of its own. It takes half of
-/// the cores, but only one of fewer than eight.
+/// A runtime sized for a node, whose store and whose callers have threads of their own.
 pub fn runtime() -> io::Result<Runtime> {
-    build("network", if half_the_cores() < 4 { 1 } else { half_the_cores() })
+    build("network", (cores() / 8).clamp(1, 4))
 }
 
 /// A runtime for a process that only calls nodes. It takes half of the cores.
 pub fn callers_runtime() -> io::Result<Runtime> {
-    build("network", half_the_cores())
+    build("network", (cores() / 2).clamp(1, 16))
 }
 
-fn half_the_cores() -> usize {
-    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, 16)
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn build(name: &str, workers: usize) -> io::Result<Runtime> {
@@ -46,77 +45,83 @@ fn build(name: &str, workers: usize) -> io::Result<Runtime> {
         .build()
 }
 
-/// Where connections move to, unless the current runtime has as many threads. A node asks as it
-/// starts, since the system may refuse threads later.
-pub(crate) fn relief() -> Option<Handle> {
-    static RELIEF: OnceLock<io::Result<Runtime>> = OnceLock::new();
-    let is_worth = Handle::current().metrics().num_workers() < half_the_cores();
-    let relief =
-        is_worth.then(|| RELIEF.get_or_init(|| build("network-calls", half_the_cores())))?;
-    Some(relief.as_ref().ok()?.handle().clone())
+/// A thread for callers' connections.
+struct Desk {
+    runtime: Runtime,
+    connections: AtomicUsize,
 }
 
-/// Decides where one connection is served. Its open calls stay where they began.
-#[derive(Default)]
-pub(crate) struct Roaming {
-    single_calls: AtomicUsize,
-    must_move: Notify,
+/// One for every two cores. A node asks as it starts, since the system may refuse threads later.
+/// Without any, its own runtime serves callers too.
+pub(crate) struct Desks(&'static [Desk]);
+
+/// A connection's place at a desk.
+pub(crate) struct Place(&'static Desk);
+
+impl Desks {
+    pub fn start() -> Self {
+        static DESKS: OnceLock<Vec<Desk>> = OnceLock::new();
+        Self(DESKS.get_or_init(|| {
+            let most =
+                (shardroot_store::connection_limit() / CONNECTIONS_PER_DESK).clamp(1, MOST_DESKS);
+            let runtimes = (0..most.min(cores() / 2)).map_while(|_| build("callers", 1).ok());
+            runtimes.map(|runtime| Desk { runtime, connections: 0.into() }).collect()
+        }))
+    }
+
+    /// At the one with the fewest connections.
+    pub fn take_place(&self) -> Option<Place> {
+        let desk = self.0.iter().min_by_key(|desk| desk.connections.load(Relaxed))?;
+        desk.connections.fetch_add(1, Relaxed);
+        Some(Place(desk))
+    }
 }
 
-impl Roaming {
-    /// For a connection that finds so many `open`.
-    pub fn new(open: usize) -> Self {
-        let roaming = Self::default();
-        if open >= MANY_CONNECTIONS {
-            roaming.must_move.notify_one();
-        }
-        roaming
+impl Place {
+    pub fn runtime(&self) -> &Handle {
+        self.0.runtime.handle()
     }
+}
 
-    pub fn note_single_call(&self) {
-        if self.single_calls.fetch_add(1, Relaxed) + 1 == MANY_CALLS {
-            self.must_move.notify_one();
-        }
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.0.connections.fetch_sub(1, Relaxed);
     }
+}
 
-    /// Runs `connection` here until it must move, and then on `relief`.
-    pub async fn run<F>(&self, relief: Option<&Handle>, mut connection: F) -> F::Output
-    where
-        F: Future<Output: Send> + Send + Unpin + 'static,
-    {
-        let Some(relief) = relief else { return connection.await };
-        tokio::select! {
-            biased;
-            () = self.must_move.notified() => {}
-            end = &mut connection => return end,
-        }
-        AbortOnDropHandle::new(relief.spawn(connection)).await.expect("a connection's panic")
+/// Whether this thread is a desk, and so does nothing for replication.
+pub(crate) fn is_desk() -> bool {
+    thread_local!(static IS_DESK: bool = thread::current().name() == Some("callers"));
+    IS_DESK.with(|it| *it)
+}
+
+/// Has `runtime` watch `socket`. Otherwise each of its events would first wake the thread that did
+/// before. That still works, so a lack of descriptors is no failure.
+pub(crate) fn rehome(socket: &mut TcpStream, runtime: &Handle) {
+    let (_entered, twin) = (runtime.enter(), socket.as_fd().try_clone_to_owned());
+    if let Ok(twin) = twin.and_then(|twin| TcpStream::from_std(twin.into())) {
+        *socket = twin;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
 
     #[test]
-    fn a_connection_moves_after_many_single_calls_or_in_a_crowd() {
-        let [home, relief] = ["home", "relief"].map(|name| build(name, 1).unwrap());
-        let place_after = |open, calls| {
-            let (roaming, relief) = (Arc::new(Roaming::new(open)), relief.handle().clone());
-            let caller = roaming.clone();
-            let connection = async move {
-                (0..calls).for_each(|_| caller.note_single_call());
-                tokio::task::yield_now().await;
-                tokio::spawn(async { thread::current().name().unwrap().to_owned() }).await.unwrap()
-            };
-            let served =
-                home.spawn(async move { roaming.run(Some(&relief), Box::pin(connection)).await });
-            home.block_on(served).unwrap()
-        };
-        assert_eq!(place_after(MANY_CONNECTIONS - 1, MANY_CALLS - 1), "home");
-        assert_eq!(place_after(0, MANY_CALLS), "relief");
-        assert_eq!(place_after(MANY_CONNECTIONS, 0), "relief");
+    fn a_socket_that_has_moved_needs_nothing_of_its_first_runtime() {
+        let [first, second] = ["first", "second"].map(|name| build(name, 1).unwrap());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket =
+            first.block_on(TcpStream::connect(listener.local_addr().unwrap())).unwrap();
+        let (mut other, _) = listener.accept().unwrap();
+        io::Write::write_all(&mut other, b"ab").unwrap();
+        assert_eq!(first.block_on(socket.read_u8()).unwrap(), b'a');
+        rehome(&mut socket, second.handle());
+        drop(first);
+        assert_eq!(second.block_on(socket.read_u8()).unwrap(), b'b');
+        second.block_on(socket.shutdown()).unwrap();
     }
 }

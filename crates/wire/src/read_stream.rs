@@ -54,12 +54,9 @@ impl EncodedQueries {
         self.count
     }
 
-    /// Whether they take at most `bytes`, and ask for no scan.
-    pub fn are_gets_within(&self, bytes: usize) -> bool {
-        let (mut rest, mut query) = (self.clone(), pb::Query::default());
-        let is_get = |read: &pb::Read| matches!(read.kind, Some(pb::read::Kind::Get(_)));
-        let next = || rest.next_into(&mut query).ok()?.then(|| query.reads.iter().all(is_get));
-        self.fields.len() <= bytes && std::iter::from_fn(next).all(|are_gets| are_gets)
+    /// The size of those that are left.
+    pub fn bytes(&self) -> usize {
+        self.fields.len()
     }
 
     /// Decodes the next query over `query`, whose allocation is used again. False at the end.
@@ -102,6 +99,11 @@ pub fn put_reached(out: &mut Vec<u8>, reached: &pb::Waypoint) {
     message::encode(12, reached, out);
 }
 
+/// Sets [`pb::AnswerBatch::is_swamped`].
+pub fn put_swamped(out: &mut Vec<u8>) {
+    put_number(out, 2, 1);
+}
+
 /// Appends a whole reply to a query of one get, which found `value`.
 pub fn put_value_reply(out: &mut Vec<u8>, tag: u64, head: &Head, value: &[u8], version: u64) {
     let len = value_len(value, version);
@@ -110,6 +112,22 @@ pub fn put_value_reply(out: &mut Vec<u8>, tag: u64, head: &Head, value: &[u8], v
     start_nested(out, 2, nested_len(len));
     start_nested(out, 1, len);
     put_value(out, value, version);
+}
+
+/// Appends a whole reply to a query of one scan. Its keys and its `cursor` all follow `prefix`.
+pub fn put_page_reply<'a>(
+    out: &mut Vec<u8>,
+    (tag, head): (u64, &Head),
+    prefix: &[u8],
+    entries: impl Iterator<Item = (&'a [u8], &'a [u8], u64)> + Clone,
+    cursor: Option<&[u8]>,
+) {
+    let len = page_len(prefix, entries.clone(), cursor);
+    start_reply(out, tag, nested_len(head_len(head)) + nested_len(nested_len(len)));
+    put_head(out, head);
+    start_nested(out, 2, nested_len(len));
+    start_nested(out, 2, len);
+    put_page(out, prefix, entries, cursor);
 }
 
 /// Appends `reads` as a [`pb::ReadResponse`].
@@ -125,16 +143,34 @@ pub fn put_response(out: &mut Vec<u8>, Reads { head, answers }: &Reads) {
             }
             Answer::Page(Page { entries, cursor }) => {
                 start_nested(out, 2, len);
-                for item in entries {
-                    start_nested(out, 1, item_len(item));
-                    put_bytes(out, 1, &item.key);
-                    put_bytes(out, 2, &item.value);
-                    put_number(out, 3, item.version);
-                }
-                cursor.iter().for_each(|cursor| put_bytes(out, 2, cursor));
+                put_page(out, &[], entries.iter().map(fields), cursor.as_deref());
             }
         }
     }
+}
+
+fn fields(item: &Item) -> (&[u8], &[u8], u64) {
+    (&item.key, &item.value, item.version)
+}
+
+fn put_page<'a>(
+    out: &mut Vec<u8>,
+    prefix: &[u8],
+    entries: impl Iterator<Item = (&'a [u8], &'a [u8], u64)>,
+    cursor: Option<&[u8]>,
+) {
+    let put_joined = |out: &mut Vec<u8>, field, suffix: &[u8]| {
+        start_nested(out, field, prefix.len() + suffix.len());
+        out.extend_from_slice(prefix);
+        out.extend_from_slice(suffix);
+    };
+    for (suffix, value, version) in entries {
+        start_nested(out, 1, item_len(prefix, (suffix, value, version)));
+        put_joined(out, 1, suffix);
+        put_bytes(out, 2, value);
+        put_number(out, 3, version);
+    }
+    cursor.into_iter().for_each(|cursor| put_joined(out, 2, cursor));
 }
 
 fn put_head(out: &mut Vec<u8>, head: &Head) {
@@ -162,14 +198,22 @@ fn answer_len(answer: &Answer) -> usize {
         Answer::Value(None) => 0,
         Answer::Value(Some(found)) => value_len(&found.value, found.version),
         Answer::Page(Page { entries, cursor }) => {
-            let cursor = cursor.as_ref().map_or(0, |cursor| nested_len(cursor.len()));
-            entries.iter().map(|item| nested_len(item_len(item))).sum::<usize>() + cursor
+            page_len(&[], entries.iter().map(fields), cursor.as_deref())
         }
     }
 }
 
-fn item_len(item: &Item) -> usize {
-    nested_len(item.key.len()) + nested_len(item.value.len()) + number_len(item.version)
+fn page_len<'a>(
+    prefix: &[u8],
+    entries: impl Iterator<Item = (&'a [u8], &'a [u8], u64)>,
+    cursor: Option<&[u8]>,
+) -> usize {
+    let cursor = cursor.map_or(0, |cursor| nested_len(prefix.len() + cursor.len()));
+    entries.map(|item| nested_len(item_len(prefix, item))).sum::<usize>() + cursor
+}
+
+fn item_len(prefix: &[u8], (suffix, value, version): (&[u8], &[u8], u64)) -> usize {
+    nested_len(prefix.len() + suffix.len()) + value_len(value, version)
 }
 
 /// Every field here has a number below 16, and so a key of one byte.
@@ -244,11 +288,21 @@ mod tests {
             let answers = vec![Answer::Value(Some(Versioned { value, version: 300 }))];
             replies.push((tag, pb::reply::Result::Response(Reads { head, answers }.into())));
         }
+        for cursor in [None, Some(&b"c"[..])] {
+            let (head, items) = (Head { seq: 1, root: Root([1; 32]) }, SIZES.map(item));
+            put_page_reply(&mut out, (8, &head), b"p/", items.iter().map(fields), cursor);
+            let whole = |suffix: &[u8]| Bytes::from([b"p/", suffix].concat());
+            let entries = items.map(|it| Item { key: whole(&it.key), ..it }).into();
+            let answers = vec![Answer::Page(Page { entries, cursor: cursor.map(whole) })];
+            replies.push((8, pb::reply::Result::Response(Reads { head, answers }.into())));
+        }
         put_failure(&mut out, 9, Status::not_found("why"));
         replies.push((9, pb::reply::Result::Failure(Status::not_found("why").into())));
 
-        let decoded = pb::AnswerBatch::decode(&out[..]).unwrap().replies;
-        assert!(decoded.into_iter().map(|it| (it.tag, it.result.unwrap())).eq(replies));
+        put_swamped(&mut out);
+        let decoded = pb::AnswerBatch::decode(&out[..]).unwrap();
+        assert!(decoded.is_swamped);
+        assert!(decoded.replies.into_iter().map(|it| (it.tag, it.result.unwrap())).eq(replies));
     }
 
     #[test]
@@ -270,10 +324,7 @@ mod tests {
         let mut groups = Vec::new();
         assert_eq!(split_read_batch(&batch, 4, &mut groups).unwrap(), header);
         assert!(groups.iter().map(EncodedQueries::count).eq([4, 4, 2]));
-        assert!(!groups[0].are_gets_within(1000));
-        let mut pairs = Vec::new();
-        split_read_batch(&batch, 2, &mut pairs).unwrap();
-        assert!(pairs[0].are_gets_within(100) && !pairs[0].are_gets_within(10));
+        assert_eq!(groups.iter().map(EncodedQueries::bytes).sum::<usize>(), batch.len());
 
         let (mut query, mut decoded) = (pb::Query::default(), Vec::new());
         for group in &mut groups {

@@ -13,6 +13,7 @@ use shardroot_wire::pb::{self, Role};
 use tokio::time::timeout;
 
 use super::Stages;
+use crate::service::READ_STAGES;
 use crate::service::{Service, commit_clock};
 use crate::{Tls, backups};
 
@@ -34,6 +35,7 @@ pub(crate) struct Metrics {
     pub backups: backups::Report,
     pub commit_seconds: Histogram,
     pub commit_stages: Stages<{ commit_clock::STAGES.len() }>,
+    pub read_stages: Stages<{ READ_STAGES.len() }>,
     pub read_seconds: Histogram,
     commits: Family<[(&'static str, String); 2], Counter>,
     /// The busiest of `commits`, kept at hand.
@@ -64,6 +66,7 @@ impl Metrics {
             backups: backups::Report::default(),
             commit_seconds: Histogram::new(exponential_buckets(0.000_625, 2.0, 15)),
             commit_stages: Stages::new("commit", commit_clock::STAGES, slow),
+            read_stages: Stages::new("read", READ_STAGES, slow),
             read_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 15)),
             saved: commits.get_or_create_owned(&labels("saved", String::new())),
             commits,
@@ -85,6 +88,7 @@ impl Metrics {
     fn register(&self, registry: &mut Registry) {
         registry.register("commits", "Commit attempts answered", self.commits.clone());
         self.commit_stages.register(registry);
+        self.read_stages.register(registry);
         registry.register("connections", "Open connections", self.connections.clone());
         registry.register("feeds_behind", "Feeds that are catching up", self.feeds_behind.clone());
         let late = self.expiry_lateness.clone();

@@ -20,7 +20,6 @@ use super::greeting::Greeting;
 use super::room::Holders;
 use super::{Access, Who};
 use crate::monitor::Metrics;
-use crate::runtimes::Roaming;
 use crate::shares::{Share, Shares};
 
 /// The most calls that one connection may have open.
@@ -53,7 +52,6 @@ pub(super) struct Caller {
     /// keep a partition's nodes from each other.
     pub spare: Option<Arc<AtomicBool>>,
     pub holders: Holders,
-    pub roaming: Arc<Roaming>,
 }
 
 /// Counts and logs that `request` is denied, and gives its status.
@@ -77,7 +75,6 @@ impl Caller {
             open,
             spare: None,
             holders: Holders::default(),
-            roaming: Arc::new(Roaming::new(open)),
         }
     }
 
@@ -86,6 +83,11 @@ impl Caller {
         if greeting.is_a_peers() && self.access.is_none_or(|role| role == Access::Peer) {
             self.spare.as_ref().inspect(|is_peer| is_peer.store(true, Relaxed));
         }
+    }
+
+    /// Whether it gets a peer's windows and thread.
+    pub fn is_peer(&self, greeting: &Greeting) -> bool {
+        self.access.map_or(greeting.is_a_peers(), |role| role == Access::Peer)
     }
 
     /// Whether it may make the call at `path`, and what must then check its messages.
@@ -135,7 +137,7 @@ impl Caller {
     /// What a caller may send ahead is memory that the node holds while it pushes back, so the
     /// windows, and the calls, shrink as connections multiply. A peer's do not.
     pub fn settings(&self, greeting: &Greeting, memory: u64) -> h2::server::Builder {
-        let is_peer = self.access.map_or(greeting.is_a_peers(), |role| role == Access::Peer);
+        let is_peer = self.is_peer(greeting);
         let among = if is_peer { 1 } else { self.open + 1 };
         let shared = (memory as usize / 16).clamp(*SHARED_WINDOW.start(), *SHARED_WINDOW.end());
         let window = (shared / among).clamp(SMALLEST_WINDOW, CONNECTION_WINDOW as usize) as u32;

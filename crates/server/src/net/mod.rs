@@ -31,7 +31,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tonic::{Status, body::Body, service::Routes};
 use tower::Service as _;
 
@@ -41,7 +42,7 @@ pub use permit::Permit;
 pub(crate) use streams::{Framed, Requests, frame};
 pub(crate) use who::Who;
 
-use crate::runtimes;
+use crate::runtimes::{Desks, Place, rehome};
 use crate::service::Service;
 use crate::top::Asked;
 use caller::Caller;
@@ -66,7 +67,9 @@ pub(crate) struct Front {
     routes: Routes,
     rooms: Arc<Rooms>,
     single_calls: Arc<Semaphore>,
-    relief: Option<Handle>,
+    /// The runtime that drives replication, and serves peers.
+    home: Handle,
+    desks: Desks,
     cut: CancellationToken,
 }
 
@@ -78,7 +81,8 @@ impl Front {
             routes,
             rooms: Rooms::new(),
             single_calls: Arc::new(Semaphore::new(MAX_SINGLE_CALLS)),
-            relief: runtimes::relief(),
+            home: Handle::current(),
+            desks: Desks::start(),
             cut,
         })
     }
@@ -93,13 +97,14 @@ impl Front {
                 continue;
             }
             metrics.connections.inc();
-            let front = self.clone();
-            tasks.spawn(async move {
+            let (front, place) = (self.clone(), self.desks.take_place());
+            let runtime = place.as_ref().map_or(&self.home, |it| it.runtime()).clone();
+            let served = async move {
                 let spare = (open >= limit).then(Arc::default);
                 let caller = Caller { spare, ..Caller::new(from, open) };
-                let connection = Box::pin(front.clone().greet(socket, from, caller.clone()));
+                let connection = Box::pin(front.greet((socket, place), from, caller.clone()));
                 let end = tokio::select! {
-                    end = caller.roaming.run(front.relief.as_ref(), connection) => end,
+                    end = connection => end,
                     () = caller.outstays() => Err("too many connections".into()),
                     () = front.cut.cancelled() => Ok(()),
                 };
@@ -107,7 +112,8 @@ impl Front {
                     tracing::debug!(%from, %error, "a connection failed");
                 }
                 front.service.metrics.connections.dec();
-            });
+            };
+            tasks.spawn_on(served, &runtime);
         }
     }
 
@@ -122,20 +128,22 @@ impl Front {
             self.service.stopping.run_until_cancelled(streams.recv()).await
         {
             let front = self.clone();
-            let served = async move { front.converse(stream, Caller::new(addr, 0)).await };
+            let served =
+                async move { front.receive(stream, Caller::new(addr, 0), None, |_| None).await };
             tasks.spawn(self.cut.clone().run_until_cancelled_owned(served));
         }
     }
 
     async fn greet(
-        self: Arc<Self>,
-        socket: TcpStream,
+        self: &Arc<Self>,
+        (mut socket, place): (TcpStream, Option<Place>),
         from: SocketAddr,
         caller: Caller,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         socket.set_nodelay(true)?;
+        place.iter().for_each(|place| rehome(&mut socket, place.runtime()));
         let Some(tls) = &self.service.tls else {
-            return self.converse(socket, caller).await;
+            return self.receive(socket, caller, place, |socket| Some(socket)).await;
         };
         // Boxed, so that a plain connection's task does not carry room for a TLS one.
         Box::pin(async {
@@ -145,15 +153,19 @@ impl Front {
                 who::note_failed_handshake(from, error);
             })?;
             let Permit { access, grants, who } = Permit::of(from, stream.chain());
-            self.converse(stream, Caller { access, grants, who, ..caller }).await
+            let caller = Caller { access, grants, who, ..caller };
+            self.receive(stream, caller, place, |it| Some(it.get_mut().get_mut().0)).await
         })
         .await
     }
 
-    async fn converse(
+    /// Serves a connection at its `place`, unless its greeting shows that it is a peer's.
+    async fn receive<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
         self: &Arc<Self>,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        mut stream: S,
         caller: Caller,
+        place: Option<Place>,
+        socket: fn(&mut S) -> Option<&mut TcpStream>,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         let greeting = timeout(HANDSHAKE_TIMEOUT, Greeting::read(&mut stream));
         let Some(greeting) = self.service.stopping.run_until_cancelled(greeting).await else {
@@ -161,6 +173,24 @@ impl Front {
         };
         let greeting = greeting??;
         caller.note(&greeting);
+        let must_move = place.is_some() && caller.is_peer(&greeting);
+        if must_move {
+            socket(&mut stream).into_iter().for_each(|socket| rehome(socket, &self.home));
+        }
+        let served = Box::pin(self.clone().converse(stream, greeting, caller));
+        if !must_move {
+            return served.await;
+        }
+        drop(place);
+        AbortOnDropHandle::new(self.home.spawn(served)).await?
+    }
+
+    async fn converse(
+        self: Arc<Self>,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        greeting: Greeting,
+        caller: Caller,
+    ) -> Result<(), Box<dyn Error + Send + Sync>> {
         let (settings, heard) = (caller.settings(&greeting, self.service.memory), Heard::default());
         let outgoing = Outgoing::default();
         let tracked = outgoing.track(greeting.put_back(&mut stream, &heard));
@@ -210,7 +240,7 @@ impl Front {
             "/shardroot.v1.Store/ReadStream" => {
                 let origin = self.service.reader(caller.origin(request.headers()));
                 let batches = counted(request, |it| Asked::ReadBatch(it));
-                streams::respond(self.service.read_stream(batches, origin))
+                streams::respond(self.service.read_stream(batches, origin, caller.who.clone()))
             }
             "/shardroot.v1.Store/Watch" => {
                 let service = self.service.clone();
@@ -284,9 +314,6 @@ impl Front {
         let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
         let turn =
             turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
-        if is_single {
-            caller.roaming.note_single_call();
-        }
         let mut request = match Access::needed_for(path) {
             _ if gate.is_some() => {
                 let (head, body) = request.into_parts();

@@ -205,6 +205,7 @@ impl Answerer {
         if cleared.outlet.sender.is_closed() {
             return;
         }
+        cleared.taken.get_or_init(Instant::now);
         self.outgoing.begin(&cleared, share.queries.left());
         let mut turn_ends = Instant::now() + TURN;
         while !cleared.outlet.is_held_up() {

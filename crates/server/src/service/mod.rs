@@ -48,6 +48,7 @@ pub(crate) use admit::reached;
 use history::History;
 pub(crate) use history::SharedSnapshot;
 pub(crate) use pages::{Pages, Pieces};
+pub(crate) use queries::STAGES as READ_STAGES;
 pub(crate) use rpc::misrouted;
 
 /// The most requested compactions that run at once.

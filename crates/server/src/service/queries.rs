@@ -1,9 +1,11 @@
 //! A stream's queries, decoded a few at a time, so that the store can prefetch for them together.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 use std::vec::IntoIter;
 
+use shardroot_store::limits::GROUP_BYTES;
 use shardroot_store::{Read, Store};
 use shardroot_wire::pb;
 use shardroot_wire::read_stream::EncodedQueries;
@@ -13,7 +15,13 @@ use super::Service;
 use super::read_batches::Batch;
 use super::reads::parse;
 use super::replies::Outlet;
+use crate::monitor::Culprit;
 
+/// What a batch waits for: other queries and room, the leader's word, a read thread, and its answers.
+pub(crate) const STAGES: [&str; 4] = ["gather", "barrier", "queue", "answer"];
+
+/// Queries that wait so long for a read thread say that the node has too many.
+const SWAMPED: Duration = Duration::from_millis(10);
 /// About how many reads are decoded at a time.
 const TOGETHER: usize = 32;
 
@@ -23,7 +31,13 @@ pub(super) struct Cleared {
     pub service: Arc<Service>,
     pub store: Store,
     pub outlet: Arc<Outlet>,
-    pub batches: Vec<Batch>,
+    batches: Vec<Batch>,
+    /// The first of their queries, and how many they have.
+    first: Option<EncodedQueries>,
+    count: usize,
+    /// When the barriers ended, and when a read thread first took any of the queries.
+    at: Instant,
+    pub taken: OnceLock<Instant>,
 }
 
 /// Some of their queries.
@@ -35,6 +49,8 @@ pub(super) struct Queries {
     /// Kept for its allocation.
     query: pb::Query,
     last: Option<Query>,
+    /// Those that were put back.
+    again: IntoIter<Query>,
 }
 
 /// Queries that were decoded together.
@@ -53,16 +69,58 @@ pub(super) struct Query {
     at: usize,
 }
 
+impl Cleared {
+    /// Takes the queries out of `batches`, of which there must be some.
+    pub fn new(
+        (service, outlet): (&Arc<Service>, &Arc<Outlet>),
+        store: Store,
+        mut batches: Vec<Batch>,
+    ) -> (Arc<Self>, Vec<EncodedQueries>) {
+        let groups = Vec::from_iter(batches.iter_mut().flat_map(|batch| batch.groups.drain(..)));
+        let (first, count) = (groups.first().cloned(), groups.iter().map(|it| it.count()).sum());
+        service.metrics.reads.inc_by(count as u64);
+        let (service, outlet, at) = (service.clone(), outlet.clone(), Instant::now());
+        let taken = OnceLock::new();
+        (Arc::new(Self { service, store, outlet, batches, first, count, at, taken }), groups)
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Whether its queries waited long for a read thread.
+    pub fn was_swamped(&self) -> bool {
+        self.taken.get().is_some_and(|&taken| taken > self.at + SWAMPED)
+    }
+}
+
 impl Drop for Cleared {
     fn drop(&mut self) {
-        self.service.metrics.read_seconds.observe(self.batches[0].since.elapsed().as_secs_f64());
+        let (Batch { since, asked, .. }, now) = (&self.batches[0], Instant::now());
+        let (metrics, taken) = (&self.service.metrics, *self.taken.get().unwrap_or(&self.at));
+        metrics.read_seconds.observe((now - *since).as_secs_f64());
+        let mut first = pb::Query::default();
+        let took = [*asked - *since, self.at - *asked, taken - self.at, now - taken];
+        let (encoded, first) = (&mut self.first, &mut first);
+        metrics.read_stages.note(took, || {
+            encoded.as_mut().map(|it| it.next_into(first));
+            let group = first.group.as_ref().map(|it| &it.name[..it.name.len().min(GROUP_BYTES)]);
+            Culprit { caller: &self.outlet.who, group, count: self.count }
+        });
     }
 }
 
 impl Queries {
     pub fn new(cleared: Arc<Cleared>, groups: Vec<EncodedQueries>) -> Self {
         let left = groups.iter().map(EncodedQueries::count).sum();
-        Self { cleared, left, groups: groups.into_iter(), query: pb::Query::default(), last: None }
+        let (query, last, again) = Default::default();
+        Self { cleared, left, groups: groups.into_iter(), query, last, again }
+    }
+
+    /// Puts back some of them, once all have been taken.
+    pub fn put_back(&mut self, queries: Vec<Query>) {
+        assert_eq!(self.left, 0);
+        (self.left, self.again) = (queries.len(), queries.into_iter());
     }
 
     pub fn left(&self) -> usize {
@@ -75,6 +133,7 @@ impl Queries {
             return Ok(None);
         }
         match &mut self.last {
+            last if self.again.len() > 0 => *last = self.again.next(),
             Some(last) if last.at + 1 < last.among.tags.len() => last.at += 1,
             _ => self.last = Some(Query { among: Arc::new(self.decode()?), at: 0 }),
         }

@@ -35,7 +35,9 @@ const TICK: Duration = Duration::from_millis(1);
 /// Queries that share a barrier.
 pub(super) struct Batch {
     pub groups: Vec<EncodedQueries>,
+    /// When its first query came, and when it asked for its barrier.
     pub since: Instant,
+    pub asked: Instant,
     _room: OwnedSemaphorePermit,
 }
 
@@ -68,7 +70,7 @@ impl Service {
         let inlet = Inlet { messages, room, progress: None, is_near: Arc::default() };
         let barriers = try_unfold(inlet, move |mut inlet| async move {
             let Some((header, batch)) = self.next_batch(&mut inlet).await? else { return Ok(None) };
-            let (began, is_near) = (Instant::now(), inlet.is_near.clone());
+            let (began, is_near) = (batch.asked, inlet.is_near.clone());
             let barrier = async move {
                 let store = self.for_reads(&header).await?;
                 is_near.fetch_or(began.elapsed() < TICK, Relaxed);
@@ -100,7 +102,8 @@ impl Service {
             header = split_read_batch(&more, GROUP_QUERIES, &mut groups)?;
         }
         let room = inlet.room.clone().acquire_many_owned(bytes.min(HELD_BYTES) as u32).await;
-        Ok(Some((header, Batch { groups, since, _room: room.expect("it is never closed") })))
+        let _room = room.expect("it is never closed");
+        Ok(Some((header, Batch { groups, since, asked: Instant::now(), _room })))
     }
 
     fn progress(&self, last: Option<Progress>, at: Instant) -> Progress {

@@ -1,6 +1,6 @@
-//! A stream of reads. The network's thread gathers its queries and waits for their barrier. Unless
-//! they are a few gets that are at hand, the read threads then answer them. The rare one that those
-//! cannot answer gets a task of its own.
+//! A stream of reads. The network's thread gathers its queries and waits for their barrier. If they
+//! are few, it answers those that are at hand, which then wait behind no scan and no disk. The read
+//! threads answer the rest. The rare one that those cannot answer gets a task of its own.
 
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
@@ -24,15 +24,19 @@ use super::read_threads::SHARE_QUERIES;
 use super::reads::found;
 use super::relay::is_damage;
 use super::replies::{Outgoing, Outlet, lone_reply, size_of_reply};
-use crate::net::Requests;
 use crate::net::outflow::SMALL_ANSWER;
+use crate::net::{Requests, Who};
+use crate::runtimes::is_desk;
 
 /// About what a query's task takes, besides its reads.
 const COLD_OVERHEAD: usize = 2 << 10;
-/// One message of gets up to this size, about four of them, is less work than a change of thread.
-const QUICK_BYTES: usize = 256;
-/// After one that was not at hand, so many go straight to the read threads: a miss is work lost.
-const SHUNNED: u32 = 32;
+/// Up to so many queries are tried where they arrive. That is less work than a change of thread,
+/// and delays the thread's other callers by about a tenth of a millisecond.
+const QUICK: usize = 64;
+/// The same on a thread that drives replication too.
+const QUICK_BESIDE_REPLICATION: usize = 4;
+/// Larger ones count for more.
+const USUAL_QUERY: usize = 96;
 /// The shares of a stream that may be with the read threads. With only one for each, a stream could
 /// go no faster than this task gets a core to hand over the next.
 const SHARES: usize = 24;
@@ -60,9 +64,10 @@ impl Service {
         self: &Arc<Self>,
         batches: Requests<Bytes>,
         origin: Origin,
+        who: Who,
     ) -> ReceiverStream<Result<Bytes, Status>> {
         self.spawn_stream_of(UNSENT_MESSAGES, async move |service, sender| {
-            service.answer_all(batches, &Arc::new(Outlet::new(sender, origin))).await
+            service.answer_all(batches, &Arc::new(Outlet::new(sender, origin, who))).await
         })
     }
 
@@ -73,16 +78,14 @@ impl Service {
     ) -> Result<(), Status> {
         let turns = Arc::new(Semaphore::new(SHARES));
         let mut cleared = self.cleared_batches(messages).try_ready_chunks(BARRIERS);
-        let (mut next, mut shunned) = (cleared.next().await, 0);
+        let mut next = cleared.next().await;
         while let Some(batches) = next {
             match batches {
                 Ok(batches) => {
-                    ((), next) =
-                        join(self.answer(batches, outlet, &turns, &mut shunned), cleared.next())
-                            .await
+                    ((), next) = join(self.answer(batches, outlet, &turns), cleared.next()).await
                 }
                 Err(TryReadyChunksError(batches, failure)) => {
-                    self.answer(batches, outlet, &turns, &mut shunned).await;
+                    self.answer(batches, outlet, &turns).await;
                     return Err(failure);
                 }
             }
@@ -97,26 +100,28 @@ impl Service {
         batches: Vec<(Store, Batch)>,
         outlet: &Arc<Outlet>,
         turns: &Arc<Semaphore>,
-        shunned: &mut u32,
     ) {
-        let (mut stores, mut batches): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
+        let (mut stores, batches): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
         let Some(store) = stores.pop() else { return };
-        let groups = Vec::from_iter(batches.iter_mut().flat_map(|batch| batch.groups.drain(..)));
-        let count: usize = groups.iter().map(EncodedQueries::count).sum();
-        self.metrics.reads.inc_by(count as u64);
-        let (service, outlet) = (self.clone(), outlet.clone());
-        let cleared = Arc::new(Cleared { service, store, outlet, batches });
-        if let [few] = &groups[..]
-            && few.are_gets_within(QUICK_BYTES)
-            && !cleared.outlet.is_held_up()
-        {
-            if *shunned > 0 {
-                *shunned -= 1;
-            } else if answer_at_hand(Queries::new(cleared.clone(), groups.clone())).is_some() {
-                return;
-            } else {
-                *shunned = SHUNNED;
+        let (cleared, groups) = Cleared::new((self, outlet), store, batches);
+        let submit = async |queries| {
+            let _turn = turns.clone().acquire_owned().await.expect("it is never closed");
+            let long = Default::default();
+            self.read_threads.submit(Job::Share(Box::new(Share { queries, long, _turn })));
+        };
+        let most = if is_desk() { QUICK } else { QUICK_BESIDE_REPLICATION };
+        let bytes: usize = groups.iter().map(EncodedQueries::bytes).sum();
+        if cleared.count() <= most && bytes <= most * USUAL_QUERY && !outlet.is_held_up() {
+            let mut queries = Queries::new(cleared, groups);
+            match answer_at_hand(&mut queries) {
+                Ok(missed) if missed.is_empty() => {}
+                Ok(missed) => {
+                    queries.put_back(missed);
+                    submit(queries).await;
+                }
+                Err(malformed) => outlet.fail(malformed),
             }
+            return;
         }
         let mut groups = groups.into_iter().peekable();
         while groups.peek().is_some() {
@@ -125,9 +130,7 @@ impl Service {
                 taken += group.count();
                 share.push(group);
             }
-            let _turn = turns.clone().acquire_owned().await.expect("it is never closed");
-            let (queries, long) = (Queries::new(cleared.clone(), share), Default::default());
-            self.read_threads.submit(Job::Share(Box::new(Share { queries, long, _turn })));
+            submit(Queries::new(cleared.clone(), share)).await;
         }
     }
 
@@ -179,17 +182,25 @@ impl Service {
     }
 }
 
-/// Answers all of `queries` on this thread, or none of them.
-fn answer_at_hand(mut queries: Queries) -> Option<()> {
-    let (mut answers, mut outgoing) = (Vec::new(), Outgoing::default());
-    while let Some(query) = queries.next().ok()? {
-        let read = || found(query.store().read_at_hand(query.reads())).transpose();
-        let answer = query.malformed().map(Err).or_else(read)?;
-        answers.push((query.clone(), answer));
+/// Answers those of `queries` that take a few microseconds and no file, and gives the others.
+fn answer_at_hand(queries: &mut Queries) -> Result<Vec<Query>, Status> {
+    let (mut missed, mut outgoing) = (Vec::new(), Outgoing::default());
+    outgoing.begin(&queries.cleared, queries.left());
+    while let Some(query) = queries.next()? {
+        let (reads, outlet) = (query.reads(), &query.cleared().outlet);
+        let is_small = reads.iter().all(|read| matches!(read, Read::Get { .. }));
+        if outlet.is_held_up() {
+            missed.push(query.clone());
+        } else if !outgoing.copy(query) {
+            let read = || is_small.then(|| found(query.store().read_at_hand(reads)).transpose())?;
+            match query.malformed().map(Err).or_else(read) {
+                Some(answer) => outgoing.add(query, answer, false),
+                None => missed.push(query.clone()),
+            }
+        }
     }
-    answers.into_iter().for_each(|(query, answer)| outgoing.add(&query, answer, false));
     outgoing.send_all();
-    Some(())
+    Ok(missed)
 }
 
 /// A query with keys of its own, which do not keep a whole message in memory.

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use futures_util::FutureExt;
 use shardroot_store::{Bytes, Memory, Read, Reads, Store};
 use shardroot_wire::read_stream::{
-    put_failure, put_reached, put_response, put_value_reply, response_len, start_reply,
+    put_failure, put_page_reply, put_reached, put_response, put_swamped, put_value_reply,
+    response_len, start_reply,
 };
 use tokio::sync::{Notify, Semaphore};
 use tonic::Status;
@@ -17,8 +18,8 @@ use super::admit::reached;
 use super::queries::{Cleared, Query};
 use super::read_line::Origin;
 use super::read_stream::Later;
-use crate::net::Framed;
 use crate::net::outflow::{Allowance, Room, SMALL_ANSWER, holding};
+use crate::net::{Framed, Who};
 
 /// The most of one stream's reads that tasks may have under way at once.
 const COLD_PER_STREAM: usize = 32;
@@ -38,6 +39,7 @@ const REPLY_OVERHEAD: usize = 55;
 pub(super) struct Outlet {
     pub sender: Sender<Bytes>,
     pub origin: Origin,
+    pub who: Who,
     pub unread: Allowance,
     pub backlog: Allowance,
     pub cold_turns: Semaphore,
@@ -129,7 +131,8 @@ impl Outgoing {
         self.send_if_full(at);
     }
 
-    /// Answers `query` with a mere copy, if it can: of a recent value, or of an earlier response.
+    /// Answers `query` with a mere copy, if it can: of a recent value, a kept page, or an
+    /// earlier response.
     pub fn copy(&mut self, query: &Query) -> bool {
         let [read] = query.reads() else { return false };
         let (at, tag) = (self.place(query.cleared()), query.tag());
@@ -146,6 +149,10 @@ impl Outgoing {
                 out.extend_from_within(response.clone());
             };
             recent.find(|(earlier, _)| earlier.asks_as(query)).map(repeat).is_some()
+                || query.store().peek_page(read, |head, page| {
+                    let entries = page.entries.iter().map(|it| (it.suffix, it.value, it.version));
+                    put_page_reply(out, (tag, &head), page.prefix, entries, page.cursor);
+                })
         };
         self.send_if_full(at);
         is_copied
@@ -166,6 +173,9 @@ impl Message {
     fn send(mut self) {
         if self.framed.len() > 0 {
             put_reached(self.framed.buffer(), &reached(&self.to.store));
+            if self.to.was_swamped() {
+                put_swamped(self.framed.buffer());
+            }
             let (outlet, memory) = (self.to.outlet.clone(), self.to.store.memory().clone());
             self.to.outlet.soon(async move { outlet.send_small(&memory, self.framed).await });
         }
@@ -173,11 +183,11 @@ impl Message {
 }
 
 impl Outlet {
-    pub fn new(sender: Sender<Bytes>, origin: Origin) -> Self {
+    pub fn new(sender: Sender<Bytes>, origin: Origin, who: Who) -> Self {
         let (unread, backlog) = (Allowance::new(UNREAD_PER_STREAM), Allowance::new(COLD_BACKLOG));
         let (cold_turns, holdups, eased) =
             (Semaphore::new(COLD_PER_STREAM), 0.into(), Notify::new());
-        Self { sender, origin, unread, backlog, cold_turns, holdups, eased }
+        Self { sender, origin, who, unread, backlog, cold_turns, holdups, eased }
     }
 
     /// Does `work` here, unless it must wait. Then it [holds the stream up](Self::hold_up).

@@ -52,6 +52,11 @@ impl<S: Unpin> Trusted<S> {
         &self.chain
     }
 
+    /// The stream itself, for anything but reading and writing.
+    pub fn get_mut(&mut self) -> &mut S {
+        &mut self.stream
+    }
+
     /// The stream, if the peer is still trusted. Once it is not, every use fails.
     fn checked(&mut self) -> io::Result<Pin<&mut S>> {
         if self.checked_at.elapsed() >= CHECK_AFTER {
