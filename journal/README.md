@@ -47,6 +47,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [rings](rings.md) | Reads that suspend on io_uring, and too many reads |
 | [sieves](sieves.md) | Warm reads after the first flushes, and huge pages |
 | [read-turns](read-turns.md) | Who gets the read threads, and followers that are slow together |
+| [latest-pages](latest-pages.md) | Why reads waited 75 ms, and pages that follow the log |
+| [callers-threads](callers-threads.md) | Threads for callers apart from Raft's, and followers that are swamped |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [helper-process](helper-process.md) | Mapped logs again, in a process of their own |

@@ -1,0 +1,46 @@
+# Keeping each conversation's latest page
+
+## The problem
+
+Chat traffic that the project had not seen got a read p99 of 75 ms and more. `bench` had no such mix, so `archive` and `medley` came first ([load-generator](load-generator.md) has how answers are checked).
+`archive` showed the same. We expected its long scans and its stretches of deleted keys to hold up the small reads, or a large answer to stall its stream. **Both guesses were wrong.**
+
+These are a follower's own timestamps, weighted by queries, on a quiet machine in the production setting. One run of 42 s each, at `73c9bc73`. Waits are p50 / p99 in ms.
+
+| Load | Barrier | Wait for a read thread | One long scan | Stream held up | Read threads, µs a commit |
+|---|---|---|---|---|---|
+| `archive`, 25,000/s, 2 cores, 1 GiB | 2.4 / 23 | **2.4 / 106** | 0.3 / 4.2 | Never | 18 |
+| `customer` in groups, 40,000/s, 2 cores | 1.7 / 9.8 | **0.9 / 42** | | Never | 15 |
+| The same, 75,000/s, 4 cores | 4.0 / 30 | **2.0 / 89** | | Never | 18 |
+| `crowd`, 25,000/s, 4 cores, 1 GiB | **0.8 / 17** | 0.1 / 13 | | Never | 9.5 |
+| `rush` in groups, the same, 4 GiB | **1.1 / 35** | 0.2 / 17 | | Never | 9.2 |
+
+So reads wait in a plain queue. On two cores the one read thread needs half a core, and gets less at the top of each swing and during flushes. Past 50 ms, clients then took reads to the leader, whose logs had no index, which slowed commits and so the barriers.
+In bursts, reads mostly wait for the commits before them. The cures are cheaper reads, [threads for callers](callers-threads.md), and leaving the leader alone.
+
+Of those 15 µs, scans took 4.3 and their encoding about 1.3, decoding and placing 2.4, and gets 1.8. Another 3.7 went to putting the log's keys in order, which gets did as they indexed it.
+
+## Options
+
+Nearly every scan of a conversation follows a write to it, so a cache that drops a page at each write would hardly hit.
+
+| Option | For | Against |
+|---|---|---|
+| Excerpts alone, as before | Nothing has to follow writes | Each scan still searches the log's order, walks newer runs and builds its entries |
+| Each append updates the page, as the [study's prototype](cpu-study.patch) did | Scans fell from 7.1 to 1.9 µs a commit | 1.8 µs on the commit path. A page holds unsaved writes, so a busy room's is nearly always too new to read. A commit can wait for a reader's lock. It had its own rules for deletes |
+| **Reads have the pages follow the log, as far as their own `seq`** | Commits do nothing, and a leader pays nothing. No page shows what is unsaved. Each operation is still looked at once | A flush must do the following before the log goes. The log's bytes are cold by then |
+
+A page is kept in a layout of its own, and not as protobuf. Writing the reply from it adds three small fields for each entry, beside a copy that misses the cache anyway. In return the tree knows nothing of the wire,
+a group's prefix is stored once and cut off for free, and the library, observers and queries of several reads use the same pages. So the store's simulations cover them.
+
+**No rule for deletes is repeated.** A put or a delete of one key replaces that key. A range delete that starts within the prefix is judged by the same `Ranges` that scans use.
+Anything else that may touch a page drops it: an expiry, a wider range, a put with a version, a rollback, or a flush that the pages did not follow. Where a page's bytes would end a scan, the scan itself decides.
+
+A page that has all of its prefix also answers forward scans, so a queue's head is found without walking its deleted keys.
+
+Pages take up to a quarter of the budget, out of the block cache, and less while the logs are large. A clock hand goes over the shards. A page with 64 writes and no read is dropped.
+
+## Tests
+
+`kept_pages_answer_as_scans_do` compares them with plain scans through every kind of operation, flushes, merges, rollbacks and eviction. 600 seeds passed.
+Its first version failed, through a fault of its own: it put keys at versions that an earlier range delete covered, which `PutAt` forbids.
