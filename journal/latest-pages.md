@@ -44,3 +44,4 @@ Pages take up to a quarter of the budget, out of the block cache, and less while
 
 `kept_pages_answer_as_scans_do` compares them with plain scans through every kind of operation, flushes, merges, rollbacks and eviction. 600 seeds passed.
 Its first version failed, through a fault of its own: it put keys at versions that an earlier range delete covered, which `PutAt` forbids.
+A second reader found what it had missed, before the change landed: a page's buffer could have room for a value of 66,000 bytes, whose length does not fit its field. That now has a test of its own.

@@ -67,6 +67,7 @@ impl LentItem<'_> {
     }
 
     fn write(self, out: &mut [u8]) {
+        assert!(self.size() <= MOST_BYTES, "its lengths must fit their fields");
         let (header, rest) = out.split_at_mut(HEADER);
         header[..8].copy_from_slice(&self.version.to_le_bytes());
         header[8..10].copy_from_slice(&(self.suffix.len() as u16).to_le_bytes());
@@ -231,7 +232,8 @@ impl Kept {
 
     fn write(&mut self, suffix: &[u8], item: Option<LentItem<'_>>) -> bool {
         let len = item.map_or(0, LentItem::size);
-        if self.start as usize - usize::from(self.prefix_len) < len && !self.make_room(len) {
+        let room = self.start as usize - usize::from(self.prefix_len);
+        if len > room.min(MOST_BYTES - self.entries().len()) && !self.make_room(len) {
             return false;
         }
         let (mut above, mut replaced) = (0, None);

@@ -166,3 +166,17 @@ fn pages_keep_to_their_share_of_the_budget() {
     assert!(rig.forest.shelves().memory() > 0);
     assert!(rig.forest.cache_memory() + rig.forest.log_memory() <= MEMORY);
 }
+
+#[test]
+fn a_value_that_fits_a_pages_buffer_but_not_its_format_drops_the_page() {
+    let (rig, scan) = (Rig::new(64 << 20, 1 << 20), latest(0));
+    for (seq, len) in (1..).zip([Some(56_000), None, Some(66_000)]) {
+        let (mut log, key, value) = (Vec::new(), b"0/k", vec![7; len.unwrap_or(0)]);
+        entry::begin(&mut log, seq);
+        len.map_or(LoggedOp::Delete { key }, |_| LoggedOp::put(key, &value)).encode(&mut log);
+        entry::finish(&mut log, SHARD);
+        rig.tree.append(&rig.forest, &log);
+        let plain = rig.tree.scan(&rig.forest, &scan, seq, Reach::Disk).unwrap();
+        assert!(rig.tree.scan_latest(&rig.forest, &scan, seq, Reach::Disk).unwrap() == plain);
+    }
+}
