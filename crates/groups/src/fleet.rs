@@ -136,31 +136,50 @@ pub enum Ask {
     Ahead(Copy),
     /// The time on a copy's clock, unless no timer has started its partition's.
     Clock(Copy),
+    /// Several commits, which are queued in this order and judged one by one.
+    Commits(Vec<(Vec<Condition>, Vec<Op>)>),
 }
 
 impl Ask {
+    /// The conditions and the operations of each commit that it asks for.
+    pub fn commits(&self) -> Vec<(&[Condition], &[Op])> {
+        match self {
+            Self::Commit { conditions, ops, .. } => vec![(conditions, ops)],
+            Self::Commits(all) => all.iter().map(|it| (&it.0[..], &it.1[..])).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether it asks for any commit.
+    pub fn writes(&self) -> bool {
+        matches!(self, Self::Commit { .. } | Self::Commits(_))
+    }
+
     /// Whether it changes callers' keys in a range that is served, as a letter's delivery does.
     pub fn is_delivery(&self) -> bool {
-        let Self::Commit { conditions, ops, .. } = self else { return false };
-        conditions.iter().any(|it| matches!(it.expect, Expect::Tenure(_)))
-            && ops.iter().filter_map(keys::of_op).any(|(_, key)| keys::lane_of(key).is_some())
+        self.commits().into_iter().any(|(conditions, ops)| {
+            rests_on_deed(conditions)
+                && ops.iter().filter_map(keys::of_op).any(|(_, key)| keys::lane_of(key).is_some())
+        })
     }
 
     /// Whether it rests on a deed, sizes up a move's source, or changes a part and is no reconcile's verdict.
     pub fn is_step(&self) -> bool {
-        let ops = match self {
-            Self::Commit { conditions, .. }
-                if conditions.iter().any(|it| matches!(it.expect, Expect::Tenure(_))) =>
-            {
-                return true;
-            }
-            Self::Commit { ops, .. } => ops,
-            other => return matches!(other, Self::Room(shards) if !shards.is_empty()),
+        let is_step = |(conditions, ops): (_, &[Op])| {
+            let keys = || {
+                ops.iter().filter_map(keys::of_op).filter(|it| it.0 == DEEDS_SHARD).map(|it| it.1)
+            };
+            rests_on_deed(conditions)
+                || (keys().any(|key| key.starts_with(PARTS.as_bytes()))
+                    && keys().all(|key| key != HOLD))
         };
-        let keys =
-            || ops.iter().filter_map(keys::of_op).filter(|it| it.0 == DEEDS_SHARD).map(|it| it.1);
-        keys().any(|key| key.starts_with(PARTS.as_bytes())) && keys().all(|key| key != HOLD)
+        self.commits().into_iter().any(is_step)
+            || matches!(self, Self::Room(shards) if !shards.is_empty())
     }
+}
+
+fn rests_on_deed(conditions: &[Condition]) -> bool {
+    conditions.iter().any(|it| matches!(it.expect, Expect::Tenure(_)))
 }
 
 /// What a commit does to the table of clients.
@@ -206,6 +225,7 @@ pub enum Reply {
     Numbers(NumberPage),
     Ahead(Vec<ShardId>),
     Clock(Option<u64>),
+    Commits(Vec<Result<Seq>>),
 }
 
 /// See [`Ask::Digest`].

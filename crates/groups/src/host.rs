@@ -92,7 +92,7 @@ impl Host {
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
             }
-            Ask::Commit { .. } | Ask::Recall { .. } => {
+            Ask::Commit { .. } | Ask::Commits(_) | Ask::Recall { .. } => {
                 return Err(Fault::Refused("that is no read".into()));
             }
         })

@@ -26,7 +26,7 @@ pub struct Cursor {
 }
 
 /// One line of history: within it, a `seq` always means the same commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
     /// See [`Info::id`].
     pub id: u128,

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::sync::Mutex;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use shardroot_types::{
     Answer, Commit, DEEDS_SHARD, Expect, Group, Item, Op, Page, Read, Scan, Seq,
 };
@@ -19,7 +20,7 @@ use crate::{Fault, Fleet, Pool, Position, Result, Seat, Translator, keys};
 /// In the receiver's lane with no name, the letters that could not apply.
 const UNDELIVERED: &str = "undelivered/";
 /// The most letters, and about the most bytes, that one round delivers.
-const ROUND: (usize, usize) = (64, 256 << 10);
+const ROUND: (usize, usize) = (512, 256 << 10);
 /// About the most that [`Round::collect`] gives.
 pub const ROUND_BYTES: usize = ROUND.1 + LETTER_BYTES;
 
@@ -40,10 +41,19 @@ pub struct Round<'a, F> {
     /// That record, unless the receiver has lost some of what it speaks of.
     delivered: Option<Delivered>,
     /// The receiver's marks and stubs, by key, as of its `seq` `seen`.
-    known: HashMap<Bytes, Option<Seq>>,
+    known: Known,
     seen: Seq,
     /// See [`Delivered::setbacks`].
     setbacks: u64,
+}
+
+type Known = HashMap<Bytes, Option<Seq>>;
+
+/// A letter's commit at its receiver, and the values that it gives to marks and stubs.
+struct Delivery {
+    group: Group,
+    ops: Vec<Op>,
+    notes: Vec<(Bytes, Seq)>,
 }
 
 impl<F: Fleet> Courier<F> {
@@ -125,8 +135,21 @@ impl<F: Fleet> Round<'_, F> {
         let opened = letters.entries.into_iter().map(open).collect::<Result<Vec<_>>>()?;
         let last = opened.last().map(|(id, letter)| (letter.course, *id));
         self.learn(opened.iter().flat_map(|it| self.keys_of(&it.1)).flatten().collect()).await?;
-        for (id, letter) in opened {
-            self.hand_over(id, letter).await?;
+        // Only a course's own mark keeps its letters in order.
+        for mut rest in opened.chunk_by(|left, right| left.1.course == right.1.course) {
+            let mut window = rest.len();
+            while !rest.is_empty() {
+                let tried = &rest[..window.min(rest.len())];
+                let mut done = if tried.len() > 1 { self.hand_over_all(tried).await? } else { 0 };
+                window = window.saturating_mul(2);
+                if let Some((id, letter)) = tried.get(done) {
+                    self.hand_over(*id, letter).await?;
+                    // Letters that cannot apply often come together.
+                    window = if tried.len() > 1 { 1 } else { window };
+                    done += 1;
+                }
+                rest = &rest[done..];
+            }
         }
         self.settle(last).await.map(|()| letters.cursor.is_some())
     }
@@ -143,22 +166,57 @@ impl<F: Fleet> Round<'_, F> {
         ]
     }
 
-    /// Applies `letter`, unless the receiver has had it.
-    async fn hand_over(&mut self, id: Seq, letter: Envelope) -> Result<()> {
-        let [mark, named, stub] = self.keys_of(&letter);
-        let Envelope { course, lanes, ops, .. } = letter;
-        let known = |key: &Option<Bytes>| key.as_ref().and_then(|key| self.known[key]);
+    /// What `letter` has yet to do at a receiver whose marks and stubs are `known`, if anything.
+    fn delivery(&self, known: &Known, id: Seq, letter: &Envelope) -> Option<Delivery> {
+        let [mark, named, stub] = self.keys_of(letter);
+        let known = |key: &Option<Bytes>| key.as_ref().and_then(|key| known[key]);
         if known(&mark) >= Some(id) {
-            return Ok(());
+            return None;
         }
         let has_come = known(&named) >= Some(id);
         // Within a course the sender's receipts decide what is a retry.
-        let is_retry = known(&stub).is_some_and(|it| it != course);
-        let ops = if has_come || is_retry { Vec::new() } else { ops };
-        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, course)];
-        let notes = Vec::from_iter(notes.into_iter().filter_map(|(key, it)| Some((key?, it))));
-        let group = Group { lanes, ..Group::new(self.outbox.to.clone()) };
-        let whole = Commit { ops: ops.clone(), ..Commit::new() };
+        let is_retry = known(&stub).is_some_and(|it| it != letter.course);
+        let notes = [(mark, id), (named.filter(|_| !has_come), id), (stub, letter.course)];
+        Some(Delivery {
+            group: Group { lanes: letter.lanes.clone(), ..Group::new(self.outbox.to.clone()) },
+            ops: if has_come || is_retry { Vec::new() } else { letter.ops.clone() },
+            notes: notes.into_iter().filter_map(|(key, it)| Some((key?, it))).collect(),
+        })
+    }
+
+    /// Sends `letters` of one course at once, and says how many of the first have come. Each is
+    /// conditional on the mark that the one before leaves, so none passes one that fails or is late.
+    async fn hand_over_all(&mut self, letters: &[(Seq, Envelope)]) -> Result<usize> {
+        let (mut known, mut commits, mut sent) = (self.known.clone(), Vec::new(), Vec::new());
+        let mut ready = letters.len();
+        for (place, (id, letter)) in letters.iter().enumerate() {
+            let Some(Delivery { group, ops, notes }) = self.delivery(&known, *id, letter) else {
+                continue;
+            };
+            let Ok(commit) = self.placed(&known, &group, Commit { ops, ..Commit::new() }, &notes)
+            else {
+                ready = place;
+                break;
+            };
+            known.extend(notes.iter().map(|(key, value)| (key.clone(), Some(*value))));
+            commits.push(self.courier.pool.commit(self.to.0, commit, Carry::Nothing));
+            sent.push((place, notes));
+        }
+        for ((place, notes), saved) in sent.into_iter().zip(join_all(commits).await) {
+            if let Err(Fault::Changed(_)) = saved {
+                return Ok(place);
+            }
+            self.has_saved(notes, saved)?;
+        }
+        Ok(ready)
+    }
+
+    /// Applies `letter`, unless the receiver has had it.
+    async fn hand_over(&mut self, id: Seq, letter: &Envelope) -> Result<()> {
+        let Some(Delivery { group, ops, notes }) = self.delivery(&self.known, id, letter) else {
+            return Ok(());
+        };
+        let (course, whole) = (letter.course, Commit { ops: ops.clone(), ..Commit::new() });
         let mut saved = self.apply(&group, whole, &notes).await;
         // If the fault is not the letter's, these fail too.
         if let Err(Fault::Changed(why)) = &saved {
@@ -177,28 +235,40 @@ impl<F: Fleet> Round<'_, F> {
                 saved = self.apply(&group, timed(Commit::new().put(0, key, text)), &notes).await;
             }
         }
+        self.has_saved(notes, saved)
+    }
+
+    /// Takes in how a commit with these `notes` has ended.
+    fn has_saved(&mut self, notes: Vec<(Bytes, Seq)>, saved: Result<Seq>) -> Result<()> {
         self.seen = self.courier.heard(self.partition(), saved)?;
         self.known.extend(notes.into_iter().map(|(key, value)| (key, Some(value))));
         Ok(())
     }
 
     /// Saves a commit of the receiver, with `notes` among its own keys if those are as they were read.
-    async fn apply(
+    async fn apply(&self, group: &Group, commit: Commit, notes: &[(Bytes, Seq)]) -> Result<Seq> {
+        let commit = self.placed(&self.known, group, commit, notes)?;
+        self.courier.pool.commit(self.to.0, commit, Carry::Nothing).await
+    }
+
+    /// That commit as its store takes it, on the condition that those keys are as `known`.
+    fn placed(
         &self,
+        known: &Known,
         group: &Group,
         mut commit: Commit,
         notes: &[(Bytes, Seq)],
-    ) -> Result<Seq> {
-        let ((site, seat), to) = (&self.to, (group, Position::of(&group.name)));
+    ) -> Result<Commit> {
+        let (seat, to) = (&self.to.1, (group, Position::of(&group.name)));
         Translator::default().commit(to, Some(seat), &mut commit).map_err(Fault::Refused)?;
         let shard = seat.copy.first_shard;
         for (key, value) in notes {
             let as_read =
-                self.known[key].map_or(Expect::Absent, |it| Expect::Value(records::encode(&it)));
+                known[key].map_or(Expect::Absent, |it| Expect::Value(records::encode(&it)));
             commit = commit.when(shard, key.clone(), as_read);
             commit = commit.put(shard, key.clone(), records::encode(value));
         }
-        self.courier.pool.commit(*site, commit, Carry::Nothing).await
+        Ok(commit)
     }
 
     /// Reads those of the receiver's own `keys` that are not known yet.

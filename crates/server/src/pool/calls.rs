@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
-use shardroot_groups::fleet::{Ask, Call, Reply};
+use futures_util::future::{join_all, try_join_all};
+use shardroot_groups::fleet::{Ask, Call, Carry, Reply};
 use shardroot_groups::notes::is_note;
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Host, Result, keys};
@@ -38,7 +38,7 @@ impl Service {
         if ask.is_step() && self.serving(header)?.info().is_pooled() {
             self.await_vouching().await?;
         }
-        if !matches!(ask, Ask::Commit { .. }) {
+        if !ask.writes() {
             let barrier = self.replica.read_barrier().await;
             barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
         }
@@ -67,6 +67,19 @@ impl Service {
                 let reply = Host::commit(&store, (conditions, ops, carry)).await;
                 self.pooling.news.send_if_modified(|()| is_news);
                 reply
+            }
+            Ask::Commits(commits) => {
+                let queue =
+                    |(conditions, ops)| Host::commit(&store, (conditions, ops, Carry::Nothing));
+                let seq_of = |outcome: Result<Reply>| match outcome? {
+                    Reply::Commit(seq) => Ok(seq),
+                    _ => unreachable!("a commit has no other reply"),
+                };
+                let outcomes = join_all(commits.into_iter().map(queue)).await;
+                Ok(Reply::Commits(outcomes.into_iter().map(seq_of).collect()))
+            }
+            Ask::Read(reads) if let Ok(Some(found)) = store.read_cached(&reads) => {
+                Ok(Reply::Read(found))
             }
             Ask::Recall { of, run, senders, receivers } => Ok(Reply::Recall(
                 self.deliver_again(&store, (of, run), [senders, receivers]).await?,

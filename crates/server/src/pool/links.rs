@@ -100,7 +100,7 @@ impl Fleet for Links {
         if placement.retired.is_some() {
             return Err(Fault::Plain(partition));
         }
-        if matches!(call.ask, Ask::Commit { .. }) {
+        if call.ask.writes() {
             service.replica.await_note(Some(partition)).await.map_err(Fault::Unavailable)?;
         }
         let (generation, leaders) = (placement.generation, &service.pooling.leaders);
@@ -131,7 +131,10 @@ impl Fleet for Links {
                 // Release 0.5.0 cannot decode it, and has not kept the answer.
                 Err(status)
                     if status.code() == Code::InvalidArgument
-                        && matches!(call.ask, Ask::Numbers { .. } | Ask::Ahead(_)) =>
+                        && matches!(
+                            call.ask,
+                            Ask::Numbers { .. } | Ask::Ahead(_) | Ask::Commits(_)
+                        ) =>
                 {
                     return Err(Fault::Refused(format!(
                         "{addr} runs an older release: upgrade {name} first"

@@ -17,6 +17,7 @@
 //! | `rpc`, `steering` | The operator's requests |
 
 mod calls;
+mod carrier;
 mod controller;
 mod deeds;
 mod drain;

@@ -13,13 +13,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardroot_groups::records::{Part, Saved, Site};
-use shardroot_groups::{CATALOGUE, Courier, Host, Letters, Outbox, ROUND_BYTES};
+use shardroot_groups::{CATALOGUE, Courier, Host, Letters, Outbox, Pool, ROUND_BYTES};
 use shardroot_store::{Bytes, Commit};
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
 
+use super::carrier::Carrier;
 use super::keeper::{led, note};
-use super::links::Links;
 use super::shares::{Holder, Shares};
 use crate::cluster::map;
 use crate::service::{Service, blocking};
@@ -184,7 +184,7 @@ async fn sweep_part(
 }
 
 async fn deliver(service: &Arc<Service>) {
-    let (due, courier) = (&service.pooling.due, Courier::new(service.pool()));
+    let (due, courier) = (&service.pooling.due, Courier::new(Pool(Carrier::new(service.pool().0))));
     // Each outbox that is in line, running or failed, and whether it has had news since its round began.
     let mut known = HashMap::<Outbox, bool>::new();
     let (couriers, carried) = (Shares::new(COURIERS), Shares::new(CARRIED));
@@ -240,7 +240,7 @@ async fn deliver(service: &Arc<Service>) {
 /// Says whether `outbox` may have more, unless it failed. Whoever serves its sender next will find it.
 async fn round(
     service: &Service,
-    courier: &Courier<Links>,
+    courier: &Courier<Carrier>,
     carried: &Shares,
     outbox: &Outbox,
 ) -> Option<bool> {

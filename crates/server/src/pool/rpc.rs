@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::Empty;
-use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::fleet::{Call, Reply};
 use shardroot_groups::notes::is_note;
 use shardroot_groups::records::{self, Pace, Pass, Saved, Stage};
 use shardroot_groups::{Fault, Fleet, Positions, Ruling, Verdict};
@@ -196,8 +196,7 @@ impl Pool for Rpc {
         self.0.check_caller(request.get_ref())?;
         let pb::PoolCall { header, call, highest, caller, .. } = request.into_inner();
         let call: Call = records::decode(&call).map_err(status_of)?;
-        let witness =
-            caller.map(|it| it.partition).filter(|_| matches!(call.ask, Ask::Commit { .. }));
+        let witness = caller.map(|it| it.partition).filter(|_| call.ask.writes());
         let is_note = is_note(&call.ask);
         let answer = match shardroot_groups::level4::revivals::check_old_caller(&call.ask) {
             Err(fault) if highest <= Level::FOUR.number() => Err(fault),
