@@ -49,6 +49,9 @@ struct Args {
     largest_table: ByteSize,
     #[command(flatten)]
     habits: Habits,
+    /// Values are pieces of this file, and so compress as it does. Every run on a store needs the same.
+    #[arg(long, value_name = "FILE")]
+    text: Option<PathBuf>,
     /// Reads for each commit in `steady`.
     #[arg(long, default_value_t = 5.0)]
     reads: f64,
@@ -123,6 +126,7 @@ fn main() -> Result<()> {
     allocator::share_arena();
     let args = Args::parse();
     allocator::fit(args.memory.0);
+    args.text.as_deref().map(traffic::cut_values_from).transpose()?;
     let traffic = Traffic::new(args.shards, args.live.0, args.habits);
     if args.victim {
         return writes::until_killed(&args.open()?, &traffic, &args);

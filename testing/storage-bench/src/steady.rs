@@ -140,8 +140,9 @@ impl Steady<'_> {
         let length = self.args.length;
         watch("warm_up", self.end - length)?;
         let (start, mut total) = (Meter::now(self.store)?, <[Waits; 2]>::default());
-        for left in (0..REPORTS).rev() {
-            let waits = watch("steady", self.end - length / REPORTS * left)?;
+        let reports = REPORTS.max((length.as_secs() / 60) as u32);
+        for left in (0..reports).rev() {
+            let waits = watch("steady", self.end - length / reports * left)?;
             total.iter_mut().zip(&waits).for_each(|(total, waits)| total.add(waits));
         }
         self.print("steady_total", &start, &total)

@@ -1,7 +1,10 @@
 //! Chat traffic in which everything follows from a commit's `seq`, so that any answer can be
 //! checked with no memory of what was written.
 
-use anyhow::{Result, ensure};
+use std::path::Path;
+use std::sync::OnceLock;
+
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
 use shardroot_store::{
@@ -25,6 +28,11 @@ const IDS: u64 = 100_000_000_000;
 
 /// Of so many commits that may be revised, four are edited, one is deleted and two are imports.
 const FATES: u64 = 40;
+
+const LONGEST_VALUE: usize = 250;
+
+/// What values are cut from. Without it they are random bytes.
+static TEXT: OnceLock<Vec<u8>> = OnceLock::new();
 
 /// What the traffic does.
 #[derive(Clone, Copy, clap::Args)]
@@ -127,9 +135,22 @@ fn seeded(seq: Seq, salt: u64) -> Rng {
     Rng::with_seed(Rng::with_seed(seq).u64(..) ^ salt)
 }
 
+/// Has every value be a piece of the file at `path`.
+pub fn cut_values_from(path: &Path) -> Result<()> {
+    let text = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // The pieces in one block would overlap, and compress better than the text does.
+    ensure!(text.len() >= 1 << 20, "{} must have a megabyte at least", path.display());
+    TEXT.get_or_init(|| text);
+    Ok(())
+}
+
 fn value(seq: Seq, len: usize) -> Vec<u8> {
+    let mut rng = seeded(seq, 1);
+    if let Some(text) = TEXT.get() {
+        return text[rng.usize(..text.len() - LONGEST_VALUE)..][..len].into();
+    }
     let mut value = vec![0; len];
-    seeded(seq, 1).fill(&mut value);
+    rng.fill(&mut value);
     value
 }
 
@@ -172,7 +193,7 @@ impl Traffic {
             let conversation = rng.u64(..self.conversations);
             let key = self.habits.keys.message(conversation, self.id(number, conversation), part);
             let revision = self.revisions().nth((seq % FATES) as usize).filter(|_| part == 0);
-            let value_bytes = if part == 0 { 250 } else { 40 };
+            let value_bytes = if part == 0 { LONGEST_VALUE } else { 40 };
             Message { shard, key: key.into(), seq, value_bytes, revision }
         })
     }

@@ -64,7 +64,8 @@ pub struct Trial {
     /// More such phases, each with a chore that begins a tenth into it
     #[arg(long, value_delimiter = ',', value_name = "CHORES")]
     then: Vec<Chore>,
-    /// Then one for each chore that is named on standard input, so that one store serves many runs
+    /// Then one for each chore that is named on standard input, or those of `--cold` for "cold", so
+    /// that one store serves many runs
     #[arg(long)]
     then_ask: bool,
     /// Threads that make and check requests
@@ -92,20 +93,27 @@ impl Trial {
         let steady = |name: &str, phase| (name.to_owned(), Chore::Steady, phase);
         let mut all = vec![steady("warmup", self.phase(self.warmup, 0.0))];
         all.extend(self.reads.iter().map(|&it| steady("steady", self.phase(self.duration, it))));
-        if self.cold {
-            let cold =
-                |reads, scans| Phase { scans, recent: 0.0, ..self.phase(self.duration, reads) };
-            let phases = [
-                (ALONE, cold(0.0, 0.0)),
-                ("cold gets", cold(0.5, 0.0)),
-                ("cold scans", cold(0.5, 1.0)),
-            ];
-            all.extend(phases.map(|(name, phase)| steady(name, phase)));
-        }
+        all.extend(self.cold.then(|| self.cold_phases()).into_iter().flatten());
         let chores = self.crash.then_some(Chore::Crash).into_iter().chain(self.then.clone());
         all.extend(chores.map(|chore| self.beside(chore)));
         all.retain(|(.., phase)| !phase.length.is_zero());
         all
+    }
+
+    fn cold_phases(&self) -> Vec<(String, Chore, Phase)> {
+        let cold = |reads, scans| Phase { scans, recent: 0.0, ..self.phase(self.duration, reads) };
+        let phases =
+            [(ALONE, cold(0.0, 0.0)), ("cold gets", cold(0.5, 0.0)), ("cold scans", cold(0.5, 1.0))];
+        phases.map(|(name, phase)| (name.to_owned(), Chore::Steady, phase)).into()
+    }
+
+    /// The phases that a `line` of standard input asks for.
+    fn asked(&self, line: &str) -> Vec<(String, Chore, Phase)> {
+        if line == "cold" {
+            return self.cold_phases();
+        }
+        let chore = Chore::from_str(line, true).inspect_err(|error| eprintln!("{error}"));
+        Vec::from_iter(chore.map(|chore| self.beside(chore)))
     }
 
     fn beside(&self, chore: Chore) -> (String, Chore, Phase) {
@@ -147,11 +155,8 @@ impl Trial {
         let mut lanes = Vec::from_iter((0..self.lanes).map(lane));
         let (disk_reads, mut alone) = (|| volume.map_or(Ok(0.0), Volume::reads), [0.0; 2]);
         let lines = self.then_ask.then(|| io::stdin().lines()).into_iter().flatten();
-        let asked = lines.map_while(Result::ok).filter_map(|line| {
-            Chore::from_str(&line, true).inspect_err(|error| eprintln!("{error}")).ok()
-        });
-        for (name, chore, phase) in self.phases().into_iter().chain(asked.map(|it| self.beside(it)))
-        {
+        let asked = lines.map_while(Result::ok).flat_map(|line| self.asked(&line));
+        for (name, chore, phase) in self.phases().into_iter().chain(asked) {
             let (mut is_troubled, mut holds_from) = (false, None);
             let reads_before = disk_reads()?;
             let is_full = Arc::<AtomicBool>::default();
