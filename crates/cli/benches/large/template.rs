@@ -87,5 +87,7 @@ fn at_rest(store: &Store, dir: &Path) -> Result<Moment> {
     }
     store.checkpoint()?;
     let state = Layout::open(&files(store.env().disk.location()))?.catalog.shard(0).clone();
-    Ok(Moment { turns: state.flushed_seq, tables: state.tables, dir: dir.into() })
+    // Its ids are ahead of this store's `seq`, but a forged store's has passed them all.
+    let tables = TableSet { numbers: Default::default(), ..state.tables };
+    Ok(Moment { turns: state.flushed_seq, tables, dir: dir.into() })
 }
