@@ -14,6 +14,9 @@
 
 #![expect(unsafe_code, reason = "an allocator is unsafe by nature")]
 
+#[path = "huge_pages.rs"]
+mod huge_pages;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -25,6 +28,8 @@ use mimalloc::MiMalloc;
 const SMALL: usize = 1024;
 
 const SMALL_BUDGET: u64 = 512 << 20;
+/// A smaller one has no slack for the pages that are touched ahead.
+const LARGE_BUDGET: u64 = 2 << 30;
 /// Set for a small budget, and never cleared.
 static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
 
@@ -60,8 +65,12 @@ pub fn share_arena() {
     };
 }
 
-/// From now on, trades some speed for memory if the store's `budget` is small.
+/// From now on, trades some speed for memory if the store's `budget` is small, and the other way
+/// round if it is large.
 pub fn fit(budget: u64) {
+    if budget >= LARGE_BUDGET {
+        huge_pages::start();
+    }
     if budget < SMALL_BUDGET {
         IS_FRUGAL.store(true, Relaxed);
         // SAFETY: it only sets a limit, under the main arena's lock.
@@ -121,7 +130,11 @@ unsafe impl GlobalAlloc for BySize {
             match Source::of(layout) {
                 Source::Mimalloc => MiMalloc.alloc(layout),
                 Source::System(layout, spares) => {
-                    spares.and_then(Spares::take).unwrap_or_else(|| System.alloc(layout))
+                    spares.and_then(Spares::take).unwrap_or_else(|| {
+                        let block = System.alloc(layout);
+                        huge_pages::note(block);
+                        block
+                    })
                 }
             }
         }
