@@ -49,9 +49,17 @@ impl Entry {
     }
 }
 
-/// Takes over the `entries` of `top`. The caller holds the writer's lock. It changes nothing, and
+/// Takes over all that `list` finds in `top`. The caller holds the writer's lock. It changes nothing, and
 /// syncs nothing, in a store that was last written here and has no hard links.
-pub(super) fn adopt(top: BorrowedFd<'_>, entries: &[Entry]) -> io::Result<()> {
+pub(super) fn adopt(
+    top: BorrowedFd<'_>,
+    list: impl Fn(Dir) -> io::Result<Vec<Entry>>,
+) -> io::Result<()> {
+    // There may be 200,000 tables, and they matter only in a copy.
+    let mut entries = Vec::new();
+    for dir in Dir::ALL.into_iter().chain([Dir::Staging]).filter(|&dir| dir != Dir::Tables) {
+        entries.extend(list(dir)?);
+    }
     let newest = entries.iter().filter_map(|it| Some((it.generation()?, &it.path))).max();
     let mut is_copy = newest.is_some_and(|(_, path)| !is_stamped(top, path).unwrap_or(false));
     for Entry { path, .. } in entries.iter().filter(|it| it.may_be_written()) {
@@ -64,7 +72,11 @@ pub(super) fn adopt(top: BorrowedFd<'_>, entries: &[Entry]) -> io::Result<()> {
             })?;
         }
     }
-    if is_copy { sync(top, entries) } else { Ok(()) }
+    if is_copy {
+        entries.extend(list(Dir::Tables)?);
+        sync(top, &entries)?;
+    }
+    Ok(())
 }
 
 /// Marks the manifest at `path` as written here, by the nanoseconds of its time of change. No copy

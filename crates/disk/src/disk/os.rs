@@ -369,14 +369,11 @@ impl Disk for OsDisk {
 
     fn adopt(&self) -> io::Result<()> {
         let Some(claim) = self.claim.get() else { return Ok(()) };
-        let mut entries = Vec::new();
-        for dir in Dir::ALL.into_iter().chain([Dir::Staging]) {
-            match self.list(dir.path()) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                names => entries.extend(names?.iter().map(|name| Entry::new(dir, name))),
-            }
-        }
-        adopt::adopt(claim.dir(), &entries)
+        let list = |dir: Dir| match self.list(dir.path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            names => Ok(Vec::from_iter(names?.iter().map(|name| Entry::new(dir, name)))),
+        };
+        adopt::adopt(claim.dir(), list)
     }
 
     fn unmet_assumptions(&self) -> Vec<String> {

@@ -3,6 +3,7 @@
 mod create;
 mod cuts;
 mod descriptors;
+mod listing;
 mod repair;
 mod resume;
 mod start;
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub use descriptors::connection_limit;
 
 use self::descriptors::Descriptors;
+use self::listing::TableListing;
 use crate::catalog::Catalog;
 use crate::core::Core;
 use crate::disk::{Files, Handle};
@@ -52,6 +54,7 @@ pub(crate) fn open(
     let files = Arc::new(Files::new(env.disk.clone(), descriptors.readers));
     let writer_lock = lock(&env, &files, &options, replicated)?;
 
+    let tables = TableListing::begin(&env, &files);
     let mut layout = Layout::open(&files)?;
     for catalog in [&mut layout.checkpointed, &mut layout.catalog] {
         catalog.clients.fit(options.memory);
@@ -70,7 +73,7 @@ pub(crate) fn open(
         &env,
         &files,
         descriptors.syncs,
-        &mut layout,
+        (&mut layout, tables),
         replicated.then_some(votes_alone),
     )?;
     let joins = replicated && !layout.catalog.overview.replicated;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::Recovery;
 use super::cuts::{Cut, Cutter};
+use super::listing::TableListing;
 use super::resume::Tail;
 use crate::catalog::{Catalog, ShardState};
 use crate::checkpoint::put_back;
@@ -50,7 +51,7 @@ pub(super) fn repair(
     env: &Env,
     files: &Arc<Files>,
     sync_width: usize,
-    layout: &mut Layout,
+    (layout, tables): (&mut Layout, TableListing),
     votes_alone: Option<VotesAlone>,
 ) -> Result<Repaired> {
     let mut remains = layout.read_to_end()?;
@@ -102,7 +103,8 @@ pub(super) fn repair(
         dropped_records: remains.records,
         ..Recovery::default()
     };
-    let Leftovers { cuts, orphans, next_table } = survey(files, layout, &tail, &mut recovery)?;
+    let Leftovers { cuts, orphans, next_table } =
+        survey(files, tables.end(env, files)?, layout, &tail, &mut recovery)?;
     let cutter = Cutter { env, files, width: sync_width };
     let (cuts, padded) = cutter.set_padding_apart(cuts, &mut recovery)?;
     let dropped = remains.written || recovery.dropped_bytes > 0;
@@ -222,12 +224,13 @@ fn resume_marks(files: &Arc<Files>, layout: &Layout, tail: &Tail, is_lone: bool)
 /// Looks over the shard files once: no record names the shards that a torn commit wrote to.
 fn survey(
     files: &Files,
+    tables: BTreeSet<Name>,
     layout: &Layout,
     tail @ Tail { saved, durable, .. }: &Tail,
     recovery: &mut Recovery,
 ) -> Result<Leftovers> {
-    let mut unnamed: BTreeSet<Name> =
-        files.list(Dir::Logs)?.into_iter().chain(files.list(Dir::Tables)?).collect();
+    let mut unnamed = tables;
+    unnamed.extend(files.list(Dir::Logs)?);
     // A mark that is not whole goes with the rest of a torn commit.
     for (name, _) in layout.marks.iter().filter(|(_, seq)| *seq != Some(0)) {
         unnamed.remove(name);

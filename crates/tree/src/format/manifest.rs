@@ -75,11 +75,13 @@ fn hash(bytes: &[u8]) -> Root {
 }
 
 impl PageRef {
+    fn decode<T>(&self, bytes: &[u8], decode: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+        (hash(bytes) == self.hash).then(|| decode(bytes)).flatten()
+    }
+
     fn read_in<T>(&self, file: &Handle, decode: impl Fn(&[u8]) -> Option<T>) -> Result<T> {
         let Self { offset, len, .. } = *self;
-        let bytes = file.read(offset, len as usize)?;
-        let page = (hash(&bytes) == self.hash).then(|| decode(&bytes)).flatten();
-        page.ok_or_else(|| {
+        self.decode(&file.read(offset, len as usize)?, decode).ok_or_else(|| {
             file.name().damaged(format!("the page at byte {offset} has the wrong hash"))
         })
     }

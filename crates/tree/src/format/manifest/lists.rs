@@ -6,9 +6,12 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
+use std::thread;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::twins::OpenPages;
 use super::{Manifest, PageFile, PageRef};
 use crate::catalog::{Catalog, ShardPage, ShardState};
 use crate::disk::Files;
@@ -21,6 +24,11 @@ const SHORT: u64 = 8;
 
 /// The most checkpoints that a changing page shares its lists for. Each keeps a file.
 const LONGEST_SHARING: u64 = 24;
+
+/// So many lists are read before they are decoded, by so many threads if they have so many bytes.
+const AT_ONCE: usize = 512;
+const THREADS: usize = 4;
+const LEAST_SHARED: u64 = 256 << 10;
 
 type Places = BTreeMap<ShardId, PageRef>;
 
@@ -153,11 +161,44 @@ pub(super) fn read(
         lists
             .iter()
             .for_each(|(at, ..)| file.prefetch(at.offset..at.offset.saturating_add(at.len)));
-        for &(place, number, shard) in lists {
-            set_tables(catalog, number, shard, place.read(&file, decode)?);
+        for lists in lists.chunks(AT_ONCE) {
+            let places = Vec::from_iter(lists.iter().map(|it| it.0));
+            for (tables, &(_, number, shard)) in
+                read_all(&file, &places, decode)?.into_iter().zip(lists)
+            {
+                set_tables(catalog, number, shard, tables);
+            }
         }
     }
     Ok(())
+}
+
+/// The lists at `places`. Those of a large store are most of its open, so threads share them out.
+fn read_all(
+    file: &OpenPages<'_>,
+    places: &[PageRef],
+    decode: impl Fn(&[u8]) -> Option<TableSet> + Sync,
+) -> Result<Vec<TableSet>> {
+    let bytes: u64 = places.iter().fold(0, |sum, place| place.len.saturating_add(sum));
+    let mut decoded = vec![None; places.len()];
+    if bytes >= LEAST_SHARED {
+        let stored = Vec::from_iter(places.iter().map(|place| file.unchecked(place)));
+        let left = Mutex::new(places.iter().zip(&stored).zip(&mut decoded));
+        let work = || {
+            for ((place, bytes), tables) in std::iter::from_fn(|| left.lock().next()) {
+                *tables = bytes.as_ref().and_then(|bytes| place.decode(bytes, &decode));
+            }
+        };
+        thread::scope(|scope| {
+            // The system may refuse any of them.
+            (1..THREADS).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, work)));
+            work();
+        });
+    }
+    let or_read = |(tables, place): (Option<_>, &PageRef)| {
+        tables.map_or_else(|| place.read(file, &decode), Ok)
+    };
+    decoded.into_iter().zip(places).map(or_read).collect()
 }
 
 fn set_tables(catalog: &mut Catalog, number: usize, shard: ShardId, tables: TableSet) {

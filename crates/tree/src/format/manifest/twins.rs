@@ -69,6 +69,11 @@ pub(super) struct OpenPages<'a> {
 }
 
 impl OpenPages<'_> {
+    /// What the first twin has at `place`, if that can be read.
+    pub fn unchecked(&self, place: &PageRef) -> Option<Vec<u8>> {
+        self.first.as_ref().ok()?.read(place.offset, place.len as usize).ok()
+    }
+
     pub fn prefetch(&self, range: Range<u64>) {
         if let Ok(first) = &self.first {
             first.prefetch(range);
