@@ -1,8 +1,9 @@
 //! The flushes that a store makes or asks for as it opens.
 //!
 //! A crash brings back every log that was flushed since the last checkpoint, which may be twice the
-//! budget, and all of one shard. Whatever needs a log reads it whole. So they are flushed again
-//! before the store serves, a few files at a time.
+//! budget, and all of one shard. Whatever needs a log reads it whole, so one that is too long is
+//! flushed again before the store serves, a few files at a time. The others only have to take turns
+//! in memory, and the background flushes them.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -31,14 +32,15 @@ struct Piece {
 }
 
 impl Maintenance {
-    /// Flushes the logs of the `durable` catalog that are too long, and the largest until the rest
-    /// fit. Those that the disk does not take are left to the planner. Nothing may have read a tree.
+    /// Flushes the logs of the `durable` catalog that are too long. The planner gets those that the
+    /// disk does not take, and the largest others until the rest fit. Nothing may have read a tree.
     pub fn redo_flushes(self: &Arc<Self>, durable: &Catalog) {
         let (shared, budget) = (&self.shared, Budget(self.shared.options.memory));
         let mut shards = self.excess_logs(durable);
         if shards.is_empty() {
             return;
         }
+        shards.retain(|&shard| shared.tree(shard).cold_bytes() > budget.one_log());
         // A file with a batch that is not saved must stay, but those before it can go.
         let saved = shared.ledger.lock().catalog.position().head.seq;
         let whole = shards.iter().filter(|&&shard| durable.shard(shard).last_seq() <= saved);
