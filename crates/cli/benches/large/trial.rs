@@ -102,8 +102,11 @@ impl Trial {
 
     fn cold_phases(&self) -> Vec<(String, Chore, Phase)> {
         let cold = |reads, scans| Phase { scans, recent: 0.0, ..self.phase(self.duration, reads) };
-        let phases =
-            [(ALONE, cold(0.0, 0.0)), ("cold gets", cold(0.5, 0.0)), ("cold scans", cold(0.5, 1.0))];
+        let phases = [
+            (ALONE, cold(0.0, 0.0)),
+            ("cold gets", cold(0.5, 0.0)),
+            ("cold scans", cold(0.5, 1.0)),
+        ];
         phases.map(|(name, phase)| (name.to_owned(), Chore::Steady, phase)).into()
     }
 

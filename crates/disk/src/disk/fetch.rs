@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
+use bytes::Bytes;
 use quick_cache::sync::GuardResult;
 
 use super::{Files, Handle, Mode};
@@ -35,6 +36,8 @@ impl Files {
     /// The bytes `wanted` of a file that never changes. The read is suspended while they come, with
     /// those that they are `among`, which later calls of the same read then find at hand.
     ///
+    /// They are a slice of the whole request, so copy what is to be kept for long.
+    ///
     /// It gives `None` off a ring, after any failure, and while descriptors are short.
     pub fn fetch(
         &self,
@@ -42,7 +45,7 @@ impl Files {
         wanted: Range<u64>,
         among: Range<u64>,
         way: Way,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Bytes> {
         ring::at_hand(name, &wanted).or_else(|| {
             let all = among.start.min(wanted.start)..among.end.max(wanted.end);
             let others = self.fetching.fetch_add(1, Relaxed);

@@ -50,10 +50,9 @@ impl Window {
         &mut self.memory[start..][..self.len]
     }
 
-    /// The file's `len` bytes at `offset`, if it has them all.
-    pub fn get(&self, offset: u64, len: usize) -> Option<&[u8]> {
-        let skipped = usize::try_from(offset.checked_sub(self.offset)?).ok()?;
-        self.memory[self.start()..][..self.filled].get(skipped..)?.get(..len)
+    /// What has been read.
+    pub fn bytes(&self) -> &[u8] {
+        &self.memory[self.start()..][..self.filled]
     }
 }
 

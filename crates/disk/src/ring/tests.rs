@@ -35,7 +35,10 @@ fn read_many(dir: &Path, restricted: fn()) {
                     // The second is at hand, and the third is not.
                     for wanted in [start..start + 104, start + 8000..start + 9000, 0..70_000] {
                         let is_there = id < 8 && wanted.end <= LEN;
-                        assert_eq!(fetch(wanted.clone()), is_there.then(|| bytes(id, wanted)));
+                        assert_eq!(
+                            fetch(wanted.clone()),
+                            is_there.then(|| bytes(id, wanted).into())
+                        );
                     }
                     n
                 });

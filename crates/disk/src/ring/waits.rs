@@ -3,7 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 
+use bytes::Bytes;
 use corosensei::Yielder;
 use futures_channel::oneshot;
 
@@ -14,14 +16,18 @@ use crate::names::Name;
 /// A read keeps its last few windows, since a scan takes from several runs in turn.
 const WINDOWS: usize = 4;
 /// A thread keeps so many buffers of up to this size for later reads.
-const SPARE_BUFFERS: usize = 32;
+const SPARE_BUFFERS: usize = 64;
 const SPARE_BYTES: usize = 72 << 10;
 
 /// The state of one read, on its own stack.
 struct Inside<'a> {
     yielder: &'a Yielder<Option<Request>, Request>,
-    windows: RefCell<Vec<(Name, Window)>>,
+    /// Each with its file, and its offset there.
+    windows: RefCell<Vec<(Name, u64, Bytes)>>,
 }
+
+/// A window that this thread has read. Its buffer is spare there once no slice of it is left.
+struct Filled(Window, ThreadId);
 
 thread_local! {
     /// The `Inside` of the read that is running, or null.
@@ -59,23 +65,34 @@ impl Inside<'_> {
 impl Drop for Inside<'_> {
     fn drop(&mut self) {
         RUNNING.set(std::ptr::null());
-        self.windows.take().into_iter().for_each(|(_, window)| spare(window));
     }
 }
 
-fn spare(Window { memory, .. }: Window) {
-    if memory.capacity() <= SPARE_BYTES {
-        SPARE
-            .with_borrow_mut(|spare| spare.extend((spare.len() < SPARE_BUFFERS).then_some(memory)));
+impl AsRef<[u8]> for Filled {
+    fn as_ref(&self) -> &[u8] {
+        self.0.bytes()
+    }
+}
+
+impl Drop for Filled {
+    fn drop(&mut self) {
+        let memory = std::mem::take(&mut self.0.memory);
+        if memory.capacity() <= SPARE_BYTES && self.1 == thread::current().id() {
+            let keep =
+                |spare: &mut Vec<_>| spare.extend((spare.len() < SPARE_BUFFERS).then_some(memory));
+            // The thread may be ending.
+            let _ = SPARE.try_with(|spare| keep(&mut spare.borrow_mut()));
+        }
     }
 }
 
 /// The bytes `wanted` of file `name`, if they came with others that this read asked for.
-pub(crate) fn at_hand(name: Name, wanted: &Range<u64>) -> Option<Vec<u8>> {
+pub(crate) fn at_hand(name: Name, wanted: &Range<u64>) -> Option<Bytes> {
     with_inside(|inside| {
-        let (windows, len) = (inside.windows.borrow(), (wanted.end - wanted.start) as usize);
-        let mut own = windows.iter().filter(|(of, _)| *of == name);
-        own.find_map(|(_, window)| Some(window.get(wanted.start, len)?.to_vec()))
+        inside.windows.borrow().iter().filter(|it| it.0 == name).find_map(|(_, offset, bytes)| {
+            let (start, end) = (wanted.start.checked_sub(*offset)?, wanted.end - offset);
+            (end <= bytes.len() as u64).then(|| bytes.slice(start as usize..end as usize))
+        })
     })
 }
 
@@ -89,9 +106,10 @@ pub(crate) fn read(file: Arc<Handle>, range: Range<u64>) -> Option<()> {
         };
         let mut windows = inside.windows.borrow_mut();
         if windows.len() == WINDOWS {
-            spare(windows.remove(0).1);
+            windows.remove(0);
         }
-        windows.push((file.name(), window));
+        let (offset, filled) = (window.offset, Filled(window, thread::current().id()));
+        windows.push((file.name(), offset, Bytes::from_owner(filled)));
         Some(())
     })
 }

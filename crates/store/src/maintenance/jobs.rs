@@ -14,7 +14,7 @@ use crate::governor::Backlog;
 use crate::shared::Shared;
 use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
-use crate::{Error, Result, Seq, ShardId};
+use crate::{Error, Level, Result, Seq, ShardId};
 
 type Locked<'a> = MutexGuard<'a, Planner>;
 
@@ -25,8 +25,13 @@ impl Maintenance {
             Job::Merge(shard, merge, _) => self.merge(*shard, merge.clone()),
             Job::Review(shard, flushed, _) => self.review(*shard, *flushed),
         };
+        let written = match job {
+            Job::Flush(shard, ..) | Job::Merge(shard, ..) => Some(shard),
+            Job::Review(..) => None,
+        };
         planner.job_ended(job);
         self.plan(planner);
+        written.into_iter().for_each(|shard| self.fetch_guides(shard));
     }
 
     fn flush(&self, shard: ShardId, seq: Seq, booking: &mut Booking) -> Locked<'_> {
@@ -215,6 +220,7 @@ impl Maintenance {
             next_id: &|| self.shared.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
             block_bytes: budget.block(holds_most),
+            packs: holds_most && self.shared.levels.load().level >= Level::FIVE,
             spare_bytes: level.spare().bytes / 2,
             cancelled: &self.shared.closing,
         };

@@ -7,6 +7,7 @@
 
 mod compact;
 mod flushes;
+mod guides;
 mod jobs;
 mod loads;
 mod merges;
@@ -61,6 +62,8 @@ pub(crate) struct Maintenance {
     heap: Mutex<Heap>,
     /// The shards whose logs the first commit will have loaded.
     cold: Mutex<Vec<ShardId>>,
+    /// The same for the guides of their tables.
+    unguided: Mutex<Vec<ShardId>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -98,6 +101,7 @@ impl Maintenance {
             is_poked: AtomicBool::new(false),
             heap: Mutex::default(),
             cold: Mutex::default(),
+            unguided: Mutex::default(),
         });
         let weak = Arc::downgrade(&this);
         this.checkpointer.on_room(move || weak.upgrade().iter().for_each(Self::poke));
@@ -227,6 +231,7 @@ impl Maintenance {
 
         if !self.shared.governor.is_untouched() {
             self.warm(std::mem::take(&mut self.cold.lock()));
+            self.fetch_all_guides(std::mem::take(&mut self.unguided.lock()));
         }
         if needs_checkpoint {
             self.checkpointer.tick();
@@ -261,6 +266,7 @@ impl Maintenance {
             let review_at = Some(review_at).filter(|_| is_untouched);
             let catalog = self.shared.ledger.lock().catalog.clone();
             *self.cold.lock() = self.long_cold_logs(&catalog);
+            *self.unguided.lock() = catalog.written().map(|(shard, _)| shard).collect();
             for (shard, _) in catalog.written() {
                 let tree = self.shared.tree(shard);
                 planner.adopt(

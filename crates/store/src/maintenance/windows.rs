@@ -129,6 +129,7 @@ pub(super) mod tests {
             largest: 0,
             salt: 0,
             top: Default::default(),
+            lowest: 0,
             pins: Default::default(),
         }
     }

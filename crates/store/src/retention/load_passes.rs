@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use super::loads::{Loads, scan_of};
 use super::pass::gap;
-use super::search::{PAGE_BYTES, PAGE_KEYS};
 use super::{Retention, pattern};
 use crate::catalog::Ages;
 use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
 use crate::{Commit, Expect, Result, Scan, Seq};
+
+const PAGE_KEYS: usize = 128;
+const PAGE_BYTES: usize = 64 << 10;
 
 /// One rule, and how far it has been carried out on loaded keys.
 pub(super) struct LoadPasses {

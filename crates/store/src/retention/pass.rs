@@ -12,11 +12,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::search::{Found, Search};
+use super::search::Search;
 use super::{Retention, pattern};
 use crate::catalog::Catalog;
 use crate::ledger::Ledger;
 use crate::shared::Shared;
+use crate::tree::Found;
 use crate::{Error, Op, Scan, Seq, ShardId};
 
 /// A rule has this many passes in the length of its age, and at most one a second.
@@ -169,7 +170,7 @@ impl Passes {
     /// Goes on with the pass, and gives a shard in which it has met a due key.
     fn step_pass(&mut self, shared: &Shared, saved: &Saved) -> Option<ShardId> {
         let mut search = self.search.take().or_else(|| self.next_search(saved))?;
-        let shard = search.shard();
+        let shard = search.shard;
         match search.step(shared, self.before_seq) {
             Ok(Some(Found::Due)) => {
                 self.leave_shard(self.before_seq);
@@ -238,7 +239,7 @@ impl Passes {
 
     /// Leaves what `search` was to find to the next pass.
     fn give_up(&mut self, shared: &Shared, search: &Search, error: &Error) {
-        let (shard, group) = (search.shard(), self.group(search.shard()));
+        let (shard, group) = (search.shard, self.group(search.shard));
         tracing::warn!(shard, %error, "retention passed over a shard, and will try again");
         shared.report(error);
         self.is_incomplete = true;

@@ -203,13 +203,21 @@ pub fn entries(mut log: &[u8]) -> impl Iterator<Item = Entry<'_>> {
 
 /// The shard root that the entries in `log` lead to from `root`.
 pub fn advance(root: Root, log: &[u8]) -> Root {
+    let mut roots = [root];
+    advance_long(&mut roots, [log]);
+    roots[0]
+}
+
+/// As [`advance_all`], in bounded memory.
+pub fn advance_long<'a>(roots: &mut [Root], logs: impl IntoIterator<Item = &'a [u8]>) {
     /// Entries that are hashed together. Each takes over a hundred bytes meanwhile.
     const STEP: usize = 1024;
-    let (mut roots, mut rest) = ([root], entries(log).map(|it| (it.seq, it.ops)).peekable());
-    while rest.peek().is_some() {
-        roots::advance_all(&mut roots, [rest.by_ref().take(STEP)]);
+    let hashed = |log| entries(log).map(|entry| (entry.seq, entry.ops)).peekable();
+    let mut rests = Vec::from_iter(logs.into_iter().map(hashed));
+    let each = STEP.div_ceil(rests.len().max(1));
+    while rests.iter_mut().any(|rest| rest.peek().is_some()) {
+        roots::advance_all(roots, rests.iter_mut().map(|rest| rest.take(each)));
     }
-    roots[0]
 }
 
 /// Does [`advance`] to each of `roots` with its log. That is quicker than one at a time.

@@ -12,6 +12,7 @@ pub mod v2;
 mod v3;
 mod v4_overview;
 mod v4_shards;
+pub(crate) mod v4_tables;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,18 +3,17 @@
 //! It may also hold false ages, which release 0.4.0 took over from format 2. They are all of commits
 //! that have no line.
 
-use std::sync::Arc;
-
 use serde::Deserialize;
 
+use super::v4_tables::Run;
 use super::{Upgrade, v4_shards};
 use crate::retention::RULES_SHARD;
-use crate::tree::{self, Expiry, Run};
+use crate::tree::{self, Expiry};
 use crate::{Seq, catalog};
 
 #[derive(Deserialize)]
 pub struct TableSet {
-    runs: Arc<[Run]>,
+    runs: Vec<Run>,
     settled: Seq,
     expiry: Expiry,
 }

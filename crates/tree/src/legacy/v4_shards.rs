@@ -1,13 +1,13 @@
 //! A shard's tables in format 4, which listed the [numbers](crate::tree::Numbers) of 128 prefixes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::Deserialize;
 
 use super::Upgrade;
+use super::v4_tables::Run;
 use crate::commit::Number;
-use crate::tree::{self, Expiry, Inherited, Run};
+use crate::tree::{self, Expiry, Inherited};
 use crate::{Root, Seq, ShardId, catalog};
 
 /// A page of shards in format 3 or 4, whose `Tables` differ.
@@ -24,7 +24,7 @@ pub struct ShardState<Tables> {
 
 #[derive(Deserialize)]
 pub struct TableSet {
-    pub(super) runs: Arc<[Run]>,
+    pub(super) runs: Vec<Run>,
     pub(super) settled: Seq,
     pub(super) expiry: Expiry,
     pub(super) numbers: Option<Numbers>,
@@ -55,7 +55,7 @@ impl Upgrade<tree::TableSet> for TableSet {
     fn upgrade(self) -> tree::TableSet {
         let Self { runs, settled, expiry, numbers } = self;
         let Numbers { highest, floors, forgotten } = numbers.unwrap_or_default();
-        let keys = tree::TableSet { runs, settled, expiry, ..Default::default() };
+        let keys = tree::TableSet { runs: runs.upgrade(), settled, expiry, ..Default::default() };
         Inherited { highest, floors, forgotten, is_unlearned: true }.beside(keys)
     }
 }

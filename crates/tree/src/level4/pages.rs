@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::catalog::{Catalog, Overview, ShardPage, ShardState};
 use crate::format::serialize;
+use crate::legacy::v4_tables;
 use crate::tree::TableSet;
 
 impl Catalog {
@@ -32,6 +33,7 @@ fn shards(page: &ShardPage) -> Option<Vec<u8>> {
     let states = page.iter().map(|(shard, state)| {
         let ShardState { root, flushed_seq, flushed_root, tables, logs, .. } = state;
         let TableSet { runs, settled, expiry, numbers } = tables;
+        let runs = Vec::from_iter(runs.iter().map(v4_tables::Run::from));
         let tables = (runs, settled, expiry, numbers.in_format_4()?);
         Some((shard, (root, flushed_seq, flushed_root, tables, logs)))
     });

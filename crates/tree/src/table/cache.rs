@@ -1,13 +1,16 @@
 //! The one cache of blocks, for every table of every shard.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
+use foldhash::quality;
 use parking_lot::ReentrantMutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
+use super::doorkeeper::Doorkeeper;
 use super::frame::Location;
 use super::parts::{Cached, Part};
 use super::pins::Allowance;
@@ -25,6 +28,7 @@ type Key = (u64, u64);
 pub struct Cache {
     blocks: quick_cache::sync::Cache<Key, Cached, ByMemory, FixedState>,
     capacity: AtomicU64,
+    doorkeeper: Doorkeeper,
     pub(super) pins: Allowance,
     pub(crate) sieves: Sieves,
     /// Blocks that reads had to fetch from a file.
@@ -33,17 +37,21 @@ pub struct Cache {
     pub waiting: AtomicU32,
     /// Whether rings fetch blocks past the kernel's cache.
     pub(crate) is_direct: AtomicBool,
+    /// Whether the tables are many times what it and the kernel could cache.
+    pub(crate) is_outgrown: AtomicBool,
     /// Held by the one thread whose scan has large blocks.
     pub(super) large_turn: ReentrantMutex<()>,
 }
 
 /// How much a new item deserves to stay.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
     /// It leads reads to data, so a flood of data must not wash it out.
     Guide,
     /// It stays only if it is read again.
     Data,
+    /// The same, and in a store that has outgrown its memory it enters only then.
+    History,
 }
 
 #[derive(Clone)]
@@ -75,11 +83,13 @@ impl Cache {
         Self {
             blocks,
             capacity: capacity.into(),
+            doorkeeper: Doorkeeper::new(capacity),
             pins: Allowance::new(capacity / 4),
             sieves: Sieves::new(capacity / 16),
             misses: 0.into(),
             waiting: 0.into(),
             is_direct: false.into(),
+            is_outgrown: false.into(),
             large_turn: Default::default(),
         }
     }
@@ -88,7 +98,23 @@ impl Cache {
         P::from_cached(self.blocks.get(&key(table, location))?)
     }
 
-    /// Keeps a block that was just fetched.
+    pub(crate) fn is_outgrown(&self) -> bool {
+        self.is_outgrown.load(Ordering::Relaxed)
+    }
+
+    /// Whether guides that nobody has asked for would leave room for those that reads do ask for.
+    pub(crate) fn has_room_for_pins(&self) -> bool {
+        self.pins.left() > self.pins.used() / 4
+    }
+
+    /// Counts a block that was just fetched, and says whether to keep it.
+    pub(super) fn admits(&self, table: &TableMeta, location: Location, rank: Rank) -> bool {
+        self.misses.fetch_add(1, Ordering::Relaxed);
+        let hash = || quality::FixedState::default().hash_one(key(table, location));
+        rank != Rank::History || !self.is_outgrown() || self.doorkeeper.admits(hash())
+    }
+
+    /// Keeps one that it has admitted.
     pub(super) fn insert(
         &self,
         table: &TableMeta,
@@ -96,7 +122,6 @@ impl Cache {
         part: impl Part,
         rank: Rank,
     ) {
-        self.misses.fetch_add(1, Ordering::Relaxed);
         let key = key(table, location);
         self.blocks.insert(key, part.into_cached());
         if rank == Rank::Guide {

@@ -324,7 +324,7 @@ impl<'a> Cursor<'a> {
             Access::Once => self.read_ahead(table, location)?,
             _ => self
                 .reader
-                .part_among(table, location, Rank::Data, || self.coming(table, location))?,
+                .part_among(table, location, Rank::History, || self.coming(table, location))?,
         };
         self.data = Level { at: self.direction.start(block.len()), block };
         if self.data.block.bytes().len() <= LARGE_BLOCK || self.reader.access == Access::Once {

@@ -75,7 +75,16 @@ impl Reader<'_> {
         if self.access.is_light() && location.len > SMALL_BLOCK {
             return Err(Stop::NeedsDisk);
         }
-        let part: P = self.parse(table, location, self.fetch_among(table, location, among())?)?;
+        let mut frame = self.fetch_among(table, location, among())?;
+        // Off a ring there is no copy to save.
+        let rank = if self.access == Access::Ring { rank } else { rank.min(Rank::Data) };
+        if !self.cache.admits(table, location, rank) {
+            return self.parse(table, location, frame);
+        }
+        if self.access == Access::Ring && frame::is_plain(&frame) {
+            frame = Bytes::copy_from_slice(&frame);
+        }
+        let part: P = self.parse(table, location, frame)?;
         self.cache.insert(table, location, part.clone(), rank);
         Ok(part)
     }
@@ -119,8 +128,8 @@ impl Reader<'_> {
         let way = if self.cache.is_direct.load(Relaxed) { Way::Direct } else { Way::Buffered };
         let start = among.start.max(at.offset.saturating_sub(RING_AHEAD));
         let among = start..among.end.min(at.end() + RING_AHEAD);
-        let frame = self.files.fetch(table.name(self.shard), at.offset..at.end(), among, way);
-        Ok(frame.ok_or(Stop::NeedsDisk)?.into())
+        let name = table.name(self.shard);
+        self.files.fetch(name, at.offset..at.end(), among, way).ok_or(Stop::NeedsDisk)
     }
 
     fn file_of(&self, table: &TableMeta) -> Step<Arc<Handle>> {

@@ -14,9 +14,11 @@ mod bands;
 mod block;
 mod cache;
 mod ceilings;
+mod columns;
 mod counters;
 mod cursor;
 mod directory;
+mod doorkeeper;
 mod excerpt;
 mod fetch;
 mod forms;
@@ -98,6 +100,8 @@ pub struct TableMeta {
     pub salt: u32,
     /// Where the top of its index lies.
     pub top: Location,
+    /// No key with a value has a version below this. It is 0 if that is not known, as before format 5.
+    pub lowest: Seq,
     /// What readers hold of it in memory.
     #[serde(skip)]
     pub pins: pins::Pins,

@@ -17,6 +17,9 @@ use crate::Seq;
 /// The `seq` that wrote a key, and its value unless that deleted it.
 type Version = (Seq, Option<Bytes>);
 
+/// A table with no more partitions is a flush, through which most gets of a counter pass.
+const FEW_FILTERS: usize = 2;
+
 /// What a table has for a scan of one owner.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Listing {
@@ -90,7 +93,9 @@ impl Reader<'_> {
         }
         let index = self.index(table, &top, number, &partition)?;
         let Some(at) = self.data_location(table, &index, index.rank(key))? else { return Ok(None) };
-        self.find_in(table, &self.part_among(table, at, Rank::Data, || at.offset..at.end())?, key)
+        // A counter's neighbours are counters, which commits are about to read.
+        let rank = if sought.has_id(table) { Rank::History } else { Rank::Data };
+        self.find_in(table, &self.part_among(table, at, rank, || at.offset..at.end())?, key)
     }
 
     fn find_in(&self, table: &TableMeta, data: &Block, key: &[u8]) -> Step<Option<Version>> {
@@ -112,6 +117,23 @@ impl Reader<'_> {
             Some(_) => Listing::Keys,
             None => Listing::Nothing,
         })
+    }
+
+    /// Pins the top block of `table`. If it `is_recent`, also its directory, and its filters if they are few.
+    pub fn pin_guides(&self, table: &TableMeta, is_recent: bool) -> Step<()> {
+        let top = self.top(table)?;
+        if !is_recent {
+            return Ok(());
+        }
+        self.directory(table)?;
+        let count = Some(top.partitions.len()).filter(|&it| it <= FEW_FILTERS).unwrap_or(0);
+        for number in (0..count).rev() {
+            if let Some(partition) = self.partition(table, &top, number)? {
+                let filter = self.part(table, partition.strays(table))?;
+                table.pins.offer_filter(number, &filter, &self.cache.pins);
+            }
+        }
+        Ok(())
     }
 
     /// `None` if the table lists no owner.

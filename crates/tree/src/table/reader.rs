@@ -15,6 +15,8 @@ use crate::{Error, Seq, ShardId};
 /// A table up to this size comes from the disk whole, when it is first read.
 const SMALL_TABLE: u64 = 32 << 10;
 
+const BEFORE_TOP: u64 = 8 << 10;
+
 /// Why a read ended early.
 #[derive(Debug)]
 pub enum Stop {
@@ -133,7 +135,10 @@ impl Reader<'_> {
         if let Some(pinned) = table.pins.top() {
             return Ok(Cow::Borrowed(pinned));
         }
-        let tail = || if table.size <= SMALL_TABLE { 0 } else { table.top.offset }..table.size;
+        // A flush's directory and last filter lie just before it, and a ring has them at hand then.
+        let before = if self.access == Access::Ring { BEFORE_TOP } else { 0 };
+        let start = table.top.offset.saturating_sub(before);
+        let tail = || if table.size <= SMALL_TABLE { 0 } else { start }..table.size;
         let top = self.part_among(table, table.top, Rank::Guide, tail)?;
         if self.access != Access::Once {
             table.pins.offer_top(&top, &self.cache.pins);

@@ -74,7 +74,9 @@ fn check_blocks(reader: Reader<'_>, table: &TableMeta) -> Step<()> {
                     && prefixes.iter().all(|&it| is_listed(table, directory.as_deref(), &key, it))
                     && ceiling(partition.ceilings, forms, &key)
                         .is_none_or(|edge| edge.is_above(&key))
-                    && Record::decode(data.entry(at).1).is_some_and(|it| it.seq < table.horizon);
+                    && Record::decode(data.entry(at).1).is_some_and(|it| {
+                        it.seq < table.horizon && (it.seq >= table.lowest || it.value.is_none())
+                    });
                 if !sound {
                     return Err(reader.malformed(table));
                 }

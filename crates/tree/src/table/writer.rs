@@ -5,10 +5,11 @@ use bytes::Bytes;
 use super::bands::Backdrop;
 use super::block::{self, Builder, shared_prefix};
 use super::ceilings::Ceilings;
+use super::columns::Packer;
 use super::counters::Counters;
 use super::directory::{self, IsAboveOlder};
 use super::forms::{Forms, Prefix};
-use super::frame::{self, Location};
+use super::frame::{self, Codec, Location};
 use super::parts::{Partition, TopIndexes, encode_filter};
 use super::pins::Pins;
 use super::sieve::SieveBuilder;
@@ -17,7 +18,7 @@ use crate::commit::number_ahead;
 use crate::disk::{Files, Handle, Mode, STEP_BYTES};
 use crate::format::{Name, VERSION};
 use crate::tree::Totals;
-use crate::{Result, Root, ShardId, limits};
+use crate::{Result, Root, Seq, ShardId, limits};
 
 /// Ends every table.
 const MAGIC: &[u8; 8] = b"srtable\n";
@@ -77,6 +78,7 @@ struct Output<'a> {
     sent: u64,
     hasher: blake3::Hasher,
     plain_streak: u32,
+    packer: Option<Packer>,
 }
 
 impl<'a> Writer<'a> {
@@ -108,6 +110,7 @@ impl<'a> Writer<'a> {
             largest: 0,
             salt,
             top: Location::default(),
+            lowest: Seq::MAX,
             pins: Pins::default(),
         };
         let output = Output {
@@ -120,6 +123,7 @@ impl<'a> Writer<'a> {
             sent: 0,
             hasher: blake3::Hasher::new(),
             plain_streak: 0,
+            packer: None,
         };
         Self {
             output,
@@ -143,6 +147,11 @@ impl<'a> Writer<'a> {
             unsplit: None,
             body: Vec::new(),
         }
+    }
+
+    /// Has its data blocks [packed](super::columns), which release 0.5.0 cannot read.
+    pub fn pack(&mut self) {
+        self.output.packer = Some(Packer::new());
     }
 
     /// Whether it has reached `bytes`, or its top block is as large as one should get.
@@ -186,6 +195,7 @@ impl<'a> Writer<'a> {
         self.meta.tombstones += u64::from(record.value.is_none());
         self.meta.horizon = self.meta.horizon.max(record.seq + 1);
         if record.value.is_some() {
+            self.meta.lowest = self.meta.lowest.min(record.seq);
             self.meta.ahead = self.meta.ahead.max(number_ahead(key, record.seq));
         }
         self.meta.largest = self.meta.largest.max(size as u32);
@@ -331,9 +341,11 @@ impl Output<'_> {
     /// Moves `body` into the table.
     fn frame(&mut self, body: &mut Vec<u8>, is_data: bool) -> Result<Location> {
         let offset = self.size();
-        let try_lz4 = is_data && self.plain_streak == 0;
-        let compressed = frame::seal(body, try_lz4, self.salt, offset, &mut self.pending);
-        self.plain_streak = match try_lz4 && !compressed {
+        let tries = is_data && self.plain_streak == 0;
+        let best = self.packer.as_mut().map_or(Codec::Lz4, Codec::Columns);
+        let codec = if tries { best } else { Codec::Plain };
+        let compressed = frame::seal(body, codec, self.salt, offset, &mut self.pending);
+        self.plain_streak = match tries && !compressed {
             true => PLAIN_STREAK,
             false => self.plain_streak.saturating_sub(1),
         };

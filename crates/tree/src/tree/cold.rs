@@ -63,6 +63,32 @@ impl ColdLog {
         })
     }
 
+    /// Reads several shards' logs from their files, and hashes them side by side. It gives `None`
+    /// for one that does not lead to its roots, which [`read`](Self::read) may yet mend.
+    ///
+    /// The roots cover every byte but the entries' checksums, so those are left to the scrub.
+    pub(super) fn read_all(forest: &Forest, colds: &[&Self]) -> Vec<Option<Log>> {
+        let (mut roots, mut files) = (Vec::new(), Vec::new());
+        for cold in colds {
+            let mut start = cold.start;
+            for &(whole, end) in cold.logs.iter() {
+                roots.push(std::mem::replace(&mut start, end));
+                files.push(forest.files().read(whole).unwrap_or_default());
+            }
+        }
+        entry::advance_long(&mut roots, files.iter().map(Vec::as_slice));
+        let mut files = files.into_iter().zip(roots);
+        let log_of = |cold: &&Self| {
+            let mut log = Some(Log::default());
+            for (&(_, end), (bytes, root)) in cold.logs.iter().zip(&mut files) {
+                log.take_if(|_| root != end);
+                log.iter_mut().for_each(|log| _ = log.append(&bytes, forest.is_pooled));
+            }
+            log
+        };
+        colds.iter().map(log_of).collect()
+    }
+
     /// Another store's file passes the entries' checksums, and a flush would make it ours, so they
     /// must also lead to each log's root.
     fn read_from(

@@ -24,6 +24,9 @@ const BUFFERED_MULTIPLE: u64 = 8;
 /// Kept pages may take one part in so many of the budget, while the logs leave that.
 const PAGES_SHARE: u64 = 4;
 
+/// Past this many times the budget too, a block that is read at random is hardly ever cached.
+const OUTGROWN_MULTIPLE: u64 = 32;
+
 /// What all of a store's shards share.
 pub struct Forest {
     files: Arc<Files>,
@@ -52,6 +55,7 @@ pub struct Forest {
     strays: Mutex<Vec<Name>>,
     /// Held by the read that has [borrowed](super::loading) a log. A simulation may run one inside another.
     pub(super) borrowing: ReentrantMutex<()>,
+    pub(super) loaders: super::loading::Loaders,
 }
 
 /// One memtable's part of the budget, given back when it is dropped.
@@ -83,6 +87,7 @@ impl Forest {
             notices: Mutex::default(),
             strays: Mutex::default(),
             borrowing: ReentrantMutex::default(),
+            loaders: Default::default(),
         })
     }
 
@@ -166,6 +171,8 @@ impl Forest {
         let change = added.wrapping_sub(removed);
         let tables = self.tables.fetch_add(change, Ordering::Relaxed).wrapping_add(change);
         self.cache.is_direct.store(tables > self.most_buffered, Ordering::Relaxed);
+        let most = self.most_buffered.max(self.memory.saturating_mul(OUTGROWN_MULTIPLE));
+        self.cache.is_outgrown.store(tables > most, Ordering::Relaxed);
     }
 
     /// The store's files.

@@ -3,17 +3,41 @@
 //! A crash brings back every log that was flushed since the last checkpoint, which may be twice the
 //! budget. If the disk has no room to flush them again, a read may have nowhere to keep one.
 
-use parking_lot::ReentrantMutexGuard;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
 
 use super::forest::Charge;
 use super::memtable::{Memtable, indexed};
 use super::read::View;
-use super::{Forest, Tree};
+use super::{ColdLog, Forest, Tree};
 use crate::table::Access;
 use crate::{Result, Seq};
 
 /// A view with a log of its own. Only one thread at a time has any.
 pub(super) type Borrowed<'a> = (View<'a>, ReentrantMutexGuard<'a, ()>);
+
+/// So many logs are loaded together, in at most this share of the budget and these bytes.
+const TOGETHER: usize = 16;
+const TOGETHER_SHARE: u64 = 128;
+const TOGETHER_BYTES: u64 = 16 << 20;
+/// Fewer gain nothing, and one that hangs would hold up the others.
+const FEWEST_TOGETHER: usize = 8;
+
+/// Turns to load logs together. After a restart hundreds of threads want one.
+#[derive(Default)]
+pub(super) struct Loaders {
+    /// A simulation may run one job inside another.
+    turns: [ReentrantMutex<()>; 8],
+    next: AtomicUsize,
+}
+
+impl Loaders {
+    fn take(&self) -> ReentrantMutexGuard<'_, ()> {
+        let wait = || self.turns[self.next.fetch_add(1, Relaxed) % self.turns.len()].lock();
+        self.turns.iter().find_map(ReentrantMutex::try_lock).unwrap_or_else(wait)
+    }
+}
 
 impl Tree {
     /// Bytes of log that have yet to be read.
@@ -25,6 +49,48 @@ impl Tree {
     pub fn load(&self, forest: &Forest) -> Result<()> {
         let _loading = self.loading.lock();
         self.keep_cold(forest)
+    }
+
+    /// Loads the logs of those `trees` that the budget has room for, and that no other thread is
+    /// loading. To hash many side by side takes a quarter of the time. What fails stays cold.
+    /// It says false if there were too few to try.
+    pub fn load_together<'t>(forest: &Forest, trees: impl IntoIterator<Item = &'t Tree>) -> bool {
+        let most = (forest.memory() / TOGETHER_SHARE).min(TOGETHER_BYTES);
+        let mut trees = Vec::from_iter(trees.into_iter().map(|it| (it.cold_bytes(), it)));
+        trees.retain(|(bytes, _)| (1..=most).contains(bytes));
+        // Chains of one length keep all the lanes busy.
+        trees.sort_unstable_by_key(|&(bytes, tree)| (bytes, tree.shard));
+        trees.dedup_by_key(|(_, tree)| tree.shard);
+        if trees.len() < FEWEST_TOGETHER {
+            return false;
+        }
+        let _turn = forest.loaders.take();
+        let mut trees = trees.into_iter().peekable();
+        while trees.peek().is_some() {
+            let (mut some, mut total) = (Vec::new(), 0);
+            while let Some((bytes, tree)) =
+                trees.next_if(|it| some.len() < TOGETHER && total + it.0 <= most)
+            {
+                let Some(loading) = tree.loading.try_lock() else { continue };
+                let state = tree.state.read();
+                if let Some(cold) = state.cold.clone() {
+                    some.push((tree, cold, loading));
+                    total += bytes;
+                }
+            }
+            let Some((first, ..)) = some.first() else { continue };
+            // The files' bytes, and the logs that are made of them.
+            let mut room = Charge::default();
+            room.set(forest, first.shard, 2 * total);
+            if !forest.has_room_for_logs() {
+                break;
+            }
+            let colds = Vec::from_iter(some.iter().map(|it| &it.1));
+            for (log, (tree, ..)) in ColdLog::read_all(forest, &colds).into_iter().zip(&some) {
+                log.into_iter().for_each(|log| tree.keep(forest, Memtable::loaded(log)));
+            }
+        }
+        true
     }
 
     /// Loads its log, and readies it for scans if the store is being read, with a `pause` between slices.
@@ -100,13 +166,16 @@ impl Tree {
 
     /// The caller holds `loading`, as for [`read_cold`](Self::read_cold).
     fn keep_cold(&self, forest: &Forest) -> Result<()> {
-        if let Some(earlier) = self.read_cold(forest)? {
-            let mut state = self.state.write();
-            if state.cold.take().is_some() {
-                state.memtable.write().prepend(forest, self.shard, earlier);
-            }
-        }
+        self.read_cold(forest)?.into_iter().for_each(|earlier| self.keep(forest, earlier));
         Ok(())
+    }
+
+    /// The caller has held `loading` since before it read the cold log.
+    fn keep(&self, forest: &Forest, earlier: Memtable) {
+        let mut state = self.state.write();
+        if state.cold.take().is_some() {
+            state.memtable.write().prepend(forest, self.shard, earlier);
+        }
     }
 
     fn read_cold(&self, forest: &Forest) -> Result<Option<Memtable>> {

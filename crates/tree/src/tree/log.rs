@@ -24,6 +24,8 @@ pub(super) struct Log {
     open: Vec<u8>,
     last_seq: Seq,
     numbers: numbers::Bound,
+    /// Whether a put may have a version below its commit's.
+    has_earlier_versions: bool,
     /// Bytes that the sealed chunks take.
     sealed_bytes: usize,
     sealed: Vec<Bytes>,
@@ -109,6 +111,12 @@ impl Log {
         self.numbers
     }
 
+    /// None of its puts has a version below this.
+    pub fn lowest_version(&self) -> Seq {
+        let first = || entry::entries(self.chunk(0)).next().map_or(Seq::MAX, |entry| entry.seq);
+        if self.has_earlier_versions { 0 } else { first() }
+    }
+
     pub fn memory(&self) -> usize {
         self.sealed_bytes + self.open.capacity() + self.sealed.capacity() * size_of::<Bytes>()
     }
@@ -140,8 +148,10 @@ impl Log {
             self.last_seq = entry.seq;
             for op in entry.decoded() {
                 ops += 1;
-                if let LoggedOp::DeleteRange { .. } = op {
-                    self.range_deletes.push(entry.seq);
+                match op {
+                    LoggedOp::DeleteRange { .. } => self.range_deletes.push(entry.seq),
+                    LoggedOp::Put { version: Some(_), .. } => self.has_earlier_versions = true,
+                    _ => {}
                 }
                 self.numbers.take(op, entry.seq, is_pooled);
             }
@@ -192,7 +202,9 @@ impl Log {
             self.range_deletes.iter().copied().filter(|it| seqs.contains(it)).collect();
         let numbers =
             Some(self.numbers).filter(|it| it.last_seq >= *seqs.start()).unwrap_or_default();
-        Log { last_seq: last.map_or(0, |entry| entry.seq), numbers, range_deletes, ..log }
+        let (last_seq, has_earlier_versions) =
+            (last.map_or(0, |entry| entry.seq), self.has_earlier_versions);
+        Log { last_seq, numbers, has_earlier_versions, range_deletes, ..log }
     }
 
     fn push(&mut self, chunk: Bytes) {
@@ -211,6 +223,7 @@ impl Log {
         self.range_deletes.extend(later.range_deletes);
         self.last_seq = self.last_seq.max(later.last_seq);
         self.numbers.extend(later.numbers);
+        self.has_earlier_versions |= later.has_earlier_versions;
     }
 
     fn chunk(&self, at: usize) -> &[u8] {

@@ -23,6 +23,8 @@ pub struct Output<'a> {
     pub table_bytes: u64,
     /// The size at which a data block ends.
     pub block_bytes: usize,
+    /// Whether to pack data blocks for size, at some cost to reads. Release 0.5.0 cannot read those.
+    pub packs: bool,
     /// What a flush may write beyond its own log, to merge the tables of numbers.
     pub spare_bytes: u64,
     /// Hears of the bytes of each stretch of work, so that its caller can pace it.
@@ -88,6 +90,9 @@ impl Output<'_> {
             input.is_above_older,
             sieve,
         );
+        if self.packs {
+            writer.pack();
+        }
         let written = self.fill(&mut writer, input, span).map_err(Error::from);
         let written = written.and_then(|end| {
             let table = writer.finish(&end)?;

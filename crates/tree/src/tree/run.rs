@@ -23,6 +23,8 @@ pub struct Run {
     has_stretches: bool,
     /// The highest of its tables'.
     deletes_below: Seq,
+    /// The lowest of its tables'.
+    lowest: Seq,
 }
 
 type Stored = (Seq, Arc<[TableMeta]>);
@@ -109,6 +111,7 @@ impl Run {
             sieve,
             has_stretches,
             deletes_below,
+            lowest: tables.iter().map(|table| table.lowest).min().unwrap_or(Seq::MAX),
             tables,
         }
     }
@@ -116,6 +119,11 @@ impl Run {
     /// Whether an earlier release wrote it.
     pub fn is_legacy(&self) -> bool {
         self.tables.first().is_some_and(|table| table.outline.is_none())
+    }
+
+    /// None of its values has a version below this.
+    pub(super) fn lowest(&self) -> Seq {
+        self.lowest
     }
 
     pub(super) fn sketch(&self) -> Option<&Sketch> {

@@ -1,17 +1,19 @@
 //! Scans.
 
+use parking_lot::RwLockReadGuard;
+
 use super::copies::Copies;
 use super::cover::Cover;
 use super::expiry::Floors;
 use super::gaps::{self, Gap, WORTH_A_JUMP};
+use super::memtable::Memtable;
 use super::merged::{Merged, Waiting};
 use super::prefetch::prefetched_tables;
 use super::read::View;
 use super::recall::Question;
 use super::run::Run;
-use super::{Forest, Lookup, Reach, Tree};
 use crate::table::{Direction, Edge, Excerpt, Span, Step, Stop};
-use crate::{Item, Page, Result, Scan, Seq};
+use crate::{Item, Page, Scan, Seq};
 
 /// A walk that must be quick gives up at this many deleted keys in a row.
 const QUICK_DEAD_KEYS: u64 = 2048;
@@ -28,43 +30,6 @@ struct Walk {
     gaps: Vec<Gap>,
     /// How many of the runs it had no need to read.
     spared: usize,
-}
-
-impl Tree {
-    /// A scan that may leave out the keys whose versions are below `from`, and so reads no older run.
-    pub fn scan_newer(
-        &self,
-        forest: &Forest,
-        scan: &Scan,
-        from: Seq,
-        at: Seq,
-    ) -> Result<Lookup<Page>> {
-        self.read(forest, at, Reach::Disk, |view| {
-            let runs = view.tables.runs();
-            let newer = &runs[..runs.partition_point(|run| run.seq >= from)];
-            Ok(view.walk(scan, at, newer, None)?.page)
-        })
-    }
-
-    /// Whether one page of the oldest run with versions of `from` or more has a live key that is
-    /// `wanted`. That takes a few blocks, where a scan takes some of every run.
-    pub fn has_early(
-        &self,
-        forest: &Forest,
-        scan: &Scan,
-        (from, at): (Seq, Seq),
-        wanted: impl Fn(&Item) -> bool,
-    ) -> Result<Lookup<bool>> {
-        self.read(forest, at, Reach::Disk, |view| {
-            let runs = view.tables.runs();
-            let [_, .., oldest] = &runs[..runs.partition_point(|run| run.seq >= from)] else {
-                return Ok(false);
-            };
-            let page = view.walk(scan, at, std::slice::from_ref(oldest), None)?.page;
-            let Some(item) = page.entries.into_iter().find(&wanted) else { return Ok(false) };
-            Ok(view.get(&item.key, at)?.is_some_and(|live| live.version == item.version))
-        })
-    }
 }
 
 impl View<'_> {
@@ -130,6 +95,21 @@ impl View<'_> {
         }
     }
 
+    /// What the log and `runs` hide of `span`. It unlocks the log before it reads a table.
+    pub fn cover<'a>(
+        &'a self,
+        memtable: RwLockReadGuard<'_, Memtable>,
+        at: Seq,
+        runs: &'a [Run],
+        span: &Span,
+    ) -> Step<Cover<'a>> {
+        let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(span, at));
+        let logged = memtable.index().map(|index| index.floors.clone()).unwrap_or_default();
+        let floors = Floors { flushed: self.tables.expiry.clone(), logged: (logged, at) };
+        drop(memtable);
+        Ok(Cover::within(self.reader, layers, runs, span)?.with(floors))
+    }
+
     fn walk(&self, scan: &Scan, at: Seq, runs: &[Run], under: Option<&Excerpt>) -> Step<Walk> {
         let end = scan.end.clone().map_or(Edge::End, Edge::Before);
         let span = Span { start: Edge::Before(scan.start.clone()), end };
@@ -142,13 +122,8 @@ impl View<'_> {
         self.reader.cache.sieves.note_scan(prefix);
         runs.iter().for_each(|run| run.prefetch_any(prefix));
         let memtable = self.indexed(at)?;
-        let layers = memtable.index().map_or(Vec::new(), |index| index.deletes.touching(&span, at));
         let known = memtable.index().and_then(|index| index.gaps.list());
-        let logged = memtable.index().map(|index| index.floors.clone()).unwrap_or_default();
-        let floors = Floors { flushed: self.tables.expiry.clone(), logged: (logged, at) };
-        drop(memtable);
-
-        let cover = Cover::within(self.reader, layers, runs, &span)?.with(floors);
+        let cover = self.cover(memtable, at, runs, &span)?;
         let log = vec![self.log_cursor(at, &span, direction, scan.limit)];
         let mut keys = match Waiting::new(self.reader, runs, &span, direction, scan.limit) {
             Some(mut waiting) => {

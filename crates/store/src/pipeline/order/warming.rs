@@ -14,7 +14,7 @@ use crate::env::Pool;
 use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Request, Stop, Stored};
 use crate::shared::Shared;
-use crate::tree::Reach;
+use crate::tree::{Reach, Tree};
 use crate::{Seq, ShardId};
 
 /// The errands that share a thread, and whose requests reach the disk together.
@@ -52,6 +52,10 @@ impl Sequencer {
 }
 
 impl Errand {
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.keys.iter().map(|it| it.0).chain(self.prefixes.iter().map(|it| it.0))
+    }
+
     /// The order stage meets any error again, and answers with it.
     fn run(&self, trees: &mut TreeReader<'_>) {
         let _ = self.read_keys(trees);
@@ -89,14 +93,28 @@ impl Pipeline {
     }
 
     fn run_together(self: &Arc<Self>, errands: Vec<Errand>) {
+        let mut left = self.run_on_ring(errands);
+        // After a restart nearly all of them need their shards' logs.
+        let shards = Vec::from_iter(left.iter().flat_map(Errand::shards));
+        let trees = shards.iter().map(|&shard| self.shared.tree(shard));
+        if Tree::load_together(&self.shared.forest, trees) {
+            left = self.run_on_ring(left);
+        }
+        left.into_iter().for_each(|errand| self.run_alone(errand));
+    }
+
+    /// Gives back the errands that a ring cannot do.
+    fn run_on_ring(self: &Arc<Self>, errands: Vec<Errand>) -> Vec<Errand> {
         let reads = errands.into_iter().map(|errand| {
             let shared = self.shared.clone();
             move || (errand.try_on_ring(&shared), errand)
         });
+        let mut left = Vec::new();
         self.shared.files.run_on_ring(reads, |(is_done, errand)| match is_done {
             true => self.end_errand(&errand),
-            false => self.run_alone(errand),
+            false => left.push(errand),
         });
+        left
     }
 
     /// For one that may take long, as when a shard's log must first be loaded.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::loads::Loads;
-use crate::legacy::{Absent, Upgrade, Versioned, take, v1, v3, v4_shards};
+use crate::legacy::{Absent, Upgrade, Versioned, take, v1, v3, v4_shards, v4_tables};
 use crate::table::{self, Bands, Location, Span};
 use crate::tree::{self, expiry};
 use crate::{Root, Seq, ShardId, catalog};
@@ -98,6 +98,7 @@ impl Versioned for tree::TableSet {
 impl Upgrade<tree::TableSet> for TableSet {
     fn upgrade(self) -> tree::TableSet {
         let runs = self.runs.into_iter().map(|(seq, tables)| tree::Run::new(seq, tables.upgrade()));
+        let runs = runs.map(|run| v4_tables::Run::from(&run));
         let expiry = expiry::Expiry(self.expiry.map(|it| Arc::new(it.upgrade())));
         v4_shards::TableSet { runs: runs.collect(), settled: self.settled, expiry, numbers: None }
             .upgrade()
@@ -165,6 +166,7 @@ impl Upgrade<table::TableMeta> for TableMeta {
             largest: self.largest,
             salt: self.salt,
             top: self.top,
+            lowest: 0,
             pins: Default::default(),
         }
     }

@@ -3,6 +3,7 @@
 mod conversations;
 mod erasure;
 mod indexing;
+mod large;
 mod numbers;
 mod pages;
 mod scans;
@@ -168,6 +169,7 @@ impl Rig {
             next_id: &|| self.ids.replace(self.ids.get() + 1),
             table_bytes: self.table_bytes,
             block_bytes: self.block_bytes,
+            packs: self.ids.get().is_multiple_of(2),
             spare_bytes: u64::MAX,
             pause: &|_| {},
             wrote: &|_| Ok(()),
@@ -249,6 +251,7 @@ impl Rig {
                 let (start, end) = (key(start), end.map(key));
                 self.scans.push(Scan { start, end, reverse, limit, ..Scan::all(SHARD) });
                 self.check(self.scans[self.scans.len() - 1].clone(), self.back(age));
+                self.check_oldest(&self.scans[self.scans.len() - 1].start, self.back(age));
             }
             Action::ReadAgain { which, age } => {
                 let scans = self.scans.iter().rev().skip(which).take(8);
@@ -317,6 +320,29 @@ impl Rig {
             let got = self.tree.scan(&self.forest, &scan, at, reach).unwrap();
             if (reach, &got) != (Reach::Memory, &Lookup::NeedsDisk) {
                 assert_eq!(got, page);
+            }
+        }
+    }
+
+    /// Runs a search for old keys to its end.
+    fn oldest(&self, prefix: &[u8], seqs: [Seq; 3], kind: &dyn Fn(&[u8]) -> bool) -> Result<Found> {
+        let [from, below, at] = seqs;
+        let mut search = Oldest::new(prefix, from, at);
+        let step = || self.tree.seek_oldest(&self.forest, &mut search, kind, (below, at));
+        std::iter::repeat_with(step).find_map(Result::transpose).expect("it has no end")
+    }
+
+    /// Checks searches among the keys that are as long as `like`, and begin as it does.
+    fn check_oldest(&self, like: &[u8], at: Seq) {
+        let prefix = &like[..like.len().min(24 + at as usize % 3)];
+        let kind = |key: &[u8]| key.len() == like.len();
+        let live = self.history[at as usize].0.iter();
+        let versions = live.filter(|it| it.0.starts_with(prefix) && kind(it.0));
+        let lowest = versions.map(|it| it.1.version).fold(at + 1, Seq::min);
+        for (from, below) in [(1, lowest / 2), (1, lowest), (lowest, lowest + 1), (1, at + 1)] {
+            match self.oldest(prefix, [from, below.min(at + 1), at], &kind).unwrap() {
+                Found::Due => assert!(lowest < below),
+                Found::NoneBelow(bound) => assert!((below.min(at + 1)..=lowest).contains(&bound)),
             }
         }
     }

@@ -60,17 +60,21 @@ fn history_of(len: usize) -> Rig {
 }
 
 #[test]
-fn an_early_key_is_found_in_one_run_and_only_while_it_is_live() {
+fn a_search_for_old_keys_reads_no_younger_run_and_finds_only_live_ones() {
     let mut rig = history();
-    let has_early = |rig: &Rig, from, number| {
-        let wanted = |item: &crate::Item| item.key == key(number);
-        rig.tree.has_early(&rig.forest, &Scan::all(SHARD), (from, rig.last()), wanted).unwrap()
+    let search = |rig: &Rig, from, below, number| {
+        rig.oldest(b"", [from, below, rig.last()], &|it| it == key(number))
     };
-    let found = [(1, 100), (1, 1), (1, 200), (2, 200)].map(|it| has_early(&rig, it.0, it.1));
-    assert_eq!(found, [true, false, false, true].map(Lookup::Found));
+    let found = [(1, 2, 100), (1, 2, 1), (1, 2, 200), (1, 3, 200), (2, 4, 100)]
+        .map(|(from, below, number)| search(&rig, from, below, number).unwrap());
+    let (due, none_below) = (Found::Due, Found::NoneBelow);
+    assert_eq!(found, [due, none_below(2), none_below(2), due, none_below(4)]);
+    assert!(with_oldest_broken(&rig, || search(&rig, 1, 2, 100).is_err()));
+    assert!(with_oldest_broken(&rig, || search(&rig, 1, 1, 100).unwrap() == none_below(1)));
     rig.commit(&[Change::Delete { keys: 100..101 }]);
+    assert_eq!(search(&rig, 1, 2, 100).unwrap(), none_below(2));
     rig.flush(rig.last());
-    assert_eq!(has_early(&rig, 1, 100), Lookup::Found(false));
+    assert_eq!(search(&rig, 1, 2, 100).unwrap(), none_below(2));
 }
 
 /// Checks a scan of the latest `limit` in [`history`], and says whether it needs the oldest table.
