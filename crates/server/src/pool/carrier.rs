@@ -1,10 +1,11 @@
 //! Carries the calls of many couriers at once.
 //!
 //! All of a node's couriers run in one task. The calls that they make to one store in one turn of that
-//! task go as one, and commits keep their order. That only saves work: each delivery is conditional on
+//! task, or while the last is on its way, go as one, and commits keep their order. That only saves work: each delivery is conditional on
 //! the one before, so they are as safe in any order.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use shardroot_groups::fleet::{Ask, Call, Carry, Reply};
 use shardroot_groups::{Fault, Fleet, Result, records};
 use shardroot_store::observer::Origin;
-use shardroot_store::{Read, Reads};
+use shardroot_store::{Answer as Found, Reads};
 use tokio::sync::oneshot;
 
 use super::links::Links;
@@ -24,9 +25,11 @@ pub(super) struct Carrier {
     links: Links,
     /// Those that have yet to leave. The call that began each will send it.
     loads: Mutex<HashMap<Route, Vec<Load>>>,
+    /// Held while a route's loads are on their way.
+    turns: Mutex<HashMap<Route, Arc<tokio::sync::Mutex<()>>>>,
 }
 
-/// A partition, its store, and whether the calls are commits. Otherwise they are gets.
+/// A partition, its store, and whether the calls are commits. Otherwise they are reads.
 type Route = (u32, Origin, bool);
 type Answer = Result<(Origin, Reply)>;
 
@@ -39,7 +42,7 @@ struct Load {
 
 impl Carrier {
     pub fn new(links: Links) -> Self {
-        Self { links, loads: Mutex::default() }
+        Self { links, loads: Mutex::default(), turns: Mutex::default() }
     }
 
     /// Adds `ask` to the last load of `route`. It says whether that route had none.
@@ -59,22 +62,20 @@ impl Carrier {
 
     async fn send(&self, (partition, origin, is_commit): Route, Load { asks, callers, .. }: Load) {
         let call = |ask| self.links.call(partition, Call { origin: Some(origin), ask });
-        let answers = match asks.len() {
-            1 => None,
+        let mut answers = match asks.len() {
+            1 => Vec::new(),
             _ => part(&asks, call(join(&asks, is_commit)).await),
-        };
-        match answers {
-            Some(answers) => callers.into_iter().zip(answers).for_each(|(to, it)| _ = to.send(it)),
-            None if is_commit => {
-                for (ask, caller) in asks.into_iter().zip(callers) {
-                    caller.send(call(ask).await).ok();
-                }
-            }
-            None => {
-                let alone = async |(ask, to): (_, oneshot::Sender<_>)| to.send(call(ask).await);
-                join_all(asks.into_iter().zip(callers).map(alone)).await;
+        }
+        .into_iter();
+        let mut alone = Vec::new();
+        for (ask, caller) in asks.into_iter().zip(callers) {
+            match answers.next().flatten() {
+                Some(answer) => _ = caller.send(answer),
+                None if is_commit => _ = caller.send(call(ask).await),
+                None => alone.push(async move { caller.send(call(ask).await) }),
             }
         }
+        join_all(alone).await;
     }
 }
 
@@ -83,54 +84,51 @@ fn join(asks: &[Ask], is_commit: bool) -> Ask {
     for ask in asks.iter().cloned() {
         match ask {
             Ask::Commit { conditions, ops, .. } => commits.push((conditions, ops)),
-            Ask::Read(gets) => reads.extend(gets),
+            Ask::Read(more) => reads.extend(more),
             _ => unreachable!("no other is added to a load"),
         }
     }
     if is_commit { Ask::Commits(commits) } else { Ask::Read(reads) }
 }
 
-/// The answer to each of `asks`, unless each must be asked alone: a node of 0.5.0 takes one commit in a
-/// call, and one get may have met damage that the others do not need.
-fn part(asks: &[Ask], joined: Answer) -> Option<Vec<Answer>> {
+/// The answers to the first of `asks`. One with none must be asked alone: a node of 0.5.0 takes one commit
+/// in a call, one read may have met damage that the others do not need, and scans share a limit of bytes.
+fn part(asks: &[Ask], joined: Answer) -> Vec<Option<Answer>> {
     match joined {
-        Ok((origin, Reply::Commits(outcomes))) => {
-            Some(outcomes.into_iter().map(|it| Ok((origin, Reply::Commit(it?)))).collect())
-        }
+        Ok((origin, Reply::Commits(outcomes))) => outcomes
+            .into_iter()
+            .map(|it| Some(it.map(|seq| (origin, Reply::Commit(seq)))))
+            .collect(),
         Ok((origin, Reply::Read(Reads { head, answers }))) => {
             let mut answers = answers.into_iter();
+            let is_cut = |it: &Found| matches!(it, Found::Page(page) if page.cursor.is_some());
             let share = |ask: &Ask| {
-                let Ask::Read(gets) = ask else { return None };
-                let answers = Vec::from_iter(answers.by_ref().take(gets.len()));
-                let is_whole = answers.len() == gets.len();
+                let Ask::Read(reads) = ask else { return None };
+                let answers = Vec::from_iter(answers.by_ref().take(reads.len()));
+                let is_whole = answers.len() == reads.len() && !answers.iter().any(is_cut);
                 is_whole.then(|| Ok((origin, Reply::Read(Reads { head, answers }))))
             };
             asks.iter().map(share).collect()
         }
-        Err(fault @ (Fault::Unavailable(_) | Fault::Changed(_)))
-            if matches!(asks[0], Ask::Commit { .. }) =>
-        {
-            Some(vec![Err(fault); asks.len()])
+        Err(fault @ (Fault::Unavailable(_) | Fault::Changed(_))) if asks[0].writes() => {
+            vec![Some(Err(fault)); asks.len()]
         }
-        _ => None,
+        _ => Vec::new(),
     }
 }
 
 impl Fleet for Carrier {
     async fn call(&self, partition: u32, call: Call) -> Answer {
-        // Scans share one limit of bytes, so one could cut another short.
         let route = match (&call.ask, call.origin) {
             (Ask::Commit { carry: Carry::Nothing, .. }, Some(origin)) => (partition, origin, true),
-            (Ask::Read(reads), Some(origin))
-                if reads.iter().all(|it| matches!(it, Read::Get { .. })) =>
-            {
-                (partition, origin, false)
-            }
+            (Ask::Read(_), Some(origin)) => (partition, origin, false),
             _ => return self.links.call(partition, call).await,
         };
         let (caller, answer) = oneshot::channel();
         if self.add(route, call.ask, caller) {
             tokio::task::yield_now().await;
+            let turn = self.turns.lock().entry(route).or_default().clone();
+            let _turn = turn.lock().await;
             let loads = self.loads.lock().remove(&route).expect("only this call takes them");
             for load in loads {
                 self.send(route, load).await;

@@ -145,6 +145,31 @@ fn a_letter_is_set_aside_though_no_number_is_left() {
 }
 
 #[test]
+fn a_backlog_keeps_its_order_around_letters_that_cannot_apply() {
+    let (pool, from, to) = two_groups();
+    pool.last(&format!("put --group={to} text x"));
+    pool.kill(1);
+    let is_sound = |n: &u32| n % 97 != 5 && !(300..320).contains(n);
+    let letter = |n| {
+        let ops = [
+            json!({"op": "append", "prefix": "m/", "value": format!("{n}")}),
+            json!({"op": "add", "key": if is_sound(&n) { "n" } else { "text" }, "by": 1}),
+        ];
+        json!({"group": from, "ops": [], "send": [{"group": to, "ops": ops}]})
+    };
+    pool.apply(&Vec::from_iter((0..700).map(letter)));
+    let _receiver = pool.cluster.restart(1);
+    let sound = Vec::from_iter((0..700).filter(is_sound).map(|n| json!(n.to_string())));
+    pool.counts(&to, "n", &sound.len().to_string());
+    let values = |prefix: &str| {
+        let page = pool.last(&format!("scan --group={to} --prefix={prefix} --limit=1000"));
+        Vec::from_iter(page["entries"].as_array().unwrap().iter().map(|it| it["value"].clone()))
+    };
+    assert_eq!(values("m/"), sound);
+    assert_eq!(values("undelivered/").len(), 700 - sound.len());
+}
+
+#[test]
 fn an_erasure_and_a_purge_fail_while_letters_wait() {
     let (pool, from, to) = two_groups();
     pool.kill(1);
