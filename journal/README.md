@@ -104,6 +104,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [failover](failover.md) | Closed connections as evidence, patience that follows the link, and warm heirs |
 | [sick-leaders](sick-leaders.md) | Telling a sick leader from a busy one, and where leaders belong |
 | [catalogue](catalogue.md) | Elections that an old disk could win, and whom they ask |
+| [double-faults](double-faults.md) | Which two faults heal with no person, and why the rest cannot |
 | [notes](notes.md) | Noting each partition's position, so that an old disk shows |
 | [replication-speed](replication-speed.md) | Making three copies fast |
 | [catching-up](catching-up.md) | The pace of a replay or a fetch, and what it costs commits and reads |

@@ -251,6 +251,8 @@ A partition settles that with the catalogue's list, and the catalogue has none t
 A second reader found a way out where data nodes have machines of their own. A witness has the same doubt only if its own disks are empty too, so whole partitions could vouch for the catalogue's members, if each change of those waited for them.
 It accepts the wait where all share the same three machines.
 
+That was wrong: the catalogue can be [its own witness](double-faults.md#the-catalogue-as-its-own-witness).
+
 ## A revival that every store has lost
 
 Each revival's `seq` is saved in the catalogue and in every partition first. If all of them are then restored from earlier backups, their bytes are those of a run with no such revival, so the next cannot be made to pass it.

@@ -41,6 +41,28 @@ The way between the followers is the only one that the leader's sickness cannot 
   Clients waited for TCP's timer of 200 ms all the same. The handover took 5 s. So the kernel's count of repeated packets is now weighed too, in an account of its own, which noisy cores cannot hide.
 - **"A complaint is enough."** By reasoning: after a pause of the whole partition, the complaints that queued meanwhile would arrive together, at a leader that has had no commits. They must now go on for 400 ms.
 
+## Figures
+
+`testing/stress/sick_nodes.py`, with a release build on a 32-core machine, on a memory file system with 1 ms syncs. Three runs, with both rates at once on cores of their own. In the third the host withheld 269 core-seconds, so it measured the machine.
+*Back* is the number of whole seconds before three in a row have the commits' p99 within twice the usual.
+
+| Fault on the leader | Longest wait at 5,000/s, ms | Back, s | Longest wait at 25,000/s, ms | Back, s |
+|---|---|---|---|---|
+| It is killed | 120, 95, 111 | 1, 1, 1 | 266, 266, 330 | 1, 1, 1 |
+| Pauses | 330, 218, 218 | 3, 3, 3 | 561, 440, 532 | Over 7, 3, 3 |
+| Twelve busy loops a core | 348, 126, 594 | Over 7, 2, 6 | 1,696, 1,130, failures | 5, 3, over 7 |
+| Its disk stalls | 614, 481, 856 | 6, 3, 5 | 913, 799, 1,319 | Over 7, 7, no handover |
+| 5% loss | 248, 258, 403 | 5, 3, 2 | 602, 412, 1,004 | 3, 5, over 7 |
+| No client reaches it | 1,507, 1,491, 1,507 | 4, 2, 2 | 1,548, 1,507, 1,540 | 4, over 7, over 7 |
+| A flood, and no fault | | | No handover in any | |
+
+**The aim of 3 s was met in 9 of those 15 trials at 5,000/s, and in 4 at 25,000/s.** Every other trial but one had exactly one election. In the first two runs at 25,000/s the p99 was back to tens of milliseconds by the third to fifth second.
+The long figures are seconds after that which pass twice a usual 5 to 8 ms, as they also do after a kill. That was not traced. At 25,000/s reads were shed while a leader was starved or out of reach.
+
+In the simulation, over 20 seeds, a handover came after at most 2.2 s for pauses, 1.4 for starvation, 2.4 for stalls, 2.1 for loss and 1.0 for clients. Two seeds of an hour's noise had none.
+
+With copies 40 ms apart, a read's median is now 50 to 55 ms beside a commit's 49. Under 0.5.0 it was twice a commit's, since a round of heartbeats waited for the last. They now overlap after 2 ms.
+
 ## Zones
 
 Each node works out its partition's zone from the map: the zones in turn, by the partition's number, or the one in its `--lead-in`. So nothing new is stored, and no controller is needed.

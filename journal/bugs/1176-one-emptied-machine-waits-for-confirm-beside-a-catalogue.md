@@ -1,6 +1,6 @@
 # 1176. One emptied machine waits for confirm beside a catalogue
 
-Status: open
+Status: fixed
 Found by: the tester of the tables and growth
 
 **Promise.** P157. operations.md lets the catalogue's nodes "share machines with others". This was a lead in leads.md, and is close to the admitted K39, so it may count as known.
@@ -11,8 +11,8 @@ Found by: the tester of the tables and growth
 
 **Cause, by reading.** The catalogue's own election is doubtful, and it has no catalogue to ask (`catalogue::find`, crates/server/src/cluster/catalogue.rs).
 
-**Not changed.** [The wait is needed](../limits.md#the-catalogues-own-doubtful-election) as long as the catalogue's nodes are all that it asks.
-The data nodes' maps could witness its members, but nothing makes a change of those wait until a map has it. That would be a second catalogue, and was not built.
-Nor would it end the script's case, where the only partition has an empty disk too, and so has the same doubt. It would also make the mending of a catalogue wait for a partition whose lease may need that catalogue.
+**Fix.** The catalogue is [its own witness](../double-faults.md#the-catalogue-as-its-own-witness). An earlier entry here called the wait needed. It is, unless removals keep a promise.
 
-Expected to fail: stuck/one-emptied-machine-waits-for-confirm-beside-a-catalogue
+**Test.** `it_heals_a_restart_of_all_in_which_a_machine_loses_both_its_disks` on real processes, `own_witness.rs` and a storm in the simulation, and `three_voters_are_their_own_witness_while_only_the_last_to_leave_may_have_an_old_log` in the model.
+
+**Cost.** After a dead node of the catalogue has been replaced, the removal of the next waits for `--off`. A catalogue that was recovered, or had a node replaced before level 5, still needs `cluster confirm`.

@@ -1,6 +1,6 @@
 # 1248. A late call costs a stopping node its last answers
 
-Status: open
+Status: fixed
 Found by: the fixer of bug 1208, who read h2 for every way to a `PROTOCOL_ERROR` that `testing/protocol` had met twice
 
 **How it shows.** A node gets SIGTERM. A caller opens a call just behind its answer to the node's last ping, and widens that call's window. The node closes the connection with `GOAWAY PROTOCOL_ERROR`, and its open calls get no answers.
@@ -12,8 +12,8 @@ No data is lost. 0.4.0 does the same, so bug 198's fix is not the cause. The con
 
 **Wrong guess.** That grpcio resets a call before its `HEADERS`. A tap saw no frame out of order in over 30,000 calls with short deadlines, beside cancellations, pauses and a slow link.
 
-**No fix was tried,** for lack of time. `net/paced.rs` could hide those frames from h2, but would have to hold back a header that comes in parts, and know h2's last call.
+**Fix.** `net/paced.rs` notes the last call that was opened before the answer to h2's last ping. It gives each later call's `WINDOW_UPDATE` an unknown kind, which h2 must ignore. For that it holds back a header that comes in parts.
 
-Known issue: A call that begins just as a node stops can close its connection with `PROTOCOL_ERROR`. The connection's other calls then get no answers, as after a crash.
+**Test.** The script, and `only_a_late_calls_window_is_hidden_however_the_bytes_are_cut`.
 
-Expected to fail: promise/late-call-costs-a-stopping-node-its-last-answers
+**Cost.** It rests on h2's payload for that ping, and h2's version is already exact. The frames' headers were read there before. It was not timed.

@@ -10,6 +10,7 @@ use shardroot_store::Bytes;
 
 use crate::driver::News;
 use crate::log::Position;
+use crate::membership::Membership;
 use crate::sides::{Lineage, Side};
 use crate::{Input, Internal, Member, NodeId, era};
 
@@ -54,10 +55,28 @@ impl VoterList {
         Self { voters: vec![member], ..Self::default() }
     }
 
+    /// The list of a [relief](crate::election::relief) by the first of `voters`, whose log ends at `last`.
+    /// That need not be saved. It ranks above every leader's list of the same term.
+    pub(crate) fn of_relief(last: Position, voters: Vec<Member>, members: &Membership) -> Self {
+        let (removed, lineage) = (members.removed.clone(), members.lineage.clone());
+        Self { saved: last, serial: u64::MAX, voters, removed, lineage }
+    }
+
+    pub(crate) fn is_relief(&self) -> bool {
+        self.serial == u64::MAX
+    }
+
     /// Whether it takes the place of `other`: it is a later one of the same history, or that of a
     /// recovery which has ended the other's.
     pub fn outranks(&self, other: &Self) -> bool {
-        (self.saved.term, self.serial) > (other.saved.term, other.serial)
+        let rank = |list: &Self| {
+            (list.saved.term, list.serial, list.saved.index * u64::from(list.is_relief()))
+        };
+        // Either voter may try a relief, and only the first may go on.
+        let is_rival =
+            self.is_relief() && other.is_relief() && self.voters.first() != other.voters.first();
+        rank(self) > rank(other)
+            && !is_rival
             && (era(self.term()) == era(other.term()) || self.side().ends(&other.side()))
     }
 

@@ -133,6 +133,9 @@ pub enum Request {
         /// The member that joins.
         new: Member,
     },
+    /// The operator's word that the nodes at these addresses, which have been replaced, never again run
+    /// on their directories. Only the catalogue has a use for it. Done when that is recorded.
+    CallOff(Vec<String>),
     /// Gives a partition of one member two learners, which vote once both have caught up. Done
     /// when that is recorded; the rest follows.
     Grow(Vec<Member>),
@@ -154,6 +157,9 @@ pub enum Request {
     /// Lets a doubtful election go on: no voter of this node's log has been replaced, or put back on an
     /// old disk. If one has, saved commits may be lost. Done when there is a leader.
     Confirm,
+    /// The same, and a quorum of the voters that now run may elect without the rest. They have restarted,
+    /// so only the operator knows that their disks have not gone back.
+    ConfirmDisks,
     /// Reports a damaged shard of this node, to be fetched from a peer. Done at once.
     Repair(ShardId),
 }

@@ -26,6 +26,8 @@ pub(crate) struct Inquiry {
     catalogue: Option<u64>,
     /// The nodes that a list which that catalogue took has named, and every offer since.
     listed: BTreeSet<NodeId>,
+    /// Since when that leader has wanted to take a member off its list.
+    shrinking: Option<Duration>,
     answer: Option<Listing>,
     /// The peers whose present start was met after the last asking.
     met: BTreeSet<NodeId>,
@@ -66,6 +68,36 @@ impl Inquiry {
     /// On a leader: the list that the catalogue holds in place of its own.
     pub fn outranked_by(&self) -> Option<&VoterList> {
         self.list().filter(|&list| self.offer.as_ref().is_some_and(|offer| offer != list))
+    }
+
+    /// Whether the catalogue gave the last answer, if there has been one.
+    pub fn is_catalogue_up(&self) -> Option<bool> {
+        self.answer.as_ref().map(|answer| matches!(answer, Listing::Listed(_)))
+    }
+
+    /// Reads the list, on a node that does not lead.
+    pub fn read_if_due(&mut self, node: &mut Node) {
+        if self.offer.is_some() {
+            self.end();
+        }
+        self.ask_if_due(node);
+    }
+
+    /// Offers the list of a relief by this node, and says whether the catalogue has it. It names every
+    /// member, since the node may try another learner next.
+    pub fn list_relief(&mut self, node: &mut Node) -> bool {
+        let catalogue = node.config.process.catalogue();
+        let is_current = self.offer.as_ref().is_some_and(|offer| offer.saved == node.last());
+        if !is_current || self.catalogue != catalogue {
+            let mut voters =
+                Vec::from_iter(node.members.seats.iter().map(|seat| seat.member.clone()));
+            voters.sort_by_key(|voter| voter.id != node.me());
+            self.end();
+            (self.offer, self.catalogue) =
+                (Some(VoterList::of_relief(node.last(), voters, &node.members)), catalogue);
+        }
+        self.ask_if_due(node);
+        self.is_listed(node)
     }
 
     pub fn ask_if_due(&mut self, node: &mut Node) {
@@ -145,7 +177,19 @@ impl Inquiry {
                 && voters.clone().map(|it| it.id).eq(last.voters.iter().map(|it| it.id))
         });
         let catalogue = node.config.process.catalogue();
-        if !is_current || self.catalogue != catalogue {
+        // A member stays listed while the catalogue is down, so that it can vote again without that.
+        let only_shrinks = last.is_some_and(|last| {
+            last.removed.len() == node.members.removed.len()
+                && voters.clone().all(|it| last.names(it.id))
+        });
+        self.shrinking = (only_shrinks && !is_current).then(|| self.shrinking.unwrap_or(node.now));
+        let is_put_off = self
+            .shrinking
+            .is_some_and(|since| self.is_open || self.asked < since || !self.is_listed(node));
+        if self.shrinking.is_some_and(|since| self.asked < since) {
+            self.due = node.now;
+        }
+        if !(is_current || is_put_off) || self.catalogue != catalogue {
             let offer = VoterList {
                 saved: node.committed(),
                 serial: last.map_or(0, |last| last.serial + 1),

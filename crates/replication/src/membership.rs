@@ -82,6 +82,30 @@ pub(crate) struct Membership {
     pub reservation: Option<Reservation>,
     /// That of its last forced recovery, unless that was at level 4.
     pub lineage: Option<Lineage>,
+    pub relief: Relief,
+    /// Set if the partition is [its own witness](crate::leader::witness).
+    pub witness: Option<Witness>,
+}
+
+/// What such a partition knows of its former voters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    /// One that was removed, and may still have a log in which it votes.
+    pub unaccounted: Option<Member>,
+    /// Those that are leaving, and that an operator has called off for good.
+    pub off: BTreeSet<NodeId>,
+}
+
+/// Whether one of two voters may [go on with a learner](crate::election::relief) in the other's place.
+///
+/// It changes by one step in each entry, so no log is barred while another allows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Relief {
+    #[default]
+    Barred,
+    /// This log allows none, but the other voter's may.
+    Watched,
+    Allowed,
 }
 
 /// What keeps a forced recovery from losing commits that are saved after it.
@@ -126,7 +150,7 @@ impl Seat {
         !self.voter && !self.leaving && health(self.id()).keeps_pace()
     }
 
-    fn has_voted(&self) -> bool {
+    pub fn has_voted(&self) -> bool {
         self.votes() || self.demoted_at != Position::default()
     }
 }
@@ -359,6 +383,27 @@ impl Membership {
         let has_room = self.voters().count() < VOTERS;
         let is_due = has_room && self.seats.iter().filter(ready).count() >= needed;
         self.seats.iter().find(ready).map(Seat::id).filter(|_| is_due)
+    }
+
+    /// Whether a voter that has restarted may have forgotten a relief.
+    pub fn is_wary(&self) -> bool {
+        self.relief != Relief::Barred
+    }
+
+    /// The next state of reliefs, for an entry with these voters. With the catalogue down none could be
+    /// made, and the watch for one would only hold up restarts.
+    pub fn next_relief(&self, is_catalogue_up: Option<bool>) -> Relief {
+        let count = |votes: fn(&&Seat) -> bool| self.seats.iter().filter(votes).count();
+        let is_of_use = self.levels.level >= Level::FIVE
+            && count(|seat| seat.voter) == 2
+            && count(|seat| seat.was_voter) >= 2;
+        match (is_catalogue_up.or((!is_of_use).then_some(false)), self.relief) {
+            (None, relief) => relief,
+            (Some(true), Relief::Barred) if is_of_use => Relief::Watched,
+            (Some(true), _) if is_of_use => Relief::Allowed,
+            (_, Relief::Allowed) => Relief::Watched,
+            _ => Relief::Barred,
+        }
     }
 
     /// Whether commits would go on, on two copies, without `id`.

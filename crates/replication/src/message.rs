@@ -180,7 +180,10 @@ pub(crate) struct Hello {
     pub removed: bool,
     /// How far a log must reach to hold all that the sender may have helped to save.
     pub bar: Position,
-    /// The histories that the sender has heard of. They are encoded last, after [`Envelope::speaks`].
+    /// Its disk hangs or fails. This and the rest are encoded last, after [`Envelope::speaks`].
+    #[serde(skip)]
+    pub has_a_bad_disk: bool,
+    /// The histories that the sender has heard of.
     #[serde(skip)]
     pub sides: Sides,
 }
@@ -320,7 +323,7 @@ impl Message {
         let head = postcard::to_extend(&whole, prefix)
             .and_then(|head| match (envelope.speaks, body) {
                 (Some(level), Body::Hello(hello)) => {
-                    postcard::to_extend(&(level, &hello.sides), head)
+                    postcard::to_extend(&(level, hello.has_a_bad_disk, &hello.sides), head)
                 }
                 _ => Ok(head),
             })
@@ -333,8 +336,10 @@ impl Message {
         match &self.head[..] {
             [VERSION, _, rest @ ..] => postcard::take_from_bytes(rest)
                 .map(|((envelope, mut body, tidings, stature), rest)| {
-                    let (speaks, rest) = postcard::take_from_bytes(rest).ok().unzip();
+                    let (told, rest) = postcard::take_from_bytes(rest).ok().unzip();
+                    let (speaks, has_a_bad_disk) = Option::unzip(told);
                     if let Body::Hello(hello) = &mut body {
+                        hello.has_a_bad_disk = has_a_bad_disk.unwrap_or(false);
                         hello.sides = Sides::decode(rest.unwrap_or_default());
                     }
                     (Envelope { tidings, stature, speaks, ..envelope }, body)

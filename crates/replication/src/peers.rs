@@ -18,6 +18,8 @@ use crate::{Member, NodeId};
 pub(crate) struct Peer {
     pub member: Member,
     pub incarnation: Option<u64>,
+    /// When that was adopted.
+    pub met: Duration,
     pub challenge: u64,
     /// When its present incarnation was last heard.
     pub heard: Option<Duration>,
@@ -29,6 +31,8 @@ pub(crate) struct Peer {
     pub closed: Option<Duration>,
     pub trusted: bool,
     pub report: Report,
+    /// As of its last hello.
+    pub has_a_bad_disk: bool,
     pub stature: Option<Stature>,
     /// Its [bar](Hello::bar), from a hello that it sent after it was last [canvassed](Peers::canvass).
     pub bar: Option<Position>,
@@ -76,6 +80,7 @@ impl Peers {
         self.known.entry(member.id).or_insert_with(|| Peer {
             member: member.clone(),
             incarnation: None,
+            met: Duration::MAX,
             challenge: random(),
             heard: None,
             greeted: None,
@@ -83,6 +88,7 @@ impl Peers {
             closed: None,
             trusted: false,
             report: Report::default(),
+            has_a_bad_disk: false,
             stature: None,
             bar: None,
             unseated: None,
@@ -91,12 +97,18 @@ impl Peers {
         })
     }
 
-    pub fn meet(&mut self, envelope: &Envelope, hello: &Hello, random: &dyn Fn() -> u64) -> Met {
+    pub fn meet(
+        &mut self,
+        envelope: &Envelope,
+        hello: &Hello,
+        random: &dyn Fn() -> u64,
+        now: Duration,
+    ) -> Met {
         let peer = self.add(&hello.member, random);
         let met = if peer.incarnation == Some(envelope.from_incarnation) {
             Met::Again
         } else if hello.response == Some(peer.challenge) {
-            peer.incarnation = Some(envelope.from_incarnation);
+            (peer.incarnation, peer.met) = (Some(envelope.from_incarnation), now);
             peer.challenge = random();
             (peer.trusted, peer.bar, peer.fetched, peer.unseated) = (false, None, None, None);
             (peer.highest, peer.clock) = (Some(envelope.highest()), None);
@@ -105,6 +117,7 @@ impl Peers {
             return Met::Unproven;
         };
         (peer.report, peer.stature) = (hello.report, envelope.stature);
+        peer.has_a_bad_disk = hello.has_a_bad_disk;
         if hello.response == Some(peer.challenge) {
             peer.bar = Some(hello.bar);
         }

@@ -35,6 +35,7 @@ pub struct Process {
     /// Its cluster's level, as far as it knows.
     level: Arc<AtomicU32>,
     is_sole: Arc<AtomicBool>,
+    is_own_witness: Arc<AtomicBool>,
     catalogue: Arc<AtomicU64>,
     era: Arc<AtomicU64>,
     sides: Arc<Mutex<Sides>>,
@@ -56,6 +57,7 @@ impl Process {
             highest: Level::HIGHEST,
             level: Arc::new(level.number().into()),
             is_sole: Arc::default(),
+            is_own_witness: Arc::default(),
             catalogue: Arc::default(),
             era: Arc::default(),
             sides: Arc::default(),
@@ -84,6 +86,15 @@ impl Process {
     /// Tells its replica that the cluster has a catalogue of this `generation`, on other nodes.
     pub fn note_catalogue(&self, generation: u64) {
         self.catalogue.fetch_max(generation.saturating_add(1), Ordering::Relaxed);
+    }
+
+    /// Tells its replica that its partition is the catalogue, and has nobody else to ask who votes.
+    pub fn note_own_witness(&self) {
+        self.is_own_witness.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_own_witness(&self) -> bool {
+        self.is_own_witness.load(Ordering::Relaxed)
     }
 
     /// The generation of the latest catalogue that it knows of.

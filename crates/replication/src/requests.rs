@@ -28,6 +28,16 @@ pub(crate) struct Pending {
     pub errand: Errand,
 }
 
+/// What an operator answers for, while their request waits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Word {
+    None,
+    /// This log names the true voters.
+    Voters,
+    /// That, and no voter that ran at this time is on an old disk.
+    Disks(Duration),
+}
+
 /// How far a request has got.
 pub(crate) struct Errand {
     pub asked: Duration,
@@ -65,10 +75,14 @@ impl Requests {
         self.0.is_empty()
     }
 
-    /// Whether an operator answers for this log's voters. One who is creating the partition does.
-    pub fn is_confirmed(&self) -> bool {
-        let mut begun = self.0.iter().filter(|pending| pending.errand.begun);
-        begun.any(|pending| matches!(pending.request, Request::Confirm | Request::Create(_)))
+    /// An operator who is creating the partition answers for its voters too.
+    pub fn word(&self) -> Word {
+        let begun = self.0.iter().filter(|pending| pending.errand.begun);
+        begun.fold(Word::None, |word, pending| match pending.request {
+            Request::ConfirmDisks => Word::Disks(pending.errand.asked),
+            Request::Confirm | Request::Create(_) if word == Word::None => Word::Voters,
+            _ => word,
+        })
     }
 
     pub fn is_asked_to_force(&self) -> bool {

@@ -1,6 +1,6 @@
 //! A replica's status, and its reason to wait.
 
-use crate::election::doubt::{Objection, is_seen_blank};
+use crate::election::doubt::{Objection, has_a_suspect_voter, is_seen_blank};
 use crate::election::{Doubt, holder_of_lost_commits, is_sole_no_more, witness_against};
 use crate::fetchers::is_fetching;
 use crate::follower::Follower;
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const FORCE: &str = "`cluster force-recover` goes on without them, and may lose saved commits";
+const VOUCH: &str = "if they will not start, and no running node is on an old copy of its disk, \
+    `cluster confirm --all --addr ANY` goes on and loses nothing. Otherwise, and ";
 const CHOOSE: &str = "Choose the one to go on from, with `cluster force-recover --keep NODE`";
 const RESCUE: &str = "copy out what you need, then empty its directory";
 
@@ -44,6 +46,7 @@ impl Standing<'_> {
             members: self.node.members.seats.iter().map(|seat| self.member_status(seat)).collect(),
             changing: self.leader.is_some() && !self.node.are_members_settled(),
             unlisted: self.inquiry.unlisted(self.node),
+            awaited_off: self.leader.map(|it| it.awaited_off(self.node)).unwrap_or_default(),
             awaits_copy: self.node.members.guards.awaits_copy,
             levels: self.node.members.levels,
             membership_index: self.node.members.index(),
@@ -296,9 +299,10 @@ impl Standing<'_> {
         } else if !missing.is_empty() && is_only_fetching {
             format!("waiting for {missing} to fetch a copy from this node")
         } else if !missing.is_empty() {
+            let vouch = if node.has_a_quorum_of_disks() { VOUCH } else { "" };
             format!(
                 "waiting for {missing}: too few of the voters that answer have caught up since they \
-                 started, so commits may exist only there. Start them; if they are gone for good, {FORCE}"
+                 started, so commits may exist only there. Start them; {vouch}if they are gone for good, {FORCE}"
             )
         } else if blank.len() > 1 && !node.members.forming {
             format!(
@@ -318,8 +322,11 @@ impl Standing<'_> {
                 "{witness} knows of saved commits that the voters have lost. Start any node that may \
                  hold them, or put its directory back; if they are gone for good, {FORCE}"
             )
-        } else if let Some(objection) = self.doubt.objection(!blank.is_empty()) {
-            let cause = format!("the disk of {} is empty or damaged", blank.join(" and "));
+        } else if let Some(objection) = self.doubt.objection(has_a_suspect_voter(node)) {
+            let cause = match blank.is_empty() {
+                true => "one of its two voters has restarted".into(),
+                false => format!("the disk of {} is empty or damaged", blank.join(" and ")),
+            };
             // One that holds its own demotion cannot lead, and asks for no more than that entry.
             let outbids =
                 |it: &Peer| it.report.last.min(it.bar.unwrap_or(it.report.last)) > node.last();

@@ -30,6 +30,9 @@ pub struct Status {
     pub changing: bool,
     /// On a leader: why the cluster's catalogue may lack its list of voters. Promotions wait meanwhile.
     pub unlisted: Option<String>,
+    /// On the catalogue's leader: the former nodes that must be [called off](crate::Request::CallOff),
+    /// before one that has been replaced since can be removed.
+    pub awaited_off: Vec<String>,
     /// A forced recovery has left one voter, so callers' commits must wait for a second.
     pub awaits_copy: bool,
     /// Those of the last membership in its log. Its store has the saved ones.

@@ -10,17 +10,19 @@ use crate::{Cluster, ms};
 /// How long a node waits for the catalogue.
 const TIMEOUT: Duration = ms(2000);
 
-/// The two kinds of cluster.
+/// The kinds of partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arbiter {
     /// It has a catalogue, and heals with no operator.
     Catalogue,
     /// It has none, and needs an [operator](Cluster::call_operator).
     Operator,
+    /// It is the catalogue, and needs one only for some elections, and to call former nodes off.
+    Itself,
 }
 
 impl Arbiter {
-    /// Each kind.
+    /// Those of a partition that takes callers' commits.
     pub const BOTH: [Self; 2] = [Self::Catalogue, Self::Operator];
 }
 
@@ -61,7 +63,8 @@ impl Cluster {
     /// As [`new`](Self::new), but with a catalogue only if that is the `arbiter`.
     pub fn with(seed: u64, arbiter: Arbiter) -> Self {
         let mut cluster = Self::new(seed);
-        cluster.catalogue.take_if(|_| arbiter == Arbiter::Operator);
+        cluster.catalogue.take_if(|_| arbiter != Arbiter::Catalogue);
+        cluster.is_catalogue = arbiter == Arbiter::Itself;
         cluster
     }
 
@@ -93,13 +96,28 @@ impl Cluster {
     /// From now on, confirms each node that asks for it, if what that asserts is true.
     pub fn call_operator(&mut self) {
         for node in 0..self.nodes.len() {
-            let asks = |it: &&Status| it.waiting.iter().any(|why| why.contains("cluster confirm"));
+            let asks = |it: &&Status| {
+                it.waiting
+                    .iter()
+                    .any(|why| why.contains("cluster confirm") && !why.contains("--all"))
+            };
             let Some(status) = self.nodes[node].announced.as_ref().filter(asks) else { continue };
             let voters = status.members.iter().filter(|it| it.voter);
             if voters.map(|it| it.member.id as usize - 1).chain([node]).all(|it| !self.is_stale(it))
             {
                 self.count("confirmations");
                 self.deliver(node, Input::Request(Request::Confirm, Box::new(drop)));
+            }
+        }
+        if let Some((leader, status)) = self.leader().zip(self.status()) {
+            for address in status.awaited_off {
+                let former = address.parse().expect("an address is a place");
+                self.count("former nodes called off");
+                self.make_spare(former);
+                self.deliver(
+                    leader,
+                    Input::Request(Request::CallOff(vec![address]), Box::new(drop)),
+                );
             }
         }
         self.agenda.after(ms(500), Self::call_operator);

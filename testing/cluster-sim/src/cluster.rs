@@ -66,6 +66,8 @@ pub struct Cluster {
     pub network: Network,
     /// The cluster's catalogue, if it has one.
     pub catalogue: Option<Catalogue>,
+    /// Whether the partition is itself a catalogue.
+    pub(crate) is_catalogue: bool,
     /// What clients and observers have seen.
     pub history: History,
     /// How far its upgrade has come.
@@ -101,6 +103,7 @@ impl Cluster {
             nodes: Vec::new(),
             network: Network::new(world.rng()),
             catalogue: Some(Catalogue::new(seed)),
+            is_catalogue: false,
             last_members: vec![0, 1, 2],
             history: History::default(),
             upgrade: Upgrade::default(),

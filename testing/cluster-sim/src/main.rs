@@ -1,12 +1,13 @@
 //! Runs seeded faults on a partition, on a lone node that grows into one, on one whose first
 //! machines have been replaced, on one whose disks hang, on one whose members change, on
-//! one whose nodes are drained, on one whose clock runs, on one whose nodes are sick, and on one that is upgraded.
+//! one whose nodes are drained, on one whose clock runs, on one whose nodes are sick,
+//! on one that has two faults at once, and on one that is upgraded.
 
 use std::process::ExitCode;
 
 use shardroot_cluster_sim::{
-    Arbiter, born_storm, growth_storm, hang_storm, member_storm, sick_storm, stop_storm, storm,
-    succession_storm, timed_storm, upgrade_storm,
+    Arbiter, born_storm, double_storm, growth_storm, hang_storm, member_storm, sick_storm,
+    stop_storm, storm, succession_storm, timed_storm, upgrade_storm,
 };
 use shardroot_sim::{Tally, storm_command};
 
@@ -34,6 +35,7 @@ fn main() -> ExitCode {
             member_storm,
             born_storm,
             stop_storm,
+            double_storm,
             timed_storm,
             sick_storm,
             upgrade_storm,

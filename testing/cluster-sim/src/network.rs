@@ -11,6 +11,8 @@ pub struct Network {
     rng: Rng,
     /// The longest that a message usually takes.
     pub latency: Duration,
+    /// What every message between nodes takes beside that.
+    pub distance: Duration,
     /// Messages in a hundred that are lost.
     pub lost: u8,
     /// Messages in a hundred that come twice.
@@ -51,6 +53,7 @@ impl Network {
         Self {
             rng,
             latency: Duration::from_micros(500),
+            distance: Duration::ZERO,
             lost: 0,
             repeated: 0,
             held: 0,
@@ -157,6 +160,7 @@ impl Network {
             *arrival = (now + *delay).max(*arrival) + Duration::from_secs_f64(crossing);
             *delay = *arrival - now;
         }
+        delays.iter_mut().for_each(|delay| *delay += self.distance);
         let late = self.late.contains(&from).then_some(Duration::from_secs(1));
         if let (Traffic::Acks, Some(lag)) = (traffic, late.or(self.lags.get(&from).copied())) {
             delays.iter_mut().for_each(|delay| *delay += lag);

@@ -6,6 +6,7 @@ use std::fmt::Write;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use futures_util::future::join_all;
 use serde::Serialize;
 use shardroot_client::pb::{Taker, TopResponse};
 
@@ -23,6 +24,9 @@ pub struct Args {
     /// Show the first N by commits, by reads and by bytes
     #[arg(long, value_name = "N", default_value = "5", value_parser = clap::value_parser!(u8).range(1..=100))]
     rows: u8,
+    /// Count on every partition, and add them up
+    #[arg(long, conflicts_with = "partition")]
+    all: bool,
     #[command(flatten, next_help_heading = "Target")]
     remote: Remote,
 }
@@ -33,6 +37,8 @@ struct Report {
     callers: Vec<Row>,
     groups: Vec<Row>,
     shards: Vec<Row>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    partitions: Vec<Row>,
     /// Why some nodes are left out.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     uncounted: Vec<String>,
@@ -48,10 +54,17 @@ struct Row {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let counting = async { anyhow::Ok(args.remote.connect().await?.top(args.span.0).await?) };
-    let (mut nodes, mut errors) = (Vec::new(), Vec::new());
-    for (_, counts) in runtime::block_on(counting)? {
-        counts.map(|it| nodes.push(it)).unwrap_or_else(|error| errors.push(error));
+    let (mut nodes, mut partitions, mut errors) = (Vec::new(), Vec::new(), Vec::new());
+    for (partition, counts) in runtime::block_on(args.count())? {
+        let Ok(mut counts) = counts.map_err(|error| errors.push(error)) else { continue };
+        if let Some(partition) = partition {
+            let named = |it: &Taker| Taker { name: partition.to_string().into(), ..it.clone() };
+            partitions.extend(counts.total.iter().map(named));
+            for shard in &mut counts.shards {
+                shard.name = format!("{partition}/{}", printable(&shard.name)).into();
+            }
+        }
+        nodes.push(counts);
     }
     if nodes.is_empty() && !errors.is_empty() {
         return Err(errors.remove(0).into());
@@ -62,12 +75,35 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         callers: table(|it| &it.callers),
         groups: table(|it| &it.groups),
         shards: table(|it| &it.shards),
+        partitions: args.rank(partitions.iter()),
         uncounted: errors.iter().map(ToString::to_string).collect(),
     };
     out.in_partition(args.remote.partition).line_as(&report, || report.describe())
 }
 
 impl Args {
+    /// What each node has counted. With `--all`, that comes with its partition.
+    async fn count(&self) -> Result<Vec<(Option<u32>, shardroot_client::Result<TopResponse>)>> {
+        let client = self.remote.connect().await?;
+        let listed = if self.all { client.map().await?.partitions } else { Vec::new() };
+        if listed.is_empty() {
+            return Ok(client
+                .top(self.span.0)
+                .await?
+                .into_iter()
+                .map(|(_, it)| (None, it))
+                .collect());
+        }
+        let counting = listed.iter().map(async |it| {
+            let nodes = match client.partition(it.id).top(self.span.0).await {
+                Ok(nodes) => Vec::from_iter(nodes.into_iter().map(|(_, counts)| counts)),
+                Err(error) => vec![Err(error)],
+            };
+            nodes.into_iter().map(|counts| (Some(it.id), counts))
+        });
+        Ok(join_all(counting).await.into_iter().flatten().collect())
+    }
+
     /// Adds up the nodes' counts, and keeps the first by each.
     fn rank<'a>(&self, takers: impl Iterator<Item = &'a Taker>) -> Vec<Row> {
         let mut sums = BTreeMap::<_, [u64; 3]>::new();
@@ -104,6 +140,7 @@ impl Report {
         let total = [Row { name: "all".into(), ..self.total.clone() }];
         let tables = [
             ("", &total[..]),
+            ("partition", &self.partitions),
             ("caller", &self.callers),
             ("group", &self.groups),
             ("shard", &self.shards),

@@ -374,3 +374,17 @@ fn the_catalogue_takes_only_an_empty_commit_which_lets_it_be_backed_up() {
         (backup.status.success() && backup.last()["seq"] != 0).then_some(())
     });
 }
+
+#[test]
+fn top_adds_up_all_partitions_and_names_the_busiest() {
+    let pool = Pool::start(1);
+    let _load =
+        pool.call("bench --workload=standard --groups=20 --rate=500 --duration=10m").spawn();
+    let top = eventually("a count on both", || {
+        let top = pool.last("top --all --for=500ms --rows=20");
+        (top["partitions"].as_array()?.len() == 2).then_some(top)
+    });
+    let home = |row: &Value| pool.home_of(row["name"].as_str().unwrap());
+    let homes = Vec::from_iter(top["groups"].as_array().unwrap().iter().map(home));
+    assert!(homes.contains(&0) && homes.contains(&1), "{top}");
+}

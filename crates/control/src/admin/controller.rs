@@ -81,15 +81,14 @@ pub fn problems(view: &Overview) -> Vec<Problem> {
         |it: &&MissingNode| settings.replace() && it.micros >= settings.replace_after_micros();
     for MissingNode { partition, host, .. } in view.missing.iter().filter(is_due) {
         let host @ Host { addr, zone, .. } = &host.clone().unwrap_or_default();
-        let mut near = view.spares.iter().filter(|spare| spare.zone == *zone);
+        let mut near =
+            view.spares.iter().filter(|it| it.zone == *zone || host.given_zone().is_none());
         if !near.any(|it| it.state == "ready" || it.replaces() == *addr) {
             let why = match host.given_zone() {
                 Some(zone) => format!(
                     "no spare of zone \"{zone}\" is ready for {addr}: see `cluster spare add`"
                 ),
-                None => format!(
-                    "{addr} is in no zone, so it gets no spare: see `cluster replace --zone`"
-                ),
+                None => format!("no spare is ready for {addr}: see `cluster spare add`"),
             };
             add(Severity::Warning, *partition, why);
         }

@@ -52,6 +52,7 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
     if let Some(why) = leader.map(|leader| &leader.unlisted).filter(|why| !why.is_empty()) {
         found.push((Severity::Warning, format!("no node can gain a vote for now: {why}")));
     }
+    found.extend(leader.and_then(awaited_word).map(|message| (Severity::Warning, message)));
     found.extend(disagreement(reports).map(|message| (Severity::Critical, message)));
     for report in reports {
         let mut members = leader.iter().flat_map(|leader| &leader.members);
@@ -76,6 +77,18 @@ pub fn problems(placement: &Placement, reports: &[Report]) -> Vec<Problem> {
     let problem =
         |(severity, message)| Problem { severity: worst.max(severity), partition, message };
     found.into_iter().map(problem).collect()
+}
+
+/// What the catalogue's `leader` needs of an operator, to remove a node that has been replaced.
+pub fn awaited_word(leader: &Description) -> Option<String> {
+    let off = Some(leader.awaited_off.join(",")).filter(|it| !it.is_empty())?;
+    let addr_of = |it: &HostStatus| Some(it.host.as_ref()?.addr.clone());
+    let old = leader.members.iter().find(|it| it.leaving).and_then(addr_of)?;
+    let new = leader.members.iter().rfind(|it| !it.leaving).and_then(addr_of)?;
+    Some(format!(
+        "{old} has been replaced, and stays a member while {off} may come back with an old log. See \
+         that it stays off until it is wiped, and then run `cluster replace {old} {new} --off {off}`"
+    ))
 }
 
 /// A partition that the loss of one disk would end.

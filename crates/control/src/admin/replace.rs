@@ -3,16 +3,18 @@
 use anyhow::{Result, anyhow, bail, ensure};
 use shardroot_wire::pb::{ClusterMap, Description, Host, Placement, ReplaceRequest};
 
-use super::create;
 use super::desk::Counts;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::topology::{Machine, check_partition};
+use super::{create, health};
 use crate::map;
 
 pub struct Replacement {
     pub old: String,
     pub new: String,
     pub zone: Option<String>,
+    /// Former nodes of the catalogue that stay off until they are wiped.
+    pub off: Vec<String>,
     pub patience: Patience,
 }
 
@@ -49,6 +51,11 @@ pub async fn replace(fleet: &Fleet, mut map: ClusterMap, args: &Replacement) -> 
         (None, None) => bail!("{} has already been replaced by another node", args.old),
     }
 
+    if !args.off.is_empty() {
+        let word = ReplaceRequest { off: args.off.clone(), ..<_>::default() };
+        send(fleet, &placement, args, &word).await?;
+    }
+
     let spinner = fleet.bar("replacing", Counts::Nothing);
     let done = |reports: &[Report]| {
         let new = reports.iter().find(|report| report.host.addr == args.new);
@@ -61,6 +68,17 @@ pub async fn replace(fleet: &Fleet, mut map: ClusterMap, args: &Replacement) -> 
             && new.is_some_and(Report::serves)
             && reports.iter().all(|it| it.host.addr != args.old)
     };
+    if placement.partition == map::CATALOGUE {
+        let check = async |reports: &[Report]| match (
+            done(reports),
+            fleet::leader(reports).and_then(|(_, it)| health::awaited_word(it)),
+        ) {
+            (true, _) => Ok(Ok(())),
+            (false, Some(word)) => bail!("{word}"),
+            (false, None) => Ok(Err("not all of its nodes are ready".to_owned())),
+        };
+        fleet.until(&placement, args.patience, check).await?;
+    }
     let placement = create::settled(fleet, &placement, args.patience, done).await?;
     map::merge(&mut map, [placement.clone()]);
     fleet.spread(&map).await;
@@ -120,7 +138,15 @@ async fn request(
     old: Host,
     new: Host,
 ) -> Result<()> {
-    let request = &ReplaceRequest { old: old.id, new: Some(new) };
+    send(fleet, placement, args, &ReplaceRequest { old: old.id, new: Some(new), off: vec![] }).await
+}
+
+async fn send(
+    fleet: &Fleet,
+    placement: &Placement,
+    args: &Replacement,
+    request: &ReplaceRequest,
+) -> Result<()> {
     let ask = async |reports: &[Report]| {
         let Some((leader, _)) = fleet::leader(reports) else {
             return Ok(Err(

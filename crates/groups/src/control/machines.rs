@@ -59,6 +59,8 @@ pub struct Probed {
     pub seat: Option<(u32, u64)>,
     /// It runs an earlier release.
     pub is_old: bool,
+    /// Its disk hangs or fails.
+    pub has_a_bad_disk: bool,
     /// The size of its disk.
     pub disk_bytes: u64,
     /// The length of its log, and the bytes in use on its disk. One of them rises while it gets a copy.
@@ -73,7 +75,7 @@ pub(super) struct Crew {
     /// Its address, and the size of its disk.
     pub leader: Option<(String, u64)>,
     pub members: Vec<Member>,
-    /// Those that neither answer nor have their leader's good word, and for how long they have been so.
+    /// Those that neither answer on a sound disk nor have their leader's good word, and for how long.
     pub missing: Vec<(Node, Duration)>,
 }
 
@@ -114,7 +116,7 @@ impl Crew {
             // A blank one takes its seat again by itself.
             if answers[&node.addr]
                 .as_ref()
-                .is_none_or(|it| it.seat.is_some_and(|it| it.1 != node.id))
+                .is_none_or(|it| it.seat.is_some_and(|(_, id)| id != node.id || it.has_a_bad_disk))
             {
                 let before = self.missing.iter().find(|(earlier, _)| *earlier == node);
                 crew.missing.push((node, before.map_or(Duration::ZERO, |it| it.1 + passed)));

@@ -108,7 +108,14 @@ impl Look<'_> {
                 continue;
             }
             let free = roster.spares.iter_mut().filter(|it| it.1.duty.is_none());
-            let near = free.filter(|(_, spare)| spare.zone == old.zone);
+            let others = || {
+                self.crews[&partition].members.iter().filter(|it| it.node != *old && !it.is_leaving)
+            };
+            // A node that was given no zone has its address for one.
+            let near = free.filter(|(_, spare)| match old.zone == old.addr {
+                true => others().all(|it| it.node.zone != spare.zone),
+                false => spare.zone == old.zone,
+            });
             let ready = near.filter_map(|(addr, spare)| Some((self.ready(addr)?, spare)));
             // The smallest disk that is as large as the leader's, or else the largest.
             if let Some((_, spare)) = ready.min_by_key(|it| (wanted.saturating_sub(it.0), it.0)) {

@@ -42,7 +42,35 @@ impl Ballot {
             || (self.is_unanimous(node)
                 && holder_of_lost_commits(node).is_none()
                 && witness_against(node, node.last()).is_none()
-                && doubt.objection(self.has_a_blank_vote()).is_none())
+                && doubt.objection(self.has_a_blank_vote() || node.members.is_wary()).is_none())
+            || self.is_vouched_quorum(node, doubt)
+    }
+
+    /// Whether a quorum has voted whose disks an operator answers for.
+    fn is_vouched_quorum(&self, node: &Node, doubt: &Doubt<'_>) -> bool {
+        let is_sound = |id| {
+            let grant = self.grant_of(node, id).filter(|grant| !grant.blank && !grant.unwritten);
+            grant.is_some() && doubt.is_answered_for(id)
+        };
+        node.members.charter().is_none()
+            && node.members.is_quorum(is_sound)
+            && holder_of_lost_commits(node).is_none()
+            && witness_against(node, node.last()).is_none()
+            && doubt.objection(true).is_none()
+    }
+
+    /// The voters that a win vouches for. If all have voted, each has promised the term since it
+    /// started, which is all that vouching asks.
+    pub(super) fn vouched(&self, node: &Node, doubt: &Doubt<'_>) -> Vec<NodeId> {
+        let (is_unanimous, is_vouched) =
+            (self.is_unanimous(node), self.is_vouched_quorum(node, doubt));
+        let is_sound =
+            |id, grant: &Grant| !grant.blank && !grant.unwritten && doubt.is_answered_for(id);
+        let grants = self.grants.iter();
+        grants
+            .filter(|&(&id, it)| is_unanimous || (is_vouched && is_sound(id, it)))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     pub(super) fn has_an_unwritten_vote_of(&self, node: &Node, id: NodeId) -> bool {
@@ -81,7 +109,7 @@ pub(crate) fn witness_against(node: &Node, end: Position) -> Option<&Member> {
     let voters = node.members.voters().filter_map(|id| node.peers.get(id));
     let mut all = voters.map(|peer| (&peer.member, peer.report.witnessed)).chain([own]);
     let (witness, _) = all.find(|&(_, witnessed)| witnessed > end)?;
-    node.members.charter().is_none().then_some(witness)
+    (!node.members.has_an_operators_charter()).then_some(witness)
 }
 
 /// A peer, voter or not, that has committed past the end of this log.
@@ -91,5 +119,5 @@ pub(crate) fn witness_against(node: &Node, end: Position) -> Option<&Member> {
 /// drop commits, so neither its bid nor a later epoch heeds them.
 pub(crate) fn holder_of_lost_commits(node: &Node) -> Option<&Member> {
     let holder = node.peers_in_epoch().find(|peer| peer.report.committed > node.last());
-    holder.map(|peer| &peer.member).filter(|_| node.members.charter().is_none())
+    holder.map(|peer| &peer.member).filter(|_| !node.members.has_an_operators_charter())
 }

@@ -8,7 +8,7 @@ use shardroot_store::{Level, Levels};
 
 use super::Ballot;
 use crate::inquiry::Inquiry;
-use crate::membership::{self, Guards, Membership, Seat, VOTERS};
+use crate::membership::{self, Guards, Membership, Relief, Seat, VOTERS};
 use crate::node::epoch::era;
 use crate::node::{Charter, Node};
 use crate::peers::Peer;
@@ -43,7 +43,7 @@ pub(crate) fn founding(node: &Node, members: &[Member]) -> Result<Charter, Refus
     let founding =
         Membership::founding(members.to_vec(), node.last().index, node.config.process.level());
     let membership = Membership { catalogued: node.has_catalogue(), ..founding };
-    Ok(Charter { membership, term: node.raft.term })
+    Ok(Charter { membership, term: node.raft.term, relieved: None })
 }
 
 /// The charter of a recovery by the nodes that answer, once they have had the time to.
@@ -145,7 +145,9 @@ fn recovery(
     let forced = with_own_seat(node).forced(survivors, first);
     guards.awaits_copy &= survivors.len() == 1 && forced.seats.len() > 1;
     let forced = if lineage.is_some() { forced.raised(Levels::at(Level::FIVE)) } else { forced };
-    Charter { membership: Membership { epoch, guards, lineage, ..forced }, term: first.term - 1 }
+    let membership =
+        Membership { epoch, guards, lineage, relief: Relief::Barred, witness: None, ..forced };
+    Charter { membership, term: first.term - 1, relieved: None }
 }
 
 /// The membership, with this node in it. A replacement's log may end before the entry that says

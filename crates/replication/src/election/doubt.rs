@@ -5,13 +5,16 @@
 //! disk or in any message would show that. So it reads the catalogue's list, and then hears from every
 //! node on it that would not vote anyway. One of those has all that is saved. Failing that, it waits
 //! for an operator's word that no log in the election is an old one.
+//!
+//! So it is too with a voter that has restarted, if it may have forgotten a [relief](super::relief).
 
 use crate::inquiry::Inquiry;
-use crate::membership::Membership;
+use crate::membership::{Membership, VOTERS};
 use crate::node::Node;
 use crate::node::epoch::is_forced;
 use crate::peers::Peer;
 use crate::process::name_in;
+use crate::requests::Word;
 use crate::{Listing, Member, NodeId, VoterList};
 
 /// The evidence on whether this node's log names the true voters.
@@ -19,8 +22,8 @@ pub(crate) struct Doubt<'a> {
     node: &'a Node,
     inquiry: &'a Inquiry,
     founders: &'a [u64],
-    /// An operator answers for them.
-    is_confirmed: bool,
+    /// What an operator answers for.
+    word: Word,
 }
 
 /// Why such an election cannot be won now.
@@ -45,8 +48,15 @@ pub(crate) fn is_seen_blank(node: &Node, id: NodeId) -> bool {
     }
 }
 
-pub(crate) fn has_a_blank_voter(node: &Node) -> bool {
-    node.members.voters().any(|id| is_seen_blank(node, id))
+/// Whether a voter's word puts an election in doubt: it is blank, or may have forgotten a relief.
+pub(crate) fn has_a_suspect_voter(node: &Node) -> bool {
+    let has_restarted = |id| match node.reachable(id) {
+        Some(peer) => !peer.trusted,
+        None => id == node.me() && !node.trusted,
+    };
+    node.members
+        .voters()
+        .any(|id| is_seen_blank(node, id) || (node.members.is_wary() && has_restarted(id)))
 }
 
 /// The processes of the voters of `membership`, if that is forming.
@@ -60,24 +70,39 @@ impl<'a> Doubt<'a> {
         node: &'a Node,
         inquiry: &'a Inquiry,
         founders: &'a [u64],
-        is_confirmed: bool,
+        word: Word,
     ) -> Self {
-        Self { node, inquiry, founders, is_confirmed }
+        Self { node, inquiry, founders, word }
     }
 
-    /// Whether a win with the votes of all, `blank` ones among them or not, is such an election.
-    pub fn is_doubtful(&self, blank: bool) -> bool {
+    /// Whether an operator has said that the disk of `id` is not an old one. That is of the start which
+    /// was running then.
+    pub(super) fn is_answered_for(&self, id: NodeId) -> bool {
+        let Word::Disks(given) = self.word else { return false };
+        id == self.node.me() || self.node.peers.get(id).is_some_and(|peer| peer.met <= given)
+    }
+
+    /// Whether a win with the votes of all, [suspect](has_a_suspect_voter) ones among them or not, is such an election.
+    pub fn is_doubtful(&self, suspect: bool) -> bool {
         self.node.members.charter().is_none()
-            && (blank || self.node.votes_alone())
+            && (suspect || self.node.votes_alone())
             && !self.is_indispensable()
             && !self.is_still_founding()
+            && !self.is_own_witness()
+    }
+
+    /// Whether one of the other two logs would show that a blank voter has been replaced.
+    fn is_own_witness(&self) -> bool {
+        let members = &self.node.members;
+        members.witness.is_some() && !members.is_joint() && members.voters().count() == VOTERS
     }
 
     /// Whether nothing can have been committed without this node, and it has forgotten nothing.
     fn is_indispensable(&self) -> bool {
         let is_one_of_two = self.node.members.votes(self.node.me())
             && self.node.members.voters().count() <= 2
-            && !self.node.members.is_joint();
+            && !self.node.members.is_joint()
+            && !self.node.members.is_wary();
         (self.node.trusted && is_one_of_two)
             || (self.node.votes_alone() && self.node.config.process.is_sole())
     }
@@ -91,7 +116,10 @@ impl<'a> Doubt<'a> {
 
     /// Whether its voters are sure to be the true ones, with no leader's or catalogue's word.
     pub fn is_ruled_out(&self) -> bool {
-        self.is_indispensable() || self.node.members.charter().is_some() || self.is_confirmed
+        self.is_indispensable()
+            || self.is_own_witness()
+            || self.node.members.charter().is_some()
+            || self.word != Word::None
     }
 
     /// The catalogue's list, unless that is from before this log's forced recovery.
@@ -107,8 +135,8 @@ impl<'a> Doubt<'a> {
     }
 
     /// What stands against such a win.
-    pub fn objection(&self, blank: bool) -> Option<Objection<'_>> {
-        if !self.is_doubtful(blank) {
+    pub fn objection(&self, suspect: bool) -> Option<Objection<'_>> {
+        if !self.is_doubtful(suspect) {
             return None;
         }
         let has_more = |peer: &&Peer| peer.bar.is_some_and(|bar| bar > self.node.last());
@@ -116,14 +144,17 @@ impl<'a> Doubt<'a> {
         let is_new = self.node.members.forming && self.inquiry.answer() == Some(&Listing::Unlisted);
         if let Some(rival) = self.node.rivals().chain(self.canvassed().filter(has_more)).next() {
             Some(Objection::Rival(&rival.member))
-        } else if self.current_list().is_some_and(|list| self.node.lacks(list.saved)) {
+        } else if self
+            .current_list()
+            .is_some_and(|list| !list.is_relief() && self.node.lacks(list.saved))
+        {
             Some(Objection::Outdated)
         } else if self.node.now < self.node.started + self.node.config.timing.election
             && self.node.members.seats.iter().any(|seat| is_silent(seat.id()))
         {
             // No promise covers the only voter's disk, but a learner may show that it was rolled back.
             Some(Objection::Starting)
-        } else if self.is_confirmed || is_new {
+        } else if self.word != Word::None || is_new {
             None
         } else if self.current_list().is_none() {
             Some(Objection::NoList)

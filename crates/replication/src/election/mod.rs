@@ -8,6 +8,7 @@
 mod ballot;
 pub mod charter;
 pub mod doubt;
+pub mod relief;
 
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::log::Position;
 use crate::message::Round;
 use crate::node::Node;
 use crate::node::epoch::is_forced;
+use crate::requests::Word;
 
 /// In election timeouts: how long a leader that has given way stays out of elections.
 const SIT_OUT: u32 = 6;
@@ -44,6 +46,8 @@ pub(crate) struct Election {
     founders: Vec<u64>,
     /// When it last gave way because its entries reached nobody, and how often it had before.
     gave_way: Option<(Duration, u32)>,
+    /// The term that it gave up because the other voter lags, and a learner would do better.
+    pub outwaited: Option<u64>,
 }
 
 /// Another node's request for this one's vote.
@@ -127,13 +131,8 @@ impl Election {
     }
 
     /// What may stand against a win, given the catalogue's word and whether an operator has given theirs.
-    pub fn doubt<'a>(
-        &'a self,
-        node: &'a Node,
-        inquiry: &'a Inquiry,
-        is_confirmed: bool,
-    ) -> Doubt<'a> {
-        Doubt::new(node, inquiry, &self.founders, is_confirmed)
+    pub fn doubt<'a>(&'a self, node: &'a Node, inquiry: &'a Inquiry, word: Word) -> Doubt<'a> {
+        Doubt::new(node, inquiry, &self.founders, word)
     }
 
     pub fn campaign_at(&mut self, time: Duration) {
@@ -190,8 +189,8 @@ impl Election {
 
     pub fn may_bid(&self, node: &Node, doubt: &Doubt<'_>) -> bool {
         let is_barred = node.is_removed() || node.is_left_behind() || is_sole_no_more(node);
-        let is_old =
-            node.members.charter().is_none() && node.milestone_beyond(node.last()).is_some();
+        let is_old = !node.members.has_an_operators_charter()
+            && node.milestone_beyond(node.last()).is_some();
         // A sole voter wins by bidding, so it is judged now.
         let is_premature = doubt.objection(false).is_some()
             || (node.votes_alone() && witness_against(node, node.last()).is_some());
@@ -231,11 +230,15 @@ impl Election {
         }
     }
 
-    /// Takes note of a win, and says whether every voter had a part in it.
-    pub fn win(&mut self, node: &Node) -> bool {
+    /// The voters that this round vouches for, now that it is won.
+    pub fn vouched(&self, node: &Node, doubt: &Doubt<'_>) -> Vec<NodeId> {
+        self.ballot.vouched(node, doubt)
+    }
+
+    /// Takes note of a win.
+    pub fn win(&mut self, node: &Node) {
         debug_assert!(node.members.electorate().votes(node.me()), "only a voter is elected");
         self.founders = doubt::processes_forming(node, node.members.electorate()).collect();
-        self.ballot.is_unanimous(node)
     }
 
     /// Raft has judged another node's `bid`. Says whether this node must give up its own poll.

@@ -98,15 +98,15 @@ impl Leader {
         }
     }
 
-    /// Sends a round each heartbeat. In a hurry it sends one as soon as the last is confirmed, so
-    /// any number of reads share one round trip.
+    /// Sends a round each heartbeat. In a hurry it sends one as soon as the last is confirmed,
+    /// or 2 ms after it. So any number of reads share a round, and none waits for two round trips.
     fn beat_if_due(&mut self, node: &mut Node, reads: &mut Reads) {
         let is_regular = self.rounds.take_beat(node.now, node.heartbeat());
         if is_regular {
             let ask = Ask { node: node.me(), ticket: reads.ask(node.now), urgent: false };
             self.rounds.add_waiter(Waiter::Reader(ask));
         }
-        if self.rounds.begin(is_regular) {
+        if self.rounds.begin(is_regular, node.now) {
             self.followers.send_round(node, self.rounds.sent(), is_regular);
         }
     }

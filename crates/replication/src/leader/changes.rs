@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::followers::Followers;
+use super::witness;
 use crate::NodeId;
 use crate::membership::{Health, Membership, Reservation};
 use crate::node::Node;
@@ -31,7 +32,7 @@ pub(super) enum Next {
     Nothing,
     /// It takes this node's vote away.
     Handover,
-    Proposal(Membership),
+    Proposal(Box<Membership>),
 }
 
 fn incarnation_of(node: &Node, id: NodeId) -> Option<u64> {
@@ -79,7 +80,8 @@ impl Changes {
         let position = node.position(node.members.index()).unwrap_or(node.last());
         let (members, health) = (&node.members, |id| followers.health(node, id));
         let next = members.seal(node.committed()).or_else(|| members.swap(health));
-        let Some(next) = next.or_else(|| members.next(position, health)) else {
+        let next = next.or_else(|| witness::vet(node, followers, members.next(position, health)?));
+        let Some(next) = next else {
             self.drop_trial_if_passed(node, followers);
             self.end_reservation_if_due(node, followers);
             return Next::Nothing;
@@ -94,12 +96,12 @@ impl Changes {
                 self.propose(node, &node.members.clone());
             }
         } else {
-            return Next::Proposal(next);
+            return Next::Proposal(next.into());
         }
         Next::Nothing
     }
 
-    /// If `next` begins a swap, or a step to two voters: an index that each, this node too,
+    /// If `next` begins a swap, or a step to or from two voters: an index that each, this node too,
     /// must first have written past. One that has had nothing to write looks caught up even if its
     /// disk has hung.
     fn mark_to_pass(
@@ -109,9 +111,9 @@ impl Changes {
         next: &Membership,
     ) -> Option<u64> {
         let demoted = next.seats.iter().find(|seat| seat.was_voter && !seat.voter);
-        if node.members.is_joint()
-            || (demoted.is_none() && !(node.votes_alone() && next.is_joint()))
-        {
+        // No relief can follow a promotion that the other voter has missed.
+        let is_risky = node.votes_alone() || node.members.is_wary();
+        if node.members.is_joint() || (demoted.is_none() && !(is_risky && next.is_joint())) {
             return None;
         }
         let is_away = demoted.is_some_and(|seat| followers.health(node, seat.id()) == Health::Away);

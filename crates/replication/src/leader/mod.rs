@@ -11,6 +11,7 @@ mod patience;
 mod requests;
 mod roll_call;
 mod rounds;
+pub mod witness;
 
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ use self::handover::{Handover, LAST_ANSWERS};
 use self::roll_call::RollCall;
 use self::rounds::Rounds;
 use crate::inquiry::Inquiry;
-use crate::membership::{Guards, Membership};
+use crate::membership::{Guards, Membership, Witness};
 use crate::message::Body;
 use crate::node::Node;
 use crate::node::milestone::Milestone;
@@ -40,6 +41,7 @@ const OWN_MEMBERS: &str = "a leader can read the membership that it wrote";
 pub(crate) struct Leader {
     /// The index of this term's first entry.
     first_index: u64,
+    elected: Duration,
     /// Whether the store takes commits.
     serving: bool,
     followers: Followers,
@@ -58,7 +60,7 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// Raft has just won, and has made the term's first entry.
-    pub fn take_office(node: &mut Node, is_unanimous: bool) -> Self {
+    pub fn take_office(node: &mut Node, vouched: &[NodeId]) -> Self {
         tracing::info!(term = node.raft.term, "elected");
         let first_index = node.raft.raft_log.last_index();
         let first = &mut node.raft.raft_log.unstable.entries[0];
@@ -71,8 +73,9 @@ impl Leader {
         node.config.process.set_sole(node.votes_alone());
         Self {
             first_index,
+            elected: node.now,
             serving: false,
-            followers: Followers::new(node, first_index, is_unanimous),
+            followers: Followers::new(node, first_index, vouched),
             rounds: Rounds::new(node.now, node.config.timing.election),
             roll_call: RollCall::default(),
             changes: Changes::default(),
@@ -107,6 +110,11 @@ impl Leader {
 
     pub fn rounds(&self) -> &Rounds {
         &self.rounds
+    }
+
+    /// See [`Status::awaited_off`](crate::Status::awaited_off).
+    pub fn awaited_off(&self, node: &Node) -> Vec<String> {
+        witness::awaited(node, &self.followers)
     }
 
     pub fn roll_call(&self) -> &RollCall {
@@ -211,6 +219,11 @@ impl Leader {
         }
     }
 
+    /// Whether its first entry has long waited for a follower to catch up.
+    pub fn is_held_up(&self, node: &Node) -> bool {
+        !self.is_established(node) && node.now >= self.elected + node.config.timing.demotion / 2
+    }
+
     /// The saved commit that it lacks, though its store has all that it was elected with.
     pub fn missed(&self, node: &Node) -> Option<Milestone> {
         node.milestone_ahead().filter(|_| node.log().bounds().saved_index >= self.first_index)
@@ -309,9 +322,18 @@ impl Leader {
         if levels != node.members.levels && !node.members.is_joint() {
             return self.changes.propose(node, &node.members.clone().raised(levels));
         }
+        if witness::may_begin(node) {
+            let witness = Some(Witness::default());
+            return self.changes.propose(node, &Membership { witness, ..node.members.clone() });
+        }
+        let is_up = inquiry.is_catalogue_up();
         let next = match self.changes.prepare(node, &self.followers) {
-            Next::Proposal(next) => Some(next),
-            Next::Nothing => None,
+            Next::Proposal(next) => Some(Membership { relief: next.next_relief(is_up), ..*next }),
+            Next::Nothing => {
+                let relief = node.members.next_relief(is_up);
+                let is_news = relief != node.members.relief && !node.members.is_joint();
+                is_news.then(|| Membership { relief, ..node.members.clone() })
+            }
             Next::Handover => {
                 if let Some(heir) = self.followers.heir(node) {
                     self.hand_over(node, heir, LAST_ANSWERS, "this node is being replaced");

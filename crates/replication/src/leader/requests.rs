@@ -6,6 +6,7 @@
 
 use super::Leader;
 use super::handover::LAST_ANSWERS;
+use super::witness;
 use crate::membership::{Seat, VOTERS};
 use crate::node::Node;
 use crate::requests::{Errand, Progress, done_if};
@@ -173,6 +174,16 @@ impl Leader {
         }
         if self.can_change_members(node) && !membership.is_joint() {
             self.changes.propose(node, &membership.replacing(old, new.clone()));
+        }
+        done_if(false)
+    }
+
+    pub fn call_off(&mut self, node: &Node, addresses: &[String]) -> Progress {
+        let Some(next) = witness::with_off(&node.members, addresses) else {
+            return done_if(node.are_members_committed());
+        };
+        if self.can_change_members(node) && !node.members.is_joint() {
+            self.changes.propose(node, &next);
         }
         done_if(false)
     }

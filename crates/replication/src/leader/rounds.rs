@@ -9,11 +9,19 @@ use std::time::Duration;
 use crate::NodeId;
 use crate::reads::Ask;
 
+/// A longer round trip than this is worth another round on its way.
+const ROUND_GAP: Duration = Duration::from_millis(2);
+
+/// No more rounds are on their way than this, so that nothing piles up on a link that is stuck.
+const MOST_UNCONFIRMED: u64 = 128;
+
 /// One leader's rounds.
 pub(crate) struct Rounds {
     /// The last round that was sent, and the last that a quorum answered.
     sent: u64,
     confirmed: u64,
+    /// When the last was sent.
+    sent_at: Duration,
     /// Who waits for which round.
     waiting: VecDeque<(u64, Waiter)>,
     /// Someone should not have to wait for the next regular round.
@@ -37,6 +45,7 @@ impl Rounds {
         Self {
             sent: 0,
             confirmed: 0,
+            sent_at: now,
             waiting: VecDeque::new(),
             hurry: false,
             next_beat: now,
@@ -49,8 +58,15 @@ impl Rounds {
         self.sent
     }
 
-    pub fn next_beat(&self) -> Duration {
-        self.next_beat
+    /// When the next round is due, unless an echo comes first.
+    pub fn next_due(&self) -> Duration {
+        self.hurried_at().map_or(self.next_beat, |hurried| hurried.min(self.next_beat))
+    }
+
+    /// When a round that is wanted soon may begin.
+    fn hurried_at(&self) -> Option<Duration> {
+        let gap = if self.confirmed == self.sent { Duration::ZERO } else { ROUND_GAP };
+        (self.hurry && self.sent - self.confirmed < MOST_UNCONFIRMED).then(|| self.sent_at + gap)
     }
 
     /// Whether a regular round is due. The one after it then is, a `heartbeat` later.
@@ -78,11 +94,11 @@ impl Rounds {
         self.waiting.retain(|(_, it)| !matches!(it, Waiter::Reader(ask) if ask.node == node));
     }
 
-    /// Begins a round if it is `regular`, or if there is a hurry and the last is confirmed.
-    pub fn begin(&mut self, regular: bool) -> bool {
-        let begins = regular || (self.hurry && self.confirmed == self.sent);
+    /// Begins a round if it is `regular`, or if there is a hurry and the last is confirmed or far away.
+    pub fn begin(&mut self, regular: bool, now: Duration) -> bool {
+        let begins = regular || self.hurried_at().is_some_and(|due| now >= due);
         if begins {
-            (self.sent, self.hurry) = (self.sent + 1, false);
+            (self.sent, self.sent_at, self.hurry) = (self.sent + 1, now, false);
         }
         begins
     }

@@ -96,9 +96,13 @@ impl Node {
 
     /// A peer that answers, and whose log ends in another era, with an entry that this one lacks.
     pub fn other_side(&self) -> Option<&Peer> {
-        let is_apart = |last: Position| era(last.term) != era(self.last().term) && self.lacks(last);
         let mut answering = self.peers.iter().filter_map(|peer| self.reachable(peer.member.id));
-        answering.find(|peer| is_apart(peer.report.last))
+        answering.find(|peer| self.may_be_apart(peer.report.last))
+    }
+
+    /// Whether a log that ends at `last` is such a peer's.
+    pub fn may_be_apart(&self, last: Position) -> bool {
+        era(last.term) != era(self.last().term) && self.lacks(last)
     }
 
     /// Whether the store is in the latest epoch, so that clients may be told of it.

@@ -34,7 +34,7 @@ impl Node {
             return None;
         }
         config.process.note_sides(hello.sides.clone());
-        let met = self.peers.meet(envelope, hello, &*self.env.random);
+        let met = self.peers.meet(envelope, hello, &*self.env.random, self.now);
         if self.peers.hear(envelope, self.now) {
             self.hear_tidings(envelope);
             let removed_in = hello.removed.then(|| era(hello.report.last.term));
@@ -84,6 +84,7 @@ impl Node {
             },
             removed: self.are_members_committed() && self.members.removed.contains(&to),
             bar: self.bar().max(self.promise.witnessed()),
+            has_a_bad_disk: self.disk.is_faulty(),
             sides: self.config.process.sides(),
         };
         self.send(to, Body::Hello(hello));

@@ -209,6 +209,13 @@ impl Node {
         })
     }
 
+    /// Whether the voters that answer, and whose disks hold part of the partition, are a quorum.
+    pub fn has_a_quorum_of_disks(&self) -> bool {
+        let has_a_disk =
+            |id| id == self.me() || self.reachable(id).is_some_and(|it| !it.report.blank);
+        self.members.votes(self.me()) && self.members.is_quorum(has_a_disk)
+    }
+
     /// Whether its disk hangs or fails, or some of its data is damaged.
     pub fn has_a_bad_disk(&self) -> bool {
         self.disk.is_faulty() || self.damage.fails_reads()

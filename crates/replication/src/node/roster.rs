@@ -5,7 +5,8 @@ use std::ops::Deref;
 use raft::eraftpb::Entry;
 use shardroot_store::{Error, Result};
 
-use crate::log::Log;
+use crate::NodeId;
+use crate::log::{Log, Position};
 use crate::membership::Membership;
 
 /// Derefs to the last membership in the log. Only the log can change that.
@@ -17,11 +18,13 @@ pub(crate) struct Roster {
     charter: Option<Charter>,
 }
 
-/// A membership that an operator asked for, to be the first entry if this node wins.
+/// A membership to be the first entry if this node wins.
 pub(crate) struct Charter {
     pub membership: Membership,
     /// The term that it is adopted in.
     pub term: u64,
+    /// The voter that it [relieves](crate::election::relief), unless an operator asked for it.
+    pub relieved: Option<NodeId>,
 }
 
 impl Deref for Roster {
@@ -61,6 +64,11 @@ impl Roster {
         self.charter.as_ref()
     }
 
+    /// Whether its bid is an operator's, which goes on without what other nodes may hold.
+    pub fn has_an_operators_charter(&self) -> bool {
+        self.charter.as_ref().is_some_and(|charter| charter.relieved.is_none())
+    }
+
     pub(super) fn set_charter(&mut self, charter: Option<Charter>) {
         self.charter = charter;
     }
@@ -72,7 +80,10 @@ impl Roster {
 
     /// Writes the charter, if there is one, into a new leader's `first` entry, and obeys it.
     pub fn enact_charter(&mut self, first: &mut Entry) {
-        if let Some(Charter { membership, term }) = self.charter.take() {
+        if let Some(Charter { mut membership, term, relieved }) = self.charter.take() {
+            for seat in membership.seats.iter_mut().filter(|seat| Some(seat.id()) == relieved) {
+                seat.demoted_at = Position { term: first.term, index: first.index };
+            }
             debug_assert!(first.term > term, "a charter is adopted before the bid that wins");
             first.context = membership.encode();
             (self.index, self.membership) = (first.index, membership);

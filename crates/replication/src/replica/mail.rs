@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use raft::StateRole;
 use raft::eraftpb::Message as RaftMessage;
 use shardroot_store::Bytes;
 
@@ -202,9 +203,25 @@ impl Replica {
             self.yield_to_era(era(hello.report.committed.term));
         }
         self.yield_to_era(self.node.config.process.era());
+        if met != Met::Unproven && self.may_have_voted_in_a_relief(envelope) {
+            self.stand_down(envelope.term);
+        }
         if hello.wants_reply || met == Met::Unproven {
             self.node.send_hello(from, Some(hello.challenge), met == Met::Unproven);
         }
+    }
+
+    /// Whether a learner has a term that this node's bid would not pass. The entry of a relief in that
+    /// term could yet reach it, and would outrank what this node goes on to commit.
+    fn may_have_voted_in_a_relief(&self, &Envelope { from, term, .. }: &Envelope) -> bool {
+        let (node, own) = (&self.node, self.node.raft.term);
+        let is_ahead = term > own || (term == own && node.raft.state == StateRole::Candidate);
+        node.members.is_wary()
+            && is_ahead
+            && era(term) == era(own)
+            && node.members.charter().is_none()
+            && !node.members.votes(from)
+            && self.known_leader().is_none()
     }
 
     pub(super) fn peer_hung_up(&mut self, address: &str) {

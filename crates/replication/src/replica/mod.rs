@@ -16,7 +16,7 @@ use shardroot_store::{Event, Options, Result, Store};
 
 use crate::ages::Ages;
 use crate::driver::News;
-use crate::election::doubt::has_a_blank_voter;
+use crate::election::doubt::has_a_suspect_voter;
 use crate::election::{Doubt, Election};
 use crate::follower::Follower;
 use crate::inquiry::Inquiry;
@@ -231,7 +231,9 @@ impl Replica {
                 self.follow();
                 let leader = self.known_leader();
                 self.probes.follow(&mut self.node, leader);
-                self.read_list_if_needed();
+                if !self.relieve_if_due() {
+                    self.read_list_if_needed();
+                }
             }
             self.greet_the_silent();
             self.node.log().commit(self.node.raft.raft_log.committed);
@@ -263,7 +265,7 @@ impl Replica {
     }
 
     fn doubt(&self) -> Doubt<'_> {
-        self.election.doubt(&self.node, &self.inquiry, self.requests.is_confirmed())
+        self.election.doubt(&self.node, &self.inquiry, self.requests.word())
     }
 
     fn standing(&self) -> Standing<'_> {
@@ -281,7 +283,7 @@ impl Replica {
 
     fn next_wake(&self) -> Duration {
         let (node, leader) = (&self.node, self.leader.as_ref());
-        let due = leader.map_or(self.election.due(), |it| it.rounds().next_beat());
+        let due = leader.map_or(self.election.due(), |it| it.rounds().next_due());
         let next_feed = leader.and_then(|it| it.followers().next_feed(node.now));
         // A follower is woken by heartbeats. It looks up as soon as one is late, so that it can
         // tell its own stall from the leader's silence.
@@ -409,9 +411,9 @@ impl Replica {
     fn read_list_if_needed(&mut self) {
         let is_needed = self.known_leader().is_none()
             && self.node.has_catalogue()
-            && (self.doubt().is_doubtful(has_a_blank_voter(&self.node))
+            && (self.doubt().is_doubtful(has_a_suspect_voter(&self.node))
                 || self.requests.is_asked_to_force());
-        if is_needed { self.inquiry.ask_if_due(&mut self.node) } else { self.inquiry.end() }
+        if is_needed { self.inquiry.read_if_due(&mut self.node) } else { self.inquiry.end() }
     }
 
     fn release_messages(&mut self) {

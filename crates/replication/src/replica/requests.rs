@@ -4,7 +4,7 @@ use std::task::Poll;
 
 use super::Replica;
 use crate::election::charter;
-use crate::election::doubt::{Objection, has_a_blank_voter, is_seen_blank};
+use crate::election::doubt::{Objection, has_a_suspect_voter, is_seen_blank};
 use crate::leader::Leader;
 use crate::membership::Guards;
 use crate::node::Node;
@@ -29,7 +29,7 @@ impl Replica {
                 result => (pending.reply)(result.map(drop)),
             }
         }
-        if self.requests.is_empty() {
+        if self.requests.is_empty() && self.node.members.has_an_operators_charter() {
             self.drop_charter();
         }
     }
@@ -44,7 +44,8 @@ impl Replica {
                 let guards = Guards { awaits_leases, awaits_copy, ..members.guards };
                 self.force(guards, keeps_its_side, errand)
             }
-            Request::Confirm => self.confirm(errand),
+            Request::Confirm => self.confirm(errand, false),
+            Request::ConfirmDisks => self.confirm(errand, true),
             Request::HandOver(to) => self.pass_on(*to, errand),
             Request::Drain(id) => self.drain(*id, errand),
             Request::WindDown => done_if(self.leader.is_none() || self.node.log().wind_down()),
@@ -62,6 +63,7 @@ impl Replica {
             Request::Replace { old, new } => {
                 self.ask_leader(|it, node| it.replace(node, *old, new))
             }
+            Request::CallOff(addresses) => self.ask_leader(|it, node| it.call_off(node, addresses)),
             Request::Grow(new) => self.ask_leader(|it, node| it.grow(node, new)),
             Request::AbandonGrowth => self.ask_leader(|it, node| it.abandon_growth(node)),
             Request::WarmUp(id) => {
@@ -161,7 +163,7 @@ impl Replica {
     }
 
     /// An operator's word holds for as long as this request waits. It overrules no evidence.
-    fn confirm(&self, errand: &mut Errand) -> Progress {
+    fn confirm(&self, errand: &mut Errand, is_quorum_enough: bool) -> Progress {
         if self.known_leader().is_some() {
             return done_if(true);
         }
@@ -169,9 +171,10 @@ impl Replica {
         let is_there =
             |id| id == node.me() || node.reachable(id).is_some() || is_seen_blank(node, id);
         errand.begun |= !node.members.is_empty() && node.members.voters().all(is_there);
-        let objection = standing.doubt.objection(has_a_blank_voter(node));
+        errand.begun |= is_quorum_enough && node.has_a_quorum_of_disks();
+        let objection = standing.doubt.objection(has_a_suspect_voter(node));
         if errand.begun && !matches!(objection, Some(Objection::Rival(_) | Objection::Outdated)) {
-            if standing.doubt.is_doubtful(has_a_blank_voter(node)) {
+            if standing.doubt.is_doubtful(has_a_suspect_voter(node)) {
                 // The operator speaks in the catalogue's place.
                 node.renew_lease(errand.asked);
             }

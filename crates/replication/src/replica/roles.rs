@@ -6,7 +6,7 @@ use raft::StateRole;
 use raft::eraftpb::Message as RaftMessage;
 
 use super::Replica;
-use crate::election::is_poll;
+use crate::election::{is_poll, relief};
 use crate::leader::Leader;
 use crate::node::Charter;
 use crate::node::epoch::{dawn, era};
@@ -28,8 +28,9 @@ impl Replica {
 
     fn after_raft(&mut self) {
         if self.node.leads() && self.leader.is_none() {
-            let is_unanimous = self.election.win(&self.node);
-            self.leader = Some(Leader::take_office(&mut self.node, is_unanimous));
+            let vouched = self.election.vouched(&self.node, &self.doubt());
+            self.election.win(&self.node);
+            self.leader = Some(Leader::take_office(&mut self.node, &vouched));
             self.inquiry.end();
             self.disk_watch.reset();
             self.examination.reset();
@@ -131,7 +132,36 @@ impl Replica {
         } else if leader.rounds().is_overdue(now) {
             tracing::warn!(term, "no quorum answers; standing down");
             self.stand_down(term);
+        } else if leader.followers().have_a_suspect(&self.node) {
+            tracing::info!(term, "the other voter has restarted; standing down");
+            self.stand_down(term);
+            self.election.campaign_after(&self.node, Duration::ZERO);
+        } else if leader.is_held_up(&self.node) && relief::has_a_better_partner(&self.node) {
+            tracing::warn!(term, "a learner has more than the other voter; standing down");
+            self.election.outwaited = Some(term);
+            self.stand_down(term);
         }
+    }
+
+    /// Bids with a learner in the other voter's place, once the catalogue has that. Says whether it tries.
+    pub(super) fn relieve_if_due(&mut self) -> bool {
+        let node = &self.node;
+        let lags = self.election.outwaited == Some(node.last().term);
+        let is_free = self.known_leader().is_none() && !self.requests.is_asked_to_force();
+        let partner = relief::partner(node, lags).filter(|_| is_free);
+        if let Some(charter) = node.members.charter() {
+            let is_wanted = partner.is_some_and(|partner| charter.membership.votes(partner));
+            if charter.relieved.is_none() {
+                return false;
+            } else if !is_wanted {
+                self.drop_charter();
+            }
+        } else if let Some(partner) = partner
+            && self.inquiry.list_relief(&mut self.node)
+        {
+            self.adopt_charter(relief::charter(&self.node, partner));
+        }
+        partner.is_some()
     }
 
     /// Stops for good. What the disk now holds is unknown, so only a new start can go on.

@@ -145,7 +145,10 @@ impl Cluster for Service {
 
     async fn replace(&self, request: Request<pb::ReplaceRequest>) -> Answer {
         Who::log_polled(&request);
-        let pb::ReplaceRequest { old, new } = request.into_inner();
+        let pb::ReplaceRequest { old, new, off } = request.into_inner();
+        if new.is_none() && !off.is_empty() {
+            return self.request(replication::Request::CallOff(off)).await;
+        }
         let new = member(new.ok_or(Malformed("a replacement needs a new node"))?);
         self.request(replication::Request::Replace { old, new }).await
     }
@@ -179,7 +182,10 @@ impl Cluster for Service {
         if lone_listing::confirm(&self.0, seat)? {
             return Ok(Response::new(Done {}));
         }
-        self.request(replication::Request::Confirm).await
+        match request.get_ref().without_the_missing {
+            true => self.request(replication::Request::ConfirmDisks).await,
+            false => self.request(replication::Request::Confirm).await,
+        }
     }
 }
 
@@ -249,6 +255,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         .and_then(|it| it.unlisted.clone())
         .or_else(|| lone_listing::unlisted(shared))
         .unwrap_or_default();
+    let awaited_off = status.as_ref().map(|it| it.awaited_off.clone()).unwrap_or_default();
     let kept_in_era = status.as_ref().map_or(0, |it| it.kept_in_era);
     let is_replaced = status.as_ref().is_some_and(|it| it.is_replaced);
     let (last_index, last_term, members, changing) =
@@ -278,6 +285,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         map: None,
         changing,
         unlisted,
+        awaited_off,
         letters_gone: found.as_ref().map(|it| it.letters_gone.clone()).unwrap_or_default(),
         is_backed_up: shared.backup_to.initialized(),
         seed: found.map(|it| it.seed),

@@ -331,6 +331,9 @@ impl Shared {
         let map = self.map.load();
         let Some(seat) = self.seat.get().filter(|seat| seat.cluster == map.cluster) else { return };
         self.process.note_level(map.level());
+        if seat.partition == map::CATALOGUE {
+            self.process.note_own_witness();
+        }
         if let Some(catalogue) = catalogue::find(&map, seat) {
             self.process.note_catalogue(catalogue.generation);
         }

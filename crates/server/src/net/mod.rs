@@ -2,6 +2,7 @@
 
 mod access;
 mod caller;
+mod encoding;
 mod gate;
 mod greeting;
 mod http2;
@@ -215,7 +216,8 @@ impl Front {
         caller: &Caller,
     ) -> impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<> {
         let path = request.uri().path();
-        let gate = match caller.admit(path, &self.service.metrics) {
+        let admitted = caller.admit(path, &self.service.metrics);
+        let gate = match admitted.and_then(|it| encoding::check(request.headers()).map(|()| it)) {
             Ok(gate) => gate,
             Err(refusal) => return Either::Left(ready(Ok(refusal.into_http()))),
         };

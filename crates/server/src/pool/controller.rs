@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use shardroot_groups::control::{Controller, Machines, Member, Node, Overview, Probed};
 use shardroot_groups::{CATALOGUE, Fault, Positions, Result};
-use shardroot_store::{Level, Seq};
+use shardroot_store::{DiskHealth, Level, Seq};
 use shardroot_wire::pb::{self, cluster_client::ClusterClient};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -169,6 +169,9 @@ impl Machines for Links {
         is_ours.then(|| Probed {
             seat: found.seat.as_ref().map(|seat| (seat.partition, seat.id)),
             is_old: found.is_old(),
+            // A full disk needs room, which a spare of its size would lack too.
+            has_a_bad_disk: ![String::new(), DiskHealth::Full.to_string()]
+                .contains(&found.disk_fault),
             disk_bytes: found.disk_bytes,
             progress: [found.last_index, found.disk_bytes.saturating_sub(found.disk_free_bytes)],
             leads: (found.role() == pb::Role::Leader).then_some((found.term, members)),
@@ -176,7 +179,8 @@ impl Machines for Links {
     }
 
     async fn replace(&self, leader: &str, old: u64, Node { id, addr, zone }: Node) -> Result<()> {
-        let request = pb::ReplaceRequest { old, new: Some(pb::Host { id, addr, zone }) };
+        let request =
+            pb::ReplaceRequest { old, new: Some(pb::Host { id, addr, zone }), off: vec![] };
         self.ask_node(leader, |mut node| async move { node.replace(request).await }).await.map(drop)
     }
 

@@ -149,3 +149,21 @@ async fn wrong_addresses_and_partitions_fail_at_once() {
     let refused = Client::connect([&rig.proxy.addr], Default::default()).await;
     assert_says(refused.err(), "no node answered");
 }
+
+#[tokio::test]
+async fn a_compressed_stream_is_told_to_come_plain() {
+    let rig = Rig::start().await;
+    for call in ["Commit", "CommitStream", "ReadStream", "Watch"] {
+        let request = hyper::Request::post(format!("/shardroot.v1.Store/{call}"))
+            .header("content-type", "application/grpc")
+            .header("grpc-encoding", "gzip")
+            .body(tonic::body::Body::empty());
+        let response = rig.channel().oneshot(request.unwrap()).await.unwrap();
+        assert_eq!(
+            Status::from_header_map(response.headers()).unwrap().code(),
+            Code::Unimplemented
+        );
+        assert_eq!(response.headers()["grpc-accept-encoding"], "identity");
+    }
+    assert_unharmed(&rig).await;
+}

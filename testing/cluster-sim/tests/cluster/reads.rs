@@ -20,3 +20,17 @@ fn a_read_does_not_wait_for_the_answer_to_an_earlier_ask() {
     assert_eq!(cluster.ask(follower, Input::Read), Ok(()));
     assert!(cluster.world.now() - start < ms(10), "{:?}", cluster.world.now() - start);
 }
+
+#[test]
+fn nor_does_one_at_a_leader_whose_followers_are_far() {
+    let (mut cluster, [leader, ..]) = loaded(1);
+    cluster.network.distance = ms(20);
+    for wait in [1, 5, 13, 29] {
+        cluster.deliver(leader, Input::Read(Box::new(drop)));
+        cluster.run_for(ms(wait));
+        let start = cluster.world.now();
+        assert_eq!(cluster.ask(leader, Input::Read), Ok(()));
+        let took = cluster.world.now() - start;
+        assert!((ms(40)..ms(45)).contains(&took), "{took:?}");
+    }
+}

@@ -149,7 +149,7 @@ fn a_side_that_has_replaced_the_survivor_disputes_it_unless_the_catalogue_has_fe
         cluster.start(leader);
         cluster.run_for(ms(1000));
         match arbiter {
-            Arbiter::Operator => assert_disputed(&mut cluster, &[2, leader]),
+            Arbiter::Operator | Arbiter::Itself => assert_disputed(&mut cluster, &[2, leader]),
             Arbiter::Catalogue => assert_eq!(cluster.ask(2, Input::Read), Ok(())),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use shardroot_cluster_sim::{
-    Arbiter, growth_storm, hang_storm, member_storm, sick_storm, stop_storm, storm,
+    Arbiter, double_storm, growth_storm, hang_storm, member_storm, sick_storm, stop_storm, storm,
     succession_storm, traced_storm, upgrade_storm,
 };
 
@@ -104,6 +104,23 @@ fn every_promise_holds_while_nodes_are_sick() {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 3, "too few {what}");
     }
+}
+
+#[test]
+fn every_promise_holds_through_double_faults() {
+    let runs = run_seeds(double_storm, 60);
+    for what in ["reliefs", "reliefs that a disk forgets", "quorums confirmed"] {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 3, "too few {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_in_a_partition_that_is_its_own_witness() {
+    let storms: [(Storm, u64); 2] = [(storm, 30), (succession_storm, 20)];
+    let runs =
+        storms.into_iter().flat_map(|(storm, seeds)| run_with(Arbiter::Itself, storm, seeds));
+    assert!(runs.filter(|counts| counts.contains_key("former nodes called off")).count() > 2);
 }
 
 #[test]

@@ -186,6 +186,7 @@ impl Host for Counting {
 
     async fn connect(&self, _: &Member, opening: Opening) -> Result<(Connection, Bytes), String> {
         let status = Status {
+            awaited_off: Vec::new(),
             levels: Default::default(),
             awaits_copy: false,
             role: Role::Leader,

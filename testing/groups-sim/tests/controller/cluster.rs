@@ -185,6 +185,7 @@ impl Machines for Cluster {
         let progress = [seat.map_or(0, |_| truth.now.as_secs()), 0];
         (self.blind_to.as_deref() != Some(addr)).then_some(Probed {
             seat,
+            has_a_bad_disk: false,
             is_old: false,
             disk_bytes: 1,
             progress,

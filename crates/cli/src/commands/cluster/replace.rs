@@ -23,6 +23,10 @@ pub struct Args {
     /// The new node's zone [default: the old node's]
     #[arg(long)]
     zone: Option<String>,
+    /// Your word that these former nodes of the catalogue stay off until they are wiped. It asks for
+    /// that before it removes the next
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    off: Vec<String>,
     #[command(flatten)]
     patience: Patience,
     #[command(flatten)]
@@ -35,10 +39,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         "to give a node a new disk, start it on an empty directory: it rejoins by itself"
     );
     let placement = {
-        let Args { old, new, zone, patience, seeds } = args;
+        let Args { old, new, zone, off, patience, seeds } = args;
         block_on(async {
             let (fleet, map) = seeds.connect().await?;
-            replace(&fleet, map, &Replacement { old, new, zone, patience }).await
+            replace(&fleet, map, &Replacement { old, new, zone, off, patience }).await
         })?
     };
     out.line_as(&create::placement_json(&placement), || create::placement_text(&placement))

@@ -85,11 +85,6 @@ fn the_catalogue_is_confirmed_recovered_and_recreated_and_is_filled_again_each_t
     let mut rig = Rig::three(&[]);
     let mut traffic = rig.traffic();
     rig.add_catalogue();
-    lose_power_and_a_disk(&mut rig, CATALOGUE);
-    let status = await_doubt(&rig, "no catalogue");
-    assert!(faults(&status).iter().all(|it| it["severity"] != "critical"), "{status}");
-    assert_eq!(confirm(&rig, CATALOGUE[0]).run().success().last()["partition"], "catalogue");
-    rig.healthy();
 
     let mut heals = |rig: &mut Rig| {
         rig.healthy();
@@ -107,6 +102,13 @@ fn the_catalogue_is_confirmed_recovered_and_recreated_and_is_filled_again_each_t
     let count = || Some(rig.call(&lists).run().lines().pop()?["entries"].as_array()?.len());
     eventually("it is filled", || count().filter(|&it| it == 2));
     heals(&mut rig);
+
+    // One that has been recovered is not its own witness.
+    lose_power_and_a_disk(&mut rig, CATALOGUE);
+    let status = await_doubt(&rig, "no catalogue");
+    assert!(faults(&status).iter().all(|it| it["severity"] != "critical"), "{status}");
+    assert_eq!(confirm(&rig, CATALOGUE[0]).run().success().last()["partition"], "catalogue");
+    rig.healthy();
 
     CATALOGUE.into_iter().for_each(|machine| rig.destroy(machine));
     rig.start_all(CATALOGUE);
@@ -311,4 +313,59 @@ fn a_rerun_finishes_a_lone_partition_whose_node_was_killed_before_it_was_listed(
     rig.start_all([1].into_iter().chain(CATALOGUE));
     add(&rig).run().success();
     rig.put(0, 1, "v").run().success();
+}
+
+#[test]
+fn one_command_starts_all_that_lack_a_machine_after_a_power_cut() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    rig.add_catalogue();
+    rig.healthy();
+    (0..3).chain(CATALOGUE).for_each(|machine| rig.kill(machine));
+    rig.start_all([0, 1, CATALOGUE[0], CATALOGUE[1]]);
+    let confirm =
+        |flags: &[&str]| rig.call_at(0, &[&["cluster", "confirm", "--all"], flags].concat()).run();
+    let flag = eventually("both ask", || {
+        let told = confirm(&[]).stderr;
+        let lacks = |machine| told.contains(&format!("without {}", rig.addr(machine)));
+        let flag = told.split_whitespace().find(|it| it.starts_with("--accept-data-loss="))?;
+        (lacks(2) && lacks(CATALOGUE[2])).then(|| flag.to_owned())
+    });
+    assert_eq!(confirm(&[&flag]).success().lines().len(), 2);
+    // A new epoch would end it.
+    traffic.flows();
+    assert!(confirm(&[]).success().stderr.contains("no partition asks"));
+    rig.start_all([2, CATALOGUE[2]]);
+    rig.check(traffic);
+}
+
+#[test]
+fn it_heals_a_restart_of_all_in_which_a_machine_loses_both_its_disks() {
+    let mut rig = Rig::three(&[]);
+    let mut traffic = rig.traffic();
+    rig.add_catalogue();
+    rig.healthy();
+    (0..3).chain(CATALOGUE).for_each(|machine| rig.kill(machine));
+    [0, CATALOGUE[0]].into_iter().for_each(|it| fs::remove_dir_all(rig.path(it)).unwrap());
+    rig.start_all((0..3).chain(CATALOGUE));
+    traffic.flows();
+    rig.check(traffic);
+}
+
+#[test]
+fn its_second_dead_node_is_removed_only_once_the_first_is_called_off() {
+    let mut rig = Rig::three(&[]);
+    rig.add_catalogue();
+    rig.start_all([3, 4]);
+    let replace = |rig: &Rig, old, new| {
+        rig.call_at(0, &["cluster", "replace", &rig.addr(old), &rig.addr(new)])
+    };
+    rig.kill(CATALOGUE[0]);
+    replace(&rig, CATALOGUE[0], 3).run().success();
+    rig.kill(CATALOGUE[1]);
+    let word = format!("--off {}`", rig.addr(CATALOGUE[0]));
+    replace(&rig, CATALOGUE[1], 4).run().fails_with(&word);
+    rig.status_when("it asks too", |it| reports(it, &word));
+    replace(&rig, CATALOGUE[1], 4).args(["--off", &rig.addr(CATALOGUE[0])]).run().success();
+    rig.healthy();
 }

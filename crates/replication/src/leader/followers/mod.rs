@@ -70,9 +70,14 @@ impl Tracked {
     }
 }
 
+/// Whether `id` may have forgotten a [relief](crate::election::relief), if it has restarted.
+fn is_suspect(node: &Node, id: NodeId) -> bool {
+    node.members.is_wary() && node.members.seat(id).is_some_and(|seat| seat.voter && seat.was_voter)
+}
+
 impl Followers {
     /// The followers of a leader that has just been elected, and made the entry `first_index`.
-    pub fn new(node: &mut Node, first_index: u64, is_unanimous: bool) -> Self {
+    pub fn new(node: &mut Node, first_index: u64, vouched: &[NodeId]) -> Self {
         let mut followers = Self {
             tracked: BTreeMap::new(),
             marks: [first_index; _],
@@ -84,9 +89,9 @@ impl Followers {
         // Raft would send to everyone at once. No follower gets entries before it counts.
         node.raft.msgs.clear();
         followers.track_members(node);
-        // Every voter has promised this term since it started, which is all that vouching asks.
         for (&id, tracked) in &mut followers.tracked {
-            tracked.vouch = (is_unanimous && node.members.votes(id)).then_some(first_index);
+            tracked.vouch =
+                (vouched.contains(&id) && node.members.votes(id)).then_some(first_index);
         }
         followers
     }
@@ -158,7 +163,7 @@ impl Followers {
     /// is not enough: the node itself may have helped to elect a later leader, and forgotten.
     pub fn vouch(&mut self, node: &Node, rounds: &mut Rounds) {
         let confirmed = |(&id, tracked): (&NodeId, &Tracked)| {
-            let round = tracked.met.filter(|_| !self.counts(node, id))?;
+            let round = tracked.met.filter(|_| !self.counts(node, id) && !is_suspect(node, id))?;
             let mut others = node.members.voters().filter(|&voter| voter != id);
             others.all(|voter| self.has_confirmed(node, voter, round)).then_some(id)
         };
@@ -169,6 +174,13 @@ impl Followers {
             }
             rounds.next(true);
         }
+    }
+
+    /// Whether a voter has restarted that only an election can vouch for.
+    pub fn have_a_suspect(&self, node: &Node) -> bool {
+        let has_restarted = |id| self.tracked[&id].met.is_some() && !self.counts(node, id);
+        node.members.is_wary()
+            && self.tracked.keys().any(|&id| is_suspect(node, id) && has_restarted(id))
     }
 
     // Heartbeats.
@@ -195,7 +207,11 @@ impl Followers {
             tracked.useful = now;
         }
         tracked.met.get_or_insert_with(|| rounds.next(!trusted));
-        if counts {
+        // A relieved voter cannot lead once it has that entry, so the one in its place must have it first.
+        let is_early = node.members.is_wary()
+            && !node.members.votes(from)
+            && node.committed().term < node.raft.term;
+        if counts && !is_early {
             tracked.feed.receive_echo(node, echo);
         }
         true
