@@ -57,7 +57,10 @@ def parse() -> argparse.Namespace:
     add("--cpus", type=cpu_list, help="the copies take the first of these, and the load the rest")
     add("--serve", action="append", default=[], help="a flag for the nodes: --serve=--history=1h")
     add("--load", action="append", default=[], help="a flag for `bench`: --load=--reads=0")
-    add("--beside", help="a shell command for each run, with process ids in $LEADER and $FOLLOWER")
+    add(
+        "--beside",
+        help="a shell command for each run, with $ADDRS, and pids in $LEADER and $FOLLOWER",
+    )
     add("--each-second", action="store_true", help="also print each second's waits")
     add("--stages", action="store_true", help="also print each stage's mean, in µs")
     add("--log-lines", type=int, default=0, help="also print so many of the nodes' warnings")

@@ -95,6 +95,7 @@ def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) ->
 def start_beside(launcher: Launcher, command: str, copies: list[Copy]) -> None:
     pids = {"LEADER": copies[0].process.pid, "FOLLOWER": copies[-1].process.pid}
     environment = os.environ | {name: str(pid) for name, pid in pids.items()}
+    environment["ADDRS"] = ",".join(copy.addr for copy in copies)
     shell = launcher.start(["bash", "-c", command], env=environment, process_group=0)
     launcher.callback(end_group, shell)
 

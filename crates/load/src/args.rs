@@ -42,6 +42,9 @@ pub struct LoadArgs {
     /// Entries in a scan [default: 20, or 50 for reads alone]
     #[arg(long, value_name = "N")]
     pub scan_limit: Option<NonZeroUsize>,
+    /// Give every second message a timer of this length. It needs --groups
+    #[arg(long, value_name = "DURATION", value_parser = LoadArgs::duration)]
+    pub expire_after: Option<Duration>,
     /// Write only the first N shards
     #[arg(long, value_name = "N")]
     pub use_shards: Option<NonZeroU32>,
@@ -75,6 +78,7 @@ impl LoadArgs {
             connections: self.connections.map_or(lanes, usize::from),
             conversations: self.conversations.map_or(usual.conversations, |count| count as usize),
             namespace: rand::random(),
+            expire_after: self.expire_after,
             ..usual
         });
         let usual_preload = if self.workload == Workload::Reads { 500_000 } else { 0 };

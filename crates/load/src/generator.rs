@@ -10,6 +10,7 @@ use crate::arrivals::{Arrivals, Rhythm};
 use crate::chat::{Chat, Script, Ticket};
 use crate::lane::{Next, Traffic};
 use crate::run::run;
+use crate::workload::Traits;
 use crate::{Control, Mix, Report, Response, Target, Workload};
 
 /// How long after a phase's end a lane that is behind goes on sending.
@@ -32,6 +33,8 @@ pub struct Plan {
     pub seed: u64,
     /// Decides the keys. Generators that share a store, at any time, need different ones.
     pub namespace: u64,
+    /// With one, every second message that is put has a timer of that length.
+    pub expire_after: Option<Duration>,
 }
 
 /// One stretch of load.
@@ -87,7 +90,17 @@ impl Plan {
     /// `workload` on one lane, with the same requests for the same `seed`.
     pub fn new(workload: Workload, shards: u32, seed: u64) -> Self {
         let conversations = workload.conversations();
-        Self { workload, shards, lanes: 1, connections: 1, conversations, seed, namespace: seed }
+        let (namespace, expire_after) = (seed, None);
+        Self {
+            workload,
+            shards,
+            lanes: 1,
+            connections: 1,
+            conversations,
+            seed,
+            namespace,
+            expire_after,
+        }
     }
 }
 
@@ -96,7 +109,7 @@ impl Generator {
     pub fn new(plan: &Plan) -> Self {
         let mut rng = SmallRng::seed_from_u64(plan.seed);
         let mut names = SmallRng::seed_from_u64(!plan.namespace);
-        let traits = plan.workload.traits();
+        let traits = Traits { expire_after: plan.expire_after, ..plan.workload.traits() };
         let script = Arc::new(Script::new(traits, plan.shards, names.random()));
         let each = plan.conversations.div_ceil(plan.lanes);
         let chat = |_| Chat::new(script.clone(), rng.random(), names.random(), each);

@@ -60,6 +60,8 @@ pub(crate) struct Traits {
     pub feeds: bool,
     pub conditions: bool,
     pub revisions: Revisions,
+    /// See [`Plan::expire_after`](crate::Plan::expire_after).
+    pub expire_after: Option<std::time::Duration>,
     /// The share of commits that are wide.
     pub wide: f64,
     /// The share of conversations whose home is shard 0.

@@ -14,6 +14,7 @@ mod script;
 mod shards;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use rand::prelude::*;
 use shardroot_store::{Answer, CommitError, Seq};
@@ -53,6 +54,8 @@ struct Conversation {
     /// The `seq` of the last of them.
     last_seq: Seq,
     in_flight: bool,
+    /// With timers: a recent step, and a time before which neither its timer nor a later one is due.
+    fresh: Option<(u32, Instant)>,
 }
 
 /// What is needed to judge a response.
@@ -96,6 +99,11 @@ impl Chat {
         let index = self.idle.swap_remove(self.rng.random_range(..self.idle.len()));
         let conversation = &mut self.conversations[index as usize];
         conversation.in_flight = true;
+        if let Some(after) = self.script.traits.expire_after {
+            let now = Instant::now();
+            conversation.fresh.take_if(|it| it.1 <= now);
+            conversation.fresh.get_or_insert((conversation.steps, now + after));
+        }
         let Conversation { author, steps, last_seq, .. } = *conversation;
         let mut commit = self.script.commit(author, steps);
         let must_conflict = self.script.traits.conditions && self.rng.random_ratio(1, 10);
@@ -160,8 +168,15 @@ impl Chat {
                     true => now.steps + u32::from(now.in_flight),
                     false => then.steps + STEPS_DURING_A_READ,
                 };
+                let has_gone = |step| {
+                    self.script.timer(then.author, step).is_some()
+                        && then.fresh.is_none_or(|it| step < it.0 || it.1 <= Instant::now())
+                        && answers
+                            .iter()
+                            .all(|answer| lacks(answer, &then.author.message_key(step)))
+                };
                 let fits = |steps| {
-                    let expected = self.script.expect(then.author, question, steps);
+                    let expected = self.script.expect(then.author, question, steps, has_gone);
                     matches!(&answers[..], [answer] if then.accepts(&expected, answer, numbered))
                 };
                 (!(then.steps..=most).any(fits)).then(|| {
@@ -209,9 +224,17 @@ impl Chat {
     }
 }
 
+/// Whether the `answer` to a read of the message `key`, or of a page that reaches it, leaves it out.
+fn lacks(answer: &Answer, key: &[u8]) -> bool {
+    match answer {
+        Answer::Value(found) => found.is_none(),
+        Answer::Page(page) => page.entries.iter().all(|it| it.key != key),
+    }
+}
+
 impl Conversation {
     fn new(author: Author) -> Self {
-        Self { author, steps: 0, last_seq: 0, in_flight: false }
+        Self { author, steps: 0, last_seq: 0, in_flight: false, fresh: None }
     }
 
     fn accepts(&self, expected: &[Expected], answer: &Answer, numbered: bool) -> bool {

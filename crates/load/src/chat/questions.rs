@@ -95,9 +95,16 @@ impl Script {
         }
     }
 
-    /// The right answer to `question` once `steps` commits have applied.
-    pub(super) fn expect(&self, author: Author, question: Question, steps: u32) -> Vec<Expected> {
-        let message = |step| self.message(author, step, steps);
+    /// The right answer to `question` once `steps` commits have applied, and timers have deleted the
+    /// message of each step that `has_gone`.
+    pub(super) fn expect(
+        &self,
+        author: Author,
+        question: Question,
+        steps: u32,
+        has_gone: impl Fn(u32) -> bool,
+    ) -> Vec<Expected> {
+        let message = |step| self.message(author, step, steps).filter(|_| !has_gone(step));
         let appended = |letter, value, written_by| Expected {
             appended: true,
             ..Expected::put(author.key(letter, 0), value, written_by)

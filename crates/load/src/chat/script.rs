@@ -61,6 +61,7 @@ impl Script {
             _ => {
                 let value = self.text(author.rng(step, Choice::Text)).into();
                 ops.push(Op::Put { shard, key: author.message(step), value });
+                ops.extend(self.timer(author, step).and_then(|after| ops[0].expiry(after)));
             }
         }
 
@@ -80,6 +81,11 @@ impl Script {
         }
         self.revise(author, step, &mut ops);
         Commit { ops, ..Commit::default() }
+    }
+
+    /// The length of the timer on the message of `step`, if it has one.
+    pub(super) fn timer(&self, author: Author, step: u32) -> Option<std::time::Duration> {
+        self.traits.expire_after.filter(|_| (author.seed ^ u64::from(step)).is_multiple_of(2))
     }
 
     /// What a step does to earlier messages.
