@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 
+use shardroot_store::catalog::Ages;
 use shardroot_store::env::Env;
 use shardroot_store::image::Image;
 use shardroot_store::observer::{Snapshot, changes_of};
@@ -24,6 +25,8 @@ pub struct Extracted {
     pub snapshot: Snapshot,
     /// What the partition's clock has reached at least, if a timer had started it.
     pub clock: Option<u64>,
+    /// Those of its commits at least. The ones after the last whole backup count as new.
+    pub ages: Ages,
 }
 
 /// Builds a scratch store in the empty `dir`, whose `shards` have the keys, values and versions that they
@@ -43,7 +46,7 @@ pub fn extract(
         Some(base) => base.contents(place, &stock)?,
         None => Contents { image: Image::empty(covering.info), blobs: <_>::default() },
     };
-    let mut clock = image.clock();
+    let (mut clock, ages) = image.times();
     let (contents, env) = (Contents { image: image.only(shards.clone()), blobs }, Env::os(dir));
     work.run(|meter| install(place, &contents, &env, meter))?;
 
@@ -77,5 +80,5 @@ pub fn extract(
     save(draft)?;
     store.close()?;
     let snapshot = Snapshot::durable(env, <_>::default())?;
-    Ok(Extracted { snapshot, clock: (clock > 0).then_some(clock) })
+    Ok(Extracted { snapshot, clock: (clock > 0).then_some(clock), ages })
 }

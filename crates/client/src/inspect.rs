@@ -217,7 +217,7 @@ impl Client {
     pub async fn retention(&self) -> Result<Vec<crate::Retention>> {
         let route = self.route();
         let call = |node: Node| async move {
-            let request = pb::ListRetentionRequest { header: route.header() };
+            let request = pb::ListRetentionRequest { header: route.header(), with_pool: false };
             let rules = node.rpc().list_retention(request).await?.into_inner().rules;
             Ok(shardroot_wire::parse_all(rules)?)
         };

@@ -8,16 +8,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardroot_store::{Commit, DEEDS_SHARD, Op, Read, Result, Retention, Scan, Store, Sweep};
+use shardroot_store::{Commit, DEEDS_SHARD, Op, Page, Read, Result, Retention, Scan, Store, Sweep};
 
 use crate::edits::Edits;
 use crate::keys::{self, Copy};
+use crate::loads::{self, Pass};
 use crate::records::{self, Part, Saved, Survey};
 use crate::rules::{self, PoolRules};
 use crate::{Host, Position, Positions};
 
 /// The most pages that one call reads, beyond one for each rule.
 const PAGES: usize = 512;
+/// What a pass through a group's loads gets at least.
+const LEAST_PAGES: usize = 4;
 /// The most groups whose rules one call searches for.
 const SEEKS: usize = 8192;
 /// A search after the first finds only what was not [reported](Expirer::changed), and is so much slower.
@@ -50,6 +53,8 @@ struct Work {
     stale: BTreeSet<Bytes>,
     own: BTreeMap<Bytes, Sweep>,
     shared: BTreeMap<Bytes, Sweep>,
+    /// The groups that have [`loads`], each with a pass for each rule that holds there.
+    loaded: BTreeMap<Bytes, Vec<Pass>>,
     /// While the pool's rules go group by group: where the next lies, and what is left of the last.
     walk: (Bytes, Vec<Sweep>),
 }
@@ -57,6 +62,7 @@ struct Work {
 /// What one call of [`Expirer::find`] works with.
 struct Slice<'a> {
     store: &'a Store,
+    survey: &'a Survey,
     pool: Option<Saved<PoolRules>>,
     pages: usize,
     seeks: usize,
@@ -78,7 +84,7 @@ impl Expirer {
         let changed = std::mem::take(&mut self.changed).into_iter();
         let changed = Vec::from_iter(changed.map(|name| (Position::of(&name), name)));
         let (mut found, mut slice) =
-            (Vec::new(), Slice { store, pool, pages: PAGES, seeks: SEEKS });
+            (Vec::new(), Slice { store, survey, pool, pages: PAGES, seeks: SEEKS });
         for (&number, &copy) in served.range(self.turn..).chain(served.range(..self.turn)) {
             if slice.pages > 0 && slice.seeks > 0 {
                 self.turn = number + 1;
@@ -109,6 +115,10 @@ impl Expirer {
     pub fn failed(&mut self, op: &Op) {
         let (_, pattern) = keys::of_op(op).expect("it is an expiry");
         for work in self.copies.values_mut() {
+            if let Op::Delete { .. } = op {
+                work.loaded.get_mut(&group_of(pattern)).into_iter().for_each(Vec::clear);
+                continue;
+            }
             work.shared.remove(pattern);
             work.stale.extend(work.own.remove(pattern).map(|_| group_of(pattern)));
         }
@@ -124,8 +134,8 @@ impl Expirer {
 
 impl Work {
     fn new(copy: Copy) -> Self {
-        let (positions, mark, unread, stale, own, shared, walk) = Default::default();
-        Self { copy, positions, mark, unread, stale, own, shared, walk }
+        let (positions, mark, unread, stale, own, shared, loaded, walk) = Default::default();
+        Self { copy, positions, mark, unread, stale, own, shared, loaded, walk }
     }
 
     /// Takes in which `positions` it serves.
@@ -138,12 +148,14 @@ impl Work {
         }
         self.own.retain(|pattern, _| self.copy.holds(pattern, &positions).is_some());
         self.walk.1.clear();
+        self.loaded
+            .retain(|group, _| self.copy.holds(&[group, &b"!"[..]].concat(), &positions).is_some());
         self.positions = positions;
     }
 
     /// Its commits, which do not depend on its parts yet.
     fn find(&mut self, slice: &mut Slice, may_thaw: bool) -> Result<Vec<Commit>> {
-        let (Slice { store, pool, pages, seeks }, copy) = (slice, self.copy);
+        let (Slice { store, pool, pages, seeks, .. }, copy) = (&mut *slice, self.copy);
         self.search(store, seeks)?;
         let rules = pool.iter().flat_map(|it| &it.value.rules);
         let rules = rules.map(|(pattern, &after)| Retention { pattern: pattern.clone(), after });
@@ -196,6 +208,40 @@ impl Work {
             }
             *pages = pages.saturating_sub(1);
         }
+        commits.extend(self.find_loaded(slice)?);
+        Ok(commits)
+    }
+
+    /// The commits that delete loaded keys, which are older than their versions.
+    fn find_loaded(&mut self, slice: &mut Slice) -> Result<Vec<Commit>> {
+        let (Slice { store, survey, pool, pages, .. }, copy) = (slice, self.copy);
+        let (mut commits, clock) =
+            (Vec::new(), || survey.skew(copy).to_copy(store.clock().unwrap_or(0)));
+        for (group, passes) in &mut self.loaded {
+            let own = self.own.range(group.clone()..past(group)).map(|(pattern, sweep)| {
+                (pattern.slice(group.len() + EACH_LANE.len()..), sweep.rule().after, true)
+            });
+            let shared = pool.iter().flat_map(|it| &it.value.rules);
+            let shared = shared.map(|(pattern, &after)| (pattern.clone(), after, false));
+            let mut earlier = std::mem::take(passes);
+            for (pattern, after, is_own) in own.chain(shared) {
+                let rule = Retention { pattern: pattern.clone(), after };
+                let kept = earlier.extract_if(.., |it| it.rule == rule).next();
+                let mut pass = kept.unwrap_or_else(|| Pass::new(rule));
+                // As with sweeps, a long search must not hold up another.
+                let mut granted = LEAST_PAGES.max(*pages);
+                let commit = pass.advance(store, (copy, group), clock, &mut granted)?;
+                *pages = granted.min(*pages);
+                passes.push(pass);
+                commits.extend((!commit.ops.is_empty()).then(|| match is_own {
+                    true => {
+                        let (key, as_read) = rules::stands(group, &pattern, after);
+                        commit.when(copy.first_shard, key, as_read)
+                    }
+                    false => commit.unchanged(rules::POOL, pool.as_ref()),
+                }));
+            }
+        }
         Ok(commits)
     }
 
@@ -229,6 +275,13 @@ impl Work {
     fn read(&mut self, store: &Store, group: &[u8]) -> Result<()> {
         if self.serves(group) {
             replace(&mut self.own, self.copy, group, rules_of(store, self.copy, group)?);
+            let (first, group) = (loads::scan(self.copy, group).limit(1), group_of(group));
+            // A load starts the clock.
+            if store.clock().is_some() && !store.scan(first)?.entries.is_empty() {
+                self.loaded.entry(group).or_default().iter_mut().for_each(Pass::hurry);
+            } else {
+                self.loaded.remove(&group);
+            }
         }
         Ok(())
     }
@@ -254,6 +307,19 @@ impl Host {
     pub fn pool_rules(store: &Store) -> Result<Option<Saved<PoolRules>>> {
         let found = store.get(DEEDS_SHARD, rules::POOL)?;
         found.map(|it| records::saved(&it.value, it.version)).transpose()
+    }
+
+    /// Whether any rule holds for the group `name`, which is in `copy`.
+    pub fn has_rules(scan: impl Fn(Scan) -> Result<Page>, copy: Copy, name: &[u8]) -> Result<bool> {
+        let own = rules::scan(copy, &group_of(&copy.group_prefix(name))).limit(1);
+        Ok(!scan(own)?.entries.is_empty() || Self::has_pool_rules(scan)?)
+    }
+
+    /// Whether any holds for all groups.
+    pub fn has_pool_rules(scan: impl Fn(Scan) -> Result<Page>) -> Result<bool> {
+        let found = scan(Scan::prefix(DEEDS_SHARD, rules::POOL))?.entries.pop();
+        let rules = found.map(|it| records::decode::<PoolRules>(&it.value)).transpose()?;
+        Ok(rules.is_some_and(|it| !it.rules.is_empty()))
     }
 
     /// The rules of the group `name`, which is in `copy`, by pattern.

@@ -29,6 +29,7 @@ mod host;
 mod keeper;
 pub mod keys;
 pub mod level4;
+pub mod loads;
 mod mover;
 #[cfg(feature = "host")]
 pub mod notes;
@@ -58,7 +59,7 @@ pub use fleet::{CATALOGUE, Fault, Fleet, Pool, Result};
 pub use host::Host;
 pub use keeper::Patience;
 #[cfg(feature = "host")]
-pub use observed::{Entry, Observed};
+pub use observed::{Calendar, Entry, Moment, Observed};
 pub use opening::Order;
 pub use positions::{Position, Positions};
 pub use post::{Author, Courier, Gone, Kept, Letters, Outbox, ROUND_BYTES, Round, letters_gone};

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardroot_store::catalog;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::timers::Skew;
 use shardroot_store::{Answer, DEEDS_SHARD, Error, Group, Item, Read, Result, Scan, Seq};
 
 use crate::keeper::{DEPARTED, decided_key};
-use crate::keys;
-use crate::records::{Part, Pass, Saved, Site, Stage, State, Survey, decode};
+use crate::keys::{self, Copy};
+use crate::loads::{self, KeyAges};
+use crate::records::{self, Part, Pass, Saved, Site, Stage, State, Survey, decode};
 use crate::timers::{self, Timer};
-use crate::{Letters, Outbox, Position, Positions, Translator};
+use crate::{Ages, Host, Letters, Outbox, Position, Positions, Translator};
 
 /// The groups of one store at one root.
 pub struct Observed {
@@ -34,6 +36,35 @@ pub struct Entry {
     pub tenure: Seq,
     /// If it stands for a timer on that key, and so has no value: how long that had still to run.
     pub timer: Option<Duration>,
+    /// The key's least age, if that was asked for.
+    pub age: Option<Duration>,
+}
+
+/// What a store's records say of the time in one of its copies.
+#[derive(Clone)]
+pub struct Calendar {
+    skew: Skew,
+    /// The ages that it came with.
+    came: Option<Saved<Ages>>,
+    /// Whether any of the pool's rules holds.
+    pub has_pool_rules: bool,
+}
+
+/// The time in one copy.
+pub struct Moment {
+    /// On its clock, if that has started.
+    now: Option<u64>,
+    /// Those of its versions, if they are wanted.
+    ages: Option<Ages>,
+}
+
+impl Calendar {
+    /// The moment at which its partition has this `clock`, and its commits these `ages`.
+    pub fn at(&self, clock: Option<u64>, ages: Option<&catalog::Ages>) -> Moment {
+        let sample = |ages: &catalog::Ages| Ages::sample(|age| ages.seq_older_than(age));
+        let ages = ages.map(|it| sample(it).of_copy(self.came.as_ref()));
+        Moment { now: clock.map(|time| self.skew.to_copy(time)), ages }
+    }
 }
 
 impl Observed {
@@ -116,15 +147,29 @@ impl Observed {
         Ok(answers)
     }
 
-    /// How far the clock of `part` is ahead of its partition's.
-    pub fn skew(&self, part: &Part) -> Skew {
-        self.survey.skew(part.copy)
+    /// That of `part`.
+    pub fn calendar(&self, part: &Part) -> Result<Calendar> {
+        let came = self.snapshot.get(DEEDS_SHARD, &records::ages_key(part.copy))?;
+        Ok(Calendar {
+            skew: self.survey.skew(part.copy),
+            came: came.map(|it| records::saved(&it.value, it.version)).transpose()?,
+            has_pool_rules: Host::has_pool_rules(|it| self.snapshot.scan(it))?,
+        })
+    }
+
+    /// Whether a retention rule holds for `group`.
+    pub fn has_rules(&self, group: &Group) -> Result<bool> {
+        Host::has_rules(|it| self.snapshot.scan(it), self.part(group)?.value.copy, &group.name)
     }
 
     /// The keys of the lanes that `group` lists, or of all its lanes, and then their timers. With no
     /// group, those of every one.
     /// That is refused while some may be served nowhere, unless sealed copies are shown.
-    pub fn entries(&self, group: Option<&Group>) -> Result<impl Iterator<Item = Result<Entry>>> {
+    pub fn entries(
+        &self,
+        group: Option<&Group>,
+        has_ages: bool,
+    ) -> Result<impl Iterator<Item = Result<Entry>>> {
         let mut scans = Vec::new();
         match group.map(|group| Ok::<_, Error>((group, self.part(group)?))).transpose()? {
             Some((group, part)) => scans.push((part, part.value.copy.scans(group))),
@@ -145,11 +190,13 @@ impl Observed {
                 }
             }
         }
-        let (clock, group) = (self.snapshot.clock(), group.cloned());
-        Ok(scans.into_iter().flat_map(move |(part, scans)| {
-            let now = clock.map(|now| self.skew(&part.value).to_copy(now));
-            entries((&self.snapshot, now), part, group.clone(), scans)
-        }))
+        let (clock, ages) = (self.snapshot.clock(), has_ages.then(|| self.snapshot.commit_ages()));
+        let mut all = Vec::new();
+        for (part, scans) in scans {
+            let moment = self.calendar(&part.value)?.at(clock, ages.as_ref());
+            all.push(entries((&self.snapshot, moment), part, group.cloned(), scans)?);
+        }
+        Ok(all.into_iter().flatten())
     }
 
     /// The outboxes of `group`, or of every one, that have letters, waiting or kept.
@@ -269,24 +316,35 @@ impl Observed {
 
 impl Entry {
     /// What [`Observed::entries`] gives of `group`, from a `snapshot` that has only the shards of its
-    /// `part`, whose clock had the time `now` if it had started.
+    /// `part`, at that `moment`.
     pub fn all_of(
-        (snapshot, now): (&Snapshot, Option<u64>),
+        (snapshot, moment): (&Snapshot, Moment),
         part: &Saved<Part>,
         group: &Group,
     ) -> Result<impl Iterator<Item = Result<Self>>> {
         group.check().map_err(Error::Invalid)?;
-        Ok(entries((snapshot, now), part, Some(group.clone()), part.value.copy.scans(group)))
+        entries((snapshot, moment), part, Some(group.clone()), part.value.copy.scans(group))
     }
 }
 
 /// `scans` are those of `group`, or else of whole positions. Of own keys, only timers are given.
 fn entries(
-    (snapshot, now): (&Snapshot, Option<u64>),
+    (snapshot, Moment { now, ages }): (&Snapshot, Moment),
     part: &Saved<Part>,
     group: Option<Group>,
     scans: Vec<Scan>,
-) -> impl Iterator<Item = Result<Entry>> {
+) -> Result<impl Iterator<Item = Result<Entry>>> {
+    let copy = part.value.copy;
+    // Only a partition whose clock has started has timers or loads.
+    let own = |of_group: fn(Copy, &[u8]) -> Scan| match &group {
+        _ if now.is_none() => Vec::new(),
+        Some(group) => vec![of_group(copy, &group.name)],
+        None => scans.iter().filter(|it| it.shard == copy.first_shard).cloned().collect(),
+    };
+    let items = |scans: Vec<Scan>| scans.into_iter().flat_map(|scan| snapshot.items(scan));
+    let loads = items(own(|copy, name| loads::scan(copy, &copy.group_prefix(name))));
+    let (ages, queues) =
+        (ages.map(|it| KeyAges::new(it, now, loads)).transpose()?, own(timers::scan));
     let name = |key: &Bytes| {
         let start = key.iter().position(|byte| *byte == b'/')? + 1;
         Some(keys::group_in(&key.slice(start..keys::group_len(key)))?.1)
@@ -294,13 +352,15 @@ fn entries(
     let entry = move |item: Item| {
         let (lane, group) = (keys::lane_of(&item.key)?.into(), name(&item.key)?);
         let key = item.key.slice(keys::prefix_len(&item.key)..);
-        Some(Entry { group, lane, item: Item { key, ..item }, tenure: part.tenure()?, timer: None })
-    };
-    let copy = part.value.copy;
-    let queues = match &group {
-        _ if now.is_none() => Vec::new(),
-        Some(group) => vec![timers::scan(copy, &group.name)],
-        None => scans.iter().filter(|it| it.shard == copy.first_shard).cloned().collect(),
+        let age = ages.as_ref().map(|it| it.of(item.version));
+        Some(Entry {
+            group,
+            lane,
+            item: Item { key, ..item },
+            tenure: part.tenure()?,
+            timer: None,
+            age,
+        })
     };
     let timer = move |stored: Item| {
         let is_wanted = |it: &Timer| group.as_ref().is_none_or(|group| it.is_in(group));
@@ -312,9 +372,9 @@ fn entries(
             item,
             tenure: part.tenure()?,
             timer: Some(left),
+            age: None,
         })
     };
-    let items = |scans: Vec<Scan>| scans.into_iter().flat_map(|scan| snapshot.items(scan));
-    let entries = items(scans).filter_map(move |item| item.map(entry).transpose());
-    entries.chain(items(queues).filter_map(move |item| item.map(&timer).transpose()))
+    let entries = items(scans).filter_map(move |item| item.map(&entry).transpose());
+    Ok(entries.chain(items(queues).filter_map(move |item| item.map(&timer).transpose())))
 }

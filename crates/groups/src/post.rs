@@ -317,7 +317,9 @@ pub(crate) fn post(
 ) -> Result<(Op, [u8; 8]), String> {
     let Letter { to, ops } = letter;
     let mut trial = Commit { ops: ops.clone(), ..Commit::new().id("", 0) };
-    if trial.is_erasure() || ops.iter().any(|op| matches!(op, Op::SetRetention { .. })) {
+    if trial.is_erasure()
+        || ops.iter().any(|op| matches!(op, Op::SetRetention { .. } | Op::Backdate { .. }))
+    {
         return Err("a letter changes only keys of the lanes that it names".into());
     }
     let longest = Copy { number: u32::MAX, first_shard: 0, shards: 1 };

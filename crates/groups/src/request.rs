@@ -11,6 +11,7 @@ use shardroot_types::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::keys::{self, Copy};
+use crate::loads::{self, Backdates};
 use crate::{Author, Position, post, rules, timers};
 
 /// Keys are cut from buffers of this size.
@@ -84,15 +85,28 @@ impl Translator {
                 before_seq: None,
             };
             commit.ops = copy.all_shards().map(erase).collect();
-            // Timers have keys' names. There are none before level 5, whose movers first take this.
+            // Timers and loads have keys' names. There are none before level 5, whose movers first take this.
             if self.level.is_none_or(|level| level >= Level::FIVE) {
-                let Scan { shard, start, end, .. } = timers::scan(copy, &group.name);
-                commit.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
+                for Scan { shard, start, end, .. } in
+                    [loads::scan(copy, &start), timers::scan(copy, &group.name)]
+                {
+                    commit.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
+                }
             }
         } else {
-            let (mut rules, mut has_timers) = (Vec::new(), false);
+            let (mut rules, mut has_timers, mut backdates) = (Vec::new(), false, None);
             for op in &mut commit.ops {
                 has_timers |= matches!(op, Op::DeleteAfter { .. });
+                if let Op::Backdate { of_shard, first, last, age } = op {
+                    digest.add(20, self.lane(*of_shard)?, age.as_micros() as u64, first, last);
+                    check_key(first.len().max(last.len()))?;
+                    let span = [
+                        self.stored(*of_shard, Some(first))?.1,
+                        self.stored(*of_shard, Some(last))?.1,
+                    ];
+                    backdates.get_or_insert_with(Backdates::default).add(span, *age);
+                    continue;
+                }
                 let Op::SetRetention { pattern, after } = op else {
                     self.op(op, &mut digest)?;
                     continue;
@@ -109,6 +123,11 @@ impl Translator {
                 // The caller's other operations keep their places.
                 *op = marks;
                 rules.extend([count, rule]);
+            }
+            if let Some(backdates) = backdates {
+                let prefix = copy.group_prefix(&group.name);
+                backdates.save(copy, &prefix[..keys::group_len(&prefix)], &mut commit.ops)?;
+                rules.push(Op::Add { shard: DEEDS_SHARD, key: rules::mark(copy), by: 1 });
             }
             if has_timers {
                 timers::set_all(copy, &mut commit.ops)?;
@@ -246,8 +265,7 @@ impl Translator {
                 (19, 0, &value[..], Blank::length(blanks, true))
             }
             Op::PutAt { .. } => return Err("a group takes no put_at: send a put".into()),
-            Op::Backdate { .. } => return Err("a group takes no backdate: use `expire`".into()),
-            Op::SetRetention { .. } => unreachable!("a rule is no lane's"),
+            Op::SetRetention { .. } | Op::Backdate { .. } => unreachable!("it changes no lane"),
         };
         let (lane, key) = keys::of_op(op).expect("it changes keys");
         digest.add(tag, self.lane(lane)?, number, key, value);

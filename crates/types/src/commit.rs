@@ -158,7 +158,8 @@ pub enum Op {
     SetRetention { pattern: Bytes, after: Option<Duration> },
     /// Says that the keys which this commit puts were moved here, and are already `age` old.
     /// Retention then expires those from `first` through `last` in `of_shard` that much sooner.
-    /// Of several ages in one commit, the lowest counts. It is logged in shard 0.
+    /// Of several ages in one commit, the lowest counts. It is logged in shard 0. In a group,
+    /// `of_shard` is a lane, and the commit may write nothing but puts within such spans.
     Backdate { of_shard: ShardId, first: Bytes, last: Bytes, age: Duration },
     /// Removes `key` once `after` has passed, whatever is written to it meanwhile. If it
     /// `is_appended`, `key` is the prefix of one of the commit's appends, and stands for the key

@@ -94,10 +94,11 @@ impl Commit {
     /// The level that its cluster must have reached.
     pub fn level(&self) -> Level {
         let mut ops = self.ops.iter().chain(self.letters.iter().flat_map(|letter| &letter.ops));
-        match ops.any(|op| matches!(op, Op::DeleteAfter { .. } | Op::PutWith { .. })) {
-            true => Level::FIVE,
-            false => Level::LOWEST,
-        }
+        let is_new = |op: &Op| match op {
+            Op::Backdate { .. } => self.group.is_some(),
+            op => matches!(op, Op::DeleteAfter { .. } | Op::PutWith { .. }),
+        };
+        if ops.any(is_new) { Level::FIVE } else { Level::LOWEST }
     }
 }
 

@@ -29,14 +29,14 @@ pub struct Args {
     /// Only keys that begin with this; it may be given more than once
     #[arg(long)]
     prefix: Vec<OsString>,
-    /// Give each key's `age_s`, which `load` keeps [default: with --shard or --prefix, and in a
-    /// plain store that has a retention rule]
+    /// Give each key's `age_s`, which `load` keeps [default: where a retention rule holds, and in a
+    /// plain store with --shard or --prefix]
     #[arg(long)]
     ages: bool,
     /// Give no ages, so that two dumps of one root are the same bytes. Loaded keys then count as new
     // It gains no speed. Off, because a load of such a dump postpones expiry. Turn it on to compare
     // dumps: journal/safe-dumps-and-scans.md.
-    #[arg(long, conflicts_with_all = ["ages", "shard", "prefix", "group", "groups"])]
+    #[arg(long, conflicts_with_all = ["ages", "shard", "prefix"])]
     no_ages: bool,
     /// Dump a directory even if its node may have saved more since
     // It gains no speed. Off, because an old root would pass for the present one. Turn it on when
@@ -62,7 +62,7 @@ pub struct Args {
     without_letters: bool,
     /// Read --group from the backups that its cluster keeps here. Its shards pass through TMPDIR
     #[arg(long, value_name = "PLACE", group = "target", requires = "group")]
-    #[arg(conflicts_with_all = ["ages", "shard", "cursor", "partition"])]
+    #[arg(conflicts_with_all = ["shard", "cursor", "partition"])]
     from: Option<String>,
     /// As it was at this time, in UTC unless it has an offset [default: in the newest backup]
     #[arg(long, value_name = "TIME", conflicts_with_all = ["dir", "addr"], value_parser = parse_time)]
@@ -168,7 +168,9 @@ fn print(args: Args, out: Output) -> Result<()> {
     let mut group = args.tenant.group();
     group.iter_mut().for_each(|group| group.lanes.extend(args.tenant.lane()));
     let (has_groups, prefixes) = (group.is_some() || args.groups, args.selection().prefixes);
-    let dump = groups::dump::Dump { group, prefixes, without_letters: args.without_letters, out };
+    let (ages, without_letters) =
+        ((args.ages || args.no_ages).then_some(args.ages), args.without_letters);
+    let dump = groups::dump::Dump { group, prefixes, without_letters, ages, out };
     match args.target.place() {
         _ if let Some(from) = &args.from => {
             args.key.apply()?;
@@ -177,8 +179,7 @@ fn print(args: Args, out: Output) -> Result<()> {
         Place::Remote(_) if args.groups => {
             bail!("--groups needs --dir: a cluster dumps one --group")
         }
-        Place::Remote(remote) if has_groups => dump.of_cluster(remote, args.ages),
-        Place::Dir(_) if has_groups && args.ages => bail!("a group's ages need --addr"),
+        Place::Remote(remote) if has_groups => dump.of_cluster(remote),
         Place::Dir(dir) if has_groups => {
             let started = Instant::now();
             // Another directory may have shown a seal whose move this one does not show yet.

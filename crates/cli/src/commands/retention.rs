@@ -25,7 +25,7 @@ pub enum Command {
         #[arg(long, value_name = "DURATION", help_heading = None)]
         after: Span,
     },
-    /// Print the rules
+    /// Print the rules. For a group, those of the whole pool follow its own
     List(Holder),
     /// Remove the rule for a pattern. What has expired stays deleted
     Remove(Rule),
@@ -58,6 +58,9 @@ struct Line<'a> {
     #[serde(flatten)]
     keys: Field<'a>,
     after: Option<String>,
+    /// Beside a group's own rules: it is the pool's.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    groups: bool,
 }
 
 pub fn run(command: Command, out: Output) -> Result<()> {
@@ -78,17 +81,21 @@ pub fn run(command: Command, out: Output) -> Result<()> {
             Ok(())
         }),
         Command::List(holder) => {
-            let (rules, out) =
-                (holder.with(|it| holder.rules(it))?, out.in_partition(holder.partition()));
-            rules.iter().try_for_each(|rule| print(&rule.pattern, Some(rule.after), out))
+            let [own, shared] = holder.with(|it| holder.all_rules(it))?;
+            let mut rules =
+                own.iter().map(|it| (it, false)).chain(shared.iter().map(|it| (it, true)));
+            let out = out.in_partition(holder.partition());
+            rules.try_for_each(|(it, groups)| print(&it.pattern, Some(it.after), groups, out))
         }
     }
 }
 
-fn print(pattern: &Bytes, after: Option<Duration>, out: Output) -> Result<()> {
-    let line = Line { keys: Field::Keys(pattern), after: after.map(|it| Span(it).to_string()) };
+fn print(pattern: &Bytes, after: Option<Duration>, groups: bool, out: Output) -> Result<()> {
+    let line =
+        Line { keys: Field::Keys(pattern), after: after.map(|it| Span(it).to_string()), groups };
     let fate = line.after.as_ref().map_or("is kept".into(), |after| format!("after {after}"));
-    out.line_as(&line, || format!("{} {fate}", pattern.escape_ascii()))
+    let whose = if groups { ", in all groups" } else { "" };
+    out.line_as(&line, || format!("{} {fate}{whose}", pattern.escape_ascii()))
 }
 
 impl Holder {
@@ -106,6 +113,14 @@ impl Holder {
 
     fn with<T>(&self, work: impl FnOnce(&Writer) -> Result<T>) -> Result<T> {
         self.writer.with_groups(|_| self.is_in_pool(), work)
+    }
+
+    /// Its own, and for a group those of the pool.
+    fn all_rules(&self, writer: &Writer) -> Result<[Vec<Retention>; 2]> {
+        let (Writer::Client { client, .. }, Some(group)) = (writer, self.group()) else {
+            return Ok([self.rules(writer)?, Vec::new()]);
+        };
+        Ok(runtime::block_on(client.group(group).all_retention())?)
     }
 
     fn rules(&self, writer: &Writer) -> Result<Vec<Retention>> {
@@ -134,7 +149,7 @@ impl Rule {
         let (pattern, group) = (self.pattern(), self.holder.group().map(Box::new));
         if let (Writer::Client { client, .. }, true) = (writer, self.holder.groups) {
             runtime::block_on(client.set_pool_retention(pattern.clone(), after))?;
-            return out.map_or(Ok(()), |out| print(&pattern, after, out));
+            return out.map_or(Ok(()), |out| print(&pattern, after, false, out));
         }
         Task::Rule(group.as_deref(), &pattern).begin_in(writer);
         let commit = Commit { group, ..Commit::new().op(Op::SetRetention { pattern, after }) };

@@ -7,7 +7,7 @@ use serde::Serialize;
 use shardroot_backup::Moment;
 use shardroot_client::{Config, LaneEntries};
 use shardroot_groups::timers::Timer;
-use shardroot_groups::{Entry, Letters, Observed, Position};
+use shardroot_groups::{Entry, Host, Letters, Observed, Position};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Seq};
 
@@ -31,6 +31,8 @@ pub struct Dump {
     pub prefixes: Vec<Bytes>,
     /// It goes on though letters wait.
     pub without_letters: bool,
+    /// Whether it gives ages. By default it does for one group, if a rule holds there.
+    pub ages: Option<bool>,
     pub out: Output,
 }
 
@@ -78,23 +80,17 @@ struct Line<'a> {
     /// A timer's line has this in its place.
     #[serde(skip_serializing_if = "Option::is_none")]
     expire_after: Option<String>,
-    #[serde(flatten)]
-    extra: Extra,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    age_s: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tenure: Option<Seq>,
     /// So that `load` can miss it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     last: bool,
 }
 
-#[derive(Default, Serialize)]
-struct Extra {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    age_s: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    tenure: Option<Seq>,
-}
-
 impl Dump {
-    pub fn of_cluster(&self, remote: &Remote, has_ages: bool) -> Result<()> {
+    pub fn of_cluster(&self, remote: &Remote) -> Result<()> {
         let reader = runtime::block_on(remote.connect())?.group(self.named().clone());
         let (mut dump, began) = (runtime::block_on(reader.dump())?, Instant::now());
         while dump.awaits_letters && !dump.has_letters && !self.without_letters {
@@ -111,19 +107,14 @@ impl Dump {
             return refuse("from this group");
         }
         let (head, partition) = (HeadLine::new(dump.head), Some(dump.partition));
-        let entry = |lane: &Bytes, (item, age): (_, Duration)| {
-            let extra = Extra { age_s: has_ages.then_some(age.as_secs()), tenure: None };
-            Ok((
-                Entry { group: Bytes::new(), lane: lane.clone(), item, tenure: 0, timer: None },
-                extra,
-            ))
+        let has_ages = self.ages.unwrap_or(dump.has_rules);
+        let line = |lane, item, timer, age| {
+            Ok(Entry { group: Bytes::new(), lane, item, tenure: 0, timer, age })
         };
+        let entry =
+            |lane: &Bytes, (item, age)| line(lane.clone(), item, None, has_ages.then_some(age));
         let timer = |Timer { lane, key, left }| {
-            let item = Item { key, value: Bytes::new(), version: 0 };
-            Ok((
-                Entry { group: Bytes::new(), lane, item, tenure: 0, timer: Some(left) },
-                <_>::default(),
-            ))
+            line(lane, Item { key, value: Bytes::new(), version: 0 }, Some(left), None)
         };
         let chunks = std::iter::from_fn(|| runtime::block_on(dump.next()).transpose());
         let entries = chunks.flat_map(|chunk| match chunk {
@@ -211,11 +202,9 @@ impl Dump {
                 }
             }
         }
-        let entries = groups.entries(self.group.as_ref())?.map(|entry| {
-            let entry = entry?;
-            let tenure = shows_sealed.then_some(entry.tenure);
-            Ok((entry, Extra { age_s: None, tenure }))
-        });
+        let has_rules = self.group.as_ref().map(|group| groups.has_rules(group).unwrap_or(true));
+        let has_ages = self.ages.or(has_rules).unwrap_or(false);
+        let entries = groups.entries(self.group.as_ref(), has_ages)?.map(|entry| Ok(entry?));
         let own = self.group.as_ref().map(|it| Position::of(&it.name));
         let tenures = groups.tenures().filter(|it| own.is_none_or(|own| it.1.contains(own)));
         let tenures = tenures.map(|(tenure, it)| Tenure { tenure, positions: intervals(&it) });
@@ -233,7 +222,11 @@ impl Dump {
             self.check_letters(&found, |receiver| super::saved::find(from, at, receiver))?;
         }
         drop(spinner);
-        let entries = Entry::all_of((&found.snapshot, found.clock), &found.part, self.named())?;
+        let (copy, name) = (found.part.value.copy, &self.named().name);
+        let has_own = || Host::has_rules(|it| found.snapshot.scan(it), copy, name).unwrap_or(true);
+        let has_ages = self.ages.unwrap_or_else(|| found.calendar.has_pool_rules || has_own());
+        let moment = found.calendar.at(found.clock, has_ages.then_some(&found.ages));
+        let entries = Entry::all_of((&found.snapshot, moment), &found.part, self.named())?;
         let mut entries =
             entries.filter(|it| it.as_ref().map_or(true, |it| self.selects(it))).peekable();
         // The live group is erased next, and nothing tells an empty one from one that came later.
@@ -244,7 +237,7 @@ impl Dump {
             found.head.seq,
             self.named().name.escape_ascii()
         );
-        let entries = entries.map(|entry| Ok((entry?, Extra::default())));
+        let entries = entries.map(|entry| Ok(entry?));
         self.print(&HeadLine::new(found.head), found.partition, &Cover::default(), entries)
     }
 
@@ -286,27 +279,29 @@ impl Dump {
         head: &HeadLine,
         partition: Option<u32>,
         cover: &Cover,
-        entries: impl Iterator<Item = Result<(Entry, Extra)>>,
+        entries: impl Iterator<Item = Result<Entry>>,
     ) -> Result<()> {
         let (mut lines, mut previous) = (self.out.lines(), None);
         let _spinner = progress::beside_results(progress::spinner("dump"));
         // A line is printed once it is known whether it is the last.
-        let mut print = |entry: Option<(Entry, Extra)>, last| match entry {
+        let mut print = |entry: Option<Entry>, last| match entry {
             None => {
                 let group = self.group.as_ref().map(|group| Field::Group(&group.name));
                 lines.push(&FirstLine { head, group, partition, cover, last })
             }
-            Some((Entry { group, lane, item, timer, .. }, extra)) => {
+            Some(Entry { group, lane, item, tenure, timer, age }) => {
                 let group = self.group.is_none().then_some(Field::Group(&group));
                 let (lane, key) = (Field::Lane(&lane), Field::Key(&item.key));
                 let value = timer.is_none().then_some(Field::Value(&item.value));
                 let expire_after = timer.map(|it| format!("{}ms", it.as_micros().div_ceil(1000)));
-                lines.push(&Line { group, lane, key, value, expire_after, extra, last })
+                let (age_s, tenure) =
+                    (age.map(|it| it.as_secs()), cover.tenures.as_ref().and(Some(tenure)));
+                lines.push(&Line { group, lane, key, value, expire_after, age_s, tenure, last })
             }
         };
         for entry in entries {
             let entry = entry?;
-            if self.selects(&entry.0) {
+            if self.selects(&entry) {
                 print(previous.replace(entry), false)?;
             }
         }

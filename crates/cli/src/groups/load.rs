@@ -8,7 +8,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use shardroot_client::{Client, Error};
-use shardroot_store::{Answer, Bytes, Commit, Expect, Group, Read, Seq, ShardId, limits, timers};
+use shardroot_store::{
+    Answer, Bytes, Commit, Expect, Group, Op, Read, Seq, ShardId, limits, timers,
+};
 
 use crate::args::{Remote, Span};
 use crate::json::{CUT_SHORT, Failure, Input, Spelled, in_plain_words, key_mark};
@@ -18,6 +20,12 @@ use crate::task::Task;
 
 const COMMIT_KEYS: usize = 1024;
 const COMMIT_BYTES: usize = 4 << 20;
+/// Keys with ages are gathered for so many commits, and then sorted by age.
+const GATHERED: usize = 16;
+/// A key's age is rounded down by at most one part in so many.
+const AGE_STEPS: u32 = 34;
+/// A thousand years.
+const OLDEST_S: u64 = 1000 * 365 * 86_400;
 
 const NO_SHARD: &str = "without `shard`, nothing shows whether this dump is whole: keep it beside \
     `lane`, or leave out the first line";
@@ -38,7 +46,7 @@ struct RawLine {
     value: Option<String>,
     value_base64: Option<String>,
     expire_after: Option<String>,
-    age_s: Option<IgnoredAny>,
+    age_s: Option<u64>,
     #[serde(default)]
     last: bool,
     error: Option<IgnoredAny>,
@@ -65,11 +73,11 @@ struct Signs {
 
 enum Line {
     First(Ending),
-    /// It has a value, a timer, or both.
+    /// It has a value with its age, a timer, or both.
     Entry {
         lane: Bytes,
         key: Bytes,
-        value: Option<Bytes>,
+        value: Option<(Bytes, Duration)>,
         timer: Option<Duration>,
         signs: Signs,
     },
@@ -115,11 +123,42 @@ fn is_zero(count: &usize) -> bool {
     *count == 0
 }
 
-/// What the next commit is to save, by lane and key. A timer comes after its key, so it cannot miss that.
+/// What is to be saved next, by lane and key. A timer comes after its key, so it cannot miss that.
 #[derive(Default)]
 struct Entries {
-    values: BTreeMap<(Bytes, Bytes), Bytes>,
+    /// With their ages.
+    values: BTreeMap<(Bytes, Bytes), (Bytes, Duration)>,
     timers: Vec<((Bytes, Bytes), Duration)>,
+}
+
+impl Entries {
+    /// Cuts it into commits. Their keys are of about one age, since the lowest counts for all.
+    fn into_commits(mut self) -> Vec<Self> {
+        let mut values = Vec::from_iter(self.values);
+        values.sort_by_key(|(_, (_, age))| std::cmp::Reverse(*age));
+        let (mut commits, mut bytes, mut least) = (Vec::<Self>::new(), 0, Duration::MAX);
+        for (name, (value, age)) in values {
+            let has_room = |it: &Self| it.values.len() < COMMIT_KEYS && bytes < COMMIT_BYTES;
+            if age < least || !commits.last().is_some_and(has_room) {
+                (bytes, least) = (0, age - age / AGE_STEPS);
+                commits.push(Self::default());
+            }
+            bytes += name.1.len() + value.len();
+            commits.last_mut().expect("there is one").values.insert(name, (value, age));
+        }
+        let places = commits
+            .iter()
+            .zip(0..)
+            .flat_map(|(it, at)| it.values.keys().map(move |name| (name.clone(), at)));
+        let places = BTreeMap::from_iter(places.filter(|_| !self.timers.is_empty()));
+        // A key and its timer share a commit where they can.
+        for timer in self.timers.extract_if(.., |it| places.contains_key(&it.0)) {
+            commits[places[&timer.0]].timers.push(timer);
+        }
+        let rest = self.timers.chunks(COMMIT_KEYS);
+        commits.extend(rest.map(|timers| Self { timers: timers.into(), ..Self::default() }));
+        commits
+    }
 }
 
 /// Saves a dump from standard input in `group`. Lines with no lane go to `lane`.
@@ -134,7 +173,8 @@ pub async fn run(
     client.group(group.clone()).locate().await?;
     let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
     let (mut summary, mut entries, mut bytes) = (Summary::default(), Entries::default(), 0);
-    let (mut ending, mut may_end, mut is_empty) = (Ending::Anywhere, true, true);
+    let (mut ending, mut may_end, mut is_empty, mut has_ages) =
+        (Ending::Anywhere, true, true, false);
     while let Some(line) =
         input.read_with(|it| parse(it, &group, &lane)).context("cannot read standard input")?
     {
@@ -147,7 +187,8 @@ pub async fn run(
             }
             Line::Entry { lane, key, value, timer, signs } => {
                 may_end = ending.take(&key, signs).map_err(|why| anyhow!(input.mistake(why)))?;
-                bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+                bytes += key.len() + value.as_ref().map_or(0, |it| it.0.len());
+                has_ages |= value.as_ref().is_some_and(|it| !it.1.is_zero());
                 entries.timers.extend(timer.map(|left| ((lane.clone(), key.clone()), left)));
                 ensure!(
                     value.is_none_or(|value| entries.values.insert((lane, key), value).is_none()),
@@ -155,15 +196,22 @@ pub async fn run(
                 );
             }
         }
-        if entries.values.len() + entries.timers.len() >= COMMIT_KEYS || bytes >= COMMIT_BYTES {
-            save(&client, group.clone(), std::mem::take(&mut entries), overwrites, &mut summary)
-                .await?;
-            bytes = 0;
+        let (count, commits) =
+            (entries.values.len() + entries.timers.len(), if has_ages { GATHERED } else { 1 });
+        if count >= commits * COMMIT_KEYS || bytes >= commits * COMMIT_BYTES {
+            for entries in std::mem::take(&mut entries).into_commits() {
+                save(&client, group.clone(), entries, overwrites, &mut summary).await?;
+            }
+            (bytes, has_ages) = (0, false);
         }
     }
     ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
     ensure!(may_end, CUT_SHORT);
-    save(&client, group.clone(), entries, overwrites, &mut summary).await?;
+    // With no key, an empty commit gives the root.
+    let nothing = (summary.root.is_empty() && entries.values.is_empty()).then(Entries::default);
+    for entries in entries.into_commits().into_iter().chain(nothing) {
+        save(&client, group.clone(), entries, overwrites, &mut summary).await?;
+    }
     out.in_partition(Some(client.group(group).locate().await?.partition)).line(&summary)
 }
 
@@ -192,11 +240,6 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
         let other = other.escape_ascii();
         return Err(format!("this key is of group \"{other}\": give the dump of one --group"));
     }
-    if raw.age_s.is_some() {
-        return Err(
-            "a group cannot take ages yet: leave `age_s` out, and the keys count as new".into()
-        );
-    }
     let lane = Spelled::new("lane", raw.lane, raw.lane_base64)?.take().ok().or(usual_lane.clone());
     if usual_lane.is_some() && lane != *usual_lane {
         return Err("this key is of another lane than --lane: give the dump of that lane".into());
@@ -209,6 +252,7 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
     let timer = timer.map(|Span(left)| left.max(*limits::TIMER.start()));
     timer.map_or(Ok(()), timers::check)?;
     let value = Spelled::new("value", raw.value, raw.value_base64)?.take();
+    let value = value.map(|it| (it, Duration::from_secs(raw.age_s.unwrap_or(0).min(OLDEST_S))));
     Ok(Line::Entry {
         lane: lane.unwrap_or_default(),
         key: Spelled::new("key", raw.key, raw.key_base64)?.take()?,
@@ -225,8 +269,10 @@ async fn save(
     overwrites: bool,
     summary: &mut Summary,
 ) -> Result<()> {
-    let entries =
-        values.into_iter().map(|((lane, key), value)| (group.lane(lane.clone()), lane, key, value));
+    let age = values.values().map(|it| it.1).min().filter(|it| !it.is_zero());
+    let entries = values
+        .into_iter()
+        .map(|((lane, key), (value, _))| (group.lane(lane.clone()), lane, key, value));
     let entries = Vec::from_iter(entries);
     let (reader, mut commit) = (client.group(group.clone()), Commit::new());
     let (mut rest, mut at_once) = (&entries[..], entries.len());
@@ -268,6 +314,10 @@ async fn save(
             commit = commit.put(*shard, key.clone(), value.clone());
         }
         rest = others;
+    }
+    for (lane, age) in entries.chunk_by(|a, b| a.1 == b.1).zip(age.into_iter().cycle()) {
+        let (first, last) = (lane[0].2.clone(), lane[lane.len() - 1].2.clone());
+        commit = commit.op(Op::Backdate { of_shard: lane[0].0, first, last, age });
     }
     summary.timers += timers.len();
     for ((lane, key), left) in timers {

@@ -7,10 +7,10 @@ use rayon::prelude::*;
 use shardroot_backup::{Extracted, Found, Moment, Place, Target};
 use shardroot_control::admin::archive::{Archive, check_label, read_shards, target_at};
 use shardroot_control::admin::desk::Folder;
-use shardroot_groups::Observed;
 use shardroot_groups::records::{Part, Saved, State};
+use shardroot_groups::{Calendar, Observed};
+use shardroot_store::catalog::Ages;
 use shardroot_store::observer::Snapshot;
-use shardroot_store::timers::Skew;
 use shardroot_store::{DEEDS_SHARD, Group, Head};
 
 use crate::admin::scratch;
@@ -21,13 +21,15 @@ pub struct Extract {
     pub part: Saved<Part>,
     pub partition: Option<u32>,
     pub head: Head,
-    /// The time on the clock of `part`, if that had started.
+    pub calendar: Calendar,
+    /// See [`Extracted`].
     pub clock: Option<u64>,
+    pub ages: Ages,
     _dir: Folder,
 }
 
-/// A complete copy, and the skew of its clock.
-type Complete = (Saved<Part>, Skew);
+/// A complete copy.
+type Complete = (Saved<Part>, Calendar);
 
 /// What one partition's backups say of a group at a time.
 enum Sight {
@@ -82,7 +84,7 @@ pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     if let Some(failure) = failure.filter(|_| !serves || at.is_none()) {
         return Err(failure);
     }
-    let (partition, found, (part, skew)) = latest.with_context(|| {
+    let (partition, found, (part, calendar)) = latest.with_context(|| {
         format!("no backup under {from} has that group's range: give a pool's --backup-to")
     })?;
     let target = match &part.value.state {
@@ -107,10 +109,10 @@ pub fn find(from: &str, at: Option<Moment>, group: &Group) -> Result<Extract> {
     if part.value.state != State::Owned {
         tracing::warn!("this is the group as it was when it moved: {from} has no later copy");
     }
-    let (Extracted { snapshot, clock }, _dir) =
+    let (Extracted { snapshot, clock, ages }, _dir) =
         read_shards(&place(partition)?, found, part.value.copy.all_shards(), scratch)?;
-    let clock = clock.map(|time| skew.to_copy(time));
-    Ok(Extract { snapshot, part: part.clone(), partition, head: found.head, clock, _dir })
+    let (part, calendar, head) = (part.clone(), calendar.clone(), found.head);
+    Ok(Extract { snapshot, part, partition, head, calendar, clock, ages, _dir })
 }
 
 fn open(from: &str, partition: Option<u32>) -> Result<Option<Place>> {
@@ -135,6 +137,6 @@ fn look(from: &str, partition: Option<u32>, at: Option<Moment>, group: &Group) -
     };
     let Some(found) = found.filter(|it| it.info.is_pooled()) else { return Ok(Sight::NoGroups) };
     let (all, _dir) = observe(&found)?;
-    let part = all.part(group).ok().map(|it| (it.clone(), all.skew(&it.value)));
-    Ok(Sight::Root(Box::new((found, part))))
+    let part = all.part(group).ok().map(|it| all.calendar(&it.value).map(|own| (it.clone(), own)));
+    Ok(Sight::Root(Box::new((found, part.transpose()?))))
 }

@@ -403,7 +403,10 @@ impl RawOp {
                 return Err("a rule holds in every lane of its group, so it takes no `lane`".into());
             }
             Kind::Backdate => Op::Backdate {
-                of_shard: self.of_shard.take().ok_or("missing field `of_shard`")?,
+                of_shard: match places.group {
+                    Some(_) => shard,
+                    None => self.of_shard.take().ok_or("missing field `of_shard`")?,
+                },
                 first: first.take()?,
                 last: last.take()?,
                 age: self.age.take().ok_or("missing field `age`")?.parse::<Span>()?.0,

@@ -19,6 +19,8 @@ pub struct GroupDump {
     pub has_letters: bool,
     /// Whether its lone node has started, and may lack letters that senders have yet to deliver again.
     pub awaits_letters: bool,
+    /// Whether a retention rule holds for it, so that a copy should keep the ages.
+    pub has_rules: bool,
     /// `None` after the last.
     chunks: Option<Streaming<pb::GroupChunk>>,
 }
@@ -47,8 +49,8 @@ impl GroupReader {
             Ok((parse_head(first.head.as_ref())?, first, Some(chunks)))
         };
         let ((head, first, chunks), partition) = self.call(true, open).await?;
-        let pb::GroupChunk { has_letters, awaits_letters, .. } = first;
-        Ok(GroupDump { head, partition, has_letters, awaits_letters, chunks })
+        let pb::GroupChunk { has_letters, awaits_letters, has_rules, .. } = first;
+        Ok(GroupDump { head, partition, has_letters, awaits_letters, has_rules, chunks })
     }
 }
 

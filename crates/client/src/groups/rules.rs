@@ -12,14 +12,23 @@ use crate::{Bytes, Client, Error, Group, Result, Retention};
 impl GroupReader {
     /// The group's own rules, by pattern. [`Commit::set_retention`](crate::Commit::set_retention) makes one.
     pub async fn retention(&self) -> Result<Vec<Retention>> {
-        self.rules(true).await
+        self.rules(true, false).await.map(|[own, _]| own)
     }
 
-    async fn rules(&self, are_own: bool) -> Result<Vec<Retention>> {
+    /// The same, and then the pool's rules, which hold for the group too.
+    pub async fn all_retention(&self) -> Result<[Vec<Retention>; 2]> {
+        self.rules(true, true).await
+    }
+
+    async fn rules(&self, are_own: bool, with_pool: bool) -> Result<[Vec<Retention>; 2]> {
         let call = |node: Node, header: pb::Header, group| async move {
             let header = Some(pb::Header { group: are_own.then_some(group), ..header });
-            let listed = node.rpc().list_retention(pb::ListRetentionRequest { header }).await?;
-            Ok(parse_all(listed.into_inner().rules)?)
+            let listed = node
+                .rpc()
+                .list_retention(pb::ListRetentionRequest { header, with_pool })
+                .await?
+                .into_inner();
+            Ok([parse_all(listed.rules)?, parse_all(listed.pool_rules)?])
         };
         Ok(self.call(false, call).await?.0)
     }
@@ -28,7 +37,7 @@ impl GroupReader {
 impl Client {
     /// The rules that hold for every group, by pattern.
     pub async fn pool_retention(&self) -> Result<Vec<Retention>> {
-        self.any_group().rules(false).await
+        self.any_group().rules(false, false).await.map(|[all, _]| all)
     }
 
     /// Makes or replaces such a rule, or with no `after` removes it. It needs the admin role, and returns

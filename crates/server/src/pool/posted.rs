@@ -30,7 +30,7 @@ impl Posted {
         for letter in &commit.letters {
             self.outboxes.1.lock().push(Outbox::new(&group.name, &letter.to.name));
         }
-        if commit.ops.iter().any(|op| matches!(op, Op::SetRetention { .. })) {
+        if commit.ops.iter().any(|op| matches!(op, Op::SetRetention { .. } | Op::Backdate { .. })) {
             self.ruled.1.lock().push(Bytes::copy_from_slice(&group.name));
         }
     }

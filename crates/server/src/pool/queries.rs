@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shardroot_groups::keys::{self, Copy};
+use shardroot_groups::loads::{self, KeyAges};
 use shardroot_groups::records::{Part, State, Survey};
 use shardroot_groups::timers::{self, Timer};
-use shardroot_groups::{Ages, Fleet, Host, Letters, Outbox, Positions};
+use shardroot_groups::{Fleet, Host, Letters, Outbox, Positions};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Group, Item, Scan, Seq, Store};
 use shardroot_wire::pb::groups_client::GroupsClient;
@@ -129,7 +130,7 @@ impl Service {
         let now = skew.zip(live.clock()).map(|(skew, now)| skew.to_copy(now));
         let timers = now.map(|now| (timers::scan(copy, &group.name), now));
         // This checks the tenure again. It held before the snapshot too, and so at its root.
-        let ages = Arc::new(blocking(move || Host::ages(&store, copy)).await?);
+        let versions = blocking(move || Host::ages(&store, copy)).await?;
         let scans = VecDeque::from_iter(copy.scans(&group));
         self.check_sound(&header, |shard| {
             scans.iter().chain(timers.iter().map(|it| &it.0)).any(|it| it.shard == shard)
@@ -152,8 +153,16 @@ impl Service {
                 .await_letters(&live, copy, sent, last, super::drain::deadline())
                 .await?
                 .is_empty();
-        let head = Some(snapshot.head().into());
-        let first = pb::GroupChunk { head, has_letters, awaits_letters, ..<_>::default() };
+        let (read, name) = (snapshot.clone(), group.name.clone());
+        let aged = self.read_history(move || {
+            let loads = read.items(loads::scan(copy, &copy.group_prefix(&name)));
+            let has_rules = Host::has_rules(|it| read.scan(it), copy, &name);
+            // Damage there must not keep the keys from being saved.
+            Ok((Arc::new(KeyAges::new(versions, now, loads)?), has_rules.unwrap_or(true)))
+        });
+        let ((ages, has_rules), head) = (aged.await?, Some(snapshot.head().into()));
+        let first =
+            pb::GroupChunk { head, has_letters, awaits_letters, has_rules, ..<_>::default() };
         Ok((first, Dumping { snapshot, ages, scans, timers, group: group.into() }))
     }
 
@@ -180,7 +189,7 @@ impl Service {
 #[derive(Clone)]
 struct Dumping {
     snapshot: SharedSnapshot,
-    ages: Arc<Ages>,
+    ages: Arc<KeyAges>,
     scans: VecDeque<Scan>,
     /// With the time on their clock.
     timers: Option<(Scan, u64)>,
@@ -219,7 +228,7 @@ impl Pages for Dumping {
 fn page_of(
     snapshot: &Snapshot,
     scan: Scan,
-    ages: &Ages,
+    ages: &KeyAges,
 ) -> shardroot_store::Result<(Vec<pb::GroupChunk>, Option<Scan>)> {
     let page = snapshot.scan(chunk_of(&scan))?;
     let prefix = |item: &Item| item.key.slice(..keys::prefix_len(&item.key));

@@ -121,8 +121,15 @@ impl store_server::Store for Rpc {
         &self,
         request: Request<pb::ListRetentionRequest>,
     ) -> Result<Response<pb::ListRetentionResponse>> {
-        let rules = repeated(self.0.rules(request.into_inner().header.unwrap_or_default()).await?);
-        Ok(Response::new(pb::ListRetentionResponse { rules }))
+        let pb::ListRetentionRequest { header, with_pool } = request.into_inner();
+        let header = header.unwrap_or_default();
+        let mut listed = pb::ListRetentionResponse::default();
+        if with_pool && header.group.is_some() {
+            listed.pool_rules =
+                repeated(self.0.rules(pb::Header { group: None, ..header.clone() }).await?);
+        }
+        listed.rules = repeated(self.0.rules(header).await?);
+        Ok(Response::new(listed))
     }
 
     async fn locate(&self, request: Request<pb::LocateRequest>) -> Result<Response<pb::NodeInfo>> {

@@ -86,9 +86,11 @@ impl Image {
         self.catalog.overview.info
     }
 
-    /// What its partition's clock said when it was made, or 0 if that had not started.
-    pub fn clock(&self) -> u64 {
-        self.catalog.overview.clock(&self.catalog.overview.ages)
+    /// What its partition's clock said when it was made, or 0 if that had not started, and how
+    /// old its commits were.
+    pub fn times(&self) -> (u64, crate::catalog::Ages) {
+        let overview = &self.catalog.overview;
+        (overview.clock(&overview.ages), overview.ages.clone())
     }
 
     /// Its root.

@@ -164,7 +164,7 @@ fn a_store_does_not_list_its_groups_between_a_seal_and_its_take() {
         let shards = 0..target.find(&place).unwrap().unwrap().info.shards;
         let snapshot =
             extract(&place, target, shards, dir.path(), &Work::default()).unwrap().snapshot;
-        Observed::new(snapshot, false).unwrap().entries(None).map(Iterator::count).ok()
+        Observed::new(snapshot, false).unwrap().entries(None, false).map(Iterator::count).ok()
     };
     let take = all[1]["tenure"].as_u64().unwrap();
     assert_eq!([take - 1, take].map(keys_at), [None, Some(4)]);
