@@ -23,6 +23,7 @@ pub const POOLED: &str =
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("local").multiple(true).conflicts_with("addr")
     .args(["create", "shards", "memory", "history", "carry_limit", "pin_cap", "fsync_delay"])))]
+#[command(mut_arg("dir", |dir| dir.conflicts_with("addr").help("A store's directory")))]
 pub struct WriterArgs {
     #[command(flatten)]
     pub target: Target,

@@ -2,6 +2,7 @@
 
 mod backups;
 
+mod freshen;
 mod member;
 mod scrub;
 mod store;
@@ -9,6 +10,7 @@ mod target;
 mod units;
 
 pub use backups::{BackupArgs, BackupKey};
+pub use freshen::Freshen;
 pub use member::MemberArgs;
 pub use scrub::ScrubArgs;
 pub use shardroot_control::admin::consent::Consent;

@@ -16,10 +16,13 @@ const RETRY: Duration = Duration::from_millis(50);
 /// `--dir DIR`, or `--addr HOST:PORT[,…] [--partition P]`.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Target")]
-#[command(group(clap::ArgGroup::new("target").required(true).args(["dir", "addr"])))]
+#[command(group(clap::ArgGroup::new("target").required(true).multiple(true).args(["dir", "addr"])))]
+#[command(group(clap::ArgGroup::new("connection").multiple(true).requires("addr")
+    .args(["timeout", "tls_ca", "tls_cert", "tls_key", "tls_crl"])))]
 pub struct Target {
-    /// A store's directory
-    #[arg(long, conflicts_with_all = ["partition", "timeout", "follower_reads", "tls_ca", "tls_cert", "tls_key", "tls_crl"])]
+    /// A store's directory. A command that only reads it takes --addr too, and first sends that an empty
+    /// commit, so that a quiet directory is not stale
+    #[arg(long, conflicts_with_all = ["partition", "follower_reads"])]
     pub dir: Option<PathBuf>,
     /// The cluster, when there is no `dir`.
     #[command(flatten)]
@@ -76,6 +79,12 @@ impl Target {
     /// The partition that a command works on. A directory has none.
     pub fn partition(&self) -> Option<u32> {
         self.dir.is_none().then(|| self.remote.partition.unwrap_or(0))
+    }
+
+    /// As [`place`](Self::place), for a command that only reads. A directory is first [freshened](Remote::freshen).
+    pub fn place_to_read(&self) -> Result<Place<'_>> {
+        self.dir.iter().try_for_each(|dir| self.remote.freshen(dir))?;
+        Ok(self.place())
     }
 
     /// The directory or the cluster.

@@ -68,6 +68,8 @@ pub struct Args {
     key: BackupKey,
     #[command(flatten)]
     pace: Pace,
+    #[command(flatten)]
+    freshen: crate::args::Freshen,
 }
 
 #[derive(clap::Subcommand)]
@@ -179,6 +181,7 @@ fn rekey(all: &Where, out: Output) -> Result<()> {
 fn make(args: &Args, out: Output) -> Result<()> {
     args.key.apply()?;
     let (dir, to) = args.dir.as_ref().zip(args.to.as_ref()).expect("both are required");
+    args.freshen.run(dir)?;
     let snapshot = match args.durable {
         true => all_saved(dir, args.in_flight)?,
         false => Observer::open(dir)?.snapshot()?,

@@ -62,7 +62,7 @@ pub struct Args {
     without_letters: bool,
     /// Read --group from the backups that its cluster keeps here. Its shards pass through TMPDIR
     #[arg(long, value_name = "PLACE", group = "target", requires = "group")]
-    #[arg(conflicts_with_all = ["shard", "cursor", "partition"])]
+    #[arg(conflicts_with_all = ["shard", "cursor", "partition", "dir", "addr"])]
     from: Option<String>,
     /// As it was at this time, in UTC unless it has an offset [default: in the newest backup]
     #[arg(long, value_name = "TIME", conflicts_with_all = ["dir", "addr"], value_parser = parse_time)]
@@ -171,7 +171,7 @@ fn print(args: Args, out: Output) -> Result<()> {
     let (ages, without_letters) =
         ((args.ages || args.no_ages).then_some(args.ages), args.without_letters);
     let dump = groups::dump::Dump { group, prefixes, without_letters, ages, out };
-    match args.target.place() {
+    match args.target.place_to_read()? {
         _ if let Some(from) = &args.from => {
             args.key.apply()?;
             dump.of_backups(from, args.at.map(|time| args.in_flight.at(time)))

@@ -101,7 +101,7 @@ fn print(
     out: Output,
 ) -> Result<()> {
     let (mut partition, mut tenure) = (target.partition(), None);
-    let (head, answers): (_, Vec<Answer>) = match target.place() {
+    let (head, answers): (_, Vec<Answer>) = match target.place_to_read()? {
         Place::Dir(dir) if let Some(group) = &group => {
             let snapshot = Observer::open(dir)?.snapshot()?;
             let (status, groups) = (snapshot.status(), Observed::new(snapshot, sealed)?);

@@ -22,6 +22,8 @@ pub struct Args {
     /// Keep going: a line at each change, and ten a second when there is none
     #[arg(long, short)]
     follow: bool,
+    #[command(flatten)]
+    freshen: crate::args::Freshen,
 }
 
 #[derive(Serialize)]
@@ -34,6 +36,7 @@ struct Line {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    args.freshen.run(&args.dir)?;
     let observer = Observer::open(args.dir)?;
     let mut shown = None;
     loop {

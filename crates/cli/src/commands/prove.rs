@@ -53,7 +53,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         return check(&args, &read_proof(file)?, out);
     }
     let shard = args.shard.expect("clap requires it without --check");
-    let (proof, head) = match args.target.place() {
+    let (proof, head) = match args.target.place_to_read()? {
         Place::Dir(dir) => {
             let snapshot = Observer::open(dir)?.snapshot()?;
             (snapshot.prove(shard)?, snapshot.status().into())

@@ -119,7 +119,7 @@ pub fn ranges(args: RangesArgs, out: Output) -> Result<()> {
 }
 
 fn connect(target: &Target) -> Result<Client> {
-    let Place::Remote(remote) = target.place() else {
+    let Place::Remote(remote) = target.place_to_read()? else {
         bail!("only a running cluster knows where groups are: give --addr");
     };
     runtime::block_on(remote.connect())

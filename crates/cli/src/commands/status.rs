@@ -58,7 +58,7 @@ struct Node {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    match args.target.place() {
+    match args.target.place_to_read()? {
         Place::Dir(dir) => of_directory(dir, out),
         Place::Remote(remote) => of_partition(remote, out.in_partition(args.target.partition())),
     }

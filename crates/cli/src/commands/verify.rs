@@ -24,6 +24,8 @@ pub struct Args {
     /// A store's directory. It is only read, and its node may be running
     #[arg(long)]
     dir: PathBuf,
+    #[command(flatten)]
+    freshen: crate::args::Freshen,
 }
 
 #[derive(Serialize)]
@@ -36,6 +38,7 @@ struct Summary {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    args.freshen.run(&args.dir)?;
     give_way();
     let (mut damage, mut kept) = (Vec::new(), Vec::new());
     let report = until_held(|| check(&args.dir, &mut damage, &mut kept));

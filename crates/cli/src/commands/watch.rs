@@ -108,7 +108,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let selection = Selection { shards: shard, prefixes };
     let group = tenant.group().map(|it| Group { lanes: Vec::from_iter(tenant.lane()), ..it });
     let wanted = Wanted { from, since, until, no_follow, selection, group, groups, snapshot };
-    match target.place() {
+    match target.place_to_read()? {
         Place::Dir(dir) => watch_dir(&wanted, dir, out.lines()),
         Place::Remote(remote) => {
             block_on(async { follow(&wanted, &remote.connect().await?, &mut out.lines()).await })

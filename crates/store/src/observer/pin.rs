@@ -130,9 +130,10 @@ pub(crate) fn pinned_through(manifest: &Handle) -> Result<Option<Seq>> {
 
 pub(super) fn not_kept() -> Error {
     Error::Unavailable(
-        "the last root that a commit returned is no longer kept: later commits had no caller, \
-         and deleted what it held, as an expiry does, or its room was needed. Use `backup \
-         --durable`, or read from the node itself, or send it any commit, even an empty one"
+        "the directory is stale, and the last root that a commit returned is no longer kept: later \
+         commits had no caller, and deleted what it held, as an expiry does, or its room was needed. \
+         Send its node any commit, even an empty one, as --addr beside --dir does. Or use `backup \
+         --durable`"
             .into(),
     )
 }

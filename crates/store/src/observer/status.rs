@@ -72,12 +72,13 @@ impl fmt::Display for Stale {
                 "no node is running here, and the store crashed or has other copies; start the node"
             }
             Stale::Unreturned => {
-                "the node has returned no root since it started; read from the node itself"
+                "the node has returned no root since it started; send it an empty commit, as \
+                 --addr beside --dir does"
             }
             Stale::Silent => {
                 "the node is paused, overloaded or cut off from its partition, or no caller has had \
-                 its last root, as after an expiry or a letter; send it an empty commit, or \
-                 read from the node itself"
+                 its last root, as after an expiry or a letter; send it an empty commit, as \
+                 --addr beside --dir does"
             }
             Stale::Behind => "this reader took too long; try again",
             Stale::Unreadable => "the directory is damaged or half removed; `verify` says how",
