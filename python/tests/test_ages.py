@@ -102,3 +102,10 @@ def test_a_directory_takes_only_its_own_clusters_address(pool, node):
         run(*get, pool.addrs)
     with pytest.raises(RuntimeError, match="cannot be used with"):
         run(SHARDROOT, "put", "--dir", node.dir, "--addr", node.addr, "--shard", "0", "k", "v")
+
+
+def test_a_loaded_key_has_both_its_age_and_its_timer(pool):
+    line = {"lane": "c", "key": "k", "value": "", "age_s": DAY, "expire_after": "1h"}
+    cli(pool, "load", "--group", "both", input=json.dumps(line))
+    [_, timer, key] = cli(pool, "dump", "--group", "both", "--ages")
+    assert "expire_after" in timer and key["age_s"] >= 0.94 * DAY

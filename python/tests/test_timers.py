@@ -177,6 +177,34 @@ def test_every_dump_has_the_timers_and_a_load_sets_them(pool, client, group, nam
     eventually(lambda: not keys(client.group("overdue")))
 
 
+def test_a_load_that_is_cut_short_leaves_no_key_untimed_and_its_rerun_doubles_none(
+    pool, group, name
+):
+    commit = Commit().delete("c", "gone", after=LONG).delete("c", "0000", after=2 * LONG)
+    for number in range(1100):
+        commit.put("c", f"{number:04}", "", expire_after=LONG)
+    group.commit(commit)
+    dump = run(SHARDROOT, "dump", "--addr", pool.addrs, "--group", name)
+    with pytest.raises(RuntimeError, match="lacks its last line"):
+        cli(pool, "load", "--group", "rerun", input="\n".join(dump.splitlines()[:-1]))
+    saved = {it["key"] for it in cli(pool, "dump", "--group", "rerun") if "value" in it}
+    assert len(saved) == 1024 and saved == {key for key, _ in timers(pool, "rerun")}
+    for flags in ([], [], ["--overwrite"]):
+        cli(pool, "load", "--group", "rerun", *flags, input=dump)
+        assert len(timers(pool, "rerun")) == 1102
+
+
+def test_the_loaded_timer_of_a_deleted_key_is_on_no_other_message(pool, client, group, name):
+    deleted = f"m/{10**6:020}"
+    line = json.dumps({"lane": "c", "key": deleted, "expire_after": "1h"})
+    cli(pool, "load", "--group", name, input=line)
+    assert keys(group) == []
+    assert group.commit(Commit().append("c", "m/", "")).appended[0] > deleted.encode()
+    client.group("has its own").commit(Commit().put("c", deleted, ""))
+    with pytest.raises(RuntimeError, match="only a timer"):
+        cli(pool, "load", "--group", "has its own", input=line)
+
+
 def test_a_client_that_would_leave_the_timers_out_gets_no_dump(pool, group, name):
     group.commit(Commit().put("c", "k", "", expire_after=LONG))
     [where] = cli(pool, "locate", "--group", name)

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 
-TIMERS, IN_A_COMMIT, LANES = 1_000_000, 250, 500
+TIMERS, IN_A_COMMIT, LANES = 1_000_000, 500, 500
 
 binary, seconds, groups = sys.argv[1], float(sys.argv[2]), int([*sys.argv[3:], 1][0])
 at, began = ["--addr", os.environ["ADDRS"], "--json"], time.monotonic()
@@ -23,7 +23,7 @@ due = began + seconds
 def commit(number: int) -> str:
     left = f"{(due - time.monotonic()) * 1000:.0f}ms"
     place = {"op": "put", "lane": f"c/{number % LANES}", "value": "x" * 100, "expire_after": left}
-    ops = [place | {"key": f"m/{number:08}/{nth:03}"} for nth in range(IN_A_COMMIT)]
+    ops = [place | {"key": f"m/{number:08}/{nth:04}"} for nth in range(IN_A_COMMIT)]
     return json.dumps({"group": f"flood{number % groups}", "ops": ops})
 
 

@@ -162,7 +162,7 @@ impl Observed {
         Host::has_rules(|it| self.snapshot.scan(it), self.part(group)?.value.copy, &group.name)
     }
 
-    /// The keys of the lanes that `group` lists, or of all its lanes, and then their timers. With no
+    /// The keys of the lanes that `group` lists, or of all its lanes, after their timers. With no
     /// group, those of every one.
     /// That is refused while some may be served nowhere, unless sealed copies are shown.
     pub fn entries(
@@ -376,5 +376,5 @@ fn entries(
         })
     };
     let entries = items(scans).filter_map(move |item| item.map(&entry).transpose());
-    Ok(entries.chain(items(queues).filter_map(move |item| item.map(&timer).transpose())))
+    Ok(items(queues).filter_map(move |item| item.map(&timer).transpose()).chain(entries))
 }

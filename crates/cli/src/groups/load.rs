@@ -9,9 +9,11 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use shardroot_client::{Client, Error};
 use shardroot_store::{
-    Answer, Bytes, Commit, Expect, Group, Op, Read, Seq, ShardId, limits, timers,
+    Answer, Bytes, Commit, Expect, Group, Op, Read, Seq, ShardId, Versioned, limits, split_number,
+    timers,
 };
 
+use super::load_timers::{Name, Timers};
 use crate::args::{Remote, Span};
 use crate::json::{CUT_SHORT, Failure, Input, Spelled, in_plain_words, key_mark};
 use crate::output::Output;
@@ -24,6 +26,8 @@ const COMMIT_BYTES: usize = 4 << 20;
 const GATHERED: usize = 16;
 /// A key's age is rounded down by at most one part in so many.
 const AGE_STEPS: u32 = 34;
+/// How often a commit is built from what the group has.
+const TRIES: usize = 10;
 /// A thousand years.
 const OLDEST_S: u64 = 1000 * 365 * 86_400;
 
@@ -123,42 +127,42 @@ fn is_zero(count: &usize) -> bool {
     *count == 0
 }
 
-/// What is to be saved next, by lane and key. A timer comes after its key, so it cannot miss that.
+/// Keys with their values and ages.
+type Entries = BTreeMap<Name, (Bytes, Duration)>;
+
+/// One commit's keys. Those with no value have only timers.
 #[derive(Default)]
-struct Entries {
-    /// With their ages.
-    values: BTreeMap<(Bytes, Bytes), (Bytes, Duration)>,
-    timers: Vec<((Bytes, Bytes), Duration)>,
+struct Part {
+    keys: BTreeMap<Name, Option<Bytes>>,
+    /// The lowest of theirs.
+    age: Duration,
 }
 
-impl Entries {
-    /// Cuts it into commits. Their keys are of about one age, since the lowest counts for all.
-    fn into_commits(mut self) -> Vec<Self> {
-        let mut values = Vec::from_iter(self.values);
-        values.sort_by_key(|(_, (_, age))| std::cmp::Reverse(*age));
-        let (mut commits, mut bytes, mut least) = (Vec::<Self>::new(), 0, Duration::MAX);
-        for (name, (value, age)) in values {
-            let has_room = |it: &Self| it.values.len() < COMMIT_KEYS && bytes < COMMIT_BYTES;
-            if age < least || !commits.last().is_some_and(has_room) {
-                (bytes, least) = (0, age - age / AGE_STEPS);
-                commits.push(Self::default());
-            }
-            bytes += name.1.len() + value.len();
-            commits.last_mut().expect("there is one").values.insert(name, (value, age));
+/// Cuts `entries` into commits. Their keys are of about one age, since the lowest counts for all.
+fn parts(entries: Entries) -> Vec<Part> {
+    let mut values = Vec::from_iter(entries);
+    values.sort_by_key(|(_, (_, age))| std::cmp::Reverse(*age));
+    let (mut parts, mut bytes, mut least) = (Vec::<Part>::new(), 0, Duration::MAX);
+    for (name, (value, age)) in values {
+        let has_room = |it: &Part| it.keys.len() < COMMIT_KEYS && bytes < COMMIT_BYTES;
+        if age < least || !parts.last().is_some_and(has_room) {
+            (bytes, least) = (0, age - age / AGE_STEPS);
+            parts.push(Part::default());
         }
-        let places = commits
-            .iter()
-            .zip(0..)
-            .flat_map(|(it, at)| it.values.keys().map(move |name| (name.clone(), at)));
-        let places = BTreeMap::from_iter(places.filter(|_| !self.timers.is_empty()));
-        // A key and its timer share a commit where they can.
-        for timer in self.timers.extract_if(.., |it| places.contains_key(&it.0)) {
-            commits[places[&timer.0]].timers.push(timer);
-        }
-        let rest = self.timers.chunks(COMMIT_KEYS);
-        commits.extend(rest.map(|timers| Self { timers: timers.into(), ..Self::default() }));
-        commits
+        bytes += name.1.len() + value.len();
+        let part = parts.last_mut().expect("there is one");
+        part.keys.insert(name, Some(value));
+        part.age = age;
     }
+    parts
+}
+
+struct Load {
+    client: Client,
+    group: Group,
+    overwrites: bool,
+    timers: Timers,
+    summary: Summary,
 }
 
 /// Saves a dump from standard input in `group`. Lines with no lane go to `lane`.
@@ -172,7 +176,9 @@ pub async fn run(
     Task::AllKeys(Some(&group)).begin(&client);
     client.group(group.clone()).locate().await?;
     let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
-    let (mut summary, mut entries, mut bytes) = (Summary::default(), Entries::default(), 0);
+    let (reader, (timers, summary)) = (client.group(group.clone()), Default::default());
+    let mut load = Load { client, group: group.clone(), overwrites, timers, summary };
+    let (mut entries, mut bytes) = (Entries::new(), 0);
     let (mut ending, mut may_end, mut is_empty, mut has_ages) =
         (Ending::Anywhere, true, true, false);
     while let Some(line) =
@@ -187,32 +193,38 @@ pub async fn run(
             }
             Line::Entry { lane, key, value, timer, signs } => {
                 may_end = ending.take(&key, signs).map_err(|why| anyhow!(input.mistake(why)))?;
-                bytes += key.len() + value.as_ref().map_or(0, |it| it.0.len());
+                bytes += value.as_ref().map_or(0, |it| key.len() + it.0.len());
                 has_ages |= value.as_ref().is_some_and(|it| !it.1.is_zero());
-                entries.timers.extend(timer.map(|left| ((lane.clone(), key.clone()), left)));
+                if let Some(left) = timer {
+                    load.timers.add(&reader, (lane.clone(), key.clone()), left).await?;
+                }
                 ensure!(
-                    value.is_none_or(|value| entries.values.insert((lane, key), value).is_none()),
+                    value.is_none_or(|value| entries.insert((lane, key), value).is_none()),
                     input.mistake("this key was given before")
                 );
             }
         }
-        let (count, commits) =
-            (entries.values.len() + entries.timers.len(), if has_ages { GATHERED } else { 1 });
-        if count >= commits * COMMIT_KEYS || bytes >= commits * COMMIT_BYTES {
-            for entries in std::mem::take(&mut entries).into_commits() {
-                save(&client, group.clone(), entries, overwrites, &mut summary).await?;
+        let commits = if has_ages { GATHERED } else { 1 };
+        if entries.len() >= commits * COMMIT_KEYS || bytes >= commits * COMMIT_BYTES {
+            for part in parts(std::mem::take(&mut entries)) {
+                load.save(part).await?;
             }
             (bytes, has_ages) = (0, false);
         }
     }
     ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
     ensure!(may_end, CUT_SHORT);
-    // With no key, an empty commit gives the root.
-    let nothing = (summary.root.is_empty() && entries.values.is_empty()).then(Entries::default);
-    for entries in entries.into_commits().into_iter().chain(nothing) {
-        save(&client, group.clone(), entries, overwrites, &mut summary).await?;
+    for part in parts(entries) {
+        load.save(part).await?;
     }
-    out.in_partition(Some(client.group(group).locate().await?.partition)).line(&summary)
+    // The timers of deleted keys are left. With no key, an empty commit gives the root.
+    while let names = load.timers.waiting(COMMIT_KEYS)
+        && (!names.is_empty() || load.summary.root.is_empty())
+    {
+        let keys = names.into_iter().map(|name| (name, None)).collect();
+        load.save(Part { keys, age: Duration::ZERO }).await?;
+    }
+    out.in_partition(Some(reader.locate().await?.partition)).line(&load.summary)
 }
 
 fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line, String> {
@@ -262,70 +274,112 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
     })
 }
 
-async fn save(
-    client: &Client,
-    mut group: Group,
-    Entries { values, timers }: Entries,
-    overwrites: bool,
-    summary: &mut Summary,
-) -> Result<()> {
-    let age = values.values().map(|it| it.1).min().filter(|it| !it.is_zero());
-    let entries = values
-        .into_iter()
-        .map(|((lane, key), (value, _))| (group.lane(lane.clone()), lane, key, value));
-    let entries = Vec::from_iter(entries);
-    let (reader, mut commit) = (client.group(group.clone()), Commit::new());
-    let (mut rest, mut at_once) = (&entries[..], entries.len());
-    while !rest.is_empty() {
-        let (some, others) = rest.split_at(at_once.min(rest.len()));
-        let gets =
-            some.iter().map(|(shard, _, key, _)| Read::Get { shard: *shard, key: key.clone() });
-        let found = match reader.read(Vec::from_iter(gets)).await {
-            // The values that are there may be too large for one answer.
-            Err(Error::Invalid(_)) if some.len() > 1 => {
-                at_once = some.len().div_ceil(2);
-                continue;
+impl Load {
+    async fn save(&mut self, part: Part) -> Result<()> {
+        let mut tries = 0;
+        let (receipt, counts) = loop {
+            let (commit, counts) = self.commit_of(&part).await?;
+            tries += 1;
+            match self.client.commit(commit).await.map_err(Failure::from) {
+                // A timer of an earlier run may have deleted a key just then.
+                Err(failure) if failure.error == "conflict" && tries < TRIES => {}
+                saved => break (saved.context("the load is incomplete: run it again")?, counts),
             }
-            reads => reads?.answers,
         };
-        for ((shard, lane, key, value), found) in some.iter().zip(found) {
-            let which =
-                || format!("key \"{}\" of lane \"{}\"", key.escape_ascii(), lane.escape_ascii());
-            let expect = match found {
-                Answer::Value(Some(found)) if summary.written.contains(&found.version) => bail!(
-                    "{} was given before, so the load is incomplete: give each shard a `lane`",
-                    which()
-                ),
-                Answer::Value(Some(found)) if found.value == value => {
-                    Expect::Version(found.version)
+        part.keys.keys().for_each(|name| self.timers.end(name));
+        let all = &mut self.summary;
+        all.loaded += counts.loaded;
+        all.unchanged += counts.unchanged;
+        all.timers += counts.timers;
+        all.written.insert(receipt.seq);
+        (all.seq, all.root) = (receipt.root_seq, receipt.root.to_string());
+        Ok(())
+    }
+
+    /// The commit that saves `part` as the group is now, and what it counts for.
+    async fn commit_of(&self, Part { keys, age }: &Part) -> Result<(Commit, Summary)> {
+        let (mut group, mut commit, mut counts) =
+            (self.group.clone(), Commit::new(), Summary::default());
+        let entries = Vec::from_iter(
+            keys.iter().map(|(name, value)| (group.lane(name.0.clone()), name, value)),
+        );
+        let gets =
+            entries.iter().map(|(shard, name, _)| Read::Get { shard: *shard, key: name.1.clone() });
+        let (reader, gets) = (self.client.group(group.clone()), Vec::from_iter(gets));
+        let (mut done, mut at_once) = (0, entries.len());
+        while done < entries.len() {
+            let some = done..entries.len().min(done + at_once);
+            let found = match reader.read(gets[some.clone()].to_vec()).await {
+                // The values that are there may be too large for one answer.
+                Err(Error::Invalid(_)) if some.len() > 1 => {
+                    at_once = some.len().div_ceil(2);
+                    continue;
                 }
-                Answer::Value(None) => Expect::Absent,
-                _ if overwrites => Expect::Present,
-                _ => bail!("{} has another value here: to replace it, add --overwrite", which()),
+                reads => reads?.answers,
             };
-            match expect {
-                Expect::Version(_) => summary.unchanged += 1,
-                _ => summary.loaded += 1,
+            done = some.end;
+            for (&entry, found) in entries[some].iter().zip(found) {
+                let Answer::Value(found) = found else {
+                    unreachable!("a get is answered by a value")
+                };
+                commit = self.add(commit, entry, found, &mut counts)?;
             }
-            if !overwrites {
-                commit = commit.when(*shard, key.clone(), expect);
-            }
-            // An equal key is put too: its source may have renewed it, so it must not keep its age.
-            commit = commit.put(*shard, key.clone(), value.clone());
         }
-        rest = others;
+        for lane in entries.chunk_by(|a, b| a.0 == b.0).filter(|_| !age.is_zero()) {
+            let (first, last) = (lane[0].1.1.clone(), lane[lane.len() - 1].1.1.clone());
+            commit = commit.op(Op::Backdate { of_shard: lane[0].0, first, last, age: *age });
+        }
+        Ok((commit.in_group(group), counts))
     }
-    for (lane, age) in entries.chunk_by(|a, b| a.1 == b.1).zip(age.into_iter().cycle()) {
-        let (first, last) = (lane[0].2.clone(), lane[lane.len() - 1].2.clone());
-        commit = commit.op(Op::Backdate { of_shard: lane[0].0, first, last, age });
+
+    /// Adds what saves one key and its timers, where it has been `found`.
+    fn add(
+        &self,
+        mut commit: Commit,
+        (shard, name @ (lane, key), value): (ShardId, &Name, &Option<Bytes>),
+        found: Option<Versioned>,
+        counts: &mut Summary,
+    ) -> Result<Commit> {
+        let which =
+            || format!("key \"{}\" of lane \"{}\"", key.escape_ascii(), lane.escape_ascii());
+        let is_written =
+            found.as_ref().is_some_and(|it| self.summary.written.contains(&it.version));
+        // The timers that were there may have deleted a key that is gone.
+        let (given, is_put_anew) = (self.timers.given(name), value.is_some() && found.is_none());
+        let timers = if is_put_anew { given.to_vec() } else { self.timers.lacking(name) };
+        match (value, &found) {
+            (Some(_), _) if is_written => bail!(
+                "{} was given before, so the load is incomplete: give each shard a `lane`",
+                which()
+            ),
+            (Some(value), Some(found)) if found.value == value => counts.unchanged += 1,
+            (Some(_), Some(_)) if !self.overwrites => {
+                bail!("{} has another value here: to replace it, add --overwrite", which())
+            }
+            (Some(_), _) => counts.loaded += 1,
+            (None, Some(_)) => ensure!(
+                is_written || timers.is_empty() || self.overwrites,
+                "{} has a value here, and only a timer in the dump: to set that, add --overwrite",
+                which()
+            ),
+            (None, None) => {}
+        }
+        if !self.overwrites || !given.is_empty() {
+            let expect = found.as_ref().map_or(Expect::Absent, |it| Expect::Version(it.version));
+            commit = commit.when(shard, key.clone(), expect);
+        }
+        commit = match value {
+            // An equal key is put too: its source may have renewed it, so it must not keep its age.
+            Some(value) => commit.put(shard, key.clone(), value.clone()),
+            // This uses up its number, or else the timer would delete the append that got it.
+            None if found.is_none() && !timers.is_empty() && split_number(key).is_some() => {
+                commit.put(shard, key.clone(), Bytes::new()).delete(shard, key.clone())
+            }
+            None => commit,
+        };
+        counts.timers += timers.len();
+        Ok(timers
+            .into_iter()
+            .fold(commit, |commit, left| commit.delete_after(shard, key.clone(), left)))
     }
-    summary.timers += timers.len();
-    for ((lane, key), left) in timers {
-        commit = commit.delete_after(group.lane(lane), key, left);
-    }
-    let saved = client.commit(commit.in_group(group)).await.map_err(Failure::from);
-    let receipt = saved.context("the load is incomplete: run it again")?;
-    summary.written.insert(receipt.seq);
-    (summary.seq, summary.root) = (receipt.root_seq, receipt.root.to_string());
-    Ok(())
 }

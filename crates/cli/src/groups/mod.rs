@@ -3,6 +3,7 @@
 pub mod dump;
 pub mod letters;
 pub mod load;
+mod load_timers;
 mod saved;
 pub mod traffic;
 pub mod watch;

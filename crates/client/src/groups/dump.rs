@@ -31,7 +31,7 @@ pub struct LaneEntries {
     pub lane: Bytes,
     /// Each with its least age.
     pub entries: Vec<(Item, Duration)>,
-    /// Timers of any lanes, which come after all entries. Whoever loads those must set these too.
+    /// Timers of any lanes, which come before all entries. Whoever loads those must set these too.
     pub timers: Vec<Timer>,
 }
 

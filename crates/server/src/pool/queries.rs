@@ -197,10 +197,10 @@ struct Dumping {
 }
 
 impl Dumping {
-    fn read_timers(mut self) -> shardroot_store::Result<(Bytes, Option<Self>)> {
-        let Some((scan, now)) = self.timers.take() else {
-            return Ok((frame(&pb::GroupChunk { last: true, ..<_>::default() }), None));
-        };
+    fn read_timers(
+        mut self,
+        (scan, now): (Scan, u64),
+    ) -> shardroot_store::Result<(Bytes, Option<Self>)> {
         let page = self.snapshot.scan(chunk_of(&scan))?;
         let found = page.entries.iter().filter_map(|it| Timer::of(it, now));
         let timers = found.filter(|it| it.is_in(&self.group)).map(Into::into).collect();
@@ -217,7 +217,12 @@ impl Pages for Dumping {
     type Chunk = pb::GroupChunk;
 
     fn read(mut self) -> shardroot_store::Result<(Bytes, Option<Self>)> {
-        let Some(scan) = self.scans.pop_front() else { return self.read_timers() };
+        if let Some(timers) = self.timers.take() {
+            return self.read_timers(timers);
+        }
+        let Some(scan) = self.scans.pop_front() else {
+            return Ok((frame(&pb::GroupChunk { last: true, ..<_>::default() }), None));
+        };
         let (chunks, rest) = page_of(&self.snapshot, scan, &self.ages)?;
         rest.into_iter().for_each(|rest| self.scans.push_front(rest));
         Ok((Vec::from_iter(chunks.iter().map(frame)).concat().into(), Some(self)))
