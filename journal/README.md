@@ -73,6 +73,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [lines](lines.md) | Proving that a store passed through a root once its history is gone |
 | [restart](restart.md) | Commits that wait for logs to load, and opens that wait for flushes |
 | [group-retention](group-retention.md) | Retention, erasure and observers by group |
+| [timers](timers.md) | Deletes that a commit schedules, the partition's clock, and ages in a group |
 | [pool-feed](pool-feed.md) | One feed for a pool, with a place for each position |
 | [letters](letters.md) | Letters between groups, limited certificates, and appended keys |
 | [moves](moves.md) | Moving keys between stores with their versions and receipts |

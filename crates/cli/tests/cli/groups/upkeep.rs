@@ -71,7 +71,9 @@ fn a_groups_rules_move_with_it_and_the_pools_hold_for_all() {
     }
     pool.last("retention set --groups --keys=* --after=1s");
     eventually("all keys expire", || pool.keys("a").is_empty().then_some(()));
-    assert_eq!(pool.last("retention list --group=a")["keys"], "name");
+    let rules = pool.call("retention list --group=a").run().success().lines();
+    let listed = rules.iter().map(|it| (it["keys"].as_str().unwrap(), it["groups"] == true));
+    assert_eq!(Vec::from_iter(listed), [("name", false), ("*", true), ("t/", true)]);
     pool.call("retention set --groups --keys=*:m --after=1s").run().fails_with("leading `*`");
     pool.call("retention set --groups --keys=m --after=0s").run().fails_with("above zero");
 }
