@@ -3,7 +3,7 @@
     testing/production 2:customer:25000 --seconds 60 --each-second \\
         --beside 'python3 testing/stress/timer_flood.py target/release/shardroot 30'
 
-They are due so many seconds after it starts. The benchmark's other groups show what that costs them.
+They are due so many seconds after it starts. The benchmark's groups show what that costs others.
 A further argument spreads them over that many groups.
 """
 
