@@ -5,6 +5,7 @@ import re
 import ssl
 import subprocess
 from contextlib import ExitStack, closing
+from pathlib import Path
 from urllib.parse import quote
 
 import pytest
@@ -236,7 +237,7 @@ def test_connections_beyond_the_limit_are_told_so(plain):
         for _ in range(100):
             stack.enter_context(plain.dial())
         assert [plain.apply(it)[0] for it in [PUT, GET, RETRY]] == [429, 429, 504]
-        assert plain.apply(PUT, key="k")[0] in {400, 504}
+        assert plain.apply(PUT, key="k")[0] == 504
         assert plain.call("GET", "/livez")[0] == 200
     eventually(lambda: plain.apply(PUT)[0] == 200)
 
@@ -247,6 +248,7 @@ def test_the_specification_has_each_field_that_the_parser_takes(plain):
     for name, request in {
         "Request": odd,
         "Op": {"ops": [odd]},
+        "Part": {"ops": [{"key_parts": [odd]}]},
         "Condition": {"if": [odd]},
         "Identity": {"id": odd},
         "Letter": {"send": [odd]},
@@ -258,3 +260,31 @@ def test_the_specification_has_each_field_that_the_parser_takes(plain):
     for parameter in specification["paths"]["/v1/watch"]["get"]["parameters"]:
         [failure] = plain.watch(f"{parameter['name']}=1&unknown&unknown")[1]
         assert "no parameter" not in failure["message"] or "`unknown`" in failure["message"]
+
+
+def test_dumps_snapshots_and_range_deletes_are_audited(pooled):
+    cluster, gateway = pooled
+
+    def logged(text):
+        logs = (Path(it["dir"]).with_suffix(".log").read_text() for it in cluster.nodes.values())
+        return sum(text in line and "audit" in line for log in logs for line in log.splitlines())
+
+    def wipe(**bounds):
+        return {"op": "delete_range", "lane": "c/9", **bounds}
+
+    run(SHARDROOT, "dump", "--addr", cluster.addrs, "--group=audited")
+    gateway.watch("group=audited&lane=c/9&snapshot&no_follow")
+    flood = [wipe(prefix="m/")] * 150 + [wipe(start="", end=None)]
+    letter = {"group": "other", "ops": [wipe(start="", end=None)]}
+    assert gateway.apply({"group": "audited", "ops": flood, "send": [letter]})[0] == 200
+    for text in [
+        "dump of group 'audited'",
+        "snapshot of group 'audited', lane 'c/9'",
+        "delete_range from 'm/' to 'm0' in group 'audited', lane 'c/9'",
+        "delete_range from '' to the end in group 'audited'",
+        "delete_range from '' to the end in group 'other'",
+    ]:
+        eventually(lambda text=text: logged(text))
+    eventually(
+        lambda: gateway.apply({"group": "audited", "ops": flood}) and logged("more range del")
+    )

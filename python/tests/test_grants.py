@@ -64,6 +64,7 @@ def requests_of(name):
         "Store/SeqAt": {"header": header, "age_micros": 1},
         "Store/Watch": {"cursor": "0", "pool": {"group": group}},
         "Groups/Dump": {"group": group},
+        "Groups/List": {"group": group},
         "Feeds/Look": look,
         "Feeds/Snapshot": look,
     }

@@ -9,7 +9,9 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
-from conftest import SHARDROOT
+import shardroot
+from conftest import SHARDROOT, Cluster
+from shardroot import Client
 
 DOCS = Path(__file__).parents[2] / "docs"
 
@@ -64,3 +66,12 @@ def test_the_start_page_deploys_serves_replaces_and_restores(tmp_path):
     assert sum(line.endswith(" b'hi'") for line in lines[end:]) == 3
     assert sum('"see you"' in line for line in lines[end:]) == 1
     assert not any("the code is" in line for line in lines[end:])
+
+
+def test_the_common_patterns_run_as_they_are_written(processes, tmp_path, capsys):
+    with Client(Cluster(processes, tmp_path, 1, "--groups").addrs) as client:
+        names = {**vars(shardroot), "client": client, "acme": client.group("acme")}
+        exec("\n".join(blocks("building/patterns.md", "python")), names)
+    conflict, listed = capsys.readouterr().out.splitlines()
+    assert (conflict, listed[:18]) == ("b'c/9' b'members/eve'", "b'acme' b'c/9' b'm")
+    assert sorted(value[:5] for value, _ in names["copy"].values()) == [b"00000", b"LUNCH", b"hi"]

@@ -1,3 +1,4 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { Invalid } from "./errors.js";
 import { type Core, type Feed, Link } from "./native.js";
 import {
@@ -18,7 +19,18 @@ import {
   u32,
   u64,
 } from "./requests.js";
-import type { Changes, Events, Info, Page, Reads, Receipt, Versioned } from "./results.js";
+import type {
+  Changes,
+  Entry,
+  Events,
+  Info,
+  Page,
+  Reads,
+  Receipt,
+  Updates,
+  Versioned,
+} from "./results.js";
+import { Transaction } from "./transaction.js";
 
 /** The paths of PEM files for mutual TLS. The client follows a change of the files. */
 export interface Tls {
@@ -115,6 +127,34 @@ export class Client {
     return this.#send(fields, rest);
   }
 
+  /**
+   * Has `body` read and fill a commit, and saves that if nothing that it read has changed. Otherwise it
+   * runs `body` again, until the timeout. It gives what the last run gave or threw.
+   */
+  async transact<T>(body: (run: Transaction) => T | Promise<T>, options?: Options): Promise<T> {
+    const began = performance.now();
+    for (;;) {
+      const seen: object[] = [];
+      const run = new Transaction((shard, key) => this.get(shard, key, options), seen);
+      const conclude = async (commit: Commit): Promise<Receipt | undefined> => {
+        const tried = { seen, micros: micros(performance.now() - began) };
+        const fields = () => ({ ...Commit.fields(commit, undefined), tried });
+        const verdict = await this.#send<Receipt | number>(fields, options);
+        return typeof verdict === "number" ? sleep(verdict, undefined) : verdict;
+      };
+      let result: T;
+      try {
+        result = await body(run);
+      } catch (error) {
+        // It may have seen keys that never were so at one time.
+        if (seen.length === 0 || (await conclude(new Commit()))) throw error;
+        continue;
+      }
+      run.receipt = await conclude(run);
+      if (run.receipt) return result;
+    }
+  }
+
   /** An identity of your own for this group or partition, with `born`. Record it first. */
   identity(client: Data, number: Integer, options?: Options): Promise<Identity> {
     const fields = () => ({ client: data(client), number: u64(number, "number") });
@@ -129,6 +169,27 @@ export class Client {
   /** `scan.limit` entries, unless the range ends first. They are all from one root. */
   scan(scan: Scan, options?: Options): Promise<Page> {
     return this.#send(() => scanFields(scan), options);
+  }
+
+  /** Each entry of `scan`, up to its limit. They come in pages, each from a root of its own. */
+  async *entries(scan: Scan, options?: Options): AsyncGenerator<Entry, void> {
+    const { range } = scanFields(scan);
+    for (let left: object | undefined = range; left;) {
+      const fields = { kind: "entries", range: left };
+      const page: { entries: Entry[]; rest?: object } = await this.#send(() => fields, options);
+      yield* page.entries;
+      left = page.rest && { ...range, prefix: undefined, cursor: undefined, ...page.rest };
+    }
+  }
+
+  /** The name of each group that has a key and begins with `prefix`, in no useful order. */
+  groups(prefix: Data = "", options?: Options): AsyncGenerator<Buffer, void> {
+    return this.#names(false, prefix, options);
+  }
+
+  /** The same for the lanes of this client's group. */
+  lanes(prefix: Data = "", options?: Options): AsyncGenerator<Buffer, void> {
+    return this.#names(true, prefix, options);
   }
 
   /** Reads any shards at one root. Here a scan ends at 1 MiB, with a cursor. */
@@ -182,9 +243,32 @@ export class Client {
     yield* this.#batches(() => this.#core.follow(this.#group, names, after, snapshot), signal);
   }
 
+  /**
+   * As `follow`, with one kind of event, for a copy that was kept up to the cursor `after`. It starts
+   * from a snapshot, does so again if it falls too far behind, and outlasts outages.
+   */
+  async *mirror(options: Omit<FollowOptions, "snapshot"> = {}): AsyncGenerator<Updates, void> {
+    const { after, lanes, signal, ...rest } = options;
+    only(rest);
+    const names = chosen(lanes, "lanes").map(data);
+    yield* this.#batches(() => this.#core.mirror(this.#group, names, after), signal);
+  }
+
   /** Closes the connections. A commit that is under way may end as `Unknown`. */
   close(): void {
     this.#core.close();
+  }
+
+  async *#names(lanes: boolean, prefix: Data, options?: Options): AsyncGenerator<Buffer, void> {
+    if (lanes !== (this.#group !== undefined)) {
+      throw new Invalid("a group's client lists `lanes`, and any other lists `groups`");
+    }
+    for (let cursor: Data | undefined = ""; cursor !== undefined;) {
+      const fields = { kind: "names", prefix: data(prefix), cursor };
+      const page: { names: Buffer[]; cursor?: Buffer } = await this.#send(() => fields, options);
+      yield* page.names;
+      cursor = page.cursor;
+    }
   }
 
   async *#batches<T>(open: () => Feed, signal: AbortSignal | undefined): AsyncGenerator<T, void> {

@@ -22,8 +22,17 @@ export class Unavailable extends ShardrootError {}
 /** A read was turned away, since the client or its node has too many. Slow down. */
 export class Overloaded extends Unavailable {}
 
-/** A condition failed, and nothing was applied. */
-export class Conflict extends ShardrootError {}
+/** A condition or an `add` failed on `key`, and nothing was applied. */
+export class Conflict extends ShardrootError {
+  constructor(
+    message: string,
+    readonly shard?: number,
+    readonly lane?: Buffer,
+    readonly key?: Buffer,
+  ) {
+    super(message);
+  }
+}
 
 /** The commit is not applied and never will be. A new one may succeed. */
 export class Refused extends ShardrootError {
@@ -52,19 +61,21 @@ const PLAIN = {
   TooOld,
   Unavailable,
   Overloaded,
-  Conflict,
   Failed: ShardrootError,
 };
 
 /** As `native/src/answers.rs` makes it. */
 export type Failure = { message: string } & (
   | { kind: keyof typeof PLAIN }
+  | { kind: "Conflict"; shard?: number; lane?: Buffer; key?: Buffer }
   | { kind: "Refused"; reason: string }
   | { kind: "Unknown"; identity: Identity }
 );
 
 export function errorOf(failure: Failure): ShardrootError {
   switch (failure.kind) {
+    case "Conflict":
+      return new Conflict(failure.message, failure.shard, failure.lane, failure.key);
     case "Refused":
       return new Refused(failure.message, failure.reason);
     case "Unknown":

@@ -13,6 +13,7 @@ export interface Core {
   send(tag: number, group: Data | undefined, request: object): void;
   watch(after: string, shards: number[], prefixes: Data[]): Feed;
   follow(group: Data | undefined, lanes: Data[], after?: string, snapshot?: boolean): Feed;
+  mirror(group: Data | undefined, lanes: Data[], after?: string): Feed;
   next(tag: number, group: Data | undefined, feed: Feed): void;
   cancel(tag: number): void;
   take(): { tag: number; value?: unknown; failure?: Failure }[];

@@ -10,6 +10,7 @@ export type Data = string | Uint8Array;
 /** A shard's number, or in a group a lane's name. */
 export type Place = number | Data;
 type Where = { shard: number; lane?: never } | { lane: Data; shard?: never };
+type Fields = { kind: string; [field: string]: unknown };
 /** A `number` must be exact. */
 export type Integer = bigint | number;
 
@@ -111,7 +112,7 @@ export function readFields(read: Get | Scan): object {
   return scanFields(read);
 }
 
-export function scanFields(scan: Scan): object {
+export function scanFields(scan: Scan): { kind: string; range: object } {
   const { shard, lane, prefix, start, end, reverse, limit, cursor, ...rest } = scan;
   only(rest);
   if ("prefix" in scan && (start !== undefined || end !== undefined)) {
@@ -130,16 +131,35 @@ export function scanFields(scan: Scan): object {
   return { kind: "scan", range };
 }
 
-function expiryOf(shard: Place, key: Data, isAppended: boolean, expiry: Expiry): object {
+function expiryOf(shard: Place, key: Data, isAppended: boolean, expiry: Expiry): Fields {
   const { expireAfterMs, ...rest } = expiry;
   only(rest);
   const after = micros(expireAfterMs);
   return { kind: "deleteAfter", shard: place(shard), key: data(key), isAppended, micros: after };
 }
 
+/** Stands for the key that an append will get, in a later `put` of the same commit. */
+export class Appended {
+  constructor(
+    readonly commit: Commit,
+    readonly op: number,
+    readonly kind: "keyOf" | "numberOf" = "keyOf",
+  ) {}
+
+  /** Stands for only that key's 20 digits. */
+  get number(): Appended {
+    return new Appended(this.commit, this.op, "numberOf");
+  }
+}
+
+/** A key or a value that is joined from these. */
+export type Pieces = Data | Appended | readonly (Data | Appended)[];
+
+const isWhole = (it: Pieces): it is Data => !(it instanceof Appended || Array.isArray(it));
+
 /** Conditions and operations on shards of one partition or lanes of one group, applied all or not at all. */
 export class Commit {
-  readonly #ops: object[] = [];
+  readonly #ops: Fields[] = [];
   readonly #conditions: object[] = [];
   #letters: object[] | undefined;
   readonly #skipUnchanged: boolean;
@@ -150,8 +170,21 @@ export class Commit {
     this.#skipUnchanged = skipUnchanged;
   }
 
-  /** Sets `key` to `value`. */
-  put(shard: Place, key: Data, value: Data, expiry?: Expiry): this {
+  /** Sets `key` to `value`. Either may be a list of pieces, with a key that this commit has `appended`. */
+  put(shard: Place, key: Pieces, value: Pieces, expiry?: Expiry): this {
+    if (!(isWhole(key) && isWhole(value))) {
+      const later = optional(expiry, (it) => ({
+        ...expiryOf(shard, "", false, it),
+        kind: "expiry",
+      }));
+      this.#op({
+        kind: "joined",
+        shard: place(shard),
+        key: this.#pieces(key),
+        value: this.#pieces(value),
+      });
+      return later ? this.#op(later) : this;
+    }
     const timer = optional(expiry, (it) => expiryOf(shard, key, false, it));
     this.#op({ kind: "put", shard: place(shard), key: data(key), value: data(value) });
     return timer ? this.#op(timer) : this;
@@ -180,6 +213,11 @@ export class Commit {
     });
   }
 
+  /** Removes the keys that begin with `prefix`. */
+  deletePrefix(shard: Place, prefix: Data): this {
+    return this.#op({ kind: "deletePrefix", shard: place(shard), prefix: data(prefix) });
+  }
+
   /** Adds to a counter: a signed 64-bit number in decimal text, 0 when absent. */
   add(shard: Place, key: Data, by: Integer): this {
     const amount = exact(by, "amount", BigInt.asIntN);
@@ -191,6 +229,13 @@ export class Commit {
     const timer = optional(expiry, (it) => expiryOf(shard, prefix, true, it));
     this.#op({ kind: "append", shard: place(shard), prefix: data(prefix), value: data(value) });
     return timer ? this.#op(timer) : this;
+  }
+
+  /** Stands for the key of the latest `append`, as in `put(lane, ["by/", key], key)`. */
+  appended(): Appended {
+    const op = this.#ops.findLastIndex((it) => it.kind === "append");
+    if (op < 0) throw new TypeError("this commit has no append yet");
+    return new Appended(this, op);
   }
 
   /** Has the store expire keys that begin with `pattern` at that age. `null` stops that. */
@@ -240,7 +285,16 @@ export class Commit {
     return { kind: "commit", ops, conditions, skipUnchanged, id, letters: it.#letters };
   }
 
-  #op(op: object): this {
+  #pieces(all: Pieces): object[] {
+    return [all].flat().map((it) => {
+      if (!(it instanceof Appended)) return { kind: "bytes", bytes: data(it) };
+      if (it.commit !== this)
+        throw new TypeError("that key is appended by another commit or letter");
+      return { kind: it.kind, op: it.op };
+    });
+  }
+
+  #op(op: Fields): this {
     this.#ops.push(op);
     return this;
   }

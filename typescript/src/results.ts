@@ -1,5 +1,7 @@
 /** What a caller gets back. Roots are in hexadecimal. */
 
+import type { Data } from "./requests.js";
+
 /** A global root, and the last `seq` that it covers. */
 export interface Head {
   seq: bigint;
@@ -100,4 +102,28 @@ export interface Events {
   cursor: string;
   /** It has given any snapshot, and every commit that was saved before it was started. */
   caughtUp: boolean;
+}
+
+/** With a `key`, set that to `value`, or remove it if that is null. With none, remove what it `covers`. */
+export interface Update {
+  /** If it is null, keys of any group may be covered. The same holds for `lane`. */
+  readonly group: Buffer | null;
+  readonly lane: Buffer | null;
+  readonly key: Buffer | null;
+  readonly value: Buffer | null;
+  /** Keep it with the value, since an expiry goes by it. */
+  readonly version: bigint;
+  /** No key below this is covered, and none from `end` on. */
+  readonly start: Buffer;
+  readonly end: Buffer | null;
+  covers(group: Data, lane: Data, key: Data, version: bigint): boolean;
+}
+
+/** What to do to a copy next, in order. Save `cursor` together with their effects. */
+export interface Updates {
+  updates: Update[];
+  cursor: string;
+  caughtUp: boolean;
+  /** Names a partition whose groups have had no news for a whole timeout. */
+  outage?: string;
 }

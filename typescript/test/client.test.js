@@ -274,3 +274,54 @@ test("timers delete their keys, and a feed names those", async (t) => {
   }
   assert.deepEqual(texts(await acme.scan({ lane: "c" })), []);
 });
+
+test("transactions, conflicts, appended keys, whole scans, listings and mirrors", async (t) => {
+  const size = ["--partitions", "1", "--replicas", "1", "--shards", "16", "--groups"];
+  const [{ addr }] = (await start(t, "cluster", "up", "--dir", folder(), ...size)).nodes;
+  const client = connect(t, addr);
+  const acme = client.group("acme");
+  const all = async (items, text = String) => {
+    const found = [];
+    for await (const it of items) found.push(text(it));
+    return found;
+  };
+
+  const add = async (run) => {
+    const number = Number((await run.get("c", "n"))?.value ?? 0) + 1;
+    run.put("c", "n", `${number}`);
+    return number;
+  };
+  const numbers = await Promise.all([1, 2, 3, 4].map(() => acme.transact(add)));
+  assert.deepEqual(numbers.sort(), [1, 2, 3, 4]);
+  const failing = async (run) => assert.fail(`${(await run.get("c", "n")).value}`);
+  await assert.rejects(acme.transact(failing), { message: "4" });
+  const conflict = { name: "Conflict", lane: Buffer.from("c"), key: Buffer.from("n") };
+  await assert.rejects(acme.commit(new Commit().ifAbsent("c", "n")), conflict);
+
+  const commit = new Commit().append("c", "m/", "hi");
+  commit.put("index", ["by/", commit.appended()], commit.appended().number);
+  for (let n = 0; n < 5000; n++) commit.put("many", `k/${n}`, "");
+  const [key] = (await acme.commit(commit)).appended;
+  assert.equal(`m/${(await acme.get("index", `by/${key}`)).value}`, `${key}`);
+  assert.throws(() => new Commit().put("c", commit.appended(), ""), TypeError);
+  const keys = await all(acme.entries({ lane: "many", prefix: "k/" }), (it) => `${it.key}`);
+  assert.deepEqual([keys.length, new Set(keys).size], [5000, 5000]);
+
+  const mirror = acme.mirror({ lanes: ["index"] });
+  const next = async (test) => {
+    for (;;) {
+      const found = (await mirror.next()).value.updates.find(test);
+      if (found) return found;
+    }
+  };
+  const put = await next((it) => it.key);
+  await acme.commit(new Commit().deletePrefix("index", "by/"));
+  const wide = await next((it) => it.key === null);
+  const covered = [put.key, "other"].map((it) => wide.covers("acme", "index", it, put.version));
+  assert.deepEqual(covered, [true, false]);
+  await mirror.return();
+  assert.deepEqual(
+    [await all(client.groups()), await all(acme.lanes())],
+    [["acme"], ["c", "many"]],
+  );
+});

@@ -215,7 +215,7 @@ impl Client {
     }
 }
 
-fn lost() -> Outcome {
+pub(crate) fn lost() -> Outcome {
     Err(CommitError::Unknown(Cause::Closed, Error::stopped().to_string()))
 }
 

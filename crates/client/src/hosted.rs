@@ -17,12 +17,16 @@ use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
-pub use self::places::{Place, Places};
+pub use self::places::Places;
 pub use self::requests::{Feed, Query, Reply, Request};
+pub use crate::Place;
 use crate::client::contained;
 use crate::commits::{Caller, Departures, Unsaved};
 use crate::route::Backoff;
-use crate::{Cause, Client, Commit, CommitError, Config, Error, Group, Identity, Receipt, Result};
+pub use crate::transact::Seen;
+use crate::{
+    Cause, Client, Commit, CommitError, Config, Conflict, Error, Group, Identity, Receipt, Result,
+};
 
 /// A client of one partition, and the thread that it shares with its siblings.
 pub struct Hosted(Unforked<(Client, Arc<Host>)>);
@@ -42,8 +46,8 @@ pub enum Fault {
     Overloaded(String),
     /// What it reads is damaged.
     Failed(String),
-    /// A condition failed.
-    Conflict(String),
+    /// A condition failed, on this key if that is known.
+    Conflict(String, Option<Box<Conflict>>),
     /// The commit is not applied, and never will be.
     Refused(Cause, String),
     /// Send the commit again under this identity to find out.
@@ -120,11 +124,11 @@ impl Hosted {
     fn commit(
         &self,
         commit: Commit,
-        done: impl FnOnce(Result<Receipt, Fault>) + Send + 'static,
+        done: impl FnOnce(Result<Receipt, Unsaved>) + Send + 'static,
     ) -> Pending {
         let (client, host) = self.0.get();
         let caller = Caller::new(&host.departures);
-        let done = contained(|outcome: Result<_, Unsaved>| done(outcome.map_err(Fault::from)));
+        let done = contained(done);
         client.send(commit, Some(caller.clone()), |outcome, _| done(outcome));
         Pending(Unforked::new(Cancel::Commit(caller)))
     }
@@ -278,7 +282,9 @@ impl From<Unsaved> for Fault {
             (.., Some(Self::Failed(why))) if is_damage => Self::Refused(Cause::Damaged, why),
             (.., Some(Self::Failed(why))) | (CommitError::Invalid(why), ..) => Self::Invalid(why),
             (.., Some(Self::Closed)) => Self::Refused(Cause::Closed, "the client is closed".into()),
-            (CommitError::Conflict(why), ..) => Self::Conflict(why),
+            (error @ CommitError::Conflict(_), ..) => {
+                Self::Conflict(error.to_string(), error.conflict().map(Box::new))
+            }
             (CommitError::Refused(cause, why) | CommitError::Unknown(cause, why), ..) => {
                 Self::Refused(cause, why)
             }

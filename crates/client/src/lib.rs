@@ -18,6 +18,7 @@ mod commits;
 mod compact;
 mod complaint;
 mod crowd;
+mod entries;
 mod error;
 mod feed_lines;
 mod fleet;
@@ -35,6 +36,7 @@ mod scan;
 mod search;
 mod spread;
 mod succession;
+mod transact;
 mod unnamed;
 mod window;
 
@@ -48,13 +50,17 @@ pub use shardroot_types::{
     Answer, Bytes, Cause, Commit, CommitError, Condition, Expect, Head, Identity, Item, Op,
     Outcome, Page, Read, Reads, Receipt, Retention, Root, Scan, Seq, ShardId, Versioned,
 };
+pub use shardroot_types::{Conflict, Piece, Place};
 pub use shardroot_wire::{Tls, TlsFiles, pb};
 
 pub use client::Client;
 pub use error::{Error, Result};
-pub use groups::{GroupDump, GroupReader, GroupWatch, LaneEntries, Location};
+pub use groups::{
+    GroupDump, GroupReader, GroupWatch, LaneEntries, Location, Mirror, Update, Updates,
+};
 pub use history::Watch;
 pub use inspect::{Dump, Leader, NodeStatus, PartitionStatus};
+pub use transact::Transaction;
 
 /// A client's settings.
 #[derive(Clone, Debug)]

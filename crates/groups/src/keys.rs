@@ -117,14 +117,20 @@ impl Copy {
 
     /// Those of the lanes that `group` lists, or else the one that all of its lanes share.
     pub(crate) fn lane_prefixes(&self, group: &Group) -> Vec<Bytes> {
-        let shared = self.group_prefix(&group.name);
-        let of_lane = |lane: &Bytes| {
-            let mut prefix = shared.to_vec();
-            put_lane(&mut prefix, lane);
-            Bytes::from(prefix)
-        };
+        let of_lane = |lane: &Bytes| self.lane_prefix(&group.name, lane);
         let lanes = std::collections::BTreeSet::from_iter(group.lanes.iter().map(of_lane));
-        if lanes.is_empty() { vec![shared] } else { lanes.into_iter().collect() }
+        if lanes.is_empty() {
+            vec![self.group_prefix(&group.name)]
+        } else {
+            lanes.into_iter().collect()
+        }
+    }
+
+    /// What the keys of one `lane` of the group `name` begin with.
+    pub fn lane_prefix(&self, name: &[u8], lane: &[u8]) -> Bytes {
+        let mut prefix = self.group_prefix(name).to_vec();
+        put_lane(&mut prefix, lane);
+        prefix.into()
     }
 
     /// What the keys of the group `name` begin with.

@@ -29,6 +29,7 @@ mod host;
 mod keeper;
 pub mod keys;
 pub mod level4;
+pub mod listing;
 pub mod loads;
 mod mover;
 #[cfg(feature = "host")]
@@ -36,6 +37,7 @@ pub mod notes;
 mod numbers;
 #[cfg(feature = "host")]
 mod observed;
+pub mod once;
 mod opening;
 mod positions;
 mod post;

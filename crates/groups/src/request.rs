@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::keys::{self, Copy};
 use crate::loads::{self, Backdates};
-use crate::{Author, Position, post, rules, timers};
+use crate::{Author, Position, once, post, rules, timers};
 
 /// Keys are cut from buffers of this size.
 const ARENA_BYTES: usize = 8 << 10;
@@ -63,7 +63,7 @@ impl Translator {
         let nowhere = Copy { number: 0, first_shard: DEEDS_SHARD, shards: 1 };
         let copy = seat.map_or(nowhere, |seat| seat.copy);
         self.begin(group, position, copy)?;
-        let mut digest = Digest(commit.skip_unchanged.into());
+        let (keyed, mut digest) = (once::take(commit)?, Digest(commit.skip_unchanged.into()));
         for Condition { shard, key, expect } in &mut commit.conditions {
             let (tag, number, value) = match expect {
                 Expect::Absent => (1, 0, &[][..]),
@@ -71,6 +71,7 @@ impl Translator {
                 Expect::Version(version) => (3, *version, &[][..]),
                 Expect::Value(value) => (4, 0, &value[..]),
                 Expect::Tenure(_) => return Err("a group's tenure goes beside its name".into()),
+                Expect::Once(_) => return Err("an idempotency key is the last condition".into()),
             };
             digest.add(tag, self.lane(*shard)?, number, key, value);
             self.place(shard, key, 0)?;
@@ -147,6 +148,11 @@ impl Translator {
                     .map_err(blame)?;
             digest.add(14, self.lane(0)?, 0, &name, &own);
             commit.ops.push(op);
+        }
+        if let Some((key, fate)) = keyed {
+            let of_commit = digest.0;
+            digest.add(21, self.lane(0)?, 0, &key, &fate);
+            once::place((copy, group, position), (key, fate), of_commit, commit);
         }
 
         if let Some(id) = &mut commit.id {

@@ -81,10 +81,7 @@ pub(crate) fn set_all(copy: Copy, ops: &mut [Op]) -> Result<(), String> {
     for place in 0..ops.len() {
         let Op::DeleteAfter { key, is_appended, after, .. } = &ops[place] else { continue };
         timers::check(*after)?;
-        let prefix = |(at, op): (u32, &Op)| match op {
-            Op::Append { prefix, .. } => Some((prefix.clone(), at)),
-            _ => None,
-        };
+        let prefix = |(at, op): (u32, &Op)| op.numbered_by(at).map(|(key, by)| (key.clone(), by));
         let all = || HashMap::<_, _>::from_iter((0..).zip(&*ops).filter_map(prefix));
         let appended = match place.checked_sub(1).and_then(|at| prefix((at as u32, &ops[at]))) {
             _ if !is_appended => None,

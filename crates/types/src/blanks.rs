@@ -10,7 +10,7 @@ use crate::commit::NUMBER_DIGITS;
 use crate::timers::DIGITS;
 
 /// The most blanks in one put.
-const MOST: usize = 256;
+pub(crate) const MOST: usize = 256;
 
 /// A place in an [`Op::PutWith`] where the store inserts something.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,12 +34,18 @@ pub enum Fill {
     Now,
     /// The same so much later, on the clock whose [`Skew`](crate::timers::Skew) has this key.
     Deadline(Duration, Bytes),
+    /// Which of the commit's appends got a number above its `seq`, as a [record](crate::once) has it.
+    Ahead,
 }
 
 impl Fill {
     /// Its length.
     pub fn digits(&self) -> usize {
-        if let Self::Number(_) = self { NUMBER_DIGITS } else { DIGITS }
+        match self {
+            Self::Number(_) => NUMBER_DIGITS,
+            Self::Ahead => crate::once::AHEAD_DIGITS,
+            _ => DIGITS,
+        }
     }
 }
 

@@ -196,6 +196,10 @@ pub enum Expect {
     /// [`Moved`](crate::Cause::Moved), and its identity stays free for the same commit under another
     /// tenure. This is checked before other conditions, but a retry gets its receipt first.
     Tenure(Seq),
+    /// It is the commit's idempotency key, which `Client::commit_keyed` adds. In a store it is that
+    /// one's [record](crate::once), which must be absent, and these bytes are the commit's digest.
+    /// This is checked before the caller's conditions.
+    Once(Bytes),
 }
 
 /// Says that a commit is saved.
@@ -301,6 +305,12 @@ impl Identity {
 }
 
 impl Op {
+    /// Removes the keys that begin with `prefix`.
+    pub fn delete_prefix(shard: ShardId, prefix: Bytes) -> Self {
+        let end = crate::prefix_end(prefix.to_vec());
+        Op::DeleteRange { shard, start: prefix, end, before_seq: None }
+    }
+
     /// The shard that this operation changes.
     pub fn shard(&self) -> ShardId {
         match *self {
@@ -382,6 +392,11 @@ impl Commit {
             end: Some(end.into()),
             before_seq: None,
         })
+    }
+
+    /// Adds an [`Op::delete_prefix`].
+    pub fn delete_prefix(self, shard: ShardId, prefix: impl Into<Bytes>) -> Self {
+        self.op(Op::delete_prefix(shard, prefix.into()))
     }
 
     /// Adds an [`Op::Add`].

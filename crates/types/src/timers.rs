@@ -98,17 +98,24 @@ impl Commit {
             Op::Backdate { .. } => self.group.is_some(),
             op => matches!(op, Op::DeleteAfter { .. } | Op::PutWith { .. }),
         };
-        if ops.any(is_new) { Level::FIVE } else { Level::LOWEST }
+        if self.is_keyed() || ops.any(is_new) { Level::FIVE } else { Level::LOWEST }
     }
 }
 
 impl Op {
-    /// The timer that deletes what this writes, if it is a put or an append.
+    /// The timer that deletes what this writes, if it is a put or an append. A key with a blank can
+    /// have one only if it [ends in that](Self::numbered_by).
     pub fn expiry(&self, after: Duration) -> Option<Self> {
-        let (Op::Put { shard, key, .. } | Op::Append { shard, prefix: key, .. }) = self else {
+        let (Op::Put { shard, key, .. }
+        | Op::PutWith { shard, key, .. }
+        | Op::Append { shard, prefix: key, .. }) = self
+        else {
             return None;
         };
-        let is_appended = matches!(self, Op::Append { .. });
+        let is_appended = self.numbered_by(0).is_some();
+        if !is_appended && self.lengths()[0] != key.len() {
+            return None;
+        }
         Some(Op::DeleteAfter { shard: *shard, key: key.clone(), is_appended, after })
     }
 }

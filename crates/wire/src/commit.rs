@@ -215,6 +215,7 @@ impl From<Condition> for pb::Condition {
             Expect::Present => condition::Expect::Absent(false),
             Expect::Version(seq) => condition::Expect::Version(seq),
             Expect::Tenure(seq) => condition::Expect::Tenure(seq),
+            Expect::Once(fate) => condition::Expect::Once(fate),
             Expect::Value(value) => condition::Expect::Value(value),
         };
         Self { shard, key, expect: Some(expect) }
@@ -231,6 +232,7 @@ impl TryFrom<pb::Condition> for Condition {
             condition::Expect::Absent(false) => Expect::Present,
             condition::Expect::Version(seq) => Expect::Version(seq),
             condition::Expect::Tenure(seq) => Expect::Tenure(seq),
+            condition::Expect::Once(fate) => Expect::Once(fate),
             condition::Expect::Value(value) => Expect::Value(value),
         };
         Ok(Self { shard, key, expect })

@@ -55,6 +55,12 @@ impl EncodedCommit {
         self.shares_identity(other) && self.rest == other.rest
     }
 
+    /// What it was made from, but for its identity.
+    pub fn decode(&self) -> Commit {
+        let commit = pb::Commit::decode(self.rest.fields()).expect("it was encoded here");
+        commit.attempt(None).unwrap_or_default()
+    }
+
     /// The same, with its group's `tenure`.
     pub fn under(&self, tenure: Seq) -> Self {
         Self { id: self.id.clone(), rest: self.rest.under(tenure) }

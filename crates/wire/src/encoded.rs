@@ -36,6 +36,10 @@ impl Encoded {
         Self { tenure, ..self.clone() }
     }
 
+    pub fn fields(&self) -> Bytes {
+        self.fields.clone()
+    }
+
     pub fn len(&self) -> usize {
         let group = 2 + uint64::encoded_len(TENURE, &self.tenure);
         self.fields.len() + if self.tenure == 0 { 0 } else { group }

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use shardroot_client::hosted::{Fault, Reply};
+use shardroot_client::hosted::{Fault, Place, Reply};
 use shardroot_client::{Answer, Change, Event, Head, Identity, Item, Op, Positions, Receipt};
 
 type Built<'py> = PyResult<Bound<'py, PyAny>>;
@@ -42,6 +42,19 @@ pub fn build(py: Python, reply: Reply) -> Built {
             fields.set_item(intern!(py, "root_seq"), root_seq)?;
             fields.set_item(intern!(py, "appended"), appended).map(|()| receipt)
         }
+        Reply::Again(pause) => pause.as_secs_f64().into_bound_py_any(py),
+        Reply::Entries(items, rest) => {
+            let rest = rest.as_ref().map(|it| (&it.start[..], it.end.as_deref(), it.limit));
+            (each(py, &items, entry)?, rest).into_bound_py_any(py)
+        }
+        Reply::Names(names, cursor) => {
+            (Vec::from_iter(names.iter().map(|it| &it[..])), cursor.as_deref())
+                .into_bound_py_any(py)
+        }
+        Reply::Updates(it) => {
+            let updates = Vec::from_iter(it.updates.into_iter().map(crate::update::Update));
+            new!(py, Updates(updates, it.cursor.to_string(), it.has_caught_up, it.outage))
+        }
         Reply::Value(found) => answer(py, &Answer::Value(found)),
         Reply::Page(page) => answer(py, &Answer::Page(page)),
         Reply::Reads(it) => new!(py, Reads(head(py, it.head)?, each(py, &it.answers, answer)?)),
@@ -70,7 +83,11 @@ pub fn error(py: Python, fault: Fault) -> PyErr {
         Fault::Unavailable(why) => new!(py, Unavailable(why)),
         Fault::Overloaded(why) => new!(py, Overloaded(why)),
         Fault::Failed(why) => new!(py, Error(why)),
-        Fault::Conflict(why) => new!(py, Conflict(why)),
+        Fault::Conflict(why, None) => new!(py, Conflict(why)),
+        Fault::Conflict(why, Some(it)) => match &it.place {
+            Place::Shard(shard) => new!(py, Conflict(why, shard, py.None(), &it.key[..])),
+            Place::Lane(lane) => new!(py, Conflict(why, py.None(), &lane[..], &it.key[..])),
+        },
         Fault::Refused(cause, why) => {
             new!(py, Refused(format!("{cause}: {why}"), cause.to_string()))
         }

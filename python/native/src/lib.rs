@@ -14,6 +14,7 @@ macro_rules! intern {
 mod answers;
 mod pending;
 mod requests;
+mod update;
 
 use std::fs::File;
 use std::io;
@@ -28,11 +29,12 @@ use shardroot_client::hosted::{self, Hosted, Places, Query, Request};
 use shardroot_client::{Bytes, Config, Error, Selection, ShardId, Tls, TlsFiles};
 
 use crate::pending::{Bell, Pending};
+use crate::update::Update;
 
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Bell, Core, Feed, Pending};
+    use super::{Bell, Core, Feed, Pending, Update};
 }
 
 /// A client of one partition, or of one group.
@@ -113,6 +115,30 @@ impl Core {
         Ok(())
     }
 
+    fn conclude(
+        &self,
+        pending: &Pending,
+        commit: &Bound<PyAny>,
+        seen: Vec<(requests::Where, requests::Data, Option<u64>)>,
+        spent: f64,
+    ) -> PyResult<()> {
+        let mut places = self.places();
+        let commit = requests::commit(commit, None, &mut places)?;
+        let seen = seen.into_iter().map(|(at, key, version)| (places.number(at.0), key.0, version));
+        let spent = Duration::try_from_secs_f64(spent).unwrap_or_default();
+        let request = Request::Conclude(commit, seen.collect(), spent);
+        pending.send(&self.hosted, places, request);
+        Ok(())
+    }
+
+    fn entries(&self, pending: &Pending, range: requests::Range) {
+        self.ask(pending, |places| Query::Entries(requests::scan(range, places)));
+    }
+
+    fn names(&self, pending: &Pending, prefix: requests::Data, cursor: requests::Data) {
+        self.ask(pending, |_| Query::Names(prefix.0, cursor.0));
+    }
+
     fn get(&self, pending: &Pending, place: requests::Where, key: requests::Data) {
         self.ask(pending, |places| Query::Get(places.number(place.0), key.0));
     }
@@ -177,6 +203,17 @@ impl Core {
     ) -> PyResult<Feed> {
         let lanes = lanes.into_iter().map(|it| it.0).collect();
         let feed = self.hosted.follow((self.group.clone(), lanes), after, snapshot);
+        feed.map(Feed).map_err(|fault| answers::error(py, fault))
+    }
+
+    fn mirror(
+        &self,
+        py: Python,
+        after: Option<&str>,
+        lanes: Vec<requests::Data>,
+    ) -> PyResult<Feed> {
+        let lanes = lanes.into_iter().map(|it| it.0).collect();
+        let feed = self.hosted.mirror((self.group.clone(), lanes), after);
         feed.map(Feed).map_err(|fault| answers::error(py, fault))
     }
 

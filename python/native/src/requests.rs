@@ -5,7 +5,9 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use shardroot_client::hosted::{Place, Places};
-use shardroot_client::{Bytes, Commit, Condition, Expect, Identity, Op, Read, Scan, Seq, ShardId};
+use shardroot_client::{
+    Bytes, Commit, Condition, Expect, Identity, Op, Piece, Read, Scan, Seq, ShardId,
+};
 
 /// A copy of some `bytes`, so that the client's thread holds nothing of Python's.
 pub struct Data(pub Bytes);
@@ -21,6 +23,13 @@ pub struct Range(Where, Data, Option<Data>, bool, Option<usize>, Option<Data>);
 pub enum Asked {
     Get(Where, Data),
     Scan(Range),
+}
+
+/// Bytes, or an append's place and whether its whole key is meant.
+#[derive(FromPyObject)]
+enum Joined {
+    Bytes(Data),
+    Appended(u32, bool),
 }
 
 impl FromPyObject<'_, '_> for Data {
@@ -82,24 +91,44 @@ fn identity(id: &Bound<PyAny>) -> PyResult<Identity> {
     Ok(Identity { since, born, home: home.map(Into::into), ..Identity::new(client, number) })
 }
 
-/// Each is a kind, a place or None, a key, and whatever else its kind needs.
+/// A kind, a place, a key, and whatever else its kind needs.
+type Part<'a, 'py> = (&'a str, ShardId, Bytes, &'a Bound<'py, PyAny>);
+
+/// Each is built behind the earlier ones.
 fn parts<T>(
     list: &Bound<PyAny>,
     places: &mut Places,
-    build: fn(&str, ShardId, Bytes, &Bound<PyAny>) -> PyResult<T>,
+    build: fn(Part, &[T], &mut Places) -> PyResult<T>,
 ) -> PyResult<Vec<T>> {
-    let part = |part: PyResult<Bound<PyAny>>| {
+    let mut built = Vec::new();
+    for part in list.try_iter()? {
         let part = part?;
         let (kind, place, Data(key), rest): (&str, Option<Where>, _, Bound<PyAny>) =
             part.extract()?;
-        build(kind, place.map_or(0, |it| places.number(it.0)), key, &rest)
-    };
-    list.try_iter()?.map(part).collect()
+        let shard = place.map_or(0, |it| places.number(it.0));
+        built.push(build((kind, shard, key, &rest), &built, places)?);
+    }
+    Ok(built)
 }
 
-fn op(kind: &str, shard: ShardId, key: Bytes, rest: &Bound<PyAny>) -> PyResult<Op> {
+fn pieces(all: Vec<Joined>) -> Vec<Piece> {
+    let piece = |it| match it {
+        Joined::Bytes(Data(bytes)) => Piece::Bytes(bytes),
+        Joined::Appended(op, true) => Piece::KeyOf(op),
+        Joined::Appended(op, false) => Piece::NumberOf(op),
+    };
+    all.into_iter().map(piece).collect()
+}
+
+fn op((kind, shard, key, rest): Part, earlier: &[Op], places: &mut Places) -> PyResult<Op> {
     Ok(match kind {
         "put" => Op::Put { shard, key, value: rest.extract::<Data>()?.0 },
+        "joined" => {
+            let (key, value) = rest.extract()?;
+            places.joined(shard, [&pieces(key), &pieces(value)], earlier)
+        }
+        "expiry" => places.expiry(Duration::from_micros(rest.extract()?), earlier),
+        "delete_prefix" => Op::delete_prefix(shard, key),
         "delete" => Op::Delete { shard, key },
         "delete_after" => {
             let (is_appended, micros) = rest.extract()?;
@@ -119,7 +148,11 @@ fn op(kind: &str, shard: ShardId, key: Bytes, rest: &Bound<PyAny>) -> PyResult<O
     })
 }
 
-fn condition(kind: &str, shard: ShardId, key: Bytes, rest: &Bound<PyAny>) -> PyResult<Condition> {
+fn condition(
+    (kind, shard, key, rest): Part,
+    _: &[Condition],
+    _: &mut Places,
+) -> PyResult<Condition> {
     let expect = match kind {
         "absent" => Expect::Absent,
         "present" => Expect::Present,

@@ -19,7 +19,8 @@ from shardroot._errors import (
     Unknown,
 )
 from shardroot._link import Tls
-from shardroot._requests import Commit, Get, Identity, Scan, appended_key
+from shardroot._native import Update
+from shardroot._requests import Appended, Commit, Get, Identity, Scan, appended_key
 from shardroot._results import (
     Backdate,
     Change,
@@ -40,11 +41,15 @@ from shardroot._results import (
     Receipt,
     Reset,
     SetRetention,
+    Updates,
     Versioned,
 )
+from shardroot._transaction import AsyncTransaction, Transaction
 
 __all__ = [
+    "Appended",
     "AsyncClient",
+    "AsyncTransaction",
     "Backdate",
     "Change",
     "Changes",
@@ -77,8 +82,11 @@ __all__ = [
     "SetRetention",
     "Tls",
     "TooOld",
+    "Transaction",
     "Unavailable",
     "Unknown",
+    "Update",
+    "Updates",
     "Versioned",
     "appended_key",
 ]

@@ -1,7 +1,8 @@
 """The asyncio client."""
 
+import asyncio
 import time as clock
-from collections.abc import AsyncGenerator, Awaitable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from typing import ParamSpec, Self, TypeVar
 
 from shardroot import _feed
@@ -19,10 +20,22 @@ from shardroot._requests import (
     identity_fields,
     place,
     read_fields,
+    rest_of,
     time_micros,
     unsigned,
 )
-from shardroot._results import Changes, Events, Info, Page, Reads, Receipt, Versioned
+from shardroot._results import (
+    Changes,
+    Entry,
+    Events,
+    Info,
+    Page,
+    Reads,
+    Receipt,
+    Updates,
+    Versioned,
+)
+from shardroot._transaction import AsyncTransaction
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -38,6 +51,22 @@ class AsyncClient(Handle):
         """See `Client.commit`."""
         return await self._run(Core.commit, commit, identity_fields(identity))
 
+    async def transact(self, body: Callable[[AsyncTransaction], Awaitable[T]]) -> T:
+        """See `Client.transact`."""
+        began = clock.monotonic()
+        while True:
+            run = AsyncTransaction(self.get)
+            try:
+                result = await body(run)
+            except Exception:
+                # It may have seen keys that never were so at one time.
+                if not run._seen or await self._conclude(run, Commit(), began):
+                    raise
+            else:
+                if receipt := await self._conclude(run, run, began):
+                    run.receipt = receipt
+                    return result
+
     async def identity(self, client: Data, number: int) -> Identity:
         """See `Client.identity`."""
         return await self._run(Core.identity, encode(client), unsigned(number, "number", 64))
@@ -49,6 +78,25 @@ class AsyncClient(Handle):
     async def scan(self, scan: Scan) -> Page:
         """See `Client.scan`."""
         return await self._run(Core.scan, read_fields(scan))
+
+    async def entries(self, scan: Scan) -> AsyncIterator[Entry]:
+        """See `Client.entries`."""
+        left: Scan | None = scan
+        while left:
+            entries, rest = await self._run(Core.entries, read_fields(left))
+            for it in entries:
+                yield it
+            left = rest_of(left, rest)
+
+    def groups(self, prefix: Data = b"") -> AsyncIterator[bytes]:
+        """See `Client.groups`."""
+        self._check_lists(lanes=False)
+        return self._names(encode(prefix))
+
+    def lanes(self, prefix: Data = b"") -> AsyncIterator[bytes]:
+        """See `Client.lanes`."""
+        self._check_lists(lanes=True)
+        return self._names(encode(prefix))
 
     async def read(self, reads: Sequence[Get | Scan]) -> Reads:
         """See `Client.read`."""
@@ -91,6 +139,13 @@ class AsyncClient(Handle):
         feed = _feed.of_groups(after, lanes, snapshot)
         return _feed.AsyncBatches(feed, lambda: self._run(feed.next))
 
+    def mirror(
+        self, after: str | None = None, *, lanes: Sequence[Data] | None = None
+    ) -> AsyncGenerator[Updates, None]:
+        """See `Client.mirror`."""
+        feed = _feed.of_copy(after, lanes)
+        return _feed.AsyncBatches(feed, lambda: self._run(feed.next))
+
     async def close(self) -> None:
         """See `Client.close`."""
         self._links.close()
@@ -100,6 +155,22 @@ class AsyncClient(Handle):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _conclude(
+        self, run: AsyncTransaction, commit: Commit, began: float
+    ) -> Receipt | None:
+        verdict = await self._run(Core.conclude, commit, run._seen, clock.monotonic() - began)
+        if isinstance(verdict, Receipt):
+            return verdict
+        await asyncio.sleep(verdict)
+        return None
+
+    async def _names(self, prefix: bytes) -> AsyncIterator[bytes]:
+        cursor: bytes | None = b""
+        while cursor is not None:
+            names, cursor = await self._run(Core.names, prefix, cursor)
+            for it in names:
+                yield it
 
     def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> Awaitable[T]:
         link = self._links.current()

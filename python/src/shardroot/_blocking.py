@@ -1,7 +1,7 @@
 """The blocking client."""
 
 import time as clock
-from collections.abc import Generator, Sequence
+from collections.abc import Awaitable, Callable, Generator, Iterator, Sequence
 from typing import ParamSpec, Self, TypeVar
 
 from shardroot import _feed, _green
@@ -19,10 +19,22 @@ from shardroot._requests import (
     identity_fields,
     place,
     read_fields,
+    rest_of,
     time_micros,
     unsigned,
 )
-from shardroot._results import Changes, Events, Info, Page, Reads, Receipt, Versioned
+from shardroot._results import (
+    Changes,
+    Entry,
+    Events,
+    Info,
+    Page,
+    Reads,
+    Receipt,
+    Updates,
+    Versioned,
+)
+from shardroot._transaction import Transaction
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -40,6 +52,27 @@ class Client(Handle):
         """Saves `commit` exactly once, or raises `Conflict`, `Refused` or `Unknown`."""
         return self._run(Core.commit, commit, identity_fields(identity))
 
+    def transact(self, body: Callable[[Transaction], T]) -> T:
+        """Has `body` read and fill a commit, and saves that if nothing that it read has changed.
+
+        Otherwise it runs `body` again, until `timeout`. It gives what the last run gave or raised.
+        """
+        began = clock.monotonic()
+        while True:
+            run = Transaction(self.get)
+            try:
+                result = body(run)
+            except Exception:
+                # It may have seen keys that never were so at one time.
+                if not run._seen or self._conclude(run, Commit(), began):
+                    raise
+            else:
+                if isinstance(result, Awaitable):
+                    raise TypeError("`body` is asynchronous: give it to an AsyncClient")
+                if receipt := self._conclude(run, run, began):
+                    run.receipt = receipt
+                    return result
+
     def identity(self, client: Data, number: int) -> Identity:
         """An identity of your own for this group or partition, with `born`. Record it first."""
         return self._run(Core.identity, encode(client), unsigned(number, "number", 64))
@@ -51,6 +84,24 @@ class Client(Handle):
     def scan(self, scan: Scan) -> Page:
         """`scan.limit` entries, unless the range ends first. They are all from one root."""
         return self._run(Core.scan, read_fields(scan))
+
+    def entries(self, scan: Scan) -> Iterator[Entry]:
+        """Each entry of `scan`, up to its limit. Each page of them is from a root of its own."""
+        left: Scan | None = scan
+        while left:
+            entries, rest = self._run(Core.entries, read_fields(left))
+            yield from entries
+            left = rest_of(left, rest)
+
+    def groups(self, prefix: Data = b"") -> Iterator[bytes]:
+        """The name of each group that has a key and begins with `prefix`, in no useful order."""
+        self._check_lists(lanes=False)
+        return self._names(encode(prefix))
+
+    def lanes(self, prefix: Data = b"") -> Iterator[bytes]:
+        """The same for the lanes of this client's group."""
+        self._check_lists(lanes=True)
+        return self._names(encode(prefix))
 
     def read(self, reads: Sequence[Get | Scan]) -> Reads:
         """Reads any shards at one root. Here a scan ends at 1 MiB, with a cursor."""
@@ -103,6 +154,17 @@ class Client(Handle):
         while True:
             yield feed.note(self._run(feed.next))
 
+    def mirror(
+        self, after: str | None = None, *, lanes: Sequence[Data] | None = None
+    ) -> Generator[Updates, None, None]:
+        """As `follow`, with one kind of event, for a copy that was kept up to the cursor `after`.
+
+        It starts from a snapshot, does so again if it falls too far behind, and outlasts outages.
+        """
+        feed = _feed.of_copy(after, lanes)
+        while True:
+            yield feed.note(self._run(feed.next))
+
     def close(self) -> None:
         """Closes the connections. A commit that is under way may end as `Unknown`."""
         self._links.close()
@@ -112,6 +174,19 @@ class Client(Handle):
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _conclude(self, run: Transaction, commit: Commit, began: float) -> Receipt | None:
+        verdict = self._run(Core.conclude, commit, run._seen, clock.monotonic() - began)
+        if isinstance(verdict, Receipt):
+            return verdict
+        clock.sleep(verdict)
+        return None
+
+    def _names(self, prefix: bytes) -> Iterator[bytes]:
+        cursor: bytes | None = b""
+        while cursor is not None:
+            names, cursor = self._run(Core.names, prefix, cursor)
+            yield from names
 
     def _run(self, request: Request[T, P], *args: P.args, **kwargs: P.kwargs) -> T:
         def send(pending: Pending[T]) -> None:
@@ -123,7 +198,7 @@ class Client(Handle):
                 return _green.wait_for(library, send)
             except _green.Forked:
                 # A read may be sent again, by the child's own client.
-                if request is Core.commit:
+                if request is Core.commit or request is Core.conclude:
                     raise
         pending: Pending[T] = Pending()
         with pending:

@@ -32,7 +32,17 @@ class Overloaded(Unavailable):
 
 
 class Conflict(Error):
-    """A condition failed, and nothing was applied."""
+    """A condition or an `add` failed on `key`, and nothing was applied."""
+
+    def __init__(
+        self,
+        message: str,
+        shard: int | None = None,
+        lane: bytes | None = None,
+        key: bytes | None = None,
+    ) -> None:
+        super().__init__(message, shard, lane, key)
+        self.shard, self.lane, self.key = shard, lane, key
 
 
 class Refused(Error):

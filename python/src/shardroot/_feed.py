@@ -7,9 +7,9 @@ from shardroot._errors import Invalid
 from shardroot._native import Core, Feed, Pending
 from shardroot._process import Process, this_process
 from shardroot._requests import Data, encode, unsigned
-from shardroot._results import Changes, Events
+from shardroot._results import Changes, Events, Updates
 
-Batch = TypeVar("Batch", Changes, Events)
+Batch = TypeVar("Batch", Changes, Events, Updates)
 Name = TypeVar("Name")
 
 
@@ -74,6 +74,11 @@ def of_shards(
 def of_groups(after: str | None, lanes: Sequence[Data] | None, snapshot: bool) -> Following[Events]:
     names = list(map(encode, _chosen(lanes, "lanes")))
     return Following(lambda core, cursor: core.follow(cursor or after, names, snapshot))
+
+
+def of_copy(after: str | None, lanes: Sequence[Data] | None) -> Following[Updates]:
+    names = list(map(encode, _chosen(lanes, "lanes")))
+    return Following(lambda core, cursor: core.mirror(cursor or after, names))
 
 
 def _chosen(names: Sequence[Name] | None, what: str) -> list[Name]:

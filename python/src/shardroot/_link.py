@@ -9,6 +9,7 @@ from itertools import count
 from os import PathLike
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+from shardroot._errors import Invalid
 from shardroot._native import Bell, Core, Pending
 from shardroot._process import Process, this_process
 from shardroot._requests import Data, encode, unsigned
@@ -171,3 +172,7 @@ class Handle:
         sibling = copy.copy(self)
         sibling._group = encode(name)
         return sibling
+
+    def _check_lists(self, lanes: bool) -> None:
+        if lanes != (self._group is not None):
+            raise Invalid("a group's client lists `lanes`, and any other lists `groups`")

@@ -1,8 +1,8 @@
-from typing import Generic, TypeVar
+from typing import Final, Generic, TypeVar
 
 from shardroot._link import Tls
-from shardroot._requests import Commit, Identity
-from shardroot._results import Info, Page, Reads, Receipt, Versioned
+from shardroot._requests import Commit, Identity, Seen
+from shardroot._results import Entry, Info, Page, Reads, Receipt, Versioned
 
 _T = TypeVar("_T")
 _Fields = tuple[object, ...]
@@ -23,6 +23,18 @@ class Pending(Generic[_T]):
 
 class Feed: ...
 
+class Update:
+    """With a `key`, set that to `value`, or remove it. With none, remove what it `covers`."""
+
+    group: Final[bytes | None]
+    lane: Final[bytes | None]
+    key: Final[bytes | None]
+    value: Final[bytes | None]
+    version: Final[int]
+    start: Final[bytes]
+    end: Final[bytes | None]
+    def covers(self, group: bytes, lane: bytes, key: bytes, version: int) -> bool: ...
+
 class Core:
     def __init__(
         self,
@@ -37,6 +49,17 @@ class Core:
     def commit(
         self, pending: Pending[Receipt], commit: Commit, identity: _Fields | None
     ) -> None: ...
+    def conclude(
+        self, pending: Pending[Receipt | float], commit: Commit, seen: list[Seen], spent: float
+    ) -> None: ...
+    def entries(
+        self,
+        pending: Pending[tuple[list[Entry], tuple[bytes, bytes | None, int] | None]],
+        range: _Fields,
+    ) -> None: ...
+    def names(
+        self, pending: Pending[tuple[list[bytes], bytes | None]], prefix: bytes, cursor: bytes
+    ) -> None: ...
     def get(self, pending: Pending[Versioned | None], place: int | bytes, key: bytes) -> None: ...
     def read(self, pending: Pending[Reads], reads: list[_Fields]) -> None: ...
     def scan(self, pending: Pending[Page], range: _Fields) -> None: ...
@@ -47,5 +70,6 @@ class Core:
     def partitions(self, pending: Pending[list[int]]) -> None: ...
     def watch(self, after: str, shards: list[int], prefixes: list[bytes]) -> Feed: ...
     def follow(self, after: str | None, lanes: list[bytes], snapshot: bool) -> Feed: ...
+    def mirror(self, after: str | None, lanes: list[bytes]) -> Feed: ...
     def next(self, pending: Pending[_T], feed: Feed) -> None: ...
     def close(self) -> None: ...

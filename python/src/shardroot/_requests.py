@@ -3,7 +3,7 @@
 Each field is checked as it is given, and kept in the form that `native/src/requests.rs` reads.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from operator import index
 from typing import Self
 
@@ -12,6 +12,8 @@ Data = bytes | str
 Place = int | Data
 # A kind, a place, a key, and whatever else its kind needs.
 Part = tuple[str, int | bytes | None, bytes, object]
+# A key that a transaction has read, and its version.
+Seen = tuple[int | bytes, bytes, int | None]
 
 # Thousands of years away in seconds, and long past in milliseconds. Taken as it is, such a time
 # would make an expiry delete everything.
@@ -82,6 +84,24 @@ class Identity:
     """Where the commit was sent, if the client has said. Keep it with the rest."""
 
 
+@dataclass(frozen=True)
+class Appended:
+    """Stands for the key that an append will get, in a later `put` of the same commit."""
+
+    _ops: list[Part] = field(repr=False)
+    _place: int
+    _is_whole: bool = True
+
+    @property
+    def number(self) -> Self:
+        """Stands for only that key's 20 digits."""
+        return replace(self, _is_whole=False)
+
+
+# A key or a value that is joined from these.
+Pieces = Data | Appended | list[Data | Appended] | tuple[Data | Appended, ...]
+
+
 class Commit:
     """Conditions and operations in one partition or one group, applied all or not at all.
 
@@ -97,9 +117,16 @@ class Commit:
         self._skip_unchanged = skip_unchanged
 
     def put(
-        self, shard: Place, key: Data, value: Data, *, expire_after: float | None = None
+        self, shard: Place, key: Pieces, value: Pieces, *, expire_after: float | None = None
     ) -> Self:
-        """Sets `key` to `value`. `expire_after` schedules a `delete` of it."""
+        """Sets `key` to `value`. `expire_after` schedules a `delete` of it.
+
+        Either may be a list of pieces, among which is a key that this commit has `appended`.
+        """
+        if not (isinstance(key, Data) and isinstance(value, Data)):
+            after = None if expire_after is None else age_micros(expire_after)
+            self._op("joined", shard, b"", (self._pieces(key), self._pieces(value)))
+            return self if after is None else self._op("expiry", shard, b"", after)
         if expire_after is None:
             return self._op("put", shard, key, encode(value))
         timer = False, age_micros(expire_after)
@@ -124,6 +151,10 @@ class Commit:
         rest = encode_optional(end), _optional(before_seq, "seq")
         return self._op("delete_range", shard, start, rest)
 
+    def delete_prefix(self, shard: Place, prefix: Data) -> Self:
+        """Removes the keys that begin with `prefix`."""
+        return self._op("delete_prefix", shard, prefix)
+
     def add(self, shard: Place, key: Data, by: int) -> Self:
         """Adds to a counter: a signed 64-bit number in decimal text, 0 when absent."""
         if not -(1 << 63) <= index(by) < 1 << 63:
@@ -141,6 +172,13 @@ class Commit:
             return self._op("append", shard, prefix, encode(value))
         timer = True, age_micros(expire_after)
         return self.append(shard, prefix, value)._op("delete_after", shard, prefix, timer)
+
+    def appended(self) -> Appended:
+        """Stands for the key of the latest `append`, as in `put(lane, ["by/", key], key)`."""
+        for at in reversed(range(len(self._ops))):
+            if self._ops[at][0] == "append":
+                return Appended(self._ops, at)
+        raise ValueError("this commit has no append yet")
 
     def set_retention(self, pattern: Data, seconds: float | None) -> Self:
         """Has the store expire keys that begin with `pattern` at that age. `None` stops that."""
@@ -170,6 +208,14 @@ class Commit:
     def if_value(self, shard: Place, key: Data, value: Data) -> Self:
         """Requires that `key` has this value."""
         return self._if("value", shard, key, encode(value))
+
+    def _pieces(self, pieces: Pieces) -> list[bytes | tuple[int, bool]]:
+        each = pieces if isinstance(pieces, list | tuple) else [pieces]
+        if any(isinstance(it, Appended) and it._ops is not self._ops for it in each):
+            raise ValueError("that key is appended by another commit or letter")
+        return [
+            (it._place, it._is_whole) if isinstance(it, Appended) else encode(it) for it in each
+        ]
 
     def _op(self, kind: str, shard: Place, key: Data, rest: object = None) -> Self:
         self._ops.append((kind, place(shard), encode(key), rest))
@@ -229,3 +275,7 @@ def read_fields(read: Get | Scan) -> tuple[object, ...]:
     end, cursor = encode_optional(read.end), encode_optional(read.cursor)
     limit = _optional(read.limit, "limit")
     return shard, encode(read.start), end, bool(read.reverse), limit, cursor
+
+
+def rest_of(scan: Scan, rest: tuple[bytes, bytes | None, int] | None) -> Scan | None:
+    return rest and Scan(scan.shard, rest[0], rest[1], scan.reverse, rest[2])

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from hashlib import sha256
 
+from shardroot._native import Update
+
 
 @dataclass(frozen=True)
 class Head:
@@ -207,3 +209,15 @@ class Events:
     cursor: str
     #: It has given any snapshot, and every commit that was saved before it was started.
     caught_up: bool
+
+
+@dataclass(frozen=True)
+class Updates:
+    """What to do to a copy next, in order. Save `cursor` together with their effects."""
+
+    updates: list[Update]
+    cursor: str
+    #: See `Events.caught_up`.
+    caught_up: bool
+    #: Names a partition whose groups have had no news for a whole timeout.
+    outage: str | None

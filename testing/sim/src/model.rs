@@ -127,7 +127,7 @@ impl Model {
     fn holds(&self, condition: &Condition) -> bool {
         match (self.get(condition.shard, &condition.key), &condition.expect) {
             (None, expect) => *expect == Expect::Absent,
-            (Some(_), Expect::Absent) => false,
+            (Some(_), Expect::Absent | Expect::Once(_)) => false,
             (Some(_), Expect::Present) => true,
             (Some(found), Expect::Version(version) | Expect::Tenure(version)) => {
                 found.version == *version

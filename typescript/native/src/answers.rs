@@ -7,9 +7,24 @@ use shardroot_client::hosted::{Fault, Reply};
 
 use crate::data::{Data, Exact};
 use crate::requests::Identity;
+use crate::update::Update;
 
 type Found = Either3<Versioned, Page, Null>;
-type Value = Either9<Receipt, Found, Reads, Exact, Info, Vec<u32>, Changes, Events, Identity>;
+type Value = Either13<
+    Receipt,
+    Found,
+    Reads,
+    Exact,
+    Info,
+    Vec<u32>,
+    Changes,
+    Events,
+    Identity,
+    f64,
+    Entries,
+    Names,
+    Updates,
+>;
 
 #[napi(object, object_from_js = false)]
 pub struct Letter {
@@ -24,6 +39,9 @@ pub struct Failure {
     pub message: String,
     pub reason: Option<String>,
     pub identity: Option<Identity>,
+    pub shard: Option<u32>,
+    pub lane: Option<Data>,
+    pub key: Option<Data>,
 }
 
 #[napi(object, object_from_js = false)]
@@ -66,6 +84,33 @@ pub struct Entry {
 pub struct Page {
     pub entries: Vec<Entry>,
     pub cursor: Option<Data>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Entries {
+    pub entries: Vec<Entry>,
+    pub rest: Option<Rest>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Rest {
+    pub start: Data,
+    pub end: Option<Data>,
+    pub limit: Exact,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Names {
+    pub names: Vec<Data>,
+    pub cursor: Option<Data>,
+}
+
+#[napi(object, object_from_js = false)]
+pub struct Updates {
+    pub updates: Vec<Update>,
+    pub cursor: String,
+    pub caught_up: bool,
+    pub outage: Option<String>,
 }
 
 #[napi(object, object_from_js = false)]
@@ -138,6 +183,25 @@ fn value(reply: Reply) -> std::result::Result<Value, Fault> {
                 appended,
             })
         }
+        Reply::Again(pause) => Value::J(pause.as_secs_f64() * 1e3),
+        Reply::Entries(items, rest) => Value::K(Entries {
+            entries: items.into_iter().map(Entry::from).collect(),
+            rest: rest.map(|it| Rest {
+                start: Data(it.start),
+                end: it.end.map(Data),
+                limit: Exact(it.limit as u64),
+            }),
+        }),
+        Reply::Names(names, cursor) => Value::L(Names {
+            names: names.into_iter().map(Data).collect(),
+            cursor: cursor.map(Data),
+        }),
+        Reply::Updates(it) => Value::M(Updates {
+            updates: it.updates.into_iter().map(Update).collect(),
+            cursor: it.cursor.to_string(),
+            caught_up: it.has_caught_up,
+            outage: it.outage,
+        }),
         Reply::Value(value) => Value::B(found(client::Answer::Value(value))),
         Reply::Page(page) => Value::B(found(client::Answer::Page(page))),
         Reply::Reads(client::Reads { head, answers }) => {
@@ -257,7 +321,15 @@ impl From<client::Item> for Entry {
 
 impl From<Fault> for Failure {
     fn from(fault: Fault) -> Self {
-        let plain = |kind, message| Self { kind, message, reason: None, identity: None };
+        let plain = |kind, message| Self {
+            kind,
+            message,
+            reason: None,
+            identity: None,
+            shard: None,
+            lane: None,
+            key: None,
+        };
         match fault {
             Fault::Invalid(why) => plain("Invalid", why),
             Fault::Denied(why) => plain("Denied", why),
@@ -265,7 +337,14 @@ impl From<Fault> for Failure {
             Fault::Unavailable(why) => plain("Unavailable", why),
             Fault::Overloaded(why) => plain("Overloaded", why),
             Fault::Failed(why) => plain("Failed", why),
-            Fault::Conflict(why) => plain("Conflict", why),
+            Fault::Conflict(why, None) => plain("Conflict", why),
+            Fault::Conflict(why, Some(it)) => {
+                let named = Self { key: Some(Data(it.key)), ..plain("Conflict", why) };
+                match it.place {
+                    client::Place::Shard(shard) => Self { shard: Some(shard), ..named },
+                    client::Place::Lane(lane) => Self { lane: Some(Data(lane)), ..named },
+                }
+            }
             Fault::Closed => plain("Failed", "the client is closed".into()),
             Fault::Refused(cause, why) => Self {
                 reason: Some(cause.to_string()),

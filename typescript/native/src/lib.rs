@@ -6,6 +6,7 @@
 mod answers;
 mod data;
 mod requests;
+mod update;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -105,6 +106,17 @@ impl Core {
     ) -> Result<Feed> {
         let group = (group.map(|it| it.0), lanes.into_iter().map(|it| it.0).collect());
         Feed::new(self.hosted.follow(group, after.as_deref(), snapshot))
+    }
+
+    #[napi]
+    pub fn mirror(
+        &self,
+        group: Option<Data>,
+        lanes: Vec<Data>,
+        after: Option<String>,
+    ) -> Result<Feed> {
+        let group = (group.map(|it| it.0), lanes.into_iter().map(|it| it.0).collect());
+        Feed::new(self.hosted.mirror(group, after.as_deref()))
     }
 
     #[napi]

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use napi::bindgen_prelude::*;
 use napi_derive::napi;
 use shardroot_client::hosted::{Places, Query, Request};
-use shardroot_client::{Commit, Condition, Expect, Op, Read, Scan};
+use shardroot_client::{Commit, Condition, Expect, Op, Piece, Read, Scan};
 
 use crate::data::{Data, Exact, Where};
 
@@ -18,6 +18,15 @@ pub enum Asked {
         skip_unchanged: bool,
         id: Option<Identity>,
         letters: Option<Vec<Letter>>,
+        /// Only a transaction's has it.
+        tried: Option<Tried>,
+    },
+    Entries {
+        range: Range,
+    },
+    Names {
+        prefix: Data,
+        cursor: Data,
     },
     Get {
         shard: Where,
@@ -47,6 +56,9 @@ pub enum Asked {
 #[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
 pub enum Write {
     Put { shard: Where, key: Data, value: Data },
+    Joined { shard: Where, key: Vec<Joined>, value: Vec<Joined> },
+    Expiry { micros: Exact },
+    DeletePrefix { shard: Where, prefix: Data },
     Delete { shard: Where, key: Data },
     DeleteAfter { shard: Where, key: Data, is_appended: bool, micros: Exact },
     DeleteRange { shard: Where, start: Data, end: Option<Data>, before_seq: Option<Exact> },
@@ -86,6 +98,26 @@ pub struct Letter {
     pub ops: Vec<Write>,
 }
 
+#[napi(object_to_js = false, discriminant = "kind", discriminant_case = "camelCase")]
+pub enum Joined {
+    Bytes { bytes: Data },
+    KeyOf { op: u32 },
+    NumberOf { op: u32 },
+}
+
+#[napi(object, object_to_js = false)]
+pub struct Tried {
+    pub seen: Vec<Seen>,
+    pub micros: Exact,
+}
+
+#[napi(object, object_to_js = false)]
+pub struct Seen {
+    pub shard: Where,
+    pub key: Data,
+    pub version: Option<Exact>,
+}
+
 #[napi(object)]
 pub struct Identity {
     pub client: Data,
@@ -98,14 +130,21 @@ pub struct Identity {
 pub fn request(asked: Asked, places: &mut Places) -> Request {
     let span = |Exact(micros)| Duration::from_micros(micros);
     match asked {
-        Asked::Commit { ops, conditions, skip_unchanged, id, letters } => Request::Commit(Commit {
-            id: id.map(Into::into),
-            conditions: conditions.into_iter().map(|it| condition(it, places)).collect(),
-            ops: ops.into_iter().map(|it| op(it, places)).collect(),
-            skip_unchanged,
-            letters: letters.into_iter().flatten().map(|it| letter(it, places)).collect(),
-            group: None,
-        }),
+        Asked::Commit { ops, conditions, skip_unchanged, id, letters, tried } => {
+            let commit = Commit {
+                id: id.map(Into::into),
+                conditions: conditions.into_iter().map(|it| condition(it, places)).collect(),
+                ops: all_ops(ops, places),
+                skip_unchanged,
+                letters: letters.into_iter().flatten().map(|it| letter(it, places)).collect(),
+                group: None,
+            };
+            let Some(Tried { seen, micros }) = tried else { return Request::Commit(commit) };
+            let read = |it: Seen| (places.number(it.shard.0), it.key.0, it.version.map(|it| it.0));
+            Request::Conclude(commit, seen.into_iter().map(read).collect(), span(micros))
+        }
+        Asked::Entries { range } => Request::Query(Query::Entries(scan(range, places))),
+        Asked::Names { prefix, cursor } => Request::Query(Query::Names(prefix.0, cursor.0)),
         Asked::Get { shard, key } => Request::Query(Query::Get(places.number(shard.0), key.0)),
         Asked::Scan { range } => Request::Query(Query::Scan(scan(range, places))),
         Asked::Read { reads } => {
@@ -122,18 +161,37 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
 }
 
 fn letter(Letter { group, ops }: Letter, places: &mut Places) -> shardroot_client::Letter {
-    let Ok(letter) = places.letter::<Infallible>(group.0, |theirs| {
-        Ok(ops.into_iter().map(|it| op(it, theirs)).collect())
-    });
+    let Ok(letter) = places.letter::<Infallible>(group.0, |theirs| Ok(all_ops(ops, theirs)));
     letter
 }
 
-fn op(write: Write, places: &mut Places) -> Op {
+fn all_ops(writes: Vec<Write>, places: &mut Places) -> Vec<Op> {
+    let mut ops = Vec::with_capacity(writes.len());
+    writes.into_iter().for_each(|write| ops.push(op(write, &ops, places)));
+    ops
+}
+
+fn pieces(all: Vec<Joined>) -> Vec<Piece> {
+    let piece = |it| match it {
+        Joined::Bytes { bytes } => Piece::Bytes(bytes.0),
+        Joined::KeyOf { op } => Piece::KeyOf(op),
+        Joined::NumberOf { op } => Piece::NumberOf(op),
+    };
+    all.into_iter().map(piece).collect()
+}
+
+fn op(write: Write, earlier: &[Op], places: &mut Places) -> Op {
     let mut at = |Where(place)| places.number(place);
     match write {
         Write::Put { shard, key, value } => {
             Op::Put { shard: at(shard), key: key.0, value: value.0 }
         }
+        Write::Joined { shard, key, value } => {
+            let shard = at(shard);
+            places.joined(shard, [&pieces(key), &pieces(value)], earlier)
+        }
+        Write::Expiry { micros } => places.expiry(Duration::from_micros(micros.0), earlier),
+        Write::DeletePrefix { shard, prefix } => Op::delete_prefix(at(shard), prefix.0),
         Write::Delete { shard, key } => Op::Delete { shard: at(shard), key: key.0 },
         Write::DeleteAfter { shard, key, is_appended, micros } => {
             let after = Duration::from_micros(micros.0);

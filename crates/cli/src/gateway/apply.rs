@@ -1,7 +1,8 @@
 //! `POST /v1/apply`
 
 use hyper::body::Incoming;
-use hyper::{Request, StatusCode};
+use hyper::header::HeaderValue;
+use hyper::{HeaderMap, Request, StatusCode};
 use shardroot_client::Client;
 use shardroot_server::Permit;
 use shardroot_store::{Bytes, Commit, Group, Read};
@@ -30,15 +31,14 @@ impl Gateway {
     ) -> Result<Reply, Trouble> {
         let (head, body) = request.into_parts();
         browsers::check_is_json(&head.headers)?;
-        if head.headers.contains_key(KEY) {
-            return Err(Trouble::invalid("this gateway takes no Idempotency-Key: give an `id`"));
-        }
+        let key = key_in(&head.headers)?;
         let mut query = Query::new(head.uri.query().unwrap_or_default());
         let partition = query.parsed("partition", str::parse)?;
         query.finish()?;
 
         let (text, held) = upload::receive(body, seated.map(|()| &self.passing)).await?;
-        let (parsed, held) = sized(text.len(), move || (parse(&text), held)).await;
+        let length = text.len();
+        let (parsed, mut held) = sized(length, move || (parse(&text), held)).await;
         let (asked, group) = parsed.map_err(Trouble::invalid)?;
         if group.is_some() && partition.is_some() {
             return Err(Trouble::invalid("a group finds its own partition, so give none"));
@@ -49,7 +49,12 @@ impl Gateway {
                 let has_id = commit.id.is_some();
                 let weigh = |it: Trouble| if has_id { it.of_a_possible_retry() } else { it };
                 permit.check_commit(&commit).map_err(Trouble::denied).map_err(weigh)?;
-                Ok(save(&self.client_of(partition).await.map_err(weigh)?, commit, held).await)
+                // Parts can make it larger than its JSON.
+                held.grow(2 * commit.bytes().saturating_sub(length))
+                    .map_err(Trouble::from)
+                    .map_err(weigh)?;
+                Ok(save(&self.client_of(partition).await.map_err(weigh)?, (commit, key), held)
+                    .await)
             }
             Asked::Read(read) => {
                 self.read((vec![read], true), (group, partition), permit, held).await
@@ -92,6 +97,17 @@ impl Gateway {
     }
 }
 
+/// The header's standard puts the key in quotes, and most libraries do not.
+fn key_in(headers: &HeaderMap) -> Result<Option<Bytes>, Trouble> {
+    let mut all = headers.get_all(KEY).iter().map(HeaderValue::as_bytes);
+    let (key, None) = (all.next(), all.next()) else {
+        return Err(Trouble::invalid("give only one Idempotency-Key"));
+    };
+    let unquoted =
+        key.map(|it| it.strip_prefix(b"\"").and_then(|it| it.strip_suffix(b"\"")).unwrap_or(it));
+    Ok(unquoted.map(Bytes::copy_from_slice))
+}
+
 fn parse(text: &[u8]) -> Result<(Asked, Option<Group>), String> {
     let (Line { asked, .. }, group) = Line::parse_in(without_mark(text), None, None)?;
     // Only a node knows how many shards it has.
@@ -100,9 +116,18 @@ fn parse(text: &[u8]) -> Result<(Asked, Option<Group>), String> {
 }
 
 /// The commit goes on if its caller leaves, so its room is `held` until it has ended.
-async fn save(client: &Client, commit: Commit, held: Held) -> Reply {
+async fn save(client: &Client, (commit, key): (Commit, Option<Bytes>), held: Held) -> Reply {
     let (appends, (done, ended)) = (commit.appends(), oneshot::channel());
-    client.submit_located(commit, |outcome, partition| drop(done.send((outcome, partition, held))));
+    let done = |outcome, partition| drop(done.send((outcome, partition, held)));
+    if let Some(key) = key {
+        let client = client.clone();
+        tokio::spawn(async move {
+            let (outcome, partition) = client.commit_keyed(commit, key).await;
+            done(outcome, partition);
+        });
+    } else {
+        client.submit_located(commit, done);
+    }
     let (outcome, partition, held) = ended.await.expect("a client answers every commit");
     let result = ResultLine::of_commit(outcome, appends);
     let status = match &result {

@@ -136,7 +136,7 @@ async fn converse(
                 is_stopping = true;
                 connection.as_mut().graceful_shutdown();
             }
-            if let Some(state) = pace.lock().overdue_after_tick(gateway.lasting.is_crowded()) {
+            if let Some(state) = pace.lock().overdue_after_tick(gateway.is_crowded()) {
                 break Some(state);
             }
         }

@@ -58,6 +58,8 @@ pub struct Gateway {
     settings: Settings,
     /// For connections and feeds. They last, so they must not take the room of requests.
     lasting: Arc<Room>,
+    /// The most connections that its descriptors allow.
+    seats: usize,
     /// For requests and answers.
     passing: Arc<Room>,
     /// Those that a map has listed. The client keeps state for each one that it is asked about.
@@ -70,15 +72,15 @@ impl Gateway {
     pub fn new(client: Client, settings: Settings) -> Arc<Self> {
         let [lasting, passing] = [(); 2].map(|()| Room::new(settings.memory / 2));
         let (partitions, metrics, stopping) = Default::default();
-        Arc::new(Self { client, settings, lasting, passing, partitions, metrics, stopping })
+        let seats = shardroot_store::connection_limit();
+        Arc::new(Self { client, settings, lasting, seats, passing, partitions, metrics, stopping })
     }
 
     /// Serves until `stop`, and then answers the requests that it has taken.
     pub async fn serve(self: Arc<Self>, port: Port, monitor: Option<Port>, stop: impl Future) {
         let (tasks, mut stop) = (TaskTracker::new(), pin!(stop));
-        let [seats, spares, monitors] =
-            [shardroot_store::connection_limit(), SPARE_CONNECTIONS, SPARE_CONNECTIONS]
-                .map(|count| Arc::new(Semaphore::new(count)));
+        let [seats, spares, monitors] = [self.seats, SPARE_CONNECTIONS, SPARE_CONNECTIONS]
+            .map(|count| Arc::new(Semaphore::new(count)));
         let take = |all: &Arc<Semaphore>| all.clone().try_acquire_owned().ok();
         loop {
             let (accepted, place) = tokio::select! {
@@ -172,6 +174,11 @@ impl Gateway {
                 Err(why) => reply::whole(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
             },
         })
+    }
+
+    /// Whether connections are short of memory or of descriptors.
+    fn is_crowded(&self) -> bool {
+        self.lasting.is_crowded() || self.metrics.connections.get() as usize >= self.seats / 4 * 3
     }
 
     /// One partition that is down must not take every gateway out of service, so any node will do.

@@ -58,6 +58,9 @@ impl Gateway {
     ) -> Result<Reply, Trouble> {
         let (wanted, partition) = parse(Query::new(query))?;
         permit.check(Right::Read, wanted.group.as_ref()).map_err(Trouble::denied)?;
+        if wanted.snapshot {
+            permit.note_snapshot(wanted.group.as_ref());
+        }
         let (client, held) = (self.client_of(partition).await?, self.lasting.take(FEED_BYTES)?);
         let ((sender, mut receiver), this) = (mpsc::channel(1), self.clone());
         let mut chunks =

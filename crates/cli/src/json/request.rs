@@ -5,12 +5,16 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Deserializer};
 use serde_path_to_error::Segment;
-use shardroot_client::Letter;
+use shardroot_client::{Letter, Piece};
 use shardroot_store::{
     Bytes, Commit, CommitError, Condition, Expect, Group, Identity, Op, Read, Scan, Seq, ShardId,
+    limits,
 };
 
 use crate::args::Span;
+
+const NO_EXPIRY: &str = "this operation takes no `expire_after`: that is for an append, or for a \
+                         put whose key has no appended one in it but at its end";
 
 type Result<T, E = String> = std::result::Result<T, E>;
 
@@ -90,6 +94,8 @@ struct RawOp {
     key_base64: Option<String>,
     value: Option<String>,
     value_base64: Option<String>,
+    key_parts: Option<Vec<RawPiece>>,
+    value_parts: Option<Vec<RawPiece>>,
     start: Option<String>,
     start_base64: Option<String>,
     #[serde(default, deserialize_with = "given")]
@@ -114,6 +120,15 @@ struct RawOp {
     last: Option<String>,
     last_base64: Option<String>,
     age: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a part, such as {\"text\":\"by/\"} or {\"key_of\":0}")]
+struct RawPiece {
+    text: Option<String>,
+    text_base64: Option<String>,
+    key_of: Option<u32>,
+    number_of: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -345,20 +360,28 @@ fn each<R, T>(list: &str, raw: Vec<R>, mut build: impl FnMut(R) -> Result<T>) ->
 impl RawOp {
     /// The timers of puts and appends come last, so that the others keep their places.
     fn all(raw: Vec<Self>, places: &mut Places) -> Result<Vec<Op>> {
-        let mut timers = Vec::new();
-        let mut ops = each("ops", raw, |mut it| {
-            let (after, op) = (it.expire_after.take(), it.build(places)?);
+        let (mut ops, mut timers, mut joined) = (Vec::with_capacity(raw.len()), Vec::new(), 0);
+        each("ops", raw, |mut it| {
+            let (after, op) = (it.expire_after.take(), it.build(places, &ops)?);
             if let Some(after) = after {
-                let timer = op.expiry(after.parse::<Span>()?.0);
-                timers.push(timer.ok_or("this operation takes no `expire_after`")?);
+                timers.push(op.expiry(after.parse::<Span>()?.0).ok_or(NO_EXPIRY)?);
             }
-            Ok(op)
+            // A few bytes of JSON can stand for a long key.
+            joined += if let Op::PutWith { .. } = op { op.bytes() } else { 0 };
+            if joined > limits::COMMIT_BYTES {
+                return Err(format!(
+                    "commit too large: the limit is {} bytes",
+                    limits::COMMIT_BYTES
+                ));
+            }
+            ops.push(op);
+            Ok(())
         })?;
         ops.append(&mut timers);
         Ok(ops)
     }
 
-    fn build(mut self, places: &mut Places) -> Result<Op> {
+    fn build(mut self, places: &mut Places, earlier: &[Op]) -> Result<Op> {
         let has_lane = self.lane.is_some() || self.lane_base64.is_some() || places.lane.is_some();
         let shard = places.number(self.shard, self.lane, self.lane_base64)?;
         let mut key = Spelled::new("key", self.key, self.key_base64)?;
@@ -371,6 +394,11 @@ impl RawOp {
         let mut first = Spelled::new("first", self.first, self.first_base64)?;
         let mut last = Spelled::new("last", self.last, self.last_base64)?;
         let op = match self.op {
+            Kind::Put if self.key_parts.is_some() || self.value_parts.is_some() => {
+                let key = RawPiece::all(self.key_parts.take(), &mut key)?;
+                let value = RawPiece::all(self.value_parts.take(), &mut value)?;
+                Op::joined(shard, [&key, &value], earlier)?
+            }
             Kind::Put => Op::Put { shard, key: key.take()?, value: value.take()? },
             Kind::Delete => match (self.after.take(), self.expired.take()) {
                 (None, _) => Op::Delete { shard, key: key.take()? },
@@ -380,6 +408,9 @@ impl RawOp {
                     Op::DeleteAfter { shard, key: key.take()?, is_appended: false, after }
                 }
             },
+            Kind::DeleteRange if prefix.1.is_some() && !open_ended => {
+                Op::delete_prefix(shard, prefix.take()?)
+            }
             // A forgotten `end` must not delete the rest of the shard.
             Kind::DeleteRange if end.1.is_none() && !open_ended => {
                 return Err("missing field `end`; give null for the shard's end".into());
@@ -422,6 +453,8 @@ impl RawOp {
             .map(|field| field.1.and(Some(field.0)));
         let numbers = [
             self.before_seq.and(Some("before_seq")),
+            self.key_parts.and(Some("key_parts")),
+            self.value_parts.and(Some("value_parts")),
             self.by.and(Some("by")),
             self.after.and(Some("after")),
             self.of_shard.and(Some("of_shard")),
@@ -432,6 +465,21 @@ impl RawOp {
             Some(unused) => Err(format!("this operation takes no `{unused}`")),
             None => Ok(op),
         }
+    }
+}
+
+impl RawPiece {
+    /// Those that are given, or else the `whole` field as one.
+    fn all(given: Option<Vec<Self>>, whole: &mut Spelled) -> Result<Vec<Piece>> {
+        let Some(given) = given else { return Ok(vec![whole.take()?.into()]) };
+        each(&format!("{}_parts", whole.0), given, |it| {
+            match (Spelled::new("text", it.text, it.text_base64)?.1, it.key_of, it.number_of) {
+                (Some(bytes), None, None) => Ok(bytes.into()),
+                (None, Some(op), None) => Ok(Piece::KeyOf(op)),
+                (None, None, Some(op)) => Ok(Piece::NumberOf(op)),
+                _ => Err("a part has exactly one of `text`, `key_of` and `number_of`".into()),
+            }
+        })
     }
 }
 

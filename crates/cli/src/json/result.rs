@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
-use shardroot_client::Error;
+use shardroot_client::{Conflict, Error, Place};
 use shardroot_store::observer::Status;
 use shardroot_store::{Answer, Appends, CommitError, Head, Item, Outcome, Reads, Receipt, Seq};
 
@@ -58,13 +58,15 @@ pub enum ResultLine {
 }
 
 /// Why a request has no result.
-#[derive(Debug, Serialize, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 #[error("{error}: {message}")]
 pub struct Failure {
     /// `conflict`, `refused`, `unknown` or `invalid`.
     pub error: &'static str,
     /// The cause, and the way out.
     pub message: String,
+    /// What a conflict is over.
+    pub conflict: Option<Box<Conflict>>,
 }
 
 /// The answer to a get or a scan.
@@ -133,6 +135,22 @@ impl Serialize for AnswerLine<'_> {
     }
 }
 
+impl Serialize for Failure {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("error", self.error)?;
+        map.serialize_entry("message", &self.message)?;
+        if let Some(conflict) = &self.conflict {
+            match &conflict.place {
+                Place::Shard(shard) => map.serialize_entry("shard", shard)?,
+                Place::Lane(lane) => Field::Lane(lane).add_to(&mut map)?,
+            }
+            Field::Key(&conflict.key).add_to(&mut map)?;
+        }
+        map.end()
+    }
+}
+
 impl Serialize for ResultLine {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let start = |serializer: S, seq: Seq, root: String| {
@@ -191,7 +209,7 @@ pub fn size_of_reads(found: &Reads) -> usize {
 impl Failure {
     /// One of the kind `error`.
     pub fn new(error: &'static str, message: impl Into<String>) -> Self {
-        Self { error, message: message.into() }
+        Self { error, message: message.into(), conflict: None }
     }
 }
 
@@ -207,7 +225,10 @@ impl From<Error> for Failure {
 
 impl From<CommitError> for Failure {
     fn from(error: CommitError) -> Self {
-        Self { error: error.kind(), message: error.to_string() }
+        Self {
+            conflict: error.conflict().map(Box::new),
+            ..Self::new(error.kind(), error.to_string())
+        }
     }
 }
 

@@ -11,6 +11,7 @@
 //! The commits of a [`Hosted`](crate::hosted::Hosted) client are *independent*: those whose callers
 //! wait at the same time have no order among them, and a caller may leave, or be given the identity.
 
+mod blame;
 mod caller;
 mod prepared;
 #[cfg(test)]
@@ -94,6 +95,12 @@ impl From<CommitError> for Unsaved {
 
 impl Request {
     fn fail(&mut self, error: CommitError, stopped_by: Option<&Error>) {
+        let error = match error {
+            CommitError::Conflict(why) => {
+                CommitError::Conflict(blame::reword(why, &self.commit.decode()))
+            }
+            error => error,
+        };
         // It must not run where nothing keeps its place: under a later fence, if it was never
         // sent, or once a node has answered it and later commits have gone on.
         let fence = self.sent_under.1;

@@ -2,6 +2,9 @@
 
 mod dump;
 mod feed;
+mod keyed;
+mod listing;
+mod mirror;
 mod restraint;
 mod router;
 mod routes;
@@ -23,6 +26,7 @@ use tonic::transport::Channel;
 
 pub use self::dump::{GroupDump, LaneEntries};
 pub use self::feed::GroupWatch;
+pub use self::mirror::{Mirror, Update, Updates};
 use self::router::Router;
 use crate::client::contained;
 use crate::commits::{Caller, Prepared, Unsaved};
@@ -42,6 +46,7 @@ pub(crate) struct Routing {
     router: OnceLock<Arc<Router>>,
     /// See [`Client::ready`].
     is_loader: Arc<AtomicBool>,
+    owners: listing::Owners,
 }
 
 /// Reads one group, wherever it is. Its shards are the numbers of that group's lanes.
@@ -175,7 +180,7 @@ impl Client {
     }
 
     fn router(&self) -> &Arc<Router> {
-        let Routing { router, is_loader } = &*self.routing;
+        let Routing { router, is_loader, .. } = &*self.routing;
         // Its own client has no router, so that neither keeps the other alive.
         router.get_or_init(|| Router::new(self.without_routing(), is_loader.clone()))
     }

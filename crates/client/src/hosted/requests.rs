@@ -7,9 +7,11 @@ use futures_util::TryFutureExt;
 use tokio::sync::Mutex;
 
 use super::{Fault, Hosted, Pending, Places, Unforked};
+use crate::transact::{Referee, Seen};
 use crate::{
-    Bytes, Change, Client, Commit, Cursor, Error, Event, Group, GroupWatch, Identity, Leader, Page,
-    Read, Reads, Receipt, Result, Scan, Selection, Seq, ShardId, Versioned, Watch,
+    Bytes, Change, Client, Commit, Cursor, Error, Event, Group, GroupWatch, Identity, Item, Leader,
+    Mirror, Page, PoolCursor, Read, Reads, Receipt, Result, Scan, Selection, Seq, ShardId, Updates,
+    Versioned, Watch, entries,
 };
 
 /// In a read at one root, a scan ends after this much.
@@ -22,6 +24,9 @@ const ONLY_PLAIN: &str =
 pub enum Request {
     /// It has no order with those whose callers still wait.
     Commit(Commit),
+    /// The end of one try of a transaction: its commit, its reads, and the time since the first try.
+    /// If its body has failed, send an empty commit, and let that failure stand unless told to go again.
+    Conclude(Commit, Vec<Seen>, Duration),
     Query(Query),
     /// A date in microseconds, and the time by the caller's clock, which a program may have replaced.
     SeqAt(u64, SystemTime),
@@ -40,6 +45,10 @@ pub enum Query {
     Get(ShardId, Bytes),
     Scan(Scan),
     Read(Vec<Read>),
+    /// The next page of [`Client::entries`].
+    Entries(Scan),
+    /// That of [`Client::groups`], or in a group of its lanes: a prefix, and a cursor that begins empty.
+    Names(Bytes, Bytes),
 }
 
 /// The reply to each [`Request`].
@@ -47,6 +56,13 @@ pub enum Query {
 pub enum Reply {
     /// With the keys that were appended.
     Receipt(Receipt, Option<Vec<Vec<u8>>>),
+    /// Run the transaction again after this pause.
+    Again(Duration),
+    /// If more follow, the scan's new `start`, `end` and `limit` are those of this one.
+    Entries(Vec<Item>, Option<Scan>),
+    /// If more may follow, with their cursor.
+    Names(Vec<Bytes>, Option<Bytes>),
+    Updates(Updates),
     Value(Option<Versioned>),
     Page(Page),
     Reads(Reads),
@@ -69,6 +85,7 @@ pub struct Feed(Arc<Unforked<Mutex<AnyWatch>>>);
 enum AnyWatch {
     Plain(Box<Watch>),
     Groups(Box<GroupWatch>),
+    Mirror(Box<Mirror>),
 }
 
 impl Hosted {
@@ -85,12 +102,10 @@ impl Hosted {
         };
         let whose = group.as_ref().map(|it| Group::new(it.name.clone()));
         match (request, group) {
-            (Request::Commit(commit), group) => {
-                let commit = group.into_iter().fold(commit, Commit::in_group);
-                let appends = commit.appends();
-                self.commit(commit, move |it| {
-                    done(it.map(|it| Reply::Receipt(it, appends.keys(&it))))
-                })
+            (Request::Commit(commit), group) => self.save((commit, group), None, done),
+            (Request::Conclude(mut commit, seen, spent), group) => {
+                let referee = Referee::guard(&client, &mut commit, seen, spent);
+                self.save((commit, group), Some(referee), done)
             }
             (Request::Query(query), group) => {
                 self.read(whose, move |client| ask(client, group.clone(), query.clone()), done)
@@ -138,6 +153,24 @@ impl Hosted {
         }
     }
 
+    fn save(
+        &self,
+        (commit, group): (Commit, Option<Group>),
+        referee: Option<Referee>,
+        done: impl FnOnce(Result<Reply, Fault>) + Send + 'static,
+    ) -> Pending {
+        let appends = commit.appends();
+        self.commit(group.into_iter().fold(commit, Commit::in_group), move |outcome| {
+            done(match outcome {
+                Ok(receipt) => Ok(Reply::Receipt(receipt, appends.keys(&receipt))),
+                Err(unsaved) => {
+                    let pause = referee.and_then(|it| it.pause_after(&unsaved.error));
+                    pause.map(Reply::Again).ok_or_else(|| unsaved.into())
+                }
+            })
+        })
+    }
+
     /// A feed of `selection`, after the cursor that `after` spells.
     pub fn watch(&self, after: &str, selection: Selection) -> Result<Feed, Fault> {
         let why = || format!("{after:?} is no cursor: give a seq such as 0, or one from a feed");
@@ -146,19 +179,29 @@ impl Hosted {
     }
 
     /// See [`Client::watch_groups`].
-    pub fn follow(
-        &self,
-        (name, lanes): (Option<Bytes>, Vec<Bytes>),
-        after: Option<&str>,
-        snapshot: bool,
-    ) -> Result<Feed, Fault> {
-        if name.is_none() && !lanes.is_empty() {
-            return Err(Fault::Invalid("only one group's feed takes lanes".into()));
-        }
-        let group = name.map(|name| Group { lanes, ..Group::new(name) });
-        let after = after.map(str::parse).transpose().map_err(Error::from)?;
+    pub fn follow(&self, of: Followed, after: Option<&str>, snapshot: bool) -> Result<Feed, Fault> {
+        let (group, after) = start_of(of, after)?;
         Ok(Feed::new(AnyWatch::Groups(self.client().watch_groups(group, after, snapshot)?.into())))
     }
+
+    /// See [`Client::mirror`].
+    pub fn mirror(&self, of: Followed, after: Option<&str>) -> Result<Feed, Fault> {
+        let (group, after) = start_of(of, after)?;
+        Ok(Feed::new(AnyWatch::Mirror(self.client().mirror(group, after)?.into())))
+    }
+}
+
+/// A group's name and some of its lanes, or neither.
+type Followed = (Option<Bytes>, Vec<Bytes>);
+
+fn start_of(
+    (name, lanes): Followed,
+    after: Option<&str>,
+) -> Result<(Option<Group>, Option<PoolCursor>)> {
+    if name.is_none() && !lanes.is_empty() {
+        return Err(Error::Invalid("only one group's feed takes lanes".into()));
+    }
+    Ok((name.map(|name| Group { lanes, ..Group::new(name) }), after.map(str::parse).transpose()?))
 }
 
 impl Feed {
@@ -170,6 +213,7 @@ impl Feed {
         match &mut *self.0.get().lock().await {
             AnyWatch::Plain(_) if is_of_group => Err(Error::Invalid(ONLY_PLAIN.into())),
             AnyWatch::Plain(watch) => watch.next().await.map(Reply::Changes),
+            AnyWatch::Mirror(mirror) => mirror.next().await.map(Reply::Updates),
             AnyWatch::Groups(watch) => {
                 let (events, cursor) = (watch.next().await?, watch.cursor().to_string());
                 Ok(Reply::Events { events, cursor, has_caught_up: watch.has_caught_up() })
@@ -191,6 +235,20 @@ async fn ask(client: Client, group: Option<Group>, query: Query) -> Result<Reply
         (Query::Scan(scan), Some(group)) => Reply::Page(group.scan(scan).await?),
         (Query::Read(reads), None) => Reply::Reads(client.read(paged(reads)).await?),
         (Query::Read(reads), Some(group)) => Reply::Reads(group.read(paged(reads)).await?),
+        (Query::Entries(scan), group) => {
+            let (entries, rest) = match group {
+                Some(group) => entries::page(scan, |reads| group.read(reads)).await?,
+                None => entries::page(scan, |reads| client.read(reads)).await?,
+            };
+            Reply::Entries(entries, rest)
+        }
+        (Query::Names(prefix, cursor), group) => {
+            let (names, cursor) = match group {
+                Some(group) => group.page_of_lanes(prefix, cursor).await?,
+                None => client.page_of_groups(prefix, cursor).await?,
+            };
+            Reply::Names(names, cursor)
+        }
     })
 }
 

@@ -7,5 +7,6 @@ const _: () = Level::FOUR.assert_spoken();
 #[cfg(feature = "host")]
 pub mod doubts;
 pub(crate) mod numbers;
+pub(crate) mod once;
 pub mod recall;
 pub mod revivals;

@@ -42,7 +42,7 @@ impl Access {
                 "/Get" | "/Scan" | "/ScanStream" | "/Read" | "/ReadStream" | "/Dump" | "/Watch"
                 | "/Prove" | "/SeqAt" | "/ListRetention" | "/Locate" | "/Map" | "/Status",
             ) => Access::Read,
-            ("/shardroot.v1.Groups", "/Routes" | "/Ranges" | "/Dump") => Access::Read,
+            ("/shardroot.v1.Groups", "/Routes" | "/Ranges" | "/Dump" | "/List") => Access::Read,
             ("/shardroot.v1.Feeds", "/Look" | "/Snapshot") => Access::Read,
             ("/shardroot.v1.Pool", _) => Access::Peer,
             (

@@ -54,7 +54,7 @@ impl Gate {
             ) => Shape::Reads(&[HEADER, GROUP, NAME]),
             Some("Store/Watch") => Shape::Reads(&[5, 1, NAME]),
             Some("Feeds/Look") => Shape::Looks,
-            Some("Groups/Dump" | "Feeds/Snapshot") => Shape::Reads(&[2, NAME]),
+            Some("Groups/Dump" | "Groups/List" | "Feeds/Snapshot") => Shape::Reads(&[2, NAME]),
             _ if super::Access::needed_for(path) == super::Access::None => Shape::Open,
             _ => return Err(format!("{path} needs a certificate that is not limited to groups")),
         };

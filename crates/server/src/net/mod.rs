@@ -26,7 +26,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
 use hyper::Request;
 use hyper::body::Bytes;
-use shardroot_wire::Task;
+use shardroot_wire::{Task, pb};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -251,6 +251,7 @@ impl Front {
             }
             "/shardroot.v1.Store/Dump" => {
                 let service = self.service.clone();
+                caller.who.asks("dump");
                 let open = |request| async move { service.dump(request).await }.boxed();
                 return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
@@ -260,13 +261,22 @@ impl Front {
                 return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
             "/shardroot.v1.Groups/Dump" => {
-                let service = self.service.clone();
-                let open = |request| async move { service.dump_group(request).await }.boxed();
+                let (service, who) = (self.service.clone(), caller.who.clone());
+                let open = move |request: pb::GroupDumpRequest| {
+                    who.dumps("dump", request.group.as_ref().map(|it| (&it.name, &it.lanes[..])));
+                    async move { service.dump_group(request).await }.boxed()
+                };
                 return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
             "/shardroot.v1.Feeds/Snapshot" => {
-                let service = self.service.clone();
-                let open = |request| async move { service.feed_snapshot(request).await }.boxed();
+                let (service, who) = (self.service.clone(), caller.who.clone());
+                let open = move |request: pb::LookRequest| {
+                    who.dumps(
+                        "snapshot",
+                        request.group.as_ref().map(|it| (&it.name, &it.lanes[..])),
+                    );
+                    async move { service.feed_snapshot(request).await }.boxed()
+                };
                 return Either::Right(Either::Left(streams::serve(messages(request), open)));
             }
             _ => match self.route(request, caller, gate) {

@@ -49,7 +49,12 @@ impl Permit {
         allowed.inspect_err(|why| self.who.is_denied(why))
     }
 
-    /// The same for all that `commit` writes.
+    /// Logs that it asks for all keys of `group`, or of every group.
+    pub fn note_snapshot(&self, group: Option<&Group>) {
+        self.who.dumps("snapshot", group.map(|it| (&it.name, &it.lanes[..])));
+    }
+
+    /// As [`check`](Self::check), for all that `commit` writes.
     pub fn check_commit(&self, commit: &Commit) -> Result<(), String> {
         self.check(Right::Write, commit.group.as_deref())?;
         commit.letters.iter().try_for_each(|it| self.check(Right::Write, Some(&it.to)))?;

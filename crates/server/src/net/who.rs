@@ -6,10 +6,11 @@ use std::fmt::Debug;
 use std::hash::Hash;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustls_pki_types::CertificateDer;
-use shardroot_store::{Commit, Op};
+use shardroot_store::{Bytes, Commit, Group, Op, limits};
 use tonic::Request;
 
 use super::Access;
@@ -17,6 +18,9 @@ use crate::shares::Share;
 
 /// The target of these lines, by which a filter can choose them.
 const AUDIT: &str = "audit";
+/// The range deletes that one connection has logged in full each second.
+const RANGE_DELETES: u32 = 100;
+const NAMED_LANES: usize = 8;
 /// An operator's calls that change nothing.
 const LOOKS: [&str; 5] = ["Describe", "Letters", "Oversee", "Relay", "Top"];
 /// Those whose handlers log their arguments. Any other is logged by its name.
@@ -49,6 +53,36 @@ struct Known {
     is_confined: bool,
     /// The last call that was polled or denied, and how often in a row.
     last_call: Mutex<(String, u64)>,
+    range_deletes: Mutex<Quota>,
+}
+
+/// The range deletes of one connection's current second.
+#[derive(Default)]
+struct Quota {
+    since: Option<Instant>,
+    logged: u32,
+    /// Those that no line has counted yet.
+    left_out: u64,
+}
+
+impl Drop for Known {
+    fn drop(&mut self) {
+        let left_out = self.range_deletes.get_mut().left_out;
+        self.sum_up(left_out);
+    }
+}
+
+impl Known {
+    fn asks(&self, request: &str) {
+        let Self { from, subject, serial, .. } = self;
+        tracing::info!(target: AUDIT, request, subject, serial, %from, "a caller asks");
+    }
+
+    fn sum_up(&self, left_out: u64) {
+        if left_out > 0 {
+            self.asks(&format!("{left_out} more range deletes"));
+        }
+    }
 }
 
 impl Who {
@@ -58,7 +92,14 @@ impl Who {
         let names = own.map(|(_, it)| (it.subject().to_string(), it.raw_serial_as_string()));
         let (subject, serial) = names.unzip();
         let is_confined = chain.first().and_then(|own| shardroot_wire::Grants::of(own)).is_some();
-        Self(Arc::new(Known { from, is_confined, subject, serial, last_call: Mutex::default() }))
+        Self(Arc::new(Known {
+            from,
+            is_confined,
+            subject,
+            serial,
+            last_call: Mutex::default(),
+            range_deletes: Mutex::default(),
+        }))
     }
 
     /// Whether its certificate is limited to some groups.
@@ -88,28 +129,70 @@ impl Who {
 
     /// Logs a request before it runs, so also if it then fails.
     pub fn asks(&self, request: &str) {
-        let Known { from, subject, serial, .. } = &*self.0;
-        tracing::info!(target: AUDIT, request, subject, serial, %from, "a caller asks");
+        self.0.asks(request);
     }
 
-    /// Logs an erasure, and the rules that `commit` would change, since one can empty a store.
+    /// Logs a read of all keys of some lanes of a group, or of every group.
+    pub fn dumps(&self, what: &str, group: Option<(&Bytes, &[Bytes])>) {
+        let Some((name, lanes)) = group else { return self.asks(&format!("{what} of all groups")) };
+        let some = lanes.iter().take(NAMED_LANES).map(|it| format!(", lane {}", quote(it)));
+        let more = if lanes.len() > NAMED_LANES { " and more" } else { "" };
+        self.asks(&format!("{what} of group {}{}{more}", quote(name), String::from_iter(some)));
+    }
+
+    /// Logs `op` if it deletes a range of keys. An application may do that in every commit, so
+    /// a flood is summed up, but for the deletes of a whole lane or shard.
+    fn deletes(&self, op: &Op, group: Option<&Group>) {
+        let (start, end) = match op {
+            Op::DeleteRange { start, end, .. } => (start, Some(end)),
+            Op::Expire { pattern, .. } => (pattern, None),
+            _ => return,
+        };
+        let mut quota = self.0.range_deletes.lock();
+        if quota.since.is_none_or(|it| it.elapsed() >= Duration::from_secs(1)) {
+            let since = Some(Instant::now());
+            self.0
+                .sum_up(std::mem::replace(&mut *quota, Quota { since, ..<_>::default() }).left_out);
+        }
+        if quota.logged >= RANGE_DELETES && !(start.is_empty() && end == Some(&None)) {
+            return quota.left_out += 1;
+        }
+        quota.logged += 1;
+        let keys = match end {
+            Some(end) => {
+                let end = end.as_deref().map_or("the end".into(), quote);
+                format!("delete_range from {} to {end}", quote(start))
+            }
+            None => format!("expire {}", quote(start)),
+        };
+        self.asks(&match group.and_then(|it| Some((&it.name, it.lane_name(op.shard())?))) {
+            Some((name, lane)) => format!("{keys} in group {}, lane {}", quote(name), quote(lane)),
+            None => format!("{keys} in shard {}", op.shard()),
+        });
+    }
+
+    /// Logs an erasure, range deletes and changes of rules in `commit`, since each can empty a store.
     pub fn commits(&self, commit: &Commit) {
         let group = || {
             let name = commit.group.as_ref().map(|it| String::from_utf8_lossy(&it.name));
             name.map(|name| format!("group {name}")).unwrap_or_default()
         };
         if commit.is_erasure() {
-            self.asks(&format!("erase {}", group()));
+            return self.asks(&format!("erase {}", group()));
         }
         for op in &commit.ops {
             if let Op::SetRetention { pattern, after } = op {
                 self.changes_rule(&group(), pattern, *after);
             }
+            self.deletes(op, commit.group.as_deref());
+        }
+        for letter in &commit.letters {
+            letter.ops.iter().for_each(|op| self.deletes(op, Some(&letter.to)));
         }
     }
 
     /// Logs a change of a rule, which holds `within` some groups unless that is empty.
-    pub fn changes_rule(&self, within: &str, pattern: &[u8], after: Option<std::time::Duration>) {
+    pub fn changes_rule(&self, within: &str, pattern: &[u8], after: Option<Duration>) {
         let after = after.map_or("never".into(), |after| format!("after {after:?}"));
         let (pattern, link) =
             (String::from_utf8_lossy(pattern), if within.is_empty() { "" } else { " in " });
@@ -155,6 +238,12 @@ impl Who {
         *last = (call.into(), if last.0 == call { last.1 + 1 } else { 1 });
         last.1.is_power_of_two().then_some(last.1)
     }
+}
+
+/// The start of a name or a key. The whole could be long, and the log outlives an erasure.
+fn quote(bytes: &[u8]) -> String {
+    let (start, rest) = bytes.split_at(bytes.len().min(limits::GROUP_BYTES));
+    format!("'{}'{}", start.escape_ascii(), if rest.is_empty() { "" } else { "..." })
 }
 
 /// Logs a handshake that failed over a certificate. Port scans and probes fail in other ways.

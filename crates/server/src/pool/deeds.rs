@@ -144,6 +144,12 @@ impl View {
         Some(&self.seats[*self.positions.get(&position.0)?])
     }
 
+    /// The positions around `position` that one seat has.
+    pub fn interval_at(&self, position: Position) -> Option<(std::ops::Range<u64>, &Seat)> {
+        let (interval, at) = self.positions.get_key_value(&position.0)?;
+        Some((interval.clone(), &self.seats[*at].0))
+    }
+
     fn find(&self, group: &Group, position: Position) -> Option<&(Seat, Arc<Deed>)> {
         self.seat_at(position).filter(|it| [0, it.0.tenure].contains(&group.tenure))
     }
@@ -157,6 +163,7 @@ impl Placer<'_> {
         let stays = commit.id.as_ref().is_some_and(|id| !id.follows_group());
         self.2.iter().try_for_each(|upgrade| upgrade.check(commit))?;
         let placed = match (&self.0, commit.group.take()) {
+            (None, None) if commit.is_keyed() => Err("an idempotency key needs a group".into()),
             (None, None) => Ok(()),
             (Some(_), None) if commit.parts() == 0 => Ok(()),
             (Some(_), None) => Err(POOLED.into()),

@@ -3,7 +3,7 @@
 //! | File | Job |
 //! |---|---|
 //! | `deeds` | Places a group's commits and reads |
-//! | `queries` | Routes, ranges, and a group's dump and ages |
+//! | `queries`, `listing` | Routes, ranges, a group's dump and ages, and the names of groups and lanes |
 //! | `feed` | Feeds of groups, and their snapshots |
 //! | `links`, `calls` | Carries the rules' calls to other partitions, and answers theirs |
 //! | `keeper` | Has a leader carry on moves, drop old copies and reconcile |
@@ -25,6 +25,7 @@ mod expiry;
 mod feed;
 mod keeper;
 mod links;
+mod listing;
 mod meter;
 mod post;
 mod posted;

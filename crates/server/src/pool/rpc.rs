@@ -72,6 +72,10 @@ impl Groups for Rpc {
         Err(misrouted())
     }
 
+    async fn list(&self, request: Request<pb::ListRequest>) -> Result<Response<pb::Names>> {
+        self.0.list(request.into_inner()).await.map(Response::new)
+    }
+
     async fn letters(
         &self,
         request: Request<pb::LettersRequest>,

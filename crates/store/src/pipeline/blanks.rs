@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shardroot_types::timers::{self, Skew};
-use shardroot_types::{Blank, Fill};
+use shardroot_types::{Ahead, Blank, Fill, once};
 
 use super::resolve::{Earlier, Need, Stop};
 use crate::commit::{Number, numbered_key};
@@ -14,6 +14,7 @@ const NUMBER: u64 = 0;
 const SEQ: u64 = 1;
 const NOW: u64 = 2;
 const DEADLINE: u64 = 3;
+const AHEAD: u64 = 4;
 
 /// The blanks of one put, as they lie in its commit's buffer.
 #[derive(Clone, Copy)]
@@ -44,12 +45,13 @@ impl<'a> Blanks<'a> {
             let (kind, number, skew) = match fill {
                 Fill::Number(op) => (NUMBER, u64::from(*op), &[][..]),
                 Fill::Seq => (SEQ, 0, &[][..]),
+                Fill::Ahead => (AHEAD, 0, &[][..]),
                 Fill::Now => (NOW, 0, &[][..]),
                 Fill::Deadline(after, skew) => {
                     (DEADLINE, after.as_nanos().div_ceil(1000) as u64, &skew[..])
                 }
             };
-            put_varint(out, u64::from(*at) << 3 | kind << 1 | u64::from(*in_key));
+            put_varint(out, u64::from(*at) << 4 | kind << 1 | u64::from(*in_key));
             put_varint(out, number);
             put_bytes(out, skew);
         }
@@ -81,6 +83,7 @@ impl<'a> Blanks<'a> {
                     out.extend(numbered_key(&[], ahead.unwrap_or(facts.seq.into())));
                 }
                 SEQ => out.extend(timers::spell(facts.seq)),
+                AHEAD => out.extend(once::spell_ahead(ahead_of(&facts.ahead)).bytes()),
                 NOW => out.extend(timers::spell(facts.now)),
                 _ => {
                     let now = skew_at(skew, earlier)?.to_copy(facts.now);
@@ -96,9 +99,18 @@ impl<'a> Blanks<'a> {
         let mut rest = self.0;
         std::iter::from_fn(move || {
             let (head, number) = (take_varint(&mut rest)?, take_varint(&mut rest)?);
-            let (in_key, kind, at) = (head & 1 == 1, head >> 1 & 3, (head >> 3) as usize);
+            let (in_key, kind, at) = (head & 1 == 1, head >> 1 & 7, (head >> 4) as usize);
             Some(Laid { in_key, at, kind, number, skew: take_bytes(&mut rest)? })
         })
+    }
+}
+
+/// What a receipt says of the `numbers` in [`Facts::ahead`].
+pub(super) fn ahead_of(numbers: &BTreeMap<u32, Number>) -> Ahead {
+    match numbers.first_key_value().map(|(op, it)| (*op, u64::try_from(*it))) {
+        None => Ahead::None,
+        Some((op, Ok(number))) if numbers.len() == 1 => Ahead::One { op, number },
+        Some(_) => Ahead::Unknown,
     }
 }
 

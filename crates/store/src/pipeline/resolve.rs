@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 
-use shardroot_types::Ahead;
+use shardroot_types::{Bytes, Conflict, Place, once};
 
-use super::blanks::Facts;
+use super::blanks::{Facts, ahead_of};
 use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
 use super::tally::Tally;
@@ -123,6 +123,7 @@ impl Request {
         is_pooled: bool,
         earlier: &mut impl Earlier,
     ) -> Result<Encoded, Stop> {
+        let is_keyed = self.check_key(earlier)?;
         for (at, condition) in self.conditions.iter().enumerate() {
             check(
                 at,
@@ -136,6 +137,10 @@ impl Request {
         // An append nearly always gets the `seq`, so blanks are first filled in as if all did.
         let mut facts = Facts { seq, now, ahead: BTreeMap::new() };
         let (out, ahead) = self.resolve_ops(&facts, is_pooled, earlier)?;
+        // Only its record and that one's timer are left, so it changes nothing.
+        if is_keyed && self.skip_unchanged && out.ops().count() == 2 {
+            return Ok(Encoded::default());
+        }
         if ahead.is_empty() || !self.ops.has_blanks {
             return Ok(out);
         }
@@ -146,6 +151,19 @@ impl Request {
             return Err(Stop::Failed(CommitError::Invalid(why.into())));
         }
         Ok(out)
+    }
+
+    /// Fails if its idempotency key has a record, and says whether it has such a key.
+    fn check_key(&self, earlier: &mut impl Earlier) -> Result<bool, Stop> {
+        for Condition { shard, key, expect } in &self.conditions {
+            if let Expect::Once(digest) = expect {
+                return match earlier.get(*shard, key, Need::Value)? {
+                    Some(it) => Err(Stop::Failed(once::verdict(digest, it.value, it.version))),
+                    None => Ok(true),
+                };
+            }
+        }
+        Ok(false)
     }
 
     /// The entries, and what [`Facts::ahead`] should have been.
@@ -181,11 +199,7 @@ impl Request {
             ahead.extend(entry.end().into_iter().map(|(nth, number)| ((shard, nth), number)));
         }
         let ahead = if ahead.is_empty() { BTreeMap::new() } else { out.by_place(&ahead) };
-        out.ahead = match ahead.first_key_value().map(|(op, it)| (*op, u64::try_from(*it))) {
-            None => Ahead::None,
-            Some((op, Ok(number))) if ahead.len() == 1 => Ahead::One { op, number },
-            Some(_) => Ahead::Unknown,
-        };
+        out.ahead = ahead_of(&ahead);
         if self.skip_unchanged {
             out.retain_in_order(|shard| {
                 stays.get_mut(&shard).and_then(VecDeque::pop_front) == Some(true)
@@ -350,22 +364,27 @@ impl<'a> Resolving<'a> {
 }
 
 fn need_of(condition: &Condition) -> Need {
-    if let Expect::Value(_) = condition.expect { Need::Value } else { Need::Version }
+    if let Expect::Value(_) | Expect::Once(_) = condition.expect {
+        Need::Value
+    } else {
+        Need::Version
+    }
 }
 
 fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
     // Thousands of verdicts are kept for retries, each with its message.
     const QUOTED: usize = 128;
-    let more = if key.len() > QUOTED { "..." } else { "" };
-    Stop::Failed(CommitError::Conflict(format!(
-        "key \"{}\"{more} of shard {shard} {what}",
-        key[..key.len().min(QUOTED)].escape_ascii()
-    )))
+    let is_cut = key.len() > QUOTED;
+    let key = Bytes::copy_from_slice(&key[..key.len().min(QUOTED)]);
+    let conflict = Conflict { place: Place::Shard(shard), key, is_cut, what };
+    Stop::Failed(CommitError::Conflict(conflict.to_string()))
 }
 
 fn check(at: usize, condition: &Condition, found: Option<Stored<'_>>) -> Result<(), Stop> {
     let wanted = match (&condition.expect, &found) {
-        (Expect::Tenure(_), _) | (Expect::Absent, None) | (Expect::Present, Some(_)) => {
+        (Expect::Tenure(_) | Expect::Once(_), _)
+        | (Expect::Absent, None)
+        | (Expect::Present, Some(_)) => {
             return Ok(());
         }
         (Expect::Version(version), Some(found)) if found.version == *version => return Ok(()),

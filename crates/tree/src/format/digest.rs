@@ -29,6 +29,7 @@ impl Digest {
                 Expect::Present => chain.item(2, shard, 0, [key]),
                 Expect::Version(version) => chain.item(3, shard, *version, [key]),
                 Expect::Value(value) => chain.item(4, shard, 0, [key, value]),
+                Expect::Once(digest) => chain.item(20, shard, 0, [key, digest]),
                 Expect::Tenure(_) => {}
             }
         }

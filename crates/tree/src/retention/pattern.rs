@@ -12,21 +12,11 @@ thread_local! {
     pub static TRIED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
-/// The start of `key` that `pattern` stands for, if any. Every key with that start matches too.
+/// The start of `key` that `pattern` stands for, if any. Tests count these calls.
 pub fn matched<'a>(pattern: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
     #[cfg(test)]
     TRIED.set(TRIED.get() + 1);
-    let mut rest = key;
-    for (at, &byte) in pattern.iter().enumerate() {
-        if byte == STAR {
-            let (before, after) = (pattern[..at].last(), pattern.get(at + 1));
-            let is_inside = |it: &&u8| Some(*it) != before && Some(*it) != after;
-            rest = &rest[rest.iter().take_while(is_inside).count()..];
-        } else if rest.split_off_first() != Some(&byte) {
-            return None;
-        }
-    }
-    Some(&key[..key.len() - rest.len()])
+    shardroot_types::retention::pattern::matched(pattern, key)
 }
 
 #[cfg(test)]

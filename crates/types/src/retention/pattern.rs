@@ -8,6 +8,22 @@ pub fn prefix(pattern: &[u8]) -> &[u8] {
     pattern.split(|&byte| byte == STAR).next().unwrap_or_default()
 }
 
+/// The start of `key` that `pattern` stands for, if any. Every key with that start matches too.
+#[inline]
+pub fn matched<'a>(pattern: &[u8], key: &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = key;
+    for (at, &byte) in pattern.iter().enumerate() {
+        if byte == STAR {
+            let (before, after) = (pattern[..at].last(), pattern.get(at + 1));
+            let is_inside = |it: &&u8| Some(*it) != before && Some(*it) != after;
+            rest = &rest[rest.iter().take_while(is_inside).count()..];
+        } else if rest.split_off_first() != Some(&byte) {
+            return None;
+        }
+    }
+    Some(&key[..key.len() - rest.len()])
+}
+
 /// Refuses a pattern whose reach its author may have mistaken.
 pub fn check(pattern: &[u8]) -> Result<(), String> {
     if pattern.is_empty() {

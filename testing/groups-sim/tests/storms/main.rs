@@ -9,6 +9,7 @@ mod expiry;
 mod history;
 mod importer;
 mod interrupted;
+mod keyed;
 mod limits;
 mod mail;
 mod network;

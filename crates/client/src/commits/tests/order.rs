@@ -135,7 +135,7 @@ fn judge(seed: u64, made: &[Made], ran: &[usize]) {
         let seqs = Vec::from_iter((1..).zip(&applied).filter(|it| **it.1 == index).map(|it| it.0));
         let is_as_told = match &it.outcome {
             Some(Ok(receipt)) => it.is_void || seqs == [receipt.seq],
-            Some(Err(Fault::Conflict(_) | Fault::Refused(..))) => seqs.is_empty(),
+            Some(Err(Fault::Conflict(..) | Fault::Refused(..))) => seqs.is_empty(),
             Some(Err(Fault::Unknown(..))) | None => seqs.len() <= 1,
             Some(Err(_)) => false,
         };

@@ -1,0 +1,122 @@
+//! Read, decide and commit, again and again until nothing that was read has changed.
+
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Bytes, Cause, Client, Commit, CommitError, Condition, Error, Expect, Group, Receipt, Result,
+    Seq, ShardId, Versioned,
+};
+
+/// A pause is drawn from up to the time spent so far, so it grows as contention lasts.
+const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
+
+/// One try of [`Client::transact`].
+pub struct Transaction {
+    client: Client,
+    group: Option<Group>,
+    seen: Vec<Seen>,
+}
+
+/// A key that a try has read, and its version if it had one.
+pub type Seen = (ShardId, Bytes, Option<Seq>);
+
+/// Judges how a try ended.
+pub(crate) struct Referee {
+    reads: usize,
+    spent: Duration,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Saves the commit that `body` gives, if no key that it has read has changed since. Otherwise
+    /// it runs `body` again, until [`Config::timeout`](crate::Config::timeout). An error of `body`
+    /// counts only if its reads still hold, since it may have seen them at different roots.
+    ///
+    /// ```no_run
+    /// # use shardroot_client::{Client, Commit, Group};
+    /// # async fn example(client: Client) -> Result<(), Box<dyn std::error::Error>> {
+    /// let shout = async |it: &mut shardroot_client::Transaction| {
+    ///     let chat = it.lane("c/9");
+    ///     let title = it.get(chat, "title").await?.ok_or("no such chat")?;
+    ///     Ok::<_, Box<dyn std::error::Error>>(Commit::new().put(chat, "title", title.value.to_ascii_uppercase()))
+    /// };
+    /// client.transact(Some(Group::new("acme")), shout).await?;
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub async fn transact<E: From<CommitError>>(
+        &self,
+        group: Option<Group>,
+        mut body: impl AsyncFnMut(&mut Transaction) -> Result<Commit, E>,
+    ) -> Result<Receipt, E> {
+        let began = Instant::now();
+        loop {
+            let mut run = Transaction { client: self.clone(), group: group.clone(), seen: vec![] };
+            let (commit, failure) = match body(&mut run).await {
+                Ok(commit) => (commit, None),
+                Err(failure) if run.seen.is_empty() => return Err(failure),
+                Err(failure) => (Commit::new(), Some(failure)),
+            };
+            let mut commit = run.group.into_iter().fold(commit, Commit::in_group);
+            let referee = Referee::guard(self, &mut commit, run.seen, began.elapsed());
+            match self.commit(commit).await {
+                Ok(receipt) => return failure.map_or(Ok(receipt), Err),
+                Err(error) => sleep(referee.pause_after(&error).ok_or(error)?).await,
+            }
+        }
+    }
+}
+
+impl Transaction {
+    /// The number that stands for a lane of its group, here and in the commit.
+    ///
+    /// # Panics
+    /// If it has no group.
+    pub fn lane(&mut self, name: impl Into<Bytes>) -> ShardId {
+        self.group.as_mut().expect("only a group has lanes").lane(name)
+    }
+
+    /// Reads one key, which must then stay as it is until the commit.
+    pub async fn get(
+        &mut self,
+        shard: ShardId,
+        key: impl Into<Bytes>,
+    ) -> Result<Option<Versioned>, Error> {
+        let key = key.into();
+        let found = match self.group.clone() {
+            Some(group) => self.client.group(group).get(shard, key.clone()).await?,
+            None => self.client.get(shard, key.clone()).await?,
+        };
+        self.seen.push((shard, key, found.as_ref().map(|it| it.version)));
+        Ok(found)
+    }
+}
+
+impl Referee {
+    /// Makes `commit` depend on all that was `seen`. Those conditions come first, so one of the
+    /// caller's own fails only if it was made from reads that still hold.
+    pub fn guard(client: &Client, commit: &mut Commit, seen: Vec<Seen>, spent: Duration) -> Self {
+        let (reads, timeout) = (seen.len(), client.route().fleet.config.timeout);
+        let condition = |(shard, key, version): Seen| Condition {
+            shard,
+            key,
+            expect: version.map_or(Expect::Absent, Expect::Version),
+        };
+        commit.conditions.splice(..0, seen.into_iter().map(condition));
+        Self { reads, spent, timeout }
+    }
+
+    /// How long to wait before the next try, if `error` calls for one.
+    pub fn pause_after(&self, error: &CommitError) -> Option<Duration> {
+        let is_outdated = |it: crate::Conflict| it.condition().is_some_and(|at| at < self.reads);
+        // A conflict whose answer was lost with its leader comes back as this.
+        let is_lost = matches!(error, CommitError::Refused(Cause::Superseded, _));
+        let share = RandomState::new().hash_one(()) as f64 / u64::MAX as f64;
+        let pause = self.spent.clamp(PAUSES[0], PAUSES[1]).mul_f64(share);
+        ((is_lost || error.conflict().is_some_and(is_outdated)) && self.spent < self.timeout)
+            .then_some(pause)
+    }
+}

@@ -1,0 +1,100 @@
+//! What a store knows of an idempotency key: its *record*. `shardroot_groups::once` has the rules.
+//!
+//! A record's value is its commit's digest, and then its [`Fate`]. No caller's bytes are in it.
+
+use std::time::Duration;
+
+use crate::{Ahead, Commit, CommitError, Expect, Seq};
+
+/// How long a record lasts. A repeat is promised ten minutes, and may take a while to arrive.
+pub const LIFE: Duration = Duration::from_secs(11 * 60);
+/// The most bytes in a key.
+pub const KEY_BYTES: usize = 255;
+/// The most in a fate.
+pub const FATE_BYTES: usize = 1 + AHEAD_DIGITS;
+/// The length of [`spell_ahead`].
+pub const AHEAD_DIGITS: usize = 30;
+/// What the fate of a saved commit begins with. Its [`spell_ahead`] follows.
+pub const SAVED: &str = "+";
+
+const DECIDED: &str = "its idempotency key was decided at ";
+const REUSED: &str = "this idempotency key was used for another commit of the group: give each \
+                      commit a new one";
+
+/// How the commit under a key has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It was saved, with the record's version as its `seq`.
+    Saved(Seq, Ahead),
+    /// The condition at this place failed.
+    Condition(usize),
+    /// The operation at this place did.
+    Op(usize),
+    /// It had a conflict that names no key.
+    Conflict,
+}
+
+impl Commit {
+    /// Whether it has an [`Expect::Once`].
+    pub fn is_keyed(&self) -> bool {
+        self.conditions.iter().any(|it| matches!(it.expect, Expect::Once(_)))
+    }
+}
+
+/// A store's verdict on a commit with `digest`, whose key has this `record` at `version`.
+pub fn verdict(digest: &[u8], record: &[u8], version: Seq) -> CommitError {
+    match record.strip_prefix(digest) {
+        Some(fate) => CommitError::Conflict(format!("{DECIDED}{version}: {}", fate.escape_ascii())),
+        None => CommitError::Invalid(REUSED.into()),
+    }
+}
+
+/// `ahead`, in a fixed number of digits.
+pub fn spell_ahead(ahead: Ahead) -> String {
+    let (op, number) = match ahead {
+        Ahead::None => (0, 0),
+        Ahead::Unknown => (1, 0),
+        Ahead::One { op, number } => (op, number),
+    };
+    format!("{op:010}{number:020}")
+}
+
+impl Fate {
+    /// The one that a [`verdict`] gives, if `error` is such a one.
+    pub fn in_verdict(error: &CommitError) -> Option<Self> {
+        let CommitError::Conflict(message) = error else { return None };
+        let (version, fate) = message.strip_prefix(DECIDED)?.split_once(": ")?;
+        let Some(ahead) = fate.strip_prefix(SAVED) else {
+            let place = |word| fate.strip_prefix(word)?.parse().ok();
+            let named = place("if ").map(Self::Condition).or(place("op ").map(Self::Op));
+            return Some(named.unwrap_or(Self::Conflict));
+        };
+        let ahead = match (ahead.get(..10)?.parse().ok()?, ahead.get(10..)?.parse().ok()?) {
+            (0, 0) => Ahead::None,
+            (_, 0) => Ahead::Unknown,
+            (op, number) => Ahead::One { op, number },
+        };
+        Some(Self::Saved(version.parse().ok()?, ahead))
+    }
+
+    /// As a record has it.
+    pub fn spell(self) -> String {
+        match self {
+            Self::Saved(_, ahead) => format!("{SAVED}{}", spell_ahead(ahead)),
+            Self::Condition(at) => format!("if {at}"),
+            Self::Op(at) => format!("op {at}"),
+            Self::Conflict => "conflict".into(),
+        }
+    }
+}
+
+#[test]
+fn each_fate_survives_its_record() {
+    let aheads = [Ahead::None, Ahead::Unknown, Ahead::One { op: 0, number: u64::MAX }];
+    let failures = [Fate::Condition(0), Fate::Op(99_999), Fate::Conflict];
+    for fate in aheads.map(|it| Fate::Saved(7, it)).into_iter().chain(failures) {
+        let record = format!("digest{}", fate.spell());
+        assert_eq!(Fate::in_verdict(&verdict(b"digest", record.as_bytes(), 7)), Some(fate));
+        assert_eq!(verdict(b"other!", record.as_bytes(), 7).kind(), "invalid");
+    }
+}

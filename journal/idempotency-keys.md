@@ -1,0 +1,41 @@
+# Idempotency keys
+
+**Problem.** A caller of the gateway that gets no answer must be able to ask again, at any gateway. An identity does that, but needs rising numbers, a name for each sender and `born`, which is what made a Go client 182 lines long.
+
+## Where a key lives
+
+| Option | Why not, or why |
+|---|---|
+| In the gateway's memory | It dies with the gateway, and another knows nothing |
+| As an identity: the key as a client's name, with number 1 | Each name leaves a trace in the table of clients for good, in memory. A commit with conditions would need `born` |
+| **A hidden key of the group, with a timer** | It is on disk, moves with the group, and goes by itself. Chosen |
+
+The *record* is an own key of the nameless group at the group's position, so an erasure spares it and nothing shows it. Its key is a hash, and its value is the commit's digest and which append ran ahead of the `seq`. Its version is the `seq`.
+The record's key ends in `-`. As plain hex, one key in 12,000 would have ended in 20 digits, and been taken for an appended one.
+
+The key travels as a new kind of condition, and not as a field, since 0.5.0 would ignore a field and apply the commit twice. It refuses an unknown condition, which was tried on its binary.
+
+## What a conflict may say
+
+The plan was that a commit that changes nothing stores no key. For a conflict that is wrong. A first try can sit in a paused gateway's socket while the second fails its condition. If the condition then comes to hold, the first applies, after its caller was told `conflict`.
+Nothing tells that try from a later one, so there were three ways:
+
+| Option | Result |
+|---|---|
+| Tell the conflict, and store nothing | The model finds the wrong verdict |
+| Call every keyed conflict `unknown` | True, and conditions would be useless |
+| **Record the conflict, and then tell it** | A conflict costs a second commit, and is final for its key. Chosen |
+
+The record is a second, ordinary commit, on the condition that there is still none. If an earlier try has applied meanwhile, it meets that one's record, and the caller gets the receipt.
+Writing it in the store's same step would save a round trip, but would save a root that no commit returns. The record has only the place of what failed, since it outlives an erasure.
+A condition on a version that has passed can never hold again, and would need no record. That was left out, so that one rule covers all conflicts.
+
+`refused` would need the same record, which would spend the key on a passing overload, and could seldom be written then. So a keyed commit is never refused.
+
+## Checks
+
+- `groups-sim`'s `keyed` runs the real rules on a real store, for two gateways in every order. Each step is answered, lost or refused, while a third party changes the condition twice. With the conflict's record left out, it fails.
+- `test_idempotency.py` forces the paused gateway's order on real processes, and repeats a commit through a crash, an election, a move and an erasure.
+- `testing/gateway` is the storm.
+
+**Left open.** A restore takes a record back with its commit, and no letter. Ten minutes count until a repeat reaches the node, with one more as slack.

@@ -1,0 +1,176 @@
+//! Two gateways that race under one idempotency key, on the real rules and a real store.
+//!
+//! Every order is tried: of their steps, each of which is answered, loses its answer or is refused,
+//! and of a third party's two changes to the commit's condition.
+
+use std::time::Duration;
+
+use shardroot_groups::once::Attempt;
+use shardroot_groups::timers::{Agenda, Timekeeper};
+use shardroot_groups::{Position, Seat, Translator};
+use shardroot_store::{Bytes, Cause, Commit, CommitError, Expect, Group, Outcome, Scan, Store};
+
+use crate::races::founded;
+use crate::storm::Storm;
+
+struct Tenant {
+    group: Group,
+    store: Store,
+    seat: Seat,
+    index: usize,
+}
+
+/// Walks a tree of choices, one path for each run.
+#[derive(Default)]
+struct Choices {
+    /// Each choice so far, and among how many it was.
+    path: Vec<(usize, usize)>,
+    depth: usize,
+}
+
+impl Choices {
+    fn among(&mut self, count: usize) -> usize {
+        if self.depth == self.path.len() {
+            self.path.push((0, count));
+        }
+        self.depth += 1;
+        self.path[self.depth - 1].0
+    }
+
+    /// Says whether there is another path.
+    fn advance(&mut self) -> bool {
+        while self.path.pop_if(|(at, count)| *at + 1 == *count).is_some() {}
+        self.depth = 0;
+        self.path.last_mut().map(|last| last.0 += 1).is_some()
+    }
+}
+
+impl Tenant {
+    fn new(storm: &Storm) -> Self {
+        let (group, surveys) = (Group::new("acme"), storm.surveys());
+        let owner = surveys.iter().enumerate().find_map(|(index, survey)| {
+            let deed = survey.deeds().find(|it| it.value.positions.contains(Position::of(b"acme")));
+            Some((index, deed?.seat()))
+        });
+        let (index, seat) = owner.unwrap();
+        Self { group, store: storm.partitions[index].store.clone(), seat, index }
+    }
+
+    fn send(&self, mut commit: Commit) -> Outcome {
+        let group = (&self.group, Position::of(&self.group.name));
+        commit.group = None;
+        Translator::default().commit(group, Some(&self.seat), &mut commit).unwrap();
+        self.store.commit(commit)
+    }
+
+    fn attempt(&self, commit: &Commit, key: &str) -> Attempt {
+        Attempt::new(commit.clone().in_group(self.group.clone()), key.to_owned().into()).unwrap()
+    }
+
+    /// An attempt that meets no fault.
+    fn keyed(&self, commit: &Commit, key: &str) -> Outcome {
+        let mut attempt = self.attempt(commit, key);
+        std::iter::repeat(()).find_map(|()| attempt.hear(self.send(attempt.next()))).unwrap()
+    }
+
+    fn versions(&self, prefix: &str) -> Vec<u64> {
+        let scan = self.seat.copy.scans(&Group { lanes: vec![Bytes::new()], ..self.group.clone() });
+        let prefix = [&scan[0].start, prefix.as_bytes()].concat();
+        let found = self.store.scan(Scan::prefix(scan[0].shard, prefix)).unwrap();
+        found.entries.iter().map(|it| it.version).collect()
+    }
+
+    /// One run. If it is `hasty`, a gateway tells a conflict with no record.
+    fn race(&self, name: &str, choices: &mut Choices, hasty: bool) -> Result<(), String> {
+        let (door, prefix) = (format!("door/{name}"), format!("m/{name}/"));
+        let commit =
+            Commit::new().when(0, door.clone(), Expect::Absent).append(0, prefix.clone(), "");
+        let mut gateways = vec![self.attempt(&commit, name); 2];
+        let mut changes =
+            vec![Commit::new().delete(0, door.clone()), Commit::new().put(0, door, "")];
+        let mut told = Vec::new();
+        while !gateways.is_empty() {
+            let at = choices.among(gateways.len() + changes.len().min(1));
+            let Some(gateway) = gateways.get_mut(at) else {
+                self.send(changes.pop().unwrap()).unwrap();
+                continue;
+            };
+            let heard = match choices.among(3) {
+                0 => self.send(gateway.next()),
+                1 => {
+                    self.send(gateway.next()).ok();
+                    Err(CommitError::Unknown(Cause::Unreachable, "its answer is lost".into()))
+                }
+                _ => Err(CommitError::Refused(Cause::Overloaded, "slow down".into())),
+            };
+            let is_its_own = heard.as_ref().is_err_and(|it| it.conflict().is_some());
+            if let Some(end) = if hasty && is_its_own { Some(heard) } else { gateway.hear(heard) } {
+                told.push(end);
+                gateways.remove(at);
+            }
+        }
+        // The caller may always ask again, and then gets a verdict.
+        told.push(Some(self.keyed(&commit, name)).filter(|it| !is_unknown(it)).unwrap());
+        let saved = self.versions(&prefix);
+        let is_true = |outcome: &Outcome| match outcome {
+            Ok(receipt) => saved == [receipt.seq] && receipt.root_seq >= receipt.seq,
+            Err(CommitError::Conflict(_)) => saved.is_empty(),
+            outcome => is_unknown(outcome),
+        };
+        told.iter().all(is_true).then_some(()).ok_or_else(|| format!("{told:?} with {saved:?}"))
+    }
+}
+
+fn is_unknown(outcome: &Outcome) -> bool {
+    matches!(outcome, Err(CommitError::Unknown(..)))
+}
+
+/// How many orders there are, or the first that breaks a promise.
+fn explore(hasty: bool) -> Result<usize, String> {
+    let storm = founded();
+    let (tenant, mut choices) = (Tenant::new(&storm), Choices::default());
+    for run in 1.. {
+        tenant.race(&run.to_string(), &mut choices, hasty)?;
+        if !choices.advance() {
+            return Ok(run);
+        }
+    }
+    unreachable!("the tree ends")
+}
+
+#[test]
+fn no_order_of_two_gateways_applies_twice_or_tells_a_wrong_verdict() {
+    let orders = explore(false).unwrap();
+    println!("{orders} orders");
+    assert!(orders > 500, "{orders}");
+}
+
+#[test]
+fn a_conflict_with_no_record_would_be_a_wrong_verdict() {
+    assert!(explore(true).unwrap_err().contains("Conflict"));
+}
+
+#[test]
+fn a_record_lasts_ten_minutes_through_an_erasure_and_then_leaves_nothing() {
+    let storm = founded();
+    let (tenant, commit) = (Tenant::new(&storm), Commit::new().add(0, "n", 1));
+    let mut keeper = Timekeeper::new(std::sync::Arc::<Agenda>::default());
+    let mut wait = |minutes| {
+        storm.world.run_for(Duration::from_mins(minutes));
+        for _ in 0..10 {
+            let due = keeper.tend(&tenant.store, &storm.partitions[tenant.index].survey(), true);
+            due.into_iter().for_each(|it| drop(tenant.store.commit(it.unwrap().commit)));
+        }
+    };
+    let stored = || tenant.store.scan(Scan::all(tenant.seat.copy.first_shard)).unwrap().entries;
+    let (before, first) = (stored(), tenant.keyed(&commit, "k").unwrap());
+    tenant.send(Commit::erasing(tenant.group.clone())).unwrap();
+    wait(10);
+    assert_eq!(
+        (tenant.keyed(&commit, "k").unwrap().seq, tenant.versions("n")),
+        (first.seq, vec![])
+    );
+    wait(2);
+    assert_eq!(stored(), before);
+    assert!(tenant.keyed(&commit, "k").unwrap().seq > first.seq);
+}
