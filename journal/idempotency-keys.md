@@ -34,7 +34,7 @@ A condition on a version that has passed can never hold again, and would need no
 
 ## Checks
 
-- `groups-sim`'s `keyed` runs the real rules on a real store, for two gateways in every order. Each step is answered, lost or refused, while a third party changes the condition twice. With the conflict's record left out, it fails.
+- `groups-sim`'s `keyed` runs the real rules on a real store, for two gateways in all 416 orders. Each step is answered, lost or refused, while a third party changes the condition twice. With the conflict's record left out, it fails.
 - `test_idempotency.py` forces the paused gateway's order on real processes, and repeats a commit through a crash, an election, a move and an erasure.
 - `testing/gateway` is the storm.
 

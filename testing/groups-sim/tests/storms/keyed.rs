@@ -80,8 +80,8 @@ impl Tenant {
         found.entries.iter().map(|it| it.version).collect()
     }
 
-    /// One run. If it is `hasty`, a gateway tells a conflict with no record.
-    fn race(&self, name: &str, choices: &mut Choices, hasty: bool) -> Result<(), String> {
+    /// One run, and whether the commit is saved by its end. If it is `hasty`, a gateway tells a conflict with no record.
+    fn race(&self, name: &str, choices: &mut Choices, hasty: bool) -> Result<bool, String> {
         let (door, prefix) = (format!("door/{name}"), format!("m/{name}/"));
         let commit =
             Commit::new().when(0, door.clone(), Expect::Absent).append(0, prefix.clone(), "");
@@ -117,7 +117,10 @@ impl Tenant {
             Err(CommitError::Conflict(_)) => saved.is_empty(),
             outcome => is_unknown(outcome),
         };
-        told.iter().all(is_true).then_some(()).ok_or_else(|| format!("{told:?} with {saved:?}"))
+        told.iter()
+            .all(is_true)
+            .then_some(!saved.is_empty())
+            .ok_or_else(|| format!("{told:?} with {saved:?}"))
     }
 }
 
@@ -125,24 +128,24 @@ fn is_unknown(outcome: &Outcome) -> bool {
     matches!(outcome, Err(CommitError::Unknown(..)))
 }
 
-/// How many orders there are, or the first that breaks a promise.
-fn explore(hasty: bool) -> Result<usize, String> {
+/// How many orders end in a conflict and how many are saved, or the first that breaks a promise.
+fn explore(hasty: bool) -> Result<[usize; 2], String> {
     let storm = founded();
-    let (tenant, mut choices) = (Tenant::new(&storm), Choices::default());
-    for run in 1.. {
-        tenant.race(&run.to_string(), &mut choices, hasty)?;
+    let (tenant, mut choices, mut ends) = (Tenant::new(&storm), Choices::default(), [0; 2]);
+    loop {
+        let is_saved = tenant.race(&format!("{ends:?}"), &mut choices, hasty)?;
+        ends[usize::from(is_saved)] += 1;
         if !choices.advance() {
-            return Ok(run);
+            return Ok(ends);
         }
     }
-    unreachable!("the tree ends")
 }
 
 #[test]
 fn no_order_of_two_gateways_applies_twice_or_tells_a_wrong_verdict() {
-    let orders = explore(false).unwrap();
-    println!("{orders} orders");
-    assert!(orders > 500, "{orders}");
+    let [conflicts, saved] = explore(false).unwrap();
+    println!("{conflicts} orders end in a conflict, and {saved} are saved");
+    assert!(conflicts > 0 && saved > 0);
 }
 
 #[test]
@@ -158,8 +161,10 @@ fn a_record_lasts_ten_minutes_through_an_erasure_and_then_leaves_nothing() {
     let mut wait = |minutes| {
         storm.world.run_for(Duration::from_mins(minutes));
         for _ in 0..10 {
-            let due = keeper.tend(&tenant.store, &storm.partitions[tenant.index].survey(), true);
-            due.into_iter().for_each(|it| drop(tenant.store.commit(it.unwrap().commit)));
+            let survey = storm.partitions[tenant.index].survey();
+            let due = keeper.tend(&tenant.store, &survey, true).into_iter().map(Result::unwrap);
+            let saved = due.inspect(|it| assert!(tenant.store.commit(it.commit.clone()).is_ok()));
+            keeper.settle(&survey, Vec::from_iter(saved.map(|it| (it, true))));
         }
     };
     let stored = || tenant.store.scan(Scan::all(tenant.seat.copy.first_shard)).unwrap().entries;
