@@ -47,8 +47,11 @@ fn it_does_not_count_beside_only_one_that_is_written() {
 #[test]
 fn it_does_not_count_while_voters_change() {
     let (mut cluster, [leader, hung, learner]) = two_voters(2);
+    // No promotion begins beside a disk that has already hung, so it hangs on that very entry.
+    cluster.nodes[hung].process.resume();
     cluster.start(learner);
     cluster.wait_for("a promotion to begin", |it| votes(it, learner));
+    cluster.nodes[hung].process.pause();
     cluster.run_for(ms(100));
     cluster.kill(leader);
     cluster.start(leader);
