@@ -183,3 +183,17 @@ These changed after that reading. A tester that wrote none of them read them, an
 | `testing/upgrade` (1331) | Before the rise, a move that is refused for a move to its own target is run once more | Rightly replaced for a node of 0.5.0, which keeps the bug, and the second run is judged as before. Slightly **weaker** in excusing an upgraded node too. The simulation's new test covers that one at each step |
 | `test_only_a_writer_may_spend_a_number_and_only_in_the_pool` | Spends a drawn name's number, since bug 1282 forbids a chosen name to a limited certificate | As strict: the same three callers and verdicts. It also requires that the chosen name is invalid, though only through `Commit` |
 | `stuck/no-reads-beside-a-follower-with-failing-flushes` (493) | Either sound node may lead when the fault begins | As strict: the same load, waits and verdict, and it still kills a sound node of the right role. A change of leader during the load gave "cannot tell", and now passes unseen. The one that was seen, on a crowded machine, was not traced |
+
+These came later still. Another tester that wrote none of them read them, and ran none.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `observers_show_only_returned_roots…` | Fills the disk again until a commit is refused, and both waits have a limit | As strict: it still needs a refusal and then a recovery, and a hang is now a failure |
+| `an_early_key_is_found_in_one_run…` | Became `a_search_for_old_keys_reads_no_younger_run…`, with the code | Rightly replaced. It keeps the five cases, and adds a delete in the log and a broken table. The tree's model checks each search too |
+| `followers_wait_longer_for_a_leader_that_has_been_late…` | 10 s between its pauses, for 0.5 s | Rightly replaced, since close pauses now make a leader give way. The pauses and both assertions are the same. No test now requires that a leader outlasts three close pauses, and a leader that lost and won again has longer to go unseen |
+| The cluster's simulation | Each node has a zone of its own. Its operator skips the hint `cluster confirm --all` | As strict: no older storm's seeds or limits changed with these. A node with no zone is no longer what it runs by default |
+| `the_catalogue_is_confirmed_recovered_and_recreated…` (1176) | The wait for `cluster confirm` comes after the forced recovery | Rightly moved, unchanged. A new test requires that there is no such wait before it |
+| `hung_votes::it_does_not_count_while_voters_change` | The disk hangs as the promotion begins, and not before | Rightly replaced, with the same assertion. Slightly **weaker**: nothing asserts that the hung disk still lacks the promotion's entry, which the old order forced |
+| `promise/expiry-leaves-a-quiet-store-unreadable` | The tools get `--addr` in place of an empty commit by hand | As strict. The refusal must say more, and the last backup no longer has `--allow-stale` |
+| `a_groups_rules_move_with_it…` | The list must be exactly the group's rule and the pool's two | Stricter |
+| The simulation's `keyed`, which is new | Needs both endings, where it needed over 500 orders | Rightly mended, since there are 416. It no longer notices if the search shrinks |
