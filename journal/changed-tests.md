@@ -197,3 +197,6 @@ These came later still. Another tester that wrote none of them read them, and ra
 | `promise/expiry-leaves-a-quiet-store-unreadable` | The tools get `--addr` in place of an empty commit by hand | As strict. The refusal must say more, and the last backup no longer has `--allow-stale` |
 | `a_groups_rules_move_with_it…` | The list must be exactly the group's rule and the pool's two | Stricter |
 | The simulation's `keyed`, which is new | Needs both endings, where it needed over 500 orders | Rightly mended, since there are 416. It no longer notices if the search shrinks |
+| `stuck/newer-disks-do-not-bring-a-partition-back` | Follows a message's new words | As strict |
+| `testing/tenants`, "unknown only by a timeout" | Also allows a commit under the caller's own identity that its client has shed | Rightly replaced: the manual says that such a commit is unknown. It excuses only that message, but does not check that the client was overloaded |
+| `reruns::a_rerun_shuts_out_its_own_task_and_no_other` | Keeps both connections until the other commit has landed | Stricter, since the abandoned commit has longer to land |
