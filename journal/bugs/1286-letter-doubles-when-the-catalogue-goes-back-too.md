@@ -10,9 +10,9 @@ Release 0.5.0 answers *unknown*, and so does this one if the catalogue keeps its
 
 **Cause.** Release 0.5.0 doubted every identity of a lone node's earlier runs. [The notes](../notes.md) replaced that, and here the note goes back with the disk.
 
-**Fix.** [The other side of a commit takes a note too](../notes.md#when-the-catalogue-goes-back-too), and a sole voter asks for those as it starts. So the old disk is noticed, as it is when the catalogue stays.
+**Fix.** [The other side of a delivery takes a note too](../notes.md#when-the-catalogue-goes-back-too), and a sole voter asks for those as it starts. So the old disk is noticed, as it is when the catalogue stays.
 
 **Test.** The script also runs with the receiver down during the retry (`away`), and with a receiver that goes back (`receiver`). Script in CI: wrong/letter-doubles-when-the-catalogue-goes-back-too
 Two holes in the first fix have the scripts `stuck/witness-note-stops-a-restored-pool` and `wrong/letter-doubles-once-its-witness-is-retired`.
 
-**Cost.** One more small commit for each that a lone partition sends to another, or takes from one.
+**Cost.** One more small commit for each round of letters that a lone partition sends to another, or takes from one.

@@ -4,8 +4,8 @@
 //! it can prove that a disk is old, and never that one is current. But a sole voter shows other partitions
 //! nothing beyond its note. So if its disk has the noted commit, it has lost nothing that they have seen.
 //!
-//! The catalogue may go back with it. So the other side of each commit across partitions is a witness too,
-//! and keeps a note at `note/PARTITION/CLUSTER/`. Whoever has had a letter or a move can then prove the
+//! The catalogue may go back with it. So the other side of each letter's delivery is a witness too,
+//! and keeps a note at `note/PARTITION/CLUSTER/`. Whoever has had a letter can then prove the
 //! disk old. A partition that retires leaves its notes to another, with its own number added to each key.
 //!
 //! Each note replaces the one that its writer has checked, and no other. So two courses of one store

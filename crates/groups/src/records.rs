@@ -11,7 +11,7 @@
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `s/lone` | Nothing. It has taken a range that a lone node of 0.5.0 may have had |
 //! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
-//! | `note/PARTITION/CLUSTER/` | How far that partition's sole voter had come at its last commit with this one |
+//! | `note/PARTITION/CLUSTER/` | How far that partition's sole voter had come at its last letter to or from this one |
 //! | `m/ID` | How a move to it stands. It is never removed |
 //! | `h/ID` | How many bytes that move has logged, as a counter |
 //! | `n/ID` | Where it goes on with its source's numbers, or that it has them all. It goes when the move ends |

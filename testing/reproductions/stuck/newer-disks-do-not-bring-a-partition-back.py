@@ -55,7 +55,7 @@ swap(*nodes)
 for child in catalogue:
     child.send_signal(signal.SIGCONT)
 names_it = within(
-    15, lambda: "the catalogue has noted" in call("cluster", "status", *pool.at).stdout
+    15, lambda: "the cluster has noted" in call("cluster", "status", *pool.at).stdout
 )
 need(value() is None, "it serves from the old disks")
 said = swap(*nodes) if "control" in sys.argv else " ".join(map(swap, nodes))

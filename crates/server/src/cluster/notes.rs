@@ -30,8 +30,11 @@ use super::{Shared, blocking, catalogue, map};
 const PERIODS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 /// How long a node puts off its start for the notes.
 const START_WAIT: Duration = Duration::from_millis(500);
-/// How long a witness gets to answer.
-const PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long a witness gets to answer. Another partition may be as slow as the delivery itself allows.
+fn patience(witness: u32) -> Duration {
+    Duration::from_secs(if witness == CATALOGUE { 2 } else { 5 })
+}
 
 #[derive(Default)]
 pub struct Notes {
@@ -169,7 +172,7 @@ pub async fn await_note(shared: &Shared, also_at: Option<u32>) -> Result<(), Str
     let lacking =
         [CATALOGUE].into_iter().chain(also_at).filter(|it| !is_noted(shared, &leading, *it));
     let note = async |witness| {
-        let noted = timeout(PATIENCE, write(shared, &leading, witness, false)).await;
+        let noted = timeout(patience(witness), write(shared, &leading, witness, false)).await;
         match noted.unwrap_or_else(|_| Err(Fault::Unavailable("no answer came".into()))) {
             Ok(_) | Err(Fault::Plain(_)) => Ok(()),
             // Its disk is full, and deletes and moves must still get through.
@@ -315,7 +318,7 @@ impl Witness for Other<'_> {
         let ask = |channel| async { PoolClient::new(channel).call(request.clone()).await };
         let mut calls = FuturesUnordered::new();
         for host in &placement.hosts {
-            calls.push(shared.peers.call(&host.addr, PATIENCE, ask));
+            calls.push(shared.peers.call(&host.addr, patience(witness), ask));
         }
         while let Some(answer) = calls.next().await {
             match answer {

@@ -101,7 +101,8 @@ impl Fleet for Links {
             return Err(Fault::Plain(partition));
         }
         if call.ask.writes() {
-            service.replica.await_note(Some(partition)).await.map_err(Fault::Unavailable)?;
+            let also_at = call.ask.is_delivery().then_some(partition);
+            service.replica.await_note(also_at).await.map_err(Fault::Unavailable)?;
         }
         let (generation, leaders) = (placement.generation, &service.pooling.leaders);
         let header = Some(pb::Header { partition: Some(partition), generation, ..<_>::default() });

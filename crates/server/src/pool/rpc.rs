@@ -200,7 +200,7 @@ impl Pool for Rpc {
         self.0.check_caller(request.get_ref())?;
         let pb::PoolCall { header, call, highest, caller, .. } = request.into_inner();
         let call: Call = records::decode(&call).map_err(status_of)?;
-        let witness = caller.map(|it| it.partition).filter(|_| call.ask.writes());
+        let witness = caller.map(|it| it.partition).filter(|_| call.ask.is_delivery());
         let is_note = is_note(&call.ask);
         let answer = match shardroot_groups::level4::revivals::check_old_caller(&call.ask) {
             Err(fault) if highest <= Level::FOUR.number() => Err(fault),
