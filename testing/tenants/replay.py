@@ -103,7 +103,10 @@ class Group:
                     # A full disk cannot record the refusal of an identity that has no `born`.
                     is_bare = "born" not in call.request.get("id", ["born"])
                     is_full = "applied nothing (disk_full)" in call.result.get("message", "")
+                    # A client that sheds a retry cannot say what became of its earlier attempts.
+                    is_shed = "the client's queue is full" in call.result.get("message", "")
                     is_due = "hasty" in call.stream or (is_bare and is_full)
+                    is_due |= is_shed and "id" in call.request
                     self.check("Groups: unknown only by a timeout", is_due, call)
                 else:
                     is_fair = call.outcome in ("refused", "conflict") or "limited" in call.stream

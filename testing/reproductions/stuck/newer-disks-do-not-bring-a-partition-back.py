@@ -54,9 +54,7 @@ for child in catalogue:
 swap(*nodes)
 for child in catalogue:
     child.send_signal(signal.SIGCONT)
-names_it = within(
-    15, lambda: "the cluster has noted" in call("cluster", "status", *pool.at).stdout
-)
+names_it = within(15, lambda: "the cluster has noted" in call("cluster", "status", *pool.at).stdout)
 need(value() is None, "it serves from the old disks")
 said = swap(*nodes) if "control" in sys.argv else " ".join(map(swap, nodes))
 is_back = within(30, lambda: value() == "new")

@@ -56,7 +56,7 @@ impl Drop for Run {
 const ABANDONED: &str = "abandoned";
 
 /// Lets the network deliver what it holds of `run`, and gives the node time to save that.
-async fn deliver(run: Run) {
+async fn deliver(run: &Run) {
     let before = run.network.carried();
     run.network.set(Flow::Open);
     eventually("it is delivered", async || run.network.carried() > before).await;
@@ -74,7 +74,7 @@ async fn a_rerun_shuts_out_its_own_task_and_no_other() {
     let rerun = rig.client();
     rerun.take_over(b"same");
     rerun.commit(Commit::new().put(0, "same", "later")).await.unwrap();
-    for run in held {
+    for run in &held {
         deliver(run).await;
     }
     eventually("the other lands", async || rig.store.get(0, b"other").unwrap().is_some()).await;
@@ -113,7 +113,7 @@ async fn storms_of_killed_runs_and_restarts_leave_each_task_in_order() {
                     rig.resume().await;
                 }
                 1..4 if !held.is_empty() => {
-                    deliver(held.swap_remove(rng.usize(..held.len()))).await
+                    deliver(&held.swap_remove(rng.usize(..held.len()))).await
                 }
                 choice => {
                     let run = Run::start(&rig, &task.to_string()).await;
@@ -125,7 +125,7 @@ async fn storms_of_killed_runs_and_restarts_leave_each_task_in_order() {
             }
         }
         for run in held {
-            deliver(run).await;
+            deliver(&run).await;
         }
         for task in 0..3 {
             let log = rig.store.scan(Scan::prefix(task, "log")).unwrap().entries;
