@@ -9,6 +9,7 @@ Plain Raft heals those eight because it believes a disk. We [do not](untrusted-s
 | Faults | Now | Why |
 |---|---|---|
 | A is paused or down for 8 s, either other node dies, and A returns | Heals | A relief |
+| The same, but the other follower's disk hangs | Heals after 10 s | A relief |
 | The catalogue is down, a member returns after 8 s, and then the leader dies | Heals | It stayed listed, so it had its vote back |
 | All restart, and one machine's data and catalogue disks are empty | Heals | The catalogue is its own witness |
 | A follower's flushes fail, and then the leader dies | Ten minutes after the first, it is one fault | A spare |

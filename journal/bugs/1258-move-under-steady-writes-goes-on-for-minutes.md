@@ -13,7 +13,7 @@ Overwriting ten keys at that rate, my first control, fails too, 2 of 2. In a sam
 
 **Cause.** Not established. By reading: under 4 MiB a page nothing cancels, and each pass must cross all new keys. With overwrites, `Mover::seal` may circle: its rounds are not light, and never reach `put_off_seal` unless `is_futile`.
 
-No fix was tried, for lack of time.
+**Tried.** A pass read eight times the callers' growth further in each page, where it reads twice, up to the same 8 MiB. The script still had no end in 150 s, in one run on an overloaded machine, so that was undone. The stage that it was in was not traced.
 
 Known issue: a move to a target with syncs of 300 ms can go on for minutes under steady writes. The range is served meanwhile. Slow the callers, or use `--cancel`.
 

@@ -56,11 +56,12 @@ pub(crate) fn partner(node: &Node, lags: bool) -> Option<NodeId> {
 }
 
 /// On a leader: whether a learner has more of the log than the other voter. So it is when the
-/// voter that it relieved comes back before the learner has caught up.
+/// voter that it relieved comes back before the learner has caught up, or that voter's disk hangs.
 pub(crate) fn has_a_better_partner(node: &Node) -> bool {
     let held = |id| node.matched(id).max(node.peers.get(id).map_or(0, |it| it.report.last.index));
     let partners = other_voter(node).zip(best_learner(node));
-    partners.is_some_and(|(voter, learner)| held(learner.member.id) > held(voter))
+    !node.has_a_bad_disk()
+        && partners.is_some_and(|(voter, learner)| held(learner.member.id) > held(voter))
 }
 
 /// The charter of a relief by `partner`.

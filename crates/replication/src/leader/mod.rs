@@ -219,9 +219,12 @@ impl Leader {
         }
     }
 
-    /// Whether its first entry has long waited for a follower to catch up.
+    /// Whether its first entry has long waited for a follower to catch up, or a voter writes nothing.
     pub fn is_held_up(&self, node: &Node) -> bool {
-        !self.is_established(node) && node.now >= self.elected + node.config.timing.demotion / 2
+        let is_late = node.now >= self.elected + node.config.timing.demotion / 2;
+        (is_late && !self.is_established(node))
+            || (node.members.is_wary()
+                && node.members.voters().any(|id| self.followers.is_stuck(node, id)))
     }
 
     /// The saved commit that it lacks, though its store has all that it was elected with.

@@ -48,6 +48,18 @@ fn a_learner_takes_the_place_of_either_voter_within_3_s_and_in_the_same_epoch() 
 }
 
 #[test]
+fn and_that_of_one_whose_disk_hangs() {
+    let (mut cluster, [_, hung, learner]) = with_two_voters(0, Cluster::kill);
+    cluster.nodes[hung].process.pause();
+    cluster.start(learner);
+    cluster.run_for(ms(1000));
+    await_commit(&mut cluster);
+    assert!(!votes(&cluster, hung));
+    cluster.nodes[hung].process.resume();
+    cluster.finish();
+}
+
+#[test]
 fn but_not_for_a_voter_that_has_restarted() {
     let (mut cluster, [leader, other, learner]) = with_two_voters(0, Cluster::pause);
     [leader, other].into_iter().for_each(|node| cluster.kill(node));

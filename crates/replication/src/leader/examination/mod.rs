@@ -203,7 +203,7 @@ impl Reign {
         self.own_lag.watch(log.committed, saved, now, !is_own_work);
         for (at, id) in self.followers.into_iter().enumerate() {
             self.lags[at].watch(log.committed, node.matched(id), now, true);
-            self.disks[at].enter(self.own_lag.harm.total, self.lags[at].harm.total, now);
+            self.disks[at].enter(self.own_lag.harm(), self.lags[at].harm(), now);
         }
     }
 
@@ -242,8 +242,7 @@ impl Reign {
         let (way, other) = (probes.way(heir)?, probes.way(self.followers[1 - at])?);
         let findings = way.findings?;
         // A follower that is only far lags too, by its round trip.
-        let lag =
-            if way.allowance() < 2 * SLOW { self.lags[at].harm.total } else { Duration::ZERO };
+        let lag = if way.allowance() < 2 * SLOW { self.lags[at].harm() } else { Duration::ZERO };
         let is_fit = self.home.has_passed(
             way.harm.total + way.loss + lag,
             other.harm.total + other.loss,
