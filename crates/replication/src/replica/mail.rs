@@ -10,6 +10,7 @@ use super::Replica;
 use crate::election::{Bid, Grant, is_voided_by_restart};
 use crate::follower::Append;
 use crate::message::{Body, Envelope, Hello, Round};
+use crate::node::Node;
 use crate::node::epoch::era;
 use crate::peers::Met;
 use crate::probes::other_voters;
@@ -184,6 +185,9 @@ impl Replica {
     }
 
     fn receive_hello(&mut self, envelope: &Envelope, hello: &Hello) {
+        let has_answered =
+            |node: &Node| node.peers.get(envelope.from).is_some_and(|it| it.bar.is_some());
+        let had_answered = has_answered(&self.node);
         let (Some(met), from) = (self.node.meet(envelope, hello), envelope.from) else { return };
         let is_outgrown = self.node.peers.get(from).is_some_and(|it| self.node.is_outgrown_by(it));
         if is_outgrown && self.node.trusted {
@@ -203,7 +207,8 @@ impl Replica {
             self.yield_to_era(era(hello.report.committed.term));
         }
         self.yield_to_era(self.node.config.process.era());
-        if met != Met::Unproven && self.may_have_voted_in_a_relief(envelope) {
+        // A relief that is forgotten came before its first answer. Later it may echo this node's own term.
+        if !had_answered && has_answered(&self.node) && self.may_have_voted_in_a_relief(envelope) {
             self.stand_down(envelope.term);
         }
         if hello.wants_reply || met == Met::Unproven {

@@ -3,6 +3,7 @@
 use shardroot_cluster_sim::{Arbiter, Catalogue, Cluster, ms};
 use shardroot_replication::{Input, Request};
 use shardroot_sim::Survival;
+use shardroot_store::env::Pool;
 
 use crate::{assert_stopped, await_commit, loaded, votes};
 
@@ -132,6 +133,23 @@ fn a_voter_that_returns_is_taken_back_while_the_learner_catches_up() {
     await_commit(&mut cluster);
     cluster.network.heal();
     cluster.finish();
+}
+
+/// Each takes the other for a learner, and has heard of its term long before a vote is written.
+#[test]
+fn the_relieved_voter_does_not_end_each_bid_of_one_that_has_restarted() {
+    let (mut cluster, [leader, relieved, learner]) = with_two_voters(0, Cluster::kill);
+    cluster.pause(relieved);
+    cluster.network.isolate(relieved);
+    cluster.start(learner);
+    cluster.wait_for("a relief", |it| votes(it, learner));
+    cluster.kill(leader);
+    cluster.network.heal();
+    cluster.network.distance = ms(100);
+    cluster.nodes[learner].process.set_job_delay(Pool::Wait, ms(1000));
+    cluster.start(leader);
+    cluster.resume(relieved);
+    assert!(cluster.run_until(ms(15_000), |it| it.leader().is_some_and(|it| it != relieved)));
 }
 
 #[test]
