@@ -318,8 +318,9 @@ impl Leader {
         let guards = Guards { leased, awaits_listing, awaits_copy, ..guards };
         let is_news = (node.has_catalogue() && !catalogued) || guards != node.members.guards;
         if is_news && !node.members.is_joint() {
-            let catalogued = Membership { catalogued: true, guards, ..node.members.clone() };
-            return self.changes.propose(node, &catalogued);
+            let catalogued = node.has_catalogue();
+            let news = Membership { catalogued, guards, ..node.members.clone() };
+            return self.changes.propose(node, &news);
         }
         let levels = levels::due(node, &self.followers);
         if levels != node.members.levels && !node.members.is_joint() {

@@ -151,3 +151,21 @@ fn a_second_request_can_accept_one_copy() {
         assert!(!cluster.nodes[survivor].status().unwrap().awaits_copy);
     }
 }
+
+#[test]
+fn a_partition_with_no_catalogue_regains_its_copies_after_it_has_accepted_one() {
+    let mut cluster = Cluster::new(7);
+    cluster.catalogue = None;
+    cluster.create();
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(ms(2000));
+    for one_copy in [false, true] {
+        let request =
+            Request::ForceRecover { others_are_off: true, one_copy, keeps_its_side: false };
+        assert_eq!(cluster.request(0, request), Ok(()));
+        cluster.wait_for("a leader", |it| leads(it, 0));
+    }
+    [1, 2].into_iter().for_each(|node| cluster.make_spare(node));
+    [1, 2].into_iter().for_each(|node| cluster.start(node));
+    cluster.await_health();
+}
