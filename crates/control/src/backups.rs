@@ -16,6 +16,15 @@ pub enum Claim {
     Rival,
 }
 
+/// Whether a node in `term` must leave the place of its partition alone for now, by its `own` placement.
+/// It `is_current` if it knows all that the partition has saved.
+pub fn must_wait(own: &pb::Placement, term: u64, is_current: bool) -> bool {
+    // Until its map has its recovery, nothing shows whether that has ended the lease's holder.
+    let is_unsure = own.era < era(term) && is_current;
+    // A rerun of its command may found the partition anew, and would find the place taken.
+    is_unsure || own.unwitnessed || own.abandoned.contains(&era(term))
+}
+
 /// A node's claim to a place that is leased to another history of its partition, given its own
 /// placement and the holder's. The holder's may have the higher epoch, and so be `ahead`.
 /// The node `has_waited` once the lease has gone unrenewed for twice its time.
@@ -66,4 +75,15 @@ pub fn check_restore_stands(map: &pb::ClusterMap, partition: u32) -> Result<(), 
     Err(format!(
         "the cluster's restore has not ended, and lacks {lacking}: if it was interrupted, run it again"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partition_that_may_be_founded_anew_claims_no_place() {
+        let placed = |unwitnessed| pb::Placement { version: 1, unwitnessed, ..<_>::default() };
+        assert_eq!([true, false].map(|it| must_wait(&placed(it), 1, true)), [true, false]);
+    }
 }

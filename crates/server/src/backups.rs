@@ -28,9 +28,9 @@ use prost::Message;
 use shardroot_backup::{
     Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork, expect_readable_by_peers,
 };
-use shardroot_control::backups::{Claim, check_restore_stands, claim_against};
+use shardroot_control::backups::{Claim, check_restore_stands, claim_against, must_wait};
 use shardroot_control::{generations, map};
-use shardroot_replication::era;
+
 use shardroot_store::observer::Snapshot;
 use shardroot_wire::pb;
 use tokio::runtime::Handle;
@@ -301,9 +301,7 @@ impl Schedule {
             self.seen = (number, Instant::now());
         }
         let own = map::placement(&map, standing.partition);
-        // Until its map has its recovery, nothing shows whether that has ended the lease's holder.
-        let is_unsure = own.is_some_and(|own| own.era < era(standing.term)) && complete_at.is_ok();
-        if is_unsure || own.is_some_and(|own| own.abandoned.contains(&era(standing.term))) {
+        if own.is_some_and(|own| must_wait(own, standing.term, complete_at.is_ok())) {
             return Ok(());
         } else if let Some(lease) = &lease
             && let recency = holder.as_ref().map_or(Ordering::Less, |it| it.recency(&lease.holder))
