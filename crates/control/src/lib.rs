@@ -7,6 +7,7 @@
 //! | [`voters`] | Which list of a partition's voters the catalogue keeps |
 //! | [`claims`] | Which command may recreate a partition |
 //! | [`backups`] | Which history of a partition has its backups |
+//! | [`copies`] | Whether a node's copy counts, so that a move's source may drop its own |
 //! | `admin` | Each step of an operator's command |
 //!
 //! `testing/control-sim` runs them all from a seed, inside the real nodes and commands.
@@ -19,6 +20,7 @@
 pub mod admin;
 pub mod backups;
 pub mod claims;
+pub mod copies;
 pub mod generations;
 pub mod level4;
 pub mod map;

@@ -118,6 +118,8 @@ pub struct Standing {
     pub is_sole_voter: bool,
     /// Why the replica is recovering or waiting.
     pub detail: Option<Arc<str>>,
+    /// What the fetch that is under way has brought.
+    pub fetched_bytes: u64,
     /// Why it fails its reads or its commits, though it leads or follows.
     pub stall: Option<Arc<str>>,
 }

@@ -177,7 +177,7 @@ impl Host for SimHost {
         self.tell(|cluster, node| cluster.nodes[node].why_closed = why);
     }
 
-    fn show_progress(&self, detail: String) {
+    fn show_progress(&self, detail: String, _: u64) {
         self.show(detail);
     }
 

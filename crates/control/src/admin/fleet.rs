@@ -17,7 +17,7 @@ use tonic::{Code, Response, Status};
 
 use super::desk::Desk;
 use super::span::Span;
-use crate::map;
+use crate::{level4, map};
 
 /// How long a healthy node may take over a call that changes something.
 pub const ACTING: Duration = Duration::from_secs(45);
@@ -64,21 +64,22 @@ pub struct Report {
 
 /// The states that a partition's nodes have been in during one wait.
 #[derive(Default)]
-struct Seen(HashSet<(u64, Role, String, u64)>);
+struct Seen(HashSet<(u64, Role, [u64; 3])>);
 
 impl Seen {
-    /// Whether any node is in a state that it was not in before. One that fails and tries again goes
-    /// through many wordings, and quotes its peers' in brackets, so only its own figures count, such
-    /// as the bytes that it has fetched. One that replays has none, and its `seq` rises. Its log would
-    /// not do, since each election adds to that.
+    /// Whether any node is in a state that it was not in before. One that fails and tries again comes
+    /// back to states that it has had. One that replays has a `seq` that rises. Its log would not do,
+    /// since each election adds to that.
     fn add(&mut self, reports: &[Report]) -> bool {
         let before = self.0.len();
         self.0.extend(reports.iter().map(|report| {
-            let own_words = report.detail().split(" tried [").next().unwrap_or_default();
-            let figures = own_words.chars().filter(char::is_ascii_digit).collect();
-            let catching_up = report.answer.as_ref().ok().filter(|_| !report.serves());
-            let seq = catching_up.and_then(|node| node.head.as_ref()).map_or(0, |head| head.seq);
-            (report.host.id, report.role(), figures, seq)
+            let figures = |node: &Description| {
+                let fetched = level4::words::fetched_bytes(node).unwrap_or(node.fetched_bytes);
+                let seq = node.head.as_ref().filter(|_| !report.serves()).map(|head| head.seq);
+                let voters = node.members.iter().filter(|member| member.voter).count();
+                [fetched, seq.unwrap_or(0), voters as u64]
+            };
+            (report.host.id, report.role(), report.answer.as_ref().map_or([0; 3], figures))
         }));
         self.0.len() > before
     }
@@ -417,6 +418,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_fetch_shows_its_progress_in_no_words() {
+        let mut seen = Seen::default();
+        let is_progress =
+            [(1, "a"), (2, "a"), (2, "7 of 9"), (1, "a")].map(|(fetched_bytes, detail)| {
+                let answer =
+                    Ok(Description { fetched_bytes, detail: detail.into(), ..<_>::default() });
+                seen.add(&[Report { host: Host::default(), answer }])
+            });
+        assert_eq!(is_progress, [true, true, false, false]);
+    }
+
+    #[test]
     fn an_election_s_entry_is_no_progress() {
         let mut seen = Seen::default();
         let is_progress = [1, 2].map(|last_index| {
@@ -435,12 +448,16 @@ mod tests {
             let answer = Ok(Description { role, detail, head, ..Description::default() });
             seen.add(&[Report { host: Host::default(), answer }])
         };
+        // These nodes are of 0.5.0.
         for is_first in [true, false] {
-            assert_eq!(is_progress(Role::Recovering, "from [::1]:7400: 1 of 9 MiB", 0), is_first);
+            assert_eq!(
+                is_progress(Role::Recovering, "it is fetching from [::1]:7400: 1 of 9 MiB", 0),
+                is_first
+            );
             assert_eq!(is_progress(Role::Recovering, "the disk lacks room", 0), is_first);
         }
         assert!(!is_progress(Role::Recovering, "it has tried [db1 (it has tried [db2])]", 0));
-        assert!(is_progress(Role::Recovering, "from [::1]:7400: 2 of 9 MiB", 0));
+        assert!(is_progress(Role::Recovering, "it is fetching from [::1]:7400: 2 of 9 MiB", 0));
         assert!((1..4).all(|seq| is_progress(Role::Recovering, "it replays", seq)));
         assert!(is_progress(Role::Leader, "", 4) && !is_progress(Role::Leader, "", 5));
     }

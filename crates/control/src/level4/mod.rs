@@ -5,3 +5,4 @@ use shardroot_store::Level;
 const _: () = Level::FOUR.assert_spoken();
 
 pub mod recoveries;
+pub(crate) mod words;

@@ -214,7 +214,8 @@ impl<H: Host> Round<'_, H> {
         errands.done += piece.len;
         put.unwrap_or_else(|error| errands.fail(error.into()));
         let (address, done, total) = (&self.source.address, errands.done >> 20, self.total >> 20);
-        self.host.show_progress(format!("it is fetching from {address}: {done} of {total} MiB"));
+        let detail = format!("it is fetching from {address}: {done} of {total} MiB");
+        self.host.show_progress(detail, errands.done);
     }
 }
 

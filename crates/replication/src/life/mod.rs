@@ -59,7 +59,7 @@ pub trait Host {
     fn show(&self, why: String);
 
     /// Tells them how far a fetch has come. It is called for each piece.
-    fn show_progress(&self, detail: String);
+    fn show_progress(&self, detail: String, bytes: u64);
 
     /// An image has been installed, with these shards fetched whole.
     fn installed(&self, repaired: &[ShardId]);

@@ -299,6 +299,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         is_replaced,
         sides: shared.process.sides().encode(),
         restoring,
+        fetched_bytes: standing.fetched_bytes,
+        is_disk_full: disk == DiskHealth::Full,
         disk_fault: if disk == DiskHealth::Sound { String::new() } else { disk.to_string() },
         backup_fault: shared.backup_fault.lock().clone().unwrap_or_default(),
         last_head: head.and(last_head.or(head)).map(Into::into),

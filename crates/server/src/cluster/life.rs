@@ -143,10 +143,13 @@ impl Host for Server<'_> {
         self.shared.show_closed(why);
     }
 
-    fn show_progress(&self, detail: String) {
+    fn show_progress(&self, detail: String, bytes: u64) {
         // Nobody needs waking for this.
         let view = &self.shared.view;
-        view.send_if_modified(|view| view.standing.detail.replace(detail.into()).is_none());
+        view.send_if_modified(|view| {
+            view.standing.fetched_bytes = bytes;
+            view.standing.detail.replace(detail.into()).is_none()
+        });
     }
 
     fn installed(&self, repaired: &[ShardId]) {

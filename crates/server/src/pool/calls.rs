@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
+use shardroot_control::copies::may_keep;
 use shardroot_groups::fleet::{Ask, Call, Carry, Reply};
 use shardroot_groups::notes::is_note;
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Host, Result, keys};
 use shardroot_store::observer::Origin;
-use shardroot_store::{DiskHealth, Info, Op, Seq, ShardId, Store};
+use shardroot_store::{Info, Op, Seq, ShardId, Store};
 use shardroot_wire::pb::{self, cluster_client::ClusterClient, store_client::StoreClient};
 use tonic::Status;
 use tonic::transport::Channel;
@@ -159,11 +160,4 @@ impl Service {
         let newest = self.metrics.backups.state.lock().and_then(|state| state.newest);
         newest.and_then(|it| it.seq(store.info())).unwrap_or(0)
     }
-}
-
-/// Whether `node` knows of no fault that could cost it data in `shards`.
-fn may_keep(node: &pb::Description, shards: &BTreeSet<ShardId>) -> bool {
-    let elsewhere = node.damaged_shards.iter().filter(|it| !shards.contains(it)).count();
-    let works = node.disk_fault.is_empty() || node.disk_fault == DiskHealth::Full.to_string();
-    shards.is_empty() || (works && node.damage.len() == elsewhere)
 }

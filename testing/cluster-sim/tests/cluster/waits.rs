@@ -219,7 +219,7 @@ impl Host for Counting {
         assert_eq!(why, "", "the fetch failed");
     }
 
-    fn show_progress(&self, _: String) {}
+    fn show_progress(&self, _: String, _: u64) {}
 
     fn installed(&self, _: &[ShardId]) {
         self.is_installed.set(true);
