@@ -28,7 +28,7 @@ pub fn text(value: &Value) -> &str {
 }
 
 impl Status {
-    fn problems(&self) -> impl Iterator<Item = (u32, &str)> {
+    pub fn problems(&self) -> impl Iterator<Item = (u32, &str)> {
         let partition = |it: &Value| it["partition"].as_u64().map_or(CATALOGUE, |it| it as u32);
         list(&self.0["problems"]).iter().map(move |it| (partition(it), text(&it["message"])))
     }
@@ -177,7 +177,7 @@ impl Storm {
             let trouble = status.problems().find(|it| it.1.contains("backups"));
             trouble.map(|it| it.1.to_owned())
         });
-        self.backed_up = began;
+        (self.backed_up, self.backed_up_partitions) = (began, self.partitions());
         self.order(Orders::Write);
     }
 
@@ -210,8 +210,7 @@ impl Storm {
                     .unwrap_or_else(|| self.command(&format!("dump --dir {dir} --shard {tenant}")))
             }
         };
-        let keys = dumped.lines.iter().filter_map(|it| Some(it["key"].as_str()?.to_owned()));
-        if dumped.is_ok { Ok(keys.collect()) } else { Err(dumped.errors) }
+        dumped.keys()
     }
 
     /// The last checks: all letters arrive, and the backups have everything.
@@ -220,9 +219,13 @@ impl Storm {
         self.until(|storm| {
             storm.await_tenants();
             storm.judge();
-            storm.ledger.missing_letter()
+            let keys = Vec::from_iter((0..tenants::COUNT).map(|it| storm.ledger.keys(it)));
+            storm.ledger.letter_missing_from(&keys, &keys)
         });
+        self.ledger.check_undone_letters().unwrap_or_else(|why| fail!("{why}"));
         self.await_backups();
+        self.order(Orders::Rest);
+        self.audit_lost_backups();
     }
 
     /// Has a partition go on without its nodes that are off. Gives the `seq` that it said it would go on from.
@@ -231,6 +234,7 @@ impl Storm {
             "cluster force-recover --partition {} {flags} --timeout 20s --addr ANY",
             name(partition)
         );
+        self.has_recovered = true;
         let keep = self.has_ghosts.then_some(keep);
         let done =
             self.insist(Job { keep, ..Job::new(line).losing().ending_on(&["needs no recovery"]) });

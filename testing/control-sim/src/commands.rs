@@ -1,5 +1,6 @@
 //! How the operator runs a command: it is interrupted at any step, and run again until it has succeeded.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
@@ -54,6 +55,14 @@ pub struct Done {
     pub accepted: Vec<String>,
 }
 
+impl Ended {
+    /// The keys of a dump.
+    pub fn keys(self) -> Result<BTreeSet<String>, String> {
+        let keys = self.lines.iter().filter_map(|it| Some(it["key"].as_str()?.to_owned()));
+        if self.is_ok { Ok(keys.collect()) } else { Err(self.errors) }
+    }
+}
+
 impl<'a> Job<'a> {
     pub fn new(line: impl Into<String>) -> Self {
         Self { line: line.into(), ..Self::default() }
@@ -101,7 +110,7 @@ impl Storm {
     }
 
     /// Waits until a command ends, or pauses.
-    fn watch(&mut self, running: &Running) -> Option<Ended> {
+    pub fn watch(&mut self, running: &Running) -> Option<Ended> {
         let began = now();
         let status = loop {
             match running.process.wait(Duration::from_millis(200)) {
@@ -112,9 +121,14 @@ impl Storm {
             demand!(now() - began < LIMIT, "that command does not end");
         };
         let [out, errors] = running.files.clone().map(|it| fs::read_to_string(it).expect("text"));
+        // A world's disks are in memory, and its guests start no processes.
+        let is_news = |it: &&str| !it.contains("is in memory") && !it.contains("cannot run `sh`");
+        let errors = String::from_iter(errors.split_inclusive('\n').filter(is_news));
         demand!(status < 2, "that command ends with {status}: {errors}");
         let lines = out.lines().filter_map(|it| serde_json::from_str(it).ok()).collect();
-        errors.lines().filter(|it| !it.contains("is in memory")).for_each(|line| tell!("  {line}"));
+        errors.lines().for_each(|line| tell!("  {line}"));
+        let is_revived = out.contains("\"revived\"");
+        demand!(self.has_recovered || !is_revived, "nothing was recovered, yet: {out}{errors}");
         Some(Ended { is_ok: status == 0, lines, errors })
     }
 
@@ -142,7 +156,7 @@ impl Storm {
             let line = if failures > 1 { job.line.replace("ANY", "ALL") } else { job.line.clone() };
             let running = self.launch_on(DESK, &format!("{line} {consent}"));
             if mishaps > 0 {
-                let most = pick(&[8, 30, 100]);
+                let most = pick(&[10, 20, 40, 100]);
                 running.process.pause_before(Step::Connect, fastrand::u32(1..most));
             }
             let ended = match self.watch(&running) {
@@ -161,6 +175,9 @@ impl Storm {
                             tell!("  it is killed");
                             running.process.kill();
                             self.pass(some_time(12.0));
+                            if job.line.contains("add-partition") && !job.may_lose {
+                                self.audit_witnesses();
+                            }
                             continue;
                         }
                     }

@@ -29,13 +29,14 @@ pub struct Node {
     pub may_exit: bool,
     /// It runs the last release.
     pub is_old: bool,
+    pub flags: String,
     /// Copies of its disk, oldest first.
     pub snapshots: Vec<PathBuf>,
 }
 
 pub struct Fleet {
     pub nodes: BTreeMap<Machine, Node>,
-    /// What each node gets beside its own flags.
+    /// What each new node gets beside its own flags.
     pub flags: String,
     pub env: Vec<(String, String)>,
     /// New nodes run the last release.
@@ -79,7 +80,15 @@ impl Fleet {
         let (process, is_off, may_exit, snapshots) = Default::default();
         self.nodes.insert(
             machine,
-            Node { zone, process, is_off, may_exit, is_old: self.is_old, snapshots },
+            Node {
+                zone,
+                process,
+                is_off,
+                may_exit,
+                is_old: self.is_old,
+                flags: self.flags.clone(),
+                snapshots,
+            },
         );
         fs::create_dir_all(dir(machine)).expect("a new folder");
         self.start(machine);
@@ -107,7 +116,7 @@ impl Fleet {
         let node = &self.nodes[&machine];
         if node.process.is_none() && !node.is_off {
             let line =
-                format!("serve --dir {} --listen {} {}", dir(machine), addr(machine), self.flags);
+                format!("serve --dir {} --listen {} {}", dir(machine), addr(machine), node.flags);
             let log = path(format!("{}.log", machine.0));
             let program = self.program(machine, node.is_old, &line, [log.clone(), log]);
             self.node(machine).process = Some(program.start());
@@ -135,6 +144,18 @@ impl Fleet {
             .and_then(|()| fs::create_dir(dir(machine)))
             .expect("its own");
         self.node(machine).snapshots.clear();
+        self.start(machine);
+    }
+
+    /// Starts it again without its volume, or with it again.
+    pub fn swap_volume(&mut self, machine: Machine) {
+        tell!("node {}'s volume is unmounted, or mounted again", machine.0);
+        self.kill(machine);
+        let [own, other, aside] = ["", "-other", "-aside"].map(|it| dir(machine) + it);
+        fs::create_dir_all(&other).expect("a folder");
+        for (from, to) in [(&own, &aside), (&other, &own), (&aside, &other)] {
+            fs::rename(from, to).expect("its own");
+        }
         self.start(machine);
     }
 
@@ -186,6 +207,8 @@ pub fn copy(from: &Path, to: &Path) {
     for entry in entries(from) {
         match entry.path().is_dir() {
             true => copy(&entry.path(), &to.join(entry.file_name())),
+            // It is large, and nothing reads it.
+            false if entry.file_name() == "reserve" => {}
             false => _ = fs::copy(entry.path(), to.join(entry.file_name())).expect("a file"),
         }
     }

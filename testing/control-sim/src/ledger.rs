@@ -48,6 +48,7 @@ pub enum Kind {
 #[derive(Default)]
 struct Fact {
     first_sent: Duration,
+    last_sent: Duration,
     letter_to: Option<usize>,
     /// Where it was saved, at which `seq`, and by when.
     saved: Option<(Option<u32>, u64, Duration)>,
@@ -62,8 +63,9 @@ struct Fact {
 struct Account {
     facts: BTreeMap<u64, Fact>,
     highest_key: Option<(Vec<u8>, Duration)>,
-    /// Each letter that it was ever seen to have, by sender and number.
-    letters_seen: BTreeSet<(usize, u64)>,
+    /// Each letter that it was ever seen to have, by sender and number, with the last time before that it lacked it.
+    letters_seen: BTreeMap<(usize, u64), Duration>,
+    last_read_at: Duration,
     last_read: Vec<Item>,
 }
 
@@ -147,14 +149,19 @@ impl Ledger {
                 [number] if account.facts.contains_key(&number) => {
                     _ = present.insert(number, *version)
                 }
-                [sender, number] => _ = account.letters_seen.insert((sender as usize, number)),
+                [sender, number] => {
+                    _ = account
+                        .letters_seen
+                        .entry((sender as usize, number))
+                        .or_insert(account.last_read_at)
+                }
                 _ => return Err(format!("nobody wrote {name}")),
             }
         }
         if let Some(last) = items.iter().rfind(|it| it.key.starts_with(LOG.as_bytes())) {
             account.highest_key = Some((last.key.to_vec(), event.began));
         }
-        account.last_read = items.to_vec();
+        (account.last_read, account.last_read_at) = (items.to_vec(), event.began);
         account.facts.iter_mut().try_for_each(|(number, fact)| {
             let judged = match present.get(number) {
                 Some(&version) => fact.is_there(None, version, event, &self.losses),
@@ -166,7 +173,7 @@ impl Ledger {
 
     /// Fails if the letter of a refused commit has arrived.
     pub fn check_refusals(&self) -> Result<(), String> {
-        for &(sender, number) in self.accounts.iter().flat_map(|it| &it.letters_seen) {
+        for &(sender, number) in self.accounts.iter().flat_map(|it| it.letters_seen.keys()) {
             let fact = self.accounts[sender].facts.get(&number);
             if let Some(why) = fact.and_then(|it| it.refusal.as_ref()) {
                 return Err(format!(
@@ -177,18 +184,41 @@ impl Ledger {
         Ok(())
     }
 
-    /// A letter that its receiver's last read lacks, though its sender's has the commit.
-    pub fn missing_letter(&self) -> Option<String> {
+    /// A letter that the keys of its receiver lack, though those of its sender have its commit.
+    pub fn letter_missing_from(
+        &self,
+        senders: &[BTreeSet<String>],
+        receivers: &[BTreeSet<String>],
+    ) -> Option<String> {
         self.accounts.iter().enumerate().find_map(|(sender, account)| {
-            account.facts.iter().filter(|it| it.1.is_kept()).find_map(|(&number, fact)| {
+            let mut kept =
+                account.facts.iter().filter(|it| senders[sender].contains(&own_key(*it.0)));
+            kept.find_map(|(&number, fact)| {
                 let (to, key) = (fact.letter_to?, letter_key(sender, number));
-                let has_come = self.accounts[to].last_read.iter().any(|it| it.key == key);
                 let mut losses = self.losses.iter().filter(|it| it.partition.is_none());
                 let is_given_up = losses.any(|it| it.until >= fact.first_sent);
-                (!has_come && !is_given_up)
+                (!receivers[to].contains(&key) && !is_given_up)
                     .then(|| format!("tenant {to} lacks {key}, of {:.3?}", fact.first_sent))
             })
         })
+    }
+
+    /// Fails if a letter has come after its commit was lost for good.
+    pub fn check_undone_letters(&self) -> Result<(), String> {
+        for (&(sender, number), &lacked_at) in self.accounts.iter().flat_map(|it| &it.letters_seen)
+        {
+            let fact = &self.accounts[sender].facts[&number];
+            let is_settled = |lost_at| {
+                fact.last_sent < lost_at && self.losses.iter().all(|it| it.until < lost_at)
+            };
+            if fact.lost_at.is_some_and(|it| it < lacked_at && is_settled(it)) {
+                return Err(format!(
+                    "{} came after {lacked_at:.3?}, from an undone history",
+                    letter_key(sender, number)
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// The keys of a tenant's last read.
@@ -212,6 +242,7 @@ impl Fact {
     }
 
     fn take(&mut self, outcome: &Outcome, event: &Event, losses: &[Loss]) -> Result<(), String> {
+        self.last_sent = event.ended;
         match outcome {
             Ok(receipt) => {
                 // A bare identity saves a lost commit anew.
@@ -266,7 +297,7 @@ impl Fact {
                 "is gone. {partition:?} saved it at seq {seq} by {time:.3?}, and it was there at {seen:.3?}"
             ));
         }
-        self.lost_at = Some(event.began);
+        self.lost_at.get_or_insert(event.began);
         Ok(())
     }
 }

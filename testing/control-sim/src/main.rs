@@ -11,10 +11,12 @@
 //! | `fleet`, `weather` | The machines, and the faults that must cost only time |
 //! | `commands`, `care` | How the operator runs a command, and brings a cluster back to health |
 //! | `tenants`, `ledger` | The clients, and the judge of what they were told |
+//! | `audits` | Checks of the promises that no client can see |
 
 #[macro_use]
 mod story;
 
+mod audits;
 mod care;
 mod commands;
 mod episodes;

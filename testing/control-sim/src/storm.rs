@@ -12,7 +12,7 @@ use shardroot_world::ROOT;
 use shardroot_world::stage::Machine;
 
 use crate::commands::Running;
-use crate::episodes::Episode;
+use crate::episodes::{Episode, Moment};
 use crate::fleet::{self, BACKUP_PERIOD, Fleet};
 use crate::ledger::{Ledger, Loss};
 use crate::story::{chance, now, pick};
@@ -32,6 +32,9 @@ pub struct Choices {
     /// Draw only this kind of cluster
     #[arg(long)]
     kind: Option<Kind>,
+    /// Begin with partitions of so many copies each
+    #[arg(long, value_delimiter = ',')]
+    copies: Vec<usize>,
     /// The most episodes in a storm
     #[arg(long, default_value_t = 4)]
     episodes: u32,
@@ -70,6 +73,16 @@ pub struct Storm {
     pub may_lack_lists: bool,
     /// Nodes run that a recovery has gone on without.
     pub has_ghosts: bool,
+    /// A restore or a recovery has begun, so ranges may be reconciled.
+    pub has_recovered: bool,
+    /// The partitions that are known to have backups.
+    pub backed_up_partitions: Vec<u32>,
+    pub moments: Vec<Moment>,
+    /// History expires within a storm, so a partition can retire.
+    pub has_short_history: bool,
+    /// An episode has left the cluster unfit for others.
+    pub is_over: bool,
+    pub shards: u32,
 }
 
 impl Storm {
@@ -83,18 +96,20 @@ impl Storm {
         let is_old =
             (chance(0.12) || !choices.only.is_empty()) && has_previous && may(Episode::Upgrade);
         let mut storm = Self::new(choices.kind.unwrap_or(kind), is_old, &choices.env);
-        storm.found();
-        tenants::start(&storm.board, storm.plain);
+        storm.found(&choices.copies);
+
         storm.settle();
         for _ in 0..fastrand::u32(1..=choices.episodes) {
             let mut fitting = Vec::from_iter(Episode::value_variants().iter().copied());
-            fitting.retain(|it| may(*it) && it.fits(&storm));
+            fitting.retain(|it| may(*it) && it.fits(&storm) && !storm.is_over);
             let Some(episode) = fastrand::choice(fitting) else { break };
             tell!("== {episode:?}");
             storm.keep_snapshots();
+            storm.note_moment();
             storm.stir();
             episode.play(&mut storm);
             storm.settle();
+            storm.audit_ranges();
         }
         storm.finish();
         tell!("commits kept, and lost: {:?}", storm.ledger.totals());
@@ -102,9 +117,10 @@ impl Storm {
     }
 
     fn new(kind: Kind, is_old: bool, env: &[String]) -> Self {
+        let has_short_history = chance(0.5);
         let flags = format!(
             "--cluster sim --insecure --memory 32MiB --history {}s --backup-to {} --backup-every {}s",
-            pick(&[40, 3600]),
+            if has_short_history { 40 } else { 3600 },
             fleet::path("backups"),
             BACKUP_PERIOD.as_secs()
         );
@@ -122,6 +138,12 @@ impl Storm {
             plain: None,
             may_lack_lists: true,
             has_ghosts: false,
+            has_recovered: false,
+            backed_up_partitions: Vec::new(),
+            moments: Vec::new(),
+            has_short_history,
+            is_over: false,
+            shards: pick(&[16, 16, 4096]),
         }
     }
 
@@ -170,13 +192,27 @@ impl Storm {
         self.roster.values().flatten().copied().collect()
     }
 
-    /// Turns machines off, or on again.
+    /// Turns machines off, or on again. Some are only suspended, and come back with their memory.
     pub fn power(&mut self, machines: &[Machine], is_on: bool) {
-        tell!("{} {}", fleet::addrs(machines), if is_on { "turned on" } else { "turned off" });
+        let keeps_memory = chance(0.4);
+        let how = if is_on {
+            "turned on"
+        } else if keeps_memory {
+            "suspended"
+        } else {
+            "turned off"
+        };
+        tell!("{} {how}", fleet::addrs(machines));
         machines.iter().for_each(|it| self.fleet.node(*it).is_off = !is_on);
         self.weather.recut(&self.fleet);
         for &machine in machines {
-            if is_on { self.fleet.start(machine) } else { self.fleet.kill(machine) }
+            let process = self.fleet.node(machine).process;
+            process.into_iter().for_each(|it| it.pause(!is_on));
+            match is_on {
+                true => self.fleet.start(machine),
+                false if keeps_memory => {}
+                false => self.fleet.kill(machine),
+            }
         }
     }
 

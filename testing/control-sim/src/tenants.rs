@@ -1,5 +1,6 @@
 //! The clients. Each tenant has a group, or a shard of a plain partition, and makes one request at a time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub struct Board {
     /// When each tenant's last answered read began, and its last saved commit.
     pub last_read: [Duration; COUNT],
     pub last_saved: [Duration; COUNT],
+    /// When the last commit that each partition has saved began.
+    pub saved_in: BTreeMap<u32, Duration>,
     pub last_errors: [String; COUNT],
     pub under_way: usize,
 }
@@ -56,6 +59,7 @@ struct Sent {
     number: u64,
     letter_to: Option<usize>,
     commit: Commit,
+    is_retry: bool,
 }
 
 pub fn group_name(tenant: usize) -> String {
@@ -151,7 +155,7 @@ impl Tenant {
             (1, None) => client.identity(name, 1).await.ok(),
             _ => None,
         };
-        self.send(Sent { number, letter_to, commit }).await;
+        self.send(Sent { number, letter_to, commit, is_retry: false }).await;
     }
 
     async fn send(&mut self, sent: Sent) {
@@ -159,14 +163,20 @@ impl Tenant {
         self.client().submit_located(sent.commit.clone(), |it, at| drop(done.send((it, at))));
         let (outcome, partition) = answer.await.expect("each commit ends");
         match &outcome {
-            Ok(_) => self.board.lock().last_saved[self.index] = began,
+            // A retry may only have been told of an earlier save.
+            Ok(_) if sent.is_retry => {}
+            Ok(_) => {
+                let mut board = self.board.lock();
+                board.last_saved[self.index] = began;
+                board.saved_in.extend(self.partition.or(partition).map(|it| (it, began)));
+            }
             Err(error) => self.note(error),
         }
         let is_unknown = matches!(outcome, Err(CommitError::Unknown(..)));
         let is_worth_asking = if is_unknown { chance(0.8) } else { outcome.is_ok() && chance(0.4) };
         self.record(began, partition, Kind::Commit(sent.number, sent.letter_to, outcome));
         if sent.commit.id.is_some() && is_worth_asking {
-            self.retries.push((now() + secs(1) + some_time(60.0), sent));
+            self.retries.push((now() + secs(1) + some_time(60.0), Sent { is_retry: true, ..sent }));
         }
     }
 

@@ -68,7 +68,8 @@ impl Weather {
     pub fn strike(&mut self, machine: Machine, fleet: &mut Fleet) {
         let is_spared =
             self.faults.len() >= AT_ONCE || self.faults.iter().any(|it| it.1 == machine);
-        let Some(process) = fleet.node(machine).process.filter(|_| !is_spared) else { return };
+        let node = fleet.node(machine);
+        let Some(process) = node.process.filter(|_| !is_spared && !node.is_off) else { return };
         let all = fleet.nodes.keys().copied().chain(CLIENTS).chain([DESK]);
         let others = Vec::from_iter(all.filter(|it| *it != machine));
         let fault = match fastrand::u32(..if self.has_wild_clocks { 11 } else { 8 }) {
@@ -121,7 +122,8 @@ impl Weather {
             match fault {
                 Fault::Down => fleet.start(machine),
                 Fault::Doomed | Fault::Paused => {
-                    fleet.node(machine).process.into_iter().for_each(|it| it.pause(false));
+                    let node = fleet.node(machine);
+                    node.process.into_iter().for_each(|it| it.pause(node.is_off));
                 }
                 Fault::CutFrom(_) => self.recut(fleet),
                 Fault::Slow => machine.delay(Duration::ZERO),

@@ -28,6 +28,8 @@ impl Storm {
         // The catalogue vouches only for what it has had time to note.
         self.settle();
         self.rest_a_little();
+        self.has_recovered = true;
+        self.moments.clear();
         let newer = Vec::from_iter(machines.iter().map(|it| self.fleet.snapshot(*it)));
         tell!("partition {partition} goes back to old disks");
         for &machine in &machines {

@@ -4,7 +4,7 @@ use shardroot_world::stage::Machine;
 
 use crate::commands::Job;
 use crate::fleet::addr;
-use crate::storm::{CATALOGUE, Storm};
+use crate::storm::{CATALOGUE, Kind, Storm};
 use crate::story::{chance, pick, some_time};
 
 impl Storm {
@@ -71,6 +71,16 @@ impl Storm {
         for machine in [self.roster.get(&CATALOGUE).cloned().unwrap_or_default(), rest].concat() {
             tell!("node {} is upgraded", machine.0);
             self.fleet.stop(machine);
+            let partition =
+                self.roster.range(..CATALOGUE).find(|it| it.1.len() > 1 && it.1.contains(&machine));
+            if let Some((&partition, _)) =
+                partition.filter(|_| self.kind == Kind::Pool && chance(0.4))
+            {
+                self.calm();
+                self.fleet.kill(machine);
+                self.erase_beside_a_gap(partition);
+                self.stir();
+            }
             self.fleet.node(machine).is_old = false;
             self.fleet.node(machine).snapshots.clear();
             self.fleet.start(machine);

@@ -7,16 +7,21 @@ use shardroot_world::stage::Machine;
 use crate::commands::Job;
 use crate::fleet::{CLIENTS, DESK, addrs};
 use crate::storm::{CATALOGUE, Kind, Storm};
-use crate::story::{chance, pick, secs, some_time};
+use crate::story::{chance, now, pick, secs, some_time};
 use crate::tenants::Orders;
 
 impl Storm {
     /// A survivor of `partition`, and the other two.
     fn draw_survivor(&mut self, partition: u32) -> (Machine, Vec<Machine>) {
         let mut lost = self.roster[&partition].clone();
-        let survivor = lost.swap_remove(fastrand::usize(..3));
+        // A leader that is cut off may have written what no other has.
+        let leader = self.status().leader(partition).filter(|_| chance(0.4));
+        let survivor = leader.filter(|it| lost.contains(it)).unwrap_or(pick(&lost));
+        lost.retain(|it| *it != survivor);
         if chance(0.6) {
             tell!("node {} falls behind", survivor.0);
+            self.split(vec![survivor, pick(&CLIENTS)], lost.clone());
+            self.pass(pick(&[secs(0), secs(7)]));
             self.split(vec![survivor], lost.clone());
             self.pass(some_time(8.0));
         }
@@ -24,7 +29,7 @@ impl Storm {
         (survivor, lost)
     }
 
-    fn split(&mut self, one: Vec<Machine>, other: Vec<Machine>) {
+    pub fn split(&mut self, one: Vec<Machine>, other: Vec<Machine>) {
         self.weather.split = [one, other];
         self.weather.recut(&self.fleet);
     }
@@ -32,7 +37,8 @@ impl Storm {
     /// Forces a recovery, and notes its loss.
     fn recover(&mut self, (partition, survivor): (u32, Machine), off: &[Machine], revives: bool) {
         let off = if off.is_empty() { String::new() } else { format!("--off {}", addrs(off)) };
-        let flags = format!("{off} {}", if chance(0.4) { "--one-copy" } else { "" });
+        let is_one_copy = chance(0.3);
+        let flags = format!("{off} {}", if is_one_copy { "--one-copy" } else { "" });
         // Its last entries may be ones that the others have replaced.
         let saved = self.status().seq_of(partition, survivor).unwrap_or(0);
         if let Some(seq) =
@@ -44,7 +50,30 @@ impl Storm {
                 Duration::ZERO,
                 revives,
             );
+            if !is_one_copy && !revives && chance(0.5) {
+                self.stay_on_one_copy(partition, survivor, &off);
+            }
         }
+    }
+
+    /// A sole survivor takes no commit, until the operator says that it may.
+    fn stay_on_one_copy(&mut self, partition: u32, survivor: Machine, off: &str) {
+        let since = now();
+        self.pass(secs(2) + some_time(10.0));
+        self.audit_silence(partition, since);
+        self.calm();
+        self.until(|storm| {
+            storm.confirm_where_asked();
+            storm.status().leader(partition).is_none().then(|| "its survivor does not lead".into())
+        });
+        self.force_recover(partition, &format!("{off} --one-copy --accept-data-loss"), survivor);
+        self.until(|storm| {
+            storm
+                .status()
+                .problems()
+                .find(|it| it.1.contains("has left one copy"))
+                .map(|it| it.1.into())
+        });
     }
 
     /// Gives a partition copies in place of those that are `lost`.
@@ -126,6 +155,7 @@ impl Storm {
         self.recover((partition, second[0]), &off, true);
         self.give_up(None, 0, Duration::ZERO, true);
         self.may_fork.push(partition);
+        self.moments.clear();
         self.refill(partition, &[&[first], &others[second.len()..]].concat());
         self.reconcile();
 
