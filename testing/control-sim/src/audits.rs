@@ -1,6 +1,6 @@
 //! Checks that an operator can make from outside, beside those of the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -13,9 +13,6 @@ use crate::fleet::{self, addr};
 use crate::storm::{Kind, Storm};
 use crate::story::{chance, secs};
 use crate::tenants::{self, Orders, group_name};
-
-/// Each group's keys.
-pub type Export = BTreeMap<String, BTreeSet<String>>;
 
 pub fn position(group: &str) -> Position {
     Position::of(group.as_bytes())
@@ -60,51 +57,46 @@ impl Storm {
         }
     }
 
-    /// Dumps each leader's directory, and takes each of `groups` from the copy with the highest tenure.
-    pub fn export(&mut self, groups: &[String]) -> Option<Export> {
-        let (status, mut best) = (self.status(), BTreeMap::new());
+    /// Dumps each leader's directory, and gives the keys of the copy of `group` that has the highest tenure.
+    pub fn export(&mut self, group: &str) -> Option<Vec<String>> {
+        let (status, mut copies) = (self.status(), Vec::new());
+        let own = format!("{:012x}", position(group).0);
+        let has_it = |span: &Value| (text(&span[0])..=text(&span[1])).contains(&&*own);
         for partition in self.partitions() {
             let leader = status.leader(partition)?;
             let line = format!("dump --dir {} --groups --sealed --within 5s", fleet::dir(leader));
             let lines = Some(self.command_on(leader, &line)).filter(|it| it.is_ok)?.lines;
-            for group in groups {
-                let own = format!("{:012x}", position(group).0);
-                let has_it = |span: &Value| (text(&span[0])..=text(&span[1])).contains(&&*own);
-                let covering = list(&lines[0]["tenures"]).iter();
-                let covering = covering.filter(|it| list(&it["positions"]).iter().any(has_it));
-                let keys = || lines.iter().filter(|it| it["group"] == **group);
-                let tenure = covering.chain(keys()).filter_map(|it| it["tenure"].as_u64()).max();
-                let keys = keys().filter(|it| it["tenure"].as_u64() == tenure);
-                let found =
-                    (tenure, BTreeSet::from_iter(keys.map(|it| text(&it["key"]).to_owned())));
-                best.entry(group.clone())
-                    .and_modify(|it| *it = found.clone().max(std::mem::take(it)))
-                    .or_insert(found);
-            }
+            let covering = list(&lines[0]["tenures"]).iter();
+            let covering = covering.filter(|it| list(&it["positions"]).iter().any(has_it));
+            let keys = || lines.iter().filter(|it| it["group"] == group);
+            let tenure = covering.chain(keys()).filter_map(|it| it["tenure"].as_u64()).max();
+            let keys = keys().filter(|it| it["tenure"].as_u64() == tenure);
+            copies.push((tenure, Vec::from_iter(keys.map(|it| text(&it["key"]).to_owned()))));
         }
-        Some(best.into_iter().map(|(group, (_, keys))| (group, keys)).collect())
+        Some(copies.into_iter().max()?.1)
     }
 
-    /// Dumps of senders that succeed, and then of their receivers, have every letter.
+    /// If the dump of a sender succeeds, later ones of its receivers have all its letters.
     pub fn audit_letters(&mut self) {
         let groups = Vec::from_iter((0..tenants::COUNT).map(group_name));
         self.order(Orders::Rest);
         self.judge();
-        let dump = |storm: &mut Self, by_directory| match by_directory {
-            true => storm.export(&groups),
-            false => groups
-                .iter()
-                .map(|it| Some((it.clone(), storm.dump(it, "--addr ALL --timeout 5s").ok()?)))
-                .collect(),
+        let status = self.status();
+        let mut dump_sender = |group: &String| match self
+            .home_of(group)
+            .and_then(|it| status.leader(it))
+        {
+            Some(leader) if chance(0.7) => self
+                .command_on(leader, &format!("dump --group {group} --dir {}", fleet::dir(leader)))
+                .keys(),
+            _ => self.dump(group, "--addr ALL --timeout 5s"),
         };
-        let by_directory = chance(0.6);
-        if let Some(senders) = dump(self, by_directory) {
-            let ask = |it: &String| self.dump(it, "--addr ALL --timeout 5s --without-letters").ok();
-            if let Some(receivers) = groups.iter().map(ask).collect::<Option<Vec<_>>>() {
-                let senders = Vec::from_iter(senders.into_values());
-                let missing = self.ledger.letter_missing_from(&senders, &receivers);
-                demand!(missing.is_none(), "dumps have succeeded, yet {}", missing.unwrap());
-            }
+        let senders = Vec::from_iter(groups.iter().map(|it| dump_sender(it).unwrap_or_default()));
+        let dump_receiver =
+            |it: &String| self.dump(it, "--addr ALL --timeout 5s --without-letters").ok();
+        if let Some(receivers) = groups.iter().map(dump_receiver).collect::<Option<Vec<_>>>() {
+            let missing = self.ledger.letter_missing_from(&senders, &receivers);
+            demand!(missing.is_none(), "dumps have succeeded, yet {}", missing.unwrap());
         }
         self.order(Orders::Write);
     }

@@ -7,7 +7,7 @@ use shardroot_client::{Commit, Group, Op};
 use crate::commands::Job;
 use crate::fleet;
 use crate::storm::Storm;
-use crate::story::{chance, pick, secs, some_time};
+use crate::story::{pick, secs, some_time};
 
 /// Text that does not compress, so a search of the files finds it.
 fn noise() -> String {
@@ -57,13 +57,8 @@ impl Storm {
         self.calm();
         if sent.iter().any(|it| it.is_err()) {
             return;
-        } else if let Some(left) =
-            self.export(std::slice::from_ref(&victim)).filter(|_| chance(0.9))
-        {
-            demand!(
-                left[&victim].is_empty(),
-                "dumps of the directories bring back an erased group"
-            );
+        } else if let Some(left) = self.export(&victim) {
+            demand!(left.is_empty(), "dumps of the directories bring back an erased group");
         }
 
         self.settle();

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use shardroot_world::stage::{Machine, State, Step};
 
-use crate::care::list;
 use crate::commands::Job;
 use crate::fleet::{self, DESK, ZONES, addr};
 use crate::storm::{CATALOGUE, Kind, Storm};
@@ -179,17 +178,28 @@ impl Storm {
         let Some(from) = self.home_of(&group) else { return };
         let to = self.partitions().into_iter().find(|it| *it != from).expect("two");
         self.order(Orders::Rest);
+        // No move then ends by itself.
         self.insist(Job::new("cluster auto --move-rate 1B --addr ANY"));
         let retire = format!("cluster retire --partition {from} --addr ALL");
 
         let running = self.launch_on(DESK, &retire);
-        for _ in 0..fastrand::u32(1..7) {
-            self.until(|storm| {
-                let is_moving = list(&storm.status().0["auto"]["moves"])
-                    .iter()
-                    .any(|it| it["automatic"] == true);
-                (!is_moving).then(|| "the retirement rests".into())
-            });
+        let await_move = |storm: &mut Self| {
+            let since = now();
+            while storm
+                .command(&format!("ranges --partition {to} --addr ALL"))
+                .lines
+                .iter()
+                .all(|it| it["state"] != "incoming")
+            {
+                demand!(
+                    now() - since < secs(30),
+                    "the retirement rests, though nothing is in its way"
+                );
+                storm.pass(secs(2));
+            }
+        };
+        for _ in 0..fastrand::u32(2..7) {
+            await_move(self);
             let line = format!("cluster move --group {group} --to {to} --timeout 1s --addr ALL");
             let own = self.launch_on(DESK, &line);
             self.pass(secs(1));
@@ -197,13 +207,7 @@ impl Storm {
             self.command(&format!("{line} --cancel"));
         }
         running.process.kill();
-        let since = now();
-        self.until(|storm| {
-            list(&storm.status().0["auto"]["moves"])
-                .is_empty()
-                .then(|| "the retirement rests".into())
-        });
-        demand!(now() - since < secs(30), "the retirement has rested for {:.0?}", now() - since);
+        await_move(self);
         self.insist(Job::new(format!("{retire} --cancel")));
         self.is_over = true;
     }

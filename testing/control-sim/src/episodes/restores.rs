@@ -83,45 +83,29 @@ impl Storm {
         self.power(&old, false);
         self.pass(some_time(10.0));
         let (new, seq) = self.seed(partition, from_any_backup);
-        let (lag, is_audited) = (some_time(0.4), self.kind == Kind::Pool && chance(0.5));
-        if is_audited {
+        // The letters that it has lost cannot come again while only the catalogue reaches both sides.
+        let is_apart = self.kind == Kind::Pool && chance(0.4);
+        if is_apart {
             self.order(Orders::Rest);
+            let others = self.roster.range(..CATALOGUE).flat_map(|it| it.1.clone());
+            let others = others.filter(|it| !old.contains(it)).collect();
+            self.split(others, new.clone());
         }
-        new.iter().for_each(|it| it.delay(lag));
         let accepted = self.create_again(partition, &new, &old);
         self.note_losses([(partition, seq)].into(), self.backed_up, &accepted);
         if from_any_backup {
             self.give_up(Some(partition), 0, Duration::ZERO, true);
             self.moments.clear();
         }
-        if is_audited {
-            self.audit_letters_cut_short(partition);
+        if is_apart {
+            self.calm();
+            self.command("cluster reconcile --timeout 10s --addr ALL");
+            self.audit_letters();
+            self.split(Vec::new(), Vec::new());
         }
-        new.iter().for_each(|it| it.delay(Duration::ZERO));
         if chance(0.4) {
             self.haunt(&old);
         }
-    }
-
-    /// As soon as a partition serves again, the letters that it has lost are kept from it.
-    fn audit_letters_cut_short(&mut self, partition: u32) {
-        self.calm();
-        let began = now();
-        while now() - began < secs(20)
-            && self
-                .command(&format!("ranges --partition {partition} --addr ALL"))
-                .lines
-                .iter()
-                .any(|it| it["stale"] == true)
-        {
-            self.pass(Duration::from_millis(100));
-        }
-        let own = self.roster[&partition].clone();
-        let others = self.partitions().into_iter().flat_map(|it| self.roster[&it].clone());
-        let others = others.filter(|it| !own.contains(it)).collect();
-        self.split(others, own);
-        self.audit_letters();
-        self.split(Vec::new(), Vec::new());
     }
 
     /// A partition is recreated twice, by commands that know nothing of each other.
