@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde_json::Value;
-use shardroot_client::{Client, Commit, Config, Outcome, Position, Positions};
+use shardroot_client::{Client, Commit, Config, Group, Outcome, Position, Positions};
 use shardroot_world::ROOT;
 
 use crate::care::{list, text};
@@ -81,6 +81,10 @@ impl Storm {
         let groups = Vec::from_iter((0..tenants::COUNT).map(group_name));
         self.order(Orders::Rest);
         self.judge();
+        // A directory is stale until a caller has had its last root.
+        self.commit_all(
+            groups.iter().map(|it| Commit::new().in_group(Group::new(it.clone()))).collect(),
+        );
         let status = self.status();
         let mut dump_sender = |group: &String| match self
             .home_of(group)

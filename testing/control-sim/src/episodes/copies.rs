@@ -117,11 +117,10 @@ impl Storm {
     pub fn move_large_values(&mut self) {
         self.settle();
         self.is_over = true;
-        let size = 6 << 20;
-        for lane in 0..12 {
+        for _ in 0..12 {
             let mut group = Group::new("large");
-            let lane = group.lane(lane.to_string());
-            let commit = Commit::new().put(lane, "k", vec![lane as u8; size]).in_group(group);
+            let lane = group.lane(fastrand::u32(..).to_string());
+            let commit = Commit::new().put(lane, "k", vec![0; 6 << 20]).in_group(group);
             self.until(|storm| {
                 storm.commit_all(vec![commit.clone()])[0].as_ref().err().map(ToString::to_string)
             });

@@ -84,7 +84,7 @@ impl Storm {
         self.pass(some_time(10.0));
         let (new, seq) = self.seed(partition, from_any_backup);
         // The letters that it has lost cannot come again while only the catalogue reaches both sides.
-        let is_apart = self.kind == Kind::Pool && chance(0.4);
+        let is_apart = self.kind == Kind::Pool && chance(0.5);
         if is_apart {
             self.order(Orders::Rest);
             let others = self.roster.range(..CATALOGUE).flat_map(|it| it.1.clone());
