@@ -24,6 +24,8 @@ pub struct Board {
     /// Addresses to start a client from. Some may be of nodes that have left.
     pub seeds: Vec<String>,
     pub orders: Orders,
+    /// They hardly pause until then, so that a fault meets commits on their way.
+    pub rush_until: Duration,
     /// Each tenant's events that the ledger has yet to take.
     pub events: [Vec<Event>; COUNT],
     /// When each tenant's last answered read began, and its last saved commit.
@@ -85,7 +87,8 @@ impl Tenant {
     async fn live(mut self) {
         let pace = pick(&[0.3, 1.0, 3.0]);
         loop {
-            sleep(some_time(pace)).await;
+            let is_rushed = now() < self.board.lock().rush_until;
+            sleep(some_time(if is_rushed { 0.4 } else { pace })).await;
             let orders = {
                 let mut board = self.board.lock();
                 board.under_way += 1;

@@ -15,15 +15,17 @@ impl Storm {
     fn draw_survivor(&mut self, partition: u32) -> (Machine, Vec<Machine>) {
         let mut lost = self.roster[&partition].clone();
         // A leader that is cut off may have written what no other has.
-        let leader = self.status().leader(partition).filter(|_| chance(0.4));
+        let leader = self.status().leader(partition).filter(|_| chance(0.6));
         let survivor = leader.filter(|it| lost.contains(it)).unwrap_or(pick(&lost));
         lost.retain(|it| *it != survivor);
-        if chance(0.6) {
+        if chance(0.7) {
+            self.board.lock().rush_until = now() + secs(18);
+            self.pass(secs(2));
             tell!("node {} falls behind", survivor.0);
             self.split(vec![survivor, pick(&CLIENTS)], lost.clone());
-            self.pass(pick(&[secs(0), secs(7)]));
+            self.pass(pick(&[secs(0), secs(7), secs(7)]));
             self.split(vec![survivor], lost.clone());
-            self.pass(some_time(8.0));
+            self.pass(secs(fastrand::u64(..10)));
         }
         lost.iter().for_each(|it| self.fleet.node(*it).may_exit = true);
         (survivor, lost)
@@ -90,7 +92,8 @@ impl Storm {
     }
 
     pub fn lose_two(&mut self) {
-        let partition = pick(&self.with_copies(3));
+        // The catalogue comes last, so the lesser of two draws spares it more often.
+        let partition = pick(&self.with_copies(3)).min(pick(&self.with_copies(3)));
         let (survivor, lost) = self.draw_survivor(partition);
         self.may_lack_lists |= partition == CATALOGUE;
         let has_lease = self.kind != Kind::Bare && partition != CATALOGUE;
