@@ -86,15 +86,16 @@ impl Storm {
             groups.iter().map(|it| Commit::new().in_group(Group::new(it.clone()))).collect(),
         );
         let status = self.status();
-        let mut dump_sender = |group: &String| match self
-            .home_of(group)
-            .and_then(|it| status.leader(it))
-        {
-            Some(leader) if chance(0.7) => self
-                .command_on(leader, &format!("dump --group {group} --dir {}", fleet::dir(leader)))
-                .keys(),
-            _ => self.dump(group, "--addr ALL --timeout 5s"),
-        };
+        let mut dump_sender =
+            |group: &String| match self.home_of(group).and_then(|it| status.leader(it)) {
+                Some(leader) if chance(0.7) => self
+                    .command_on(
+                        leader,
+                        &format!("dump --group {group} --allow-stale --dir {}", fleet::dir(leader)),
+                    )
+                    .keys(),
+                _ => self.dump(group, "--addr ALL --timeout 5s"),
+            };
         let senders = Vec::from_iter(groups.iter().map(|it| dump_sender(it).unwrap_or_default()));
         let dump_receiver =
             |it: &String| self.dump(it, "--addr ALL --timeout 5s --without-letters").ok();
