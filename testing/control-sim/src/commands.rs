@@ -40,7 +40,7 @@ pub struct Job<'a> {
     pub may_lose: bool,
     /// An error with any of these words ends the job too.
     pub ends_on: &'a [&'a str],
-    /// New nodes of a partition of three, whose disks may be lost before it ends.
+    /// Its new nodes, which faults should not spare.
     pub fresh: &'a [Machine],
     /// The node whose side to go on from, if it may ask for one.
     pub keep: Option<Machine>,
