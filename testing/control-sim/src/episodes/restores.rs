@@ -269,7 +269,9 @@ impl Storm {
             Vec::from_iter((0..tenants::COUNT).map(|it| storm.dump(&group_name(it), &flags).ok()))
         };
         let (before, stray) = (dump_all(self), pick(&self.partitions()));
-        let to = format!("{from}/partition-{}", pick(&[stray, 7]));
+        // A destination with no other place would simply be the copy's.
+        let is_swapped = self.partitions().len() > 1 && chance(0.5);
+        let to = format!("{from}/partition-{}", if is_swapped { stray } else { 7 });
         fleet::copy(format!("{own}/partition-{stray}").as_ref(), to.as_ref());
         let is_sound =
             dump_all(self).iter().zip(&before).all(|(now, before)| now.is_none() || now == before);
