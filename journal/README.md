@@ -210,6 +210,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 |---|---|
 | [limits](limits.md) | What no fix can prevent, and why |
 | [weaker-promises](weaker-promises.md) | Each place where the manual promised less than the brief or the design |
+| [control-from-a-seed](control-from-a-seed.md) | Running whole clusters of the real program from a seed, and the planted bugs that it finds. They are in [control-plants.patch](control-plants.patch) |
 | [blunted-tests](blunted-tests.md) | Tests that the fixes kept from failing, as the planted bugs showed |
 | [promises](promises.md) | Each promise against a record of requests under faults |
 | [last-audit](last-audit.md) | The same for 0.4.0, with groups, spares and all three clients |
