@@ -96,9 +96,9 @@ pub fn word_after<'a>(text: &'a str, before: &str) -> Option<&'a str> {
 impl Storm {
     pub fn launch_on(&mut self, machine: Machine, line: &str) -> Running {
         let mut seeds = self.members();
+        let [far, near] = &self.weather.split;
         seeds.retain(|it| {
-            !self.fleet.nodes[it].is_off
-                && !(self.weather.split[0].contains(it) && self.weather.split[1].contains(&DESK))
+            !(self.fleet.nodes[it].is_off || (far.contains(it) && near.contains(&DESK)))
         });
         fastrand::shuffle(&mut seeds);
         let line = line.replace("ALL", &fleet::addrs(&seeds));

@@ -1,6 +1,6 @@
 //! Storms of whole clusters: the real `shardroot`, as nodes and as commands, in a [`shardroot_world`].
 //!
-//! A storm founds a cluster, and takes it through a few [episodes](episodes), each of them a page of the
+//! A storm founds a cluster, and takes it through a few [episodes], each of them a page of the
 //! manual. Meanwhile tenants write and read, the weather brings faults, and commands are interrupted.
 //! It fails if the [ledger] finds a wrong answer, or if the manual's steps do not bring the cluster back.
 //!

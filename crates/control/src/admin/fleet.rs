@@ -247,7 +247,7 @@ impl Fleet {
     }
 
     /// Surveys a partition until `check` has its result. It gives up when no node has made
-    /// [progress](Seen::add) for as long as `patience` allows.
+    /// progress for as long as `patience` allows.
     pub async fn until<T>(
         &self,
         placement: &Placement,
