@@ -96,10 +96,12 @@ impl Sink for Chunks {
 
     async fn flush(&mut self) -> anyhow::Result<()> {
         let lines = std::mem::replace(&mut self.lines, self.room.buffer());
+        // The commits that they were made from are still held, and so is the next batch.
+        let behind = STREAM_WINDOW as usize + 2 * lines.as_ref().len();
         // The caller has gone if this fails, and the task is about to be aborted.
         let mut sent = pin!(self.sender.send(Ok(Bytes::from_owner(lines))));
         if timeout(BEHIND, &mut sent).await.is_err() {
-            let _sent_ahead = self.room.take(STREAM_WINDOW as usize)?;
+            let _held = self.room.take(behind)?;
             sent.await.ok();
         }
         Ok(())
