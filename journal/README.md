@@ -135,6 +135,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [surroundings](surroundings.md) | A log that cannot be written, and callers that say nothing |
 | [client](client.md) | Keeping commits in order and applying each once, through failovers |
 | [conveniences](conveniences.md) | Transactions, conflicts' fields, listings and a feed that keeps a copy |
+| [gateway](gateway.md) | HTTP for any language, within a bound on memory |
 | [idempotency-keys](idempotency-keys.md) | Retries through any gateway, and why a conflict is saved |
 | [python-client](python-client.md) | One logic for the blocking and the async client |
 | [typescript-client](typescript-client.md) | The same core for Node.js |
