@@ -155,6 +155,11 @@ export class Client {
     }
   }
 
+  /** Deletes this group's keys, and compacts every copy. It needs the admin role. */
+  erase(options?: Options): Promise<Receipt> {
+    return this.#send(() => ({ kind: "erase" }), options);
+  }
+
   /** An identity of your own for this group or partition, with `born`. Record it first. */
   identity(client: Data, number: Integer, options?: Options): Promise<Identity> {
     const fields = () => ({ client: data(client), number: u64(number, "number") });

@@ -10,7 +10,7 @@ use tonic::Code;
 use crate::fleet::check_name;
 use crate::route::{Backoff, Node};
 use crate::search::{Want, serves};
-use crate::{Client, Error, Group, Result, ShardId};
+use crate::{Client, Error, Group, Positions, Result, ShardId};
 
 /// How many times a purge goes round the copies that have changed, before it reports them.
 const PURGE_ROUNDS: usize = 4;
@@ -61,13 +61,33 @@ impl Client {
     /// fails does not stop the others. One that is added or reopened meanwhile is purged afterward,
     /// since it may have been filled from one that still had the values.
     pub async fn purge(&self, shard: Option<ShardId>) -> Result<Vec<(String, Report)>> {
-        self.purge_copies(shard, false).await
+        self.purge_copies(shard, None).await
     }
 
     /// A [`purge`](Self::purge) of all shards for the sake of one group, after a
-    /// [`release`](Self::release) of its letters. Other groups keep theirs.
-    pub async fn purge_drained(&self) -> Result<Vec<(String, Report)>> {
-        self.purge_copies(None, true).await
+    /// [`release`](Self::release) of its letters. Other groups keep theirs. It and its senders are at
+    /// `positions`.
+    pub async fn purge_drained(&self, positions: &Positions) -> Result<Vec<(String, Report)>> {
+        self.purge_copies(None, Some(positions)).await
+    }
+
+    /// What each replica would report for [`purge_drained`](Self::purge_drained), as far as it can tell
+    /// without ending any history.
+    pub async fn check_purge(&self, positions: &Positions) -> Result<Vec<(String, Report)>> {
+        let route = self.route();
+        let check = async |addr: &str| {
+            self.fence_of(addr).await?;
+            let (header, positions) = (route.header(), positions.to_string());
+            let request = pb::CompactRequest { header, positions, ..<_>::default() };
+            match route.fleet.rpc(addr)?.check_purge(request).await {
+                // Release 0.5.0 cannot tell.
+                Err(status) if status.code() == Code::Unimplemented => Ok(<_>::default()),
+                report => Ok(report.map_err(|it| route.failure(it).at(addr))?.into_inner()),
+            }
+        };
+        let members = self.members().await?;
+        let reports = join_all(members.iter().map(|addr| check(addr))).await;
+        Ok(members.into_iter().zip(reports).collect())
     }
 
     /// Waits a moment for the letters that this partition has from or to `group`, and says which are
@@ -107,7 +127,7 @@ impl Client {
     async fn purge_copies(
         &self,
         shard: Option<ShardId>,
-        spares_letters: bool,
+        of_group: Option<&Positions>,
     ) -> Result<Vec<(String, Report)>> {
         // A copy may later start on an old disk.
         let is_ordered = self.order_compaction(shard).await?;
@@ -139,7 +159,8 @@ impl Client {
                     header: None,
                     shard,
                     purge: true,
-                    spares_letters,
+                    spares_letters: of_group.is_some(),
+                    positions: of_group.map(Positions::to_string).unwrap_or_default(),
                     is_ordered,
                 };
                 let report = self.compact_copy(&addr, request).await;

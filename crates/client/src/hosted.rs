@@ -62,6 +62,8 @@ pub struct Pending(Unforked<Cancel>);
 enum Cancel {
     Commit(Arc<Caller>),
     Task(AbortHandle),
+    /// A task that commits.
+    Both(Arc<Caller>, AbortHandle),
 }
 
 /// A value that only the process that made it may use or drop. A forked child shares its parent's
@@ -131,6 +133,29 @@ impl Hosted {
         let done = contained(done);
         client.send(commit, Some(caller.clone()), |outcome, _| done(outcome));
         Pending(Unforked::new(Cancel::Commit(caller)))
+    }
+
+    /// As [`Client::erase`]. Once it is cancelled, it deletes no later commit's keys.
+    fn erase(
+        &self,
+        group: Group,
+        done: impl FnOnce(Result<Receipt, Fault>) + Send + 'static,
+    ) -> Pending {
+        let (client, host) = self.0.get();
+        let (caller, mut answering) =
+            (Caller::new(&host.departures), Answering(Some(Box::new(done))));
+        let (client, own) = (client.clone(), caller.clone());
+        let work = async move {
+            let (erasure, (saved, outcome)) =
+                (client.begin_erasure(&group).await?, oneshot::channel());
+            client.send(Commit::erasing(group), Some(own), |it, _| _ = saved.send(it));
+            let receipt = outcome.await.map_err(|_| Fault::Closed)??;
+            erasure.finish().await?;
+            Ok(receipt)
+        };
+        let task =
+            self.client().route().fleet.runtime.spawn(async move { answering.answer(work.await) });
+        Pending(Unforked::new(Cancel::Both(caller, task.abort_handle())))
     }
 
     /// Runs a request that is no commit, of `group` or else of the client's partition.
@@ -208,6 +233,10 @@ impl Pending {
             _ if self.0.is_inherited() => {}
             Cancel::Commit(caller) => caller.leave(),
             Cancel::Task(task) => task.abort(),
+            Cancel::Both(caller, task) => {
+                caller.leave();
+                task.abort();
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ mod compact;
 mod complaint;
 mod crowd;
 mod entries;
+mod erase;
 mod error;
 mod feed_lines;
 mod fleet;
@@ -54,6 +55,7 @@ pub use shardroot_types::{Conflict, Piece, Place};
 pub use shardroot_wire::{Tls, TlsFiles, pb};
 
 pub use client::Client;
+pub use erase::{Erasure, Tour};
 pub use error::{Error, Result};
 pub use groups::{
     GroupDump, GroupReader, GroupWatch, LaneEntries, Location, Mirror, Update, Updates,

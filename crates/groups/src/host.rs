@@ -179,11 +179,13 @@ impl Host {
         Survey::of(site, &store.read(&[Read::Scan(Survey::scan())])?)
     }
 
-    /// What keeps values in `store` that their groups may have deleted elsewhere. Ask before a purge.
-    pub fn holders(store: &Store) -> shardroot_store::Result<Vec<String>> {
+    /// What keeps values in `store` that the groups at `positions` may have deleted elsewhere. Ask before
+    /// a purge.
+    pub fn holders(store: &Store, positions: &Positions) -> shardroot_store::Result<Vec<String>> {
         let survey = Self::survey(store)?;
         let idle = survey.parts.iter().map(|it| &it.value).filter(|part| !survey.serves(part));
         Ok(idle
+            .filter(|it| it.positions.overlaps(positions))
             .map(|it| format!("move: it has a copy of {} that does not serve", it.positions))
             .collect())
     }

@@ -139,6 +139,10 @@ impl Core {
         self.ask(pending, |_| Query::Names(prefix.0, cursor.0));
     }
 
+    fn erase(&self, pending: &Pending) {
+        pending.send(&self.hosted, self.places(), Request::Erase);
+    }
+
     fn get(&self, pending: &Pending, place: requests::Where, key: requests::Data) {
         self.ask(pending, |places| Query::Get(places.number(place.0), key.0));
     }

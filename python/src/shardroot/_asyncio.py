@@ -67,6 +67,10 @@ class AsyncClient(Handle):
                     run.receipt = receipt
                     return result
 
+    async def erase(self) -> Receipt:
+        """See `Client.erase`."""
+        return await self._run(Core.erase)
+
     async def identity(self, client: Data, number: int) -> Identity:
         """See `Client.identity`."""
         return await self._run(Core.identity, encode(client), unsigned(number, "number", 64))

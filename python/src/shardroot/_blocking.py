@@ -73,6 +73,10 @@ class Client(Handle):
                     run.receipt = receipt
                     return result
 
+    def erase(self) -> Receipt:
+        """Deletes this group's keys, and compacts every copy. It needs the admin role."""
+        return self._run(Core.erase)
+
     def identity(self, client: Data, number: int) -> Identity:
         """An identity of your own for this group or partition, with `born`. Record it first."""
         return self._run(Core.identity, encode(client), unsigned(number, "number", 64))
@@ -198,7 +202,7 @@ class Client(Handle):
                 return _green.wait_for(library, send)
             except _green.Forked:
                 # A read may be sent again, by the child's own client.
-                if request is Core.commit or request is Core.conclude:
+                if request in (Core.commit, Core.conclude, Core.erase):
                     raise
         pending: Pending[T] = Pending()
         with pending:

@@ -49,6 +49,7 @@ pub enum Asked {
         client: Data,
         number: Exact,
     },
+    Erase,
     Info,
     Partitions,
 }
@@ -155,6 +156,7 @@ pub fn request(asked: Asked, places: &mut Places) -> Request {
         }
         Asked::SeqOlderThan { micros } => Request::SeqOlderThan(span(micros)),
         Asked::Identity { client, number } => Request::Identity(client.0, number.0),
+        Asked::Erase => Request::Erase,
         Asked::Info => Request::Leader,
         Asked::Partitions => Request::Partitions,
     }

@@ -1,25 +1,24 @@
 //! `shardroot compact`
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use futures_util::future::try_join_all;
 use serde::Serialize;
-use shardroot_client::pb::{CompactResponse, RangeState};
-use shardroot_client::{Client, Config};
+use shardroot_client::pb::CompactResponse;
+use shardroot_client::{Client, Config, Tour};
 use shardroot_groups::{Host, Position, Positions};
 use shardroot_store::{Commit, Compacted, Group, Seq, ShardId, Store};
 
-use crate::args::Remote;
-use crate::groups::letters::{drain, release};
 use crate::output::Output;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
 
 const POLL: Duration = Duration::from_millis(250);
+const STILL_HELD: &str = "deleted values are still held: end what is named, and purge again";
 
 #[derive(clap::Args)]
 #[command(mut_arg("create", |create| create.hide(true)))]
@@ -55,90 +54,96 @@ struct Line {
     held_by: Vec<String>,
 }
 
-/// Where a group's values may lie.
-struct Tour {
-    /// Partitions, each with one of its shards or all.
-    visits: BTreeSet<(u32, Option<ShardId>)>,
-    /// A move's target is among them, which may have copied a key and not yet its delete.
-    is_early: bool,
+/// What keeps a purge from beginning.
+#[derive(Serialize)]
+struct Obstacle {
+    addr: String,
+    held_by: Vec<String>,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(name) = args.group {
         let remote = &args.writer.target.remote;
         let client = runtime::block_on(remote.connect())?;
-        let named = Group::new(name.into_vec());
-        return runtime::block_on(async {
-            client.group(named.clone()).locate().await?;
-            drain(&client, &named, remote).await?;
-            let senders = release(&client, &named, false).await?;
-            group(&client, (&named, &senders), args.purge, remote, out).await
-        });
+        let patience = remote.timeout.map_or(Config::default().timeout, |span| span.0);
+        let purges = args.purge.then_some(patience);
+        return runtime::block_on(group(&client, &Group::new(name.into_vec()), purges, out));
     }
     let lines = args.writer.with(|writer| match writer {
         Writer::Store(store, _) => Ok(vec![of_store(store, args.shard, args.purge)?]),
         Writer::Client { client, .. } => {
-            runtime::block_on(of_copies(client, args.shard, args.purge, false))
+            runtime::block_on(of_copies(client, args.shard, args.purge, None))
         }
     })?;
     end(args.purge, print(&lines, out.in_partition(args.writer.target.partition()))?)
 }
 
-/// Compacts the shards that serve `group`, and those of its `senders`' outboxes. A purge takes the whole
-/// pool, since nothing records which partitions once had a copy.
-pub async fn group(
+/// Compacts where the values of `group` may lie. One that `purges` has that much patience.
+async fn group(
     client: &Client,
-    (group, senders): (&Group, &Positions),
-    purges: bool,
-    remote: &Remote,
+    group: &Group,
+    purges: Option<Duration>,
     out: Output,
 ) -> Result<()> {
-    let deadline = Instant::now() + remote.timeout.map_or(Config::default().timeout, |span| span.0);
-    let Tour { visits, is_early } = loop {
-        let tour = Tour::plan(client, (group, senders), purges).await?;
-        if !tour.is_early || Instant::now() >= deadline {
-            break tour;
+    client.group(group.clone()).locate().await?;
+    client.await_letters(group).await?;
+    let spinner = progress::spinner("waiting until its letters are backed up");
+    let mut positions = client.release_letters(group, false).await?;
+    drop(spinner);
+    let tour = client.tour(group, &positions, purges.is_some()).await?;
+    let own = Position::of(&group.name).0;
+    positions.add(&std::iter::once(own..own + 1).collect());
+    if let Some(patience) = purges {
+        check_purge(client, (&tour, &positions), patience, out).await?;
+    }
+    let mut held_by = Vec::new();
+    for &(partition, shard) in &tour.visits {
+        let lines =
+            of_copies(&client.partition(partition), shard, purges.is_some(), Some(&positions))
+                .await?;
+        print(&lines, out.in_partition(Some(partition)))?;
+        held_by.extend(lines.into_iter().flat_map(|it| it.held_by));
+    }
+    end(purges.is_some(), held_by.is_empty())?;
+    Ok(tour.check(held_by.iter())?)
+}
+
+/// Fails if any copy can tell that its purge would, since the others' would end feeds for nothing.
+async fn check_purge(
+    client: &Client,
+    (tour, positions): (&Tour, &Positions),
+    patience: Duration,
+    out: Output,
+) -> Result<()> {
+    let (_spinner, began) = (progress::spinner("checking that it can purge"), Instant::now());
+    let found = loop {
+        let checks = tour.visits.iter().map(async |&(partition, _)| {
+            let reports = client.partition(partition).check_purge(positions).await?;
+            let obstacles = reports.into_iter().map(move |(addr, report)| {
+                let why = |error| vec![format!("copy: it cannot be purged: {error}")];
+                (partition, Obstacle { addr, held_by: report.map_or_else(why, |it| it.held_by) })
+            });
+            anyhow::Ok(obstacles.filter(|it| !it.1.held_by.is_empty()))
+        });
+        let found = Vec::from_iter(try_join_all(checks).await?.into_iter().flatten());
+        // What a move has read goes in seconds.
+        let will_pass =
+            found.iter().flat_map(|it| &it.1.held_by).all(|it| it.starts_with("history:"));
+        if found.is_empty() || !will_pass || began.elapsed() >= patience {
+            break found;
         }
         tokio::time::sleep(POLL).await;
     };
-    let (mut is_done, mut is_missed) = (true, false);
-    for (partition, shard) in visits {
-        let lines = of_copies(&client.partition(partition), shard, purges, true).await?;
-        is_done &= print(&lines, out.in_partition(Some(partition)))?;
-        is_missed |= lines.iter().flat_map(|it| &it.held_by).any(|it| it.starts_with("copy:"));
+    for (partition, it) in &found {
+        out.in_partition(Some(*partition))
+            .line_as(it, || format!("{}:{}", it.addr, list(&it.held_by)))?;
     }
-    end(purges, is_done)?;
-    // All else lets go by itself. Only a partition that is being upgraded from 0.5.0 has such a copy.
-    ensure!(!is_missed, "a copy was not compacted, and keeps the values: bring it back first");
-    ensure!(!is_early, "a move's target may keep the values: let it end, or cancel it, first");
+    ensure!(found.is_empty(), "{STILL_HELD}. No history was ended");
     Ok(())
 }
 
-impl Tour {
-    async fn plan(
-        client: &Client,
-        (group, senders): (&Group, &Positions),
-        purges: bool,
-    ) -> Result<Self> {
-        let (position, mut visits, mut is_early) =
-            (Position::of(&group.name), BTreeSet::new(), false);
-        for partition in client.map().await?.created() {
-            let list = client.partition(partition).ranges(false).await?;
-            if purges {
-                visits.extend((!list.plain).then_some((partition, None)));
-                continue;
-            }
-            for range in list.ranges {
-                let positions: Positions = range.positions.parse().map_err(anyhow::Error::msg)?;
-                // Outboxes lie in a copy's first shard.
-                let first = u32::from(positions.overlaps(senders));
-                let shards = if positions.contains(position) { range.shards } else { first };
-                is_early |= shards > 0 && range.state() == RangeState::Incoming;
-                visits.extend((0..shards).map(|it| (partition, Some(range.first_shard + it))));
-            }
-        }
-        Ok(Self { visits, is_early })
-    }
+pub fn list<'a>(held_by: impl IntoIterator<Item = &'a String>) -> String {
+    held_by.into_iter().map(|it| format!("\n  still held: {it}")).collect()
 }
 
 /// It says whether nothing is still held.
@@ -149,7 +154,7 @@ fn print(lines: &[Line], out: Output) -> Result<bool> {
 
 fn end(purges: bool, is_done: bool) -> Result<()> {
     if purges {
-        ensure!(is_done, "deleted values are still held: end what is named, and purge again");
+        ensure!(is_done, STILL_HELD);
         tracing::info!("backups keep deleted values: make a new one, and prune those before it");
     }
     Ok(())
@@ -160,8 +165,10 @@ fn of_store(store: &Store, shard: Option<ShardId>, purges: bool) -> Result<Line>
     // Only a commit gives a root to print. Observers then go on to it, and lose nothing that they read.
     let receipt = store.commit(Commit::new())?;
     let (seq, root) = (receipt.root_seq, receipt.root.to_string());
-    let (compact, copies) =
-        (if purges { Store::purge } else { Store::compact }, Host::holders(store)?);
+    let (compact, copies) = (
+        if purges { Store::purge } else { Store::compact },
+        Host::holders(store, &Positions::all())?,
+    );
     let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } = compact(store, shard)?;
     held_by.extend(copies);
     if Host::keeps_letters(store)? {
@@ -174,7 +181,7 @@ async fn of_copies(
     client: &Client,
     shard: Option<ShardId>,
     purges: bool,
-    is_drained: bool,
+    of_group: Option<&Positions>,
 ) -> Result<Vec<Line>> {
     let _spinner = progress::spinner("compacting");
     let receipt = client.commit(Commit::new()).await?;
@@ -189,9 +196,10 @@ async fn of_copies(
         held_by: vec![format!("copy: it was not purged: {error}")],
         ..CompactResponse::default()
     };
-    let reports =
-        if is_drained { client.purge_drained().await } else { client.purge(shard).await }?
-            .into_iter();
+    let reports = match of_group {
+        Some(positions) => client.purge_drained(positions).await?.into_iter(),
+        None => client.purge(shard).await?.into_iter(),
+    };
     Ok(reports.map(|(addr, report)| line((addr, report.unwrap_or_else(unpurged)))).collect())
 }
 
@@ -199,7 +207,7 @@ impl Line {
     fn describe(&self) -> String {
         let addr = self.addr.as_ref().map(|addr| format!("{addr}: ")).unwrap_or_default();
         let (before, after) = (ByteSize(self.bytes_before), ByteSize(self.bytes_after));
-        let held: String = self.held_by.iter().map(|it| format!("\n  still held: {it}")).collect();
+        let held = list(&self.held_by);
         let (shards, Self { seq, root, .. }) = (self.shards, self);
         format!(
             "{addr}compacted {shards} shards from {before} to {after} at seq {seq}, root {root}{held}"

@@ -1,19 +1,18 @@
 //! `shardroot erase`
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Serialize;
 use shardroot_store::{Commit, Group};
 
-use super::compact;
 use crate::args::Remote;
-use crate::groups::letters::{NotUpgraded, drain, release};
 use crate::json::{Failure, ResultLine};
 use crate::output::Output;
-use crate::runtime;
 use crate::task::Task;
+use crate::{progress, runtime};
 
 #[derive(clap::Args)]
 #[command(mut_arg("addr", |addr| addr.required(true)))]
@@ -34,31 +33,39 @@ struct Line {
     found: Option<bool>,
 }
 
+/// What the compactions came to.
+#[derive(Serialize)]
+struct Compacted {
+    copies: usize,
+    /// The kinds of all that still has the values, and each copy that is away.
+    held_by: BTreeSet<String>,
+}
+
 pub fn run(args: Args, out: Output) -> Result<()> {
     let group = Group::new(args.group.into_vec());
     runtime::block_on(async {
         let client = args.remote.connect().await?;
         Task::AllKeys(Some(&group)).begin(&client);
-        client.group(group.clone()).locate().await?;
-        let drained = match drain(&client, &group, &args.remote).await {
-            Err(error) if error.is::<NotUpgraded>() => return Err(error),
-            // The keys go all the same, since that may be what makes room for the letters.
-            drained => drained,
-        };
+        let erasure = client.begin_erasure(&group).await?;
         let receipt = client.commit(Commit::erasing(group.clone())).await.map_err(Failure::from)?;
-        let found = drained.as_ref().ok().copied().flatten();
+        let found = erasure.has_keys();
         out.line(&Line { saved: ResultLine::Saved(receipt, <_>::default()), found })?;
         // It is no failure, since the same is true of a rerun, and of a group that is to be restored.
         if found == Some(false) {
             tracing::warn!("group \"{}\" had no key: check its name", group.name.escape_ascii());
         }
-        drained.context("its keys are deleted, but more may arrive: run `erase` again")?;
-        let compacted = async {
-            let senders = release(&client, &group, true).await?;
-            compact::group(&client, (&group, &senders), false, &args.remote, out).await
+        let spinner = progress::spinner("compacting");
+        let reports = erasure.finish().await?;
+        drop(spinner);
+        let brief = |why: &String| match why.split_once(':') {
+            Some((kind, _)) if kind != "away" => kind.into(),
+            _ => why.clone(),
         };
-        compacted
-            .await
-            .context("its keys are deleted, but not yet gone from disk: run `compact --group`")
+        let line = Compacted {
+            copies: BTreeSet::from_iter(reports.iter().map(|it| &it.0)).len(),
+            held_by: reports.iter().flat_map(|it| &it.1.held_by).map(brief).collect(),
+        };
+        let held = super::compact::list(&line.held_by);
+        out.line_as(&line, || format!("compacted on {} copies{held}", line.copies))
     })
 }

@@ -1,7 +1,6 @@
 //! What the commands do for a group.
 
 pub mod dump;
-pub mod letters;
 pub mod load;
 mod load_timers;
 mod saved;

@@ -27,6 +27,7 @@ pub enum Request {
     /// The end of one try of a transaction: its commit, its reads, and the time since the first try.
     /// If its body has failed, send an empty commit, and let that failure stand unless told to go again.
     Conclude(Commit, Vec<Seen>, Duration),
+    Erase,
     Query(Query),
     /// A date in microseconds, and the time by the caller's clock, which a program may have replaced.
     SeqAt(u64, SystemTime),
@@ -107,6 +108,14 @@ impl Hosted {
                 let referee = Referee::guard(&client, &mut commit, seen, spent);
                 self.save((commit, group), Some(referee), done)
             }
+            (Request::Erase, Some(group)) => {
+                self.erase(group, |it| done(it.map(|it| Reply::Receipt(it, Some(Vec::new())))))
+            }
+            (Request::Erase, None) => self.run(
+                whose,
+                async { Err(Error::Invalid("only a group can be erased".into())) },
+                done,
+            ),
             (Request::Query(query), group) => {
                 self.read(whose, move |client| ask(client, group.clone(), query.clone()), done)
             }

@@ -68,7 +68,7 @@ async fn purge_if_retired(shared: &Arc<Shared>, seat: &Seat) {
     let Some(store) = shared.view.borrow().store.clone().filter(|_| is_retired) else { return };
     let is_empty = |store: &Store| -> Result<bool> {
         Ok(groups::Host::served_shards(store)?.is_empty()
-            && groups::Host::holders(store)?.is_empty())
+            && groups::Host::holders(store, &groups::Positions::all())?.is_empty())
     };
     let purge = blocking(move || match is_empty(&store)? {
         true => store.purge(None).map(|it| it.held_by.join("; ")),

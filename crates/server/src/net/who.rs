@@ -22,7 +22,7 @@ const AUDIT: &str = "audit";
 const RANGE_DELETES: u32 = 100;
 const NAMED_LANES: usize = 8;
 /// An operator's calls that change nothing.
-const LOOKS: [&str; 5] = ["Describe", "Letters", "Oversee", "Relay", "Top"];
+const LOOKS: [&str; 6] = ["CheckPurge", "Describe", "Letters", "Oversee", "Relay", "Top"];
 /// Those whose handlers log their arguments. Any other is logged by its name.
 const LOGS_ITSELF: [&str; 14] = [
     "ChangeSpares",

@@ -160,6 +160,14 @@ impl store_server::Store for Rpc {
         Ok(Response::new(pb::CompactionOrder { is_logged }))
     }
 
+    async fn check_purge(
+        &self,
+        request: Request<pb::CompactRequest>,
+    ) -> Result<Response<pb::CompactResponse>> {
+        let held_by = self.0.check_purge(request.into_inner()).await?;
+        Ok(Response::new(pb::CompactResponse { held_by, ..<_>::default() }))
+    }
+
     async fn compact(
         &self,
         request: Request<pb::CompactRequest>,

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use super::Reclaimer;
-use crate::Result;
 use crate::format::Dir;
+use crate::{Result, Seq};
 
 /// While one exists, no expired segment is reused.
 pub(crate) struct Purging<'a>(&'a Reclaimer);
@@ -58,8 +58,26 @@ impl Reclaimer {
         let files = &self.shared.files;
         [Dir::Commits, Dir::Logs, Dir::Tables].into_iter().try_for_each(|it| files.sync_dir(it))?;
 
-        let segments = self.shared.segments.within(0..segment).len();
-        let staged = files.list(Dir::Staging)?.len();
+        self.holders(pins, self.shared.segments.within(0..segment).len())
+    }
+
+    /// Has the next checkpoint write a manifest, so that all present readers have an earlier one.
+    pub fn renew_manifest(&self) {
+        self.shared.ledger.lock().version += 1;
+    }
+
+    /// What would keep something from a purge that began with manifest `generation`. It ends no history.
+    pub fn obstacles(self: &Arc<Self>, generation: u64) -> Result<Vec<String>> {
+        self.try_reclaim(false)?;
+        let retained = self.retained.lock();
+        let earlier = retained.manifests.range(..generation);
+        let pins = earlier.filter(|it| Some(*it.0) != retained.own_pin.held()).count();
+        drop(retained);
+        self.holders(pins, usize::from(self.read_by_movers() < Seq::MAX))
+    }
+
+    fn holders(&self, pins: usize, segments: usize) -> Result<Vec<String>> {
+        let staged = self.shared.files.list(Dir::Staging)?.len();
         let holders = [
             (pins, "readers: pinned snapshots, such as a dump's or a backup's, until they finish"),
             (segments, "history: segments of the commit log that are still in use"),

@@ -234,6 +234,22 @@ impl Store {
         Ok(Compacted { held_by, ..compacted })
     }
 
+    /// What would be in the `held_by` of a [`purge`](Self::purge) that began now, as far as that can be
+    /// told without one. It ends no history.
+    pub fn check_purge(&self) -> Result<Vec<String>> {
+        let core = &self.core;
+        let _purging = core.reclaimer.begin_purge();
+        let open = || core.reclaimer.enter().ok_or_else(Error::closed);
+        open()?.renew_manifest();
+        self.checkpoint()?;
+        let (generation, mut held_by) = (core.published().manifest.generation, Vec::new());
+        core.poll(PIN_WAIT, PIN_POLL, || {
+            held_by = open()?.obstacles(generation)?;
+            Ok(held_by.is_empty())
+        })?;
+        Ok(held_by)
+    }
+
     /// Narrows each loaded range of `only`, or of all shards, to the keys that it still has.
     fn forget_deleted_loads(&self, only: Option<ShardId>) -> Result<()> {
         let (core, maintenance) = (&self.core, &self.core.maintenance);
