@@ -163,7 +163,7 @@ pub enum Op {
     Backdate { of_shard: ShardId, first: Bytes, last: Bytes, age: Duration },
     /// Removes `key` once `after` has passed, whatever is written to it meanwhile. If it
     /// `is_appended`, `key` is the prefix of one of the commit's appends, and stands for the key
-    /// that this gets. Only a group has such [timers](crate::timers).
+    /// that this gets. Only a group has such [timers].
     DeleteAfter { shard: ShardId, key: Bytes, is_appended: bool, after: Duration },
     /// A put whose `blanks` the store fills in. They are in order, with those of the key first.
     /// `skip_unchanged` never drops it.
