@@ -29,6 +29,13 @@ An expiry depends on each of its timers being present, since an erasure or an ea
 
 One timer for each key costs more bytes than one for each commit, but it keeps every operation's place in its commit, which errors and appended keys name.
 
+## Cost
+
+[The figures](../docs/performance.md#timers) miss two targets. At 80% of the rate the tail is longer than without timers, and a flood has seconds with a p99 far over 20 ms.
+Those came 5 and 10 to 12 s into each flood, as flushes would, but no run traced them. A flood in one group ends at 256 timers a round trip, so a million take more than 25 s.
+Those who use no timers were not shown to pay under 1%: three runs at 2,000 commits a second on a busy machine gave the leader 265, 279 and 292 µs a commit before, and 282, 283 and 289 after.
+Expiries have no priority over callers' commits, so an overload makes them late, and reads then wait for them. Giving them a way past the queue is the next step.
+
 ## Levels
 
 A commit that needs a higher level than its cluster's is refused as a flaw of its identity. So a retry of one that was saved still gets its receipt.
@@ -36,6 +43,11 @@ A commit that needs a higher level than its cluster's is refused as a flaw of it
 ## Ages in a group
 
 A load's ages are keys of the group too, `!bBIRTH-SEQ`, on the same clock. They name the spans of one commit's puts, so a key that is written again has its new version's age.
+
+## Erasure
+
+`Client::erase` has the steps that the command had, so the bindings get them. A group's purge first calls `CheckPurge` on every copy. That is a forecast: a reader that begins after it still fails the purge.
+`erase --status` is not built. Nothing records when a group was erased or which partitions once had it, and a reused segment or a backup's pack can outlast its history.
 
 ## A quiet partition
 

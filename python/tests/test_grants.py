@@ -48,6 +48,18 @@ def pool(tmp_path_factory):
         yield SimpleNamespace(addr=addrs[0], plain=addrs[1], files=files)
 
 
+def test_a_caller_who_is_no_admin_erases_nothing(pool):
+    flags = map("--tls-{}={}".format, ["ca", "cert", "key"], pool.files("write"))
+    with Client(pool.addr, tls=Tls(*pool.files("write"))) as client:
+        group = client.group("kept")
+        group.commit(Commit().put("c", "k", "stays"))
+        with pytest.raises(Denied):
+            group.erase()
+        with pytest.raises(RuntimeError, match="admin"):
+            run(SHARDROOT, "erase", "--addr", pool.addr, "--group", "kept", *flags)
+        assert group.get("c", "k")
+
+
 def requests_of(name):
     """For each call that takes a group, a request of the one with this name."""
     group = None if name is None else {"name": name}

@@ -273,6 +273,9 @@ test("timers delete their keys, and a feed names those", async (t) => {
     break;
   }
   assert.deepEqual(texts(await acme.scan({ lane: "c" })), []);
+  await acme.commit(new Commit().put("c", "k", "", { expireAfterMs: 3_600_000 }));
+  await acme.erase();
+  assert.equal(await acme.get("c", "k"), null);
 });
 
 test("transactions, conflicts, appended keys, whole scans, listings and mirrors", async (t) => {

@@ -275,17 +275,27 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
 }
 
 impl Load {
-    async fn save(&mut self, part: Part) -> Result<()> {
-        let mut tries = 0;
+    async fn save(&mut self, mut part: Part) -> Result<()> {
+        let (mut tries, had_age) = (0, !part.age.is_zero());
         let (receipt, counts) = loop {
             let (commit, counts) = self.commit_of(&part).await?;
             tries += 1;
             match self.client.commit(commit).await.map_err(Failure::from) {
                 // A timer of an earlier run may have deleted a key just then.
                 Err(failure) if failure.error == "conflict" && tries < TRIES => {}
+                // A restore must work in the midst of an upgrade too, and no key goes early for this.
+                Err(failure) if failure.error == "invalid" && !part.age.is_zero() => {
+                    part.age = Duration::ZERO;
+                }
                 saved => break (saved.context("the load is incomplete: run it again")?, counts),
             }
         };
+        if had_age && part.age.is_zero() {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!("the keys count as new: load them again once the upgrade has ended");
+            });
+        }
         part.keys.keys().for_each(|name| self.timers.end(name));
         let all = &mut self.summary;
         all.loaded += counts.loaded;
