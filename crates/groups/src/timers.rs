@@ -1,4 +1,4 @@
-//! A group's [timers](shardroot_types::timers). These always hold:
+//! A group's [timers]. These always hold:
 //!
 //! 1. A key never goes early. Time is lost while no copy runs, and while its range is sealed.
 //! 2. By the partition's clock, no linearizable read that begins 100 ms after the deadline shows it.

@@ -1,4 +1,4 @@
-//! Keeps the [`Agenda`], and on a leader finds the commits that carry out what is due.
+//! The [`Timekeeper`].
 //!
 //! It learns of timers in two ways: it searches each deed once, and the store tells it of all that are
 //! set from then on. It keeps nothing that cannot be read again.
@@ -28,7 +28,7 @@ const SEEKS: usize = 512;
 /// A follower looks at a queue so many microseconds after it fell due, when its leader should be done.
 const FOLLOWERS_WAIT: u64 = 45_000;
 
-/// See the [module](self).
+/// Keeps the [`Agenda`], and on a leader finds the commits that carry out what is due.
 pub struct Timekeeper {
     agenda: Arc<Agenda>,
     /// See [`Store::opening`].
