@@ -18,6 +18,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// The most threads for callers. Each has three descriptors, so a low limit on those allows fewer.
 const MOST_DESKS: usize = 8;
 const CONNECTIONS_PER_DESK: usize = 64;
+const DESK: &str = "callers";
 
 /// A runtime sized for a node, whose store and whose callers have threads of their own.
 pub fn runtime() -> io::Result<Runtime> {
@@ -45,9 +46,25 @@ fn build(name: &str, workers: usize) -> io::Result<Runtime> {
         .build()
 }
 
+/// Its tasks run in the order that they were woken. A runtime with workers runs the last one first,
+/// and so writes each single call's answer to the socket by itself.
+fn start_desk() -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread()
+        .thread_name("callers-wait")
+        .on_thread_start(|| Urgency::Usual.apply())
+        .enable_all()
+        .build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name(DESK.into()).spawn(move || {
+        Urgency::Prompt.apply();
+        runtime.block_on(std::future::pending::<()>());
+    })?;
+    Ok(handle)
+}
+
 /// A thread for callers' connections.
 struct Desk {
-    runtime: Runtime,
+    runtime: Handle,
     connections: AtomicUsize,
 }
 
@@ -64,7 +81,7 @@ impl Desks {
         Self(DESKS.get_or_init(|| {
             let most =
                 (shardroot_store::connection_limit() / CONNECTIONS_PER_DESK).clamp(1, MOST_DESKS);
-            let runtimes = (0..most.min(cores() / 2)).map_while(|_| build("callers", 1).ok());
+            let runtimes = (0..most.min(cores() / 2)).map_while(|_| start_desk().ok());
             runtimes.map(|runtime| Desk { runtime, connections: 0.into() }).collect()
         }))
     }
@@ -79,7 +96,7 @@ impl Desks {
 
 impl Place {
     pub fn runtime(&self) -> &Handle {
-        self.0.runtime.handle()
+        &self.0.runtime
     }
 }
 
@@ -91,7 +108,7 @@ impl Drop for Place {
 
 /// Whether this thread is a desk, and so does nothing for replication.
 pub(crate) fn is_desk() -> bool {
-    thread_local!(static IS_DESK: bool = thread::current().name() == Some("callers"));
+    thread_local!(static IS_DESK: bool = thread::current().name() == Some(DESK));
     IS_DESK.with(|it| *it)
 }
 

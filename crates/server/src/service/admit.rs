@@ -111,7 +111,8 @@ impl Service {
                  partition's nodes in the map",
             ));
         }
-        let barrier = self.replica.read_barrier().await;
+        let replica = self.replica.clone();
+        let barrier = self.barriers.join(async move { replica.read_barrier().await }).await;
         barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
         // The store may have been replaced meanwhile.
         let store = self.serving(header)?;

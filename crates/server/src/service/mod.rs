@@ -2,6 +2,7 @@
 
 mod admit;
 mod answerer;
+mod barriers;
 pub(crate) mod commit_clock;
 mod commits;
 pub(crate) mod compact;
@@ -68,6 +69,7 @@ pub(crate) struct Service {
     pub stopping: CancellationToken,
     /// When the last barrier of [`keeps_up`](Self::keeps_up) that passed was asked for.
     kept_up: Mutex<Option<Instant>>,
+    barriers: barriers::Barriers,
     history: History,
     mirror: locate::Mirror,
     read_threads: read_threads::ReadThreads,
@@ -97,6 +99,7 @@ impl Service {
             memory,
             stopping: CancellationToken::new(),
             kept_up: Mutex::default(),
+            barriers: Default::default(),
             history: History::new(),
             mirror: locate::Mirror::default(),
             read_threads: read_threads::ReadThreads::start(memory, &metrics.cold_reads),
