@@ -3,27 +3,29 @@
 //! A commit's keys share one age, so the input is taken a chunk at a time, and each chunk is saved
 //! oldest first, with a commit for each step of age.
 
+mod input;
+mod overlap;
 mod present;
 mod seal;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::stdin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use shardroot_store::{Bytes, Commit, CommitError, Expect, Op, Seq, ShardId};
 
+use self::input::Piece;
+use self::overlap::overlap;
 use self::seal::Seal;
 use crate::groups::{self, GroupArgs};
-use crate::json::{CUT_SHORT, DumpLine, DumpSource, Dumped, Failure, Input, key_mark};
+use crate::json::{DumpSource, Dumped, Failure};
 use crate::output::Output;
 use crate::task::Task;
 use crate::writer::{Writer, WriterArgs};
 use crate::{progress, runtime};
 
-const CHUNK_BYTES: usize = 64 << 20;
 const COMMIT_BYTES: usize = 4 << 20;
 /// A commit's conditions may read this many times as much.
 const READ_SHARE: usize = 16;
@@ -95,45 +97,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
     let line = args.writer.with(|writer| {
         Task::AllKeys(None).begin_in(writer);
-        let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
-        let (mut line, mut chunk, mut bytes) = (Line::default(), BTreeMap::new(), 0);
-        let (mut is_empty, mut lacks_ages, mut awaits_last) = (true, false, false);
-        // A time by which all the ages so far were taken. Dumps may be joined, or lack a first line.
-        let (mut made, mut awaited_key, mut dump) = (None, None::<String>, None);
-        while let Some(parsed) =
-            input.read_with(DumpLine::parse).context("cannot read standard input")?
-        {
-            is_empty = false;
-            let DumpLine { entry, source, is_last, ends_at } = parsed?;
-            let is_open = awaits_last || awaited_key.is_some();
-            ensure!(entry.is_some() || !is_open, input.mistake(CUT_SHORT));
-            if entry.is_some() && !awaits_last {
-                (made, dump) = (Some(Instant::now()), None);
-            }
-            awaited_key = awaited_key.or(ends_at);
-            awaits_last = (awaits_last || source.is_some()) && !is_last;
-            if let Some(source) = source {
-                args.check_source(writer, &source)?;
-                // Its own clock proves no more: that may be a clone's, of the same boot.
-                (made, dump) = (Some(Instant::now()), source.fingerprint());
-            }
-            let Some(entry) = entry.map(|entry| Dumped { dump, ..entry }) else { continue };
-            awaited_key.take_if(|mark| *mark == key_mark(entry.shard, &entry.key));
-            let put = Commit::new().put(entry.shard, entry.key.clone(), entry.value.clone());
-            put.validate(writer.shards()).map_err(|cause| input.mistake(cause))?;
-            (bytes, lacks_ages) = (bytes + weight(&entry), lacks_ages || entry.age_s.is_none());
-            if chunk.insert((entry.shard, entry.key.clone()), entry).is_some() {
-                bail!(input.mistake("this key was given before"));
-            }
-            if bytes >= CHUNK_BYTES {
-                let full = std::mem::take(&mut chunk).into_values().collect();
-                args.load(writer, full, made, &mut line)?;
-                bytes = 0;
+        let (_spinner, mut line) = (progress::spinner("loading"), Line::default());
+        let mut lacks_ages = false;
+        for piece in input::read_ahead(writer.shards())? {
+            match piece? {
+                Piece::Source(source) => args.check_source(writer, &source)?,
+                Piece::Chunk(chunk, made) => {
+                    lacks_ages |= chunk.iter().any(|entry| entry.age_s.is_none());
+                    args.load(writer, chunk, made, &mut line)?;
+                }
             }
         }
-        ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
-        ensure!(!awaits_last && awaited_key.is_none(), CUT_SHORT);
-        args.load(writer, chunk.into_values().collect(), made, &mut line)?;
         if lacks_ages {
             tracing::warn!("keys without `age_s` count as new: `dump --ages` gives it");
         }
@@ -180,18 +154,20 @@ impl Args {
             .collect();
         let mut new = self.to_put(writer, &chunk, made)?;
         new.sort_by_key(|put| Reverse(put.step_of_age()));
-        let (mut from, mut bytes) = (0, 0);
-        for at in 0..new.len() {
-            let put @ Put { entry, .. } = &new[at];
-            bytes += weight(entry) + ranges[&entry.shard].iter().map(Bytes::len).sum::<usize>();
-            bytes += put.replaces / READ_SHARE;
-            let is_last =
-                new.get(at + 1).is_none_or(|next| next.step_of_age() != put.step_of_age());
-            if is_last || bytes >= COMMIT_BYTES {
-                let saved = self.save(writer, &mut new[from..=at], &ranges);
-                saved.context("the load is incomplete: run it again")?;
-                (from, bytes) = (at + 1, 0);
-            }
+        // Commits of one age have different keys, and need no order.
+        for mut rest in new.chunk_by_mut(|left, right| left.step_of_age() == right.step_of_age()) {
+            let commits = std::iter::from_fn(|| {
+                let mut bytes = 0;
+                let fills = |Put { entry, replaces, .. }: &Put| {
+                    bytes += weight(entry) + replaces / READ_SHARE;
+                    bytes += ranges[&entry.shard].iter().map(Bytes::len).sum::<usize>();
+                    bytes >= COMMIT_BYTES
+                };
+                let count = rest.iter().position(fills).map_or(rest.len(), |last| last + 1);
+                rest.split_off_mut(..count).filter(|puts| !puts.is_empty())
+            });
+            let saved = overlap(commits.collect(), |puts| self.save(writer, puts, &ranges));
+            saved.context("the load is incomplete: run it again")?;
         }
         let loaded = new.iter().filter(|put| !put.is_equal).count();
         let versions = new.iter().map(|put| put.saved.map(|version| (put.entry, version)));
@@ -209,10 +185,12 @@ impl Args {
         chunk: &'a [Dumped],
         made: Option<Instant>,
     ) -> Result<Vec<Put<'a>>> {
-        let (mut new, mut equal) = (Vec::with_capacity(chunk.len()), Vec::new());
         // What is there is mostly the same or nothing, so the answers are no larger than the entries.
         let mut rest = chunk;
-        while let Some(entries) = rest.split_off(..one_read(rest)).filter(|it| !it.is_empty()) {
+        let reads =
+            std::iter::from_fn(|| rest.split_off(..one_read(rest)).filter(|it| !it.is_empty()));
+        let found = overlap(reads.collect(), |entries| {
+            let (mut new, mut equal) = (Vec::with_capacity(entries.len()), Vec::new());
             present::values(writer, entries, &mut |entry, found| {
                 match found {
                     Some(found) if found.value == entry.value => equal.push((entry, found.version)),
@@ -236,6 +214,12 @@ impl Args {
                 }
                 Ok(())
             })?;
+            Ok((new, equal))
+        })?;
+        let (mut new, mut equal) = (Vec::with_capacity(chunk.len()), Vec::new());
+        for (some_new, some_equal) in found {
+            new.extend(some_new);
+            equal.extend(some_equal);
         }
         if new.is_empty() && Seal::of(equal.clone()).is_some_and(|seal| seal.is_saved(writer)) {
             return Ok(new);
