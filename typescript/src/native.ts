@@ -2,6 +2,7 @@
 
 import { createRequire } from "node:module";
 import { errorOf, type Failure } from "./errors.js";
+import { withEntries } from "./pages.js";
 import type { Data } from "./requests.js";
 
 export interface Feed {
@@ -78,7 +79,7 @@ export class Link {
   #deliver(): void {
     for (const { tag, value, failure } of this.first.take()) {
       if (failure) this.#leave(tag)?.reject(errorOf(failure));
-      else this.#leave(tag)?.resolve(value);
+      else this.#leave(tag)?.resolve(withEntries(value));
     }
   }
 

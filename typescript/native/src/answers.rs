@@ -80,9 +80,10 @@ pub struct Entry {
     pub version: Exact,
 }
 
+/// `src/pages.ts` makes its entries, since each `Buffer` that is made here costs microseconds.
 #[napi(object, object_from_js = false)]
 pub struct Page {
-    pub entries: Vec<Entry>,
+    pub packed: Data,
     pub cursor: Option<Data>,
 }
 
@@ -264,13 +265,26 @@ fn event(event: client::Event) -> Option<Event> {
     })
 }
 
+/// Each entry's version and its two lengths, and then its key and value.
+fn pack(entries: &[client::Item]) -> Data {
+    let size = entries.iter().map(|it| 16 + it.key.len() + it.value.len()).sum();
+    let mut packed = Vec::with_capacity(size);
+    for client::Item { key, value, version } in entries {
+        let lengths = [key, value].map(|part| (part.len() as u32).to_le_bytes());
+        for part in [&version.to_le_bytes(), lengths.as_flattened(), key, value] {
+            packed.extend_from_slice(part);
+        }
+    }
+    Data(packed.into())
+}
+
 fn found(answer: client::Answer) -> Found {
     match answer {
         client::Answer::Value(Some(it)) => {
             Found::A(Versioned { value: Data(it.value), version: Exact(it.version) })
         }
         client::Answer::Page(it) => Found::B(Page {
-            entries: it.entries.into_iter().map(Entry::from).collect(),
+            packed: pack(&it.entries),
             cursor: it.cursor.map(Data),
         }),
         client::Answer::Value(None) => Found::C(Null),
