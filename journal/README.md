@@ -49,6 +49,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [read-turns](read-turns.md) | Who gets the read threads, and followers that are slow together |
 | [latest-pages](latest-pages.md) | Why reads waited 75 ms, and pages that follow the log |
 | [callers-threads](callers-threads.md) | Threads for callers apart from Raft's, and followers that are swamped |
+| [single-calls-and-loads](single-calls-and-loads.md) | Single gRPC calls, `load`, and TypeScript's scans |
 | [beyond-memory](beyond-memory.md) | Reads and commits with far more data than memory |
 | [appends](appends.md) | One system call for a batch's appends, and where the bytes go |
 | [helper-process](helper-process.md) | Mapped logs again, in a process of their own |
