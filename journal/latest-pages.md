@@ -45,3 +45,24 @@ Pages take up to a quarter of the budget, out of the block cache, and less while
 `kept_pages_answer_as_scans_do` compares them with plain scans through every kind of operation, flushes, merges, rollbacks and eviction. 600 seeds passed.
 Its first version failed, through a fault of its own: it put keys at versions that an earlier range delete covered, which `PutAt` forbids.
 A second reader found what it had missed, before the change landed: a page's buffer could have room for a value of 66,000 bytes, whose length does not fit its field. That now has a test of its own.
+
+## What each change gains
+
+One node on two cores of a very busy machine took 15,000 commits/s on 4,096 plain conversations, and all five reads a commit. The figures are µs a commit on its callers' and read threads together, which includes decoding the commits. Two runs of 20 s each, in turn.
+No answer was wrong. The generator was late in all of them, so their waits say nothing.
+
+| | `customer` | `history` |
+|---|---|---|
+| No pages, and every read on a read thread | 52.2, 51.0 | 52.8, 54.4 |
+| Pages | 43.1, 38.9 | 47.0, 45.8 |
+| Pages, and reads that are at hand [answered where they arrive](callers-threads.md) | 40.4, 40.3 | 46.5, 41.5 |
+
+So pages save 7 to 12 µs there, and took 60 MiB. Answering in place saves little CPU, but leaves the read thread a third of its work.
+
+Among three copies, with 1,000 groups, one follower had a change and the other not, in one run each at 14,000 or 15,000/s. Pages took a read thread from 18.9 to 16.7 µs a commit, and with the quick path for groups' gets from 21.1 to 17.6. That path was not timed alone.
+**On a budget of 256 MiB, in an overloaded run of `history`, pages gained nothing,** 23.4 against 23.8. That node then had 317 MiB, and the one without pages 283. That was not traced.
+
+## What is left
+
+On a follower with groups, the read thread's 18 µs were then: putting the log's keys in order 4.0, decoding and placing 4.3, pages 3.1, gets 1.8, the first cache misses 1.7, and scans and gets that missed 1.1.
+Gets that look in pages, a parser for plain queries, and a memory of groups' positions were not built. Each would save a few percent of a follower.
