@@ -283,10 +283,9 @@ fn found(answer: client::Answer) -> Found {
         client::Answer::Value(Some(it)) => {
             Found::A(Versioned { value: Data(it.value), version: Exact(it.version) })
         }
-        client::Answer::Page(it) => Found::B(Page {
-            packed: pack(&it.entries),
-            cursor: it.cursor.map(Data),
-        }),
+        client::Answer::Page(it) => {
+            Found::B(Page { packed: pack(&it.entries), cursor: it.cursor.map(Data) })
+        }
         client::Answer::Value(None) => Found::C(Null),
     }
 }
