@@ -60,6 +60,7 @@ These failures were the storms' own wrong guesses.
 - **A lone node needs no `confirm` beside a catalogue.** It does if it restarts before a new catalogue has its list.
 - **A recovery keeps every commit up to the `seq` that it names.** The survivor's last entries may be ones that the others had replaced, so the judge goes by what it knew to be saved.
 - **The old cluster stops once it is restored elsewhere.** Nothing tells it, so it serves whoever still has its addresses.
+- **A refusal is final.** A survivor can refuse the retry of a commit that only the lost nodes saved, and a second recovery from those then brings it back.
 - **Only a recovery reconciles a range.** A lone node's restart can, and the cancelled move then says "after a recovery".
 
 ## Planted bugs

@@ -54,7 +54,8 @@ struct Fact {
     saved: Option<(Option<u32>, u64, Duration)>,
     last_seen: Duration,
     lost_at: Option<Duration>,
-    refusal: Option<String>,
+    /// When it was first refused, and why.
+    refusal: Option<(Duration, String)>,
     /// The highest appended key that had been read when it was first sent.
     must_follow: Option<(Vec<u8>, Duration)>,
 }
@@ -175,7 +176,7 @@ impl Ledger {
     pub fn check_refusals(&self) -> Result<(), String> {
         for &(sender, number) in self.accounts.iter().flat_map(|it| it.letters_seen.keys()) {
             let fact = self.accounts[sender].facts.get(&number);
-            if let Some(why) = fact.and_then(|it| it.refusal.as_ref()) {
+            if let Some((_, why)) = fact.and_then(|it| it.refusal.as_ref()) {
                 return Err(format!(
                     "tenant {sender}'s commit {number} was {why}, but its letter came"
                 ));
@@ -258,7 +259,10 @@ impl Fact {
             }
             Err(CommitError::Unknown(..)) => Ok(()),
             Err(refusal) => {
-                self.refusal = Some(format!("refused at {:.3?} ({refusal})", event.ended));
+                self.refusal.get_or_insert((
+                    event.ended,
+                    format!("refused at {:.3?} ({refusal})", event.ended),
+                ));
                 self.is_absent(event, losses)
                     .map_err(|why| format!("was refused ({refusal}), and {why}"))
             }
@@ -273,7 +277,11 @@ impl Fact {
         losses: &[Loss],
     ) -> Result<(), String> {
         let may_revive = |time| losses.iter().any(|it| it.revives && it.until >= time);
-        if let Some(why) = &self.refusal {
+        // The history that refused it has been given up for one that had saved it.
+        self.refusal.take_if(|it| {
+            losses.iter().any(|loss| loss.revives && (it.0..event.ended).contains(&loss.until))
+        });
+        if let Some((_, why)) = &self.refusal {
             return Err(format!("is applied, though it was {why}"));
         } else if let Some(time) = self.lost_at.take().filter(|it| !may_revive(*it)) {
             return Err(format!("has come back, though it was gone at {time:.3?}"));
