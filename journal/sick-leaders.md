@@ -59,9 +59,10 @@ The way between the followers is the only one that the leader's sickness cannot 
 **The aim of 3 s was met in 9 of those 15 trials at 5,000/s, and in 4 at 25,000/s.** Every other trial but one had exactly one election. In the first two runs at 25,000/s the p99 was back to tens of milliseconds by the third to fifth second.
 The long figures are seconds after that which pass twice a usual 5 to 8 ms, as they also do after a kill. That was not traced. At 25,000/s reads were shed while a leader was starved or out of reach.
 
-Since those runs, a stall counts while it lasts and not only at its end. That was timed only in the simulation.
+Since those runs, a stall counts while it lasts and not only at its end. In the simulation that gains 0.1 s, and it was not timed on real processes.
 
-In the simulation before that, over 20 seeds, a handover came after at most 2.2 s for pauses, 1.4 for starvation, 2.4 for stalls, 2.1 for loss and 1.0 for clients. Two seeds of an hour's noise had none.
+In the simulation, over 20 seeds, a handover came after at most 2.2 s for pauses, 1.4 for starvation, 2.3 for stalls, 2.1 for loss and 1.0 for clients. Two seeds of an hour's noise had none.
+Nor did 70 s of load on two real partitions that shared four cores with 14 busy loops. What the examination costs a sound leader's CPU was not timed.
 
 With copies 40 ms apart, a read's median is now 50 to 55 ms beside a commit's 49. Under 0.5.0 it was twice a commit's, since a round of heartbeats waited for the last. They now overlap after 2 ms.
 
