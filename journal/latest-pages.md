@@ -60,7 +60,7 @@ No answer was wrong. The generator was late in all of them, so their waits say n
 So pages save 7 to 12 µs there, and took 60 MiB. Answering in place saves little CPU, but leaves the read thread a third of its work.
 
 Among three copies, with 1,000 groups, one follower had a change and the other not, in one run each at 14,000 or 15,000/s. Pages took a read thread from 18.9 to 16.7 µs a commit, and with the quick path for groups' gets from 21.1 to 17.6. That path was not timed alone.
-**On a budget of 256 MiB, in an overloaded run of `history`, pages gained nothing,** 23.4 against 23.8. That node then had 317 MiB, and the one without pages 283. That was not traced.
+**On a budget of 256 MiB, in an overloaded run of `history`, pages gained nothing,** 23.4 against 23.8. That node then had 317 MiB, and the one without pages 283. An overloaded lone node on that budget had 329 and 320. All are within the promise of 384.
 
 ## What is left
 

@@ -19,6 +19,11 @@ The first try had the barrier itself yield to other tasks before it asked. It ga
 Single commits still cost a quarter more than before, in smaller batches. Of a get's 32 µs on the callers' thread, the socket took 7, HTTP/2 about 7, tonic about 7, and the read with its barrier 4.5.
 The next step is to answer `Get` and `Commit` without tonic and without a task each, as streams are.
 
+## Letters
+
+A second design was built beside the one that was kept, and is much like it: a round's letters go at once, each on the condition of the last one's mark. It joined reads too, in a new field of the message that 0.5.0 ignores.
+On four partitions that shared four cores, one run each, it took one pair from 376 letters a second to 9,300, 400 pairs from 5,400 to 11,500, and about 20,000 pairs from 2,300 to 3,400. The later runs were longer, and the machine calmer. The two designs were not timed side by side.
+
 ## `load`
 
 It parsed 64 MiB, then looked for those keys 1,024 at a time, and then saved them one commit at a time, so nothing was busy. Now a thread parses the next chunk, and four reads or commits are under way. Commits of different ages still go oldest first.
