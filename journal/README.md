@@ -42,6 +42,9 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [compaction](compaction.md) | Trading bytes written against space and cold reads |
 | [windows](windows.md) | Sealing time windows, finding a key among them, and the counts of 2 TB. Its probe is [windows-probe.c](windows-probe.c) |
 | [directory](directory.md) | A directory of conversations in each table, copies of counters, the size of windows, and zstd. Its probes are [directory-probe.rs](directory-probe.rs) and [directory-text.py](directory-text.py) |
+| [packed-blocks](packed-blocks.md) | Packing chat in columns, with zstd |
+| [two-terabytes](two-terabytes.md) | Retention's search, cold reads and restarts at 2 TB. Its model of scans is [large-scans-model.py](large-scans-model.py) |
+| [huge-pages](huge-pages.md) | Huge pages for a large node's heap, touched ahead |
 | [read-speed](read-speed.md) | Making gets and scans cheap |
 | [read-cost](read-cost.md) | Fewer cache misses for a read, excerpts of scans, and overlapping barriers |
 | [rings](rings.md) | Reads that suspend on io_uring, and too many reads |
@@ -198,6 +201,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [rebuild-pace.patch](rebuild-pace.patch) | `81c6236` | catching-up |
 | [four-cores.patch](four-cores.patch) | `b16543e7` | four-cores |
 | [huge-pages.patch](huge-pages.patch) | `2c961ad2` | sieves |
+| [routes.patch](routes.patch) | `ad432237` | two-terabytes |
 | [small-node-tails.patch](small-node-tails.patch) | `056eb79e` | small-node-tails |
 | [slowest-hundredth.patch](slowest-hundredth.patch) | `181bacc5` | slowest-hundredth |
 | [shorter-waits.patch](shorter-waits.patch) | `ab1a6149` | slowest-hundredth |
