@@ -246,6 +246,13 @@ impl Fact {
         self.last_sent = event.ended;
         match outcome {
             Ok(receipt) => {
+                // A history that comes back has its own receipt for it.
+                self.saved.take_if(|it| {
+                    it.1 > receipt.seq
+                        && losses
+                            .iter()
+                            .any(|loss| loss.revives && (it.2..event.ended).contains(&loss.until))
+                });
                 // A bare identity saves a lost commit anew.
                 if self.saved.is_some_and(|it| it.1 != receipt.seq) {
                     let why =
