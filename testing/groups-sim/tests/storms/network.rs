@@ -47,6 +47,15 @@ impl Network {
     }
 }
 
+/// The storm polls each task at each step, but a large `join_all` polls only those that were woken.
+async fn until<T>(mut ready: impl FnMut() -> Option<T>) -> T {
+    poll_fn(|context| {
+        context.waker().wake_by_ref();
+        ready().map_or(Poll::Pending, Poll::Ready)
+    })
+    .await
+}
+
 impl Fleet for Network {
     /// So that copies of these small ranges differ in their shard counts.
     const SHARD_BYTES: u64 = 4000;
@@ -63,7 +72,7 @@ impl Fleet for Network {
             self.sleep(TIMEOUT).await;
             return Err(Fault::Unavailable("no answer".into()));
         }
-        let answer = poll_fn(|_| slot.take().map_or(Poll::Pending, Poll::Ready)).await;
+        let answer = until(|| slot.take()).await;
         // The caller is paused, and then acts on what it heard before.
         if self.is_unlucky() {
             self.sleep(self.delay(2 * TIMEOUT)).await;
@@ -81,7 +90,7 @@ impl Fleet for Network {
 
     async fn sleep(&self, span: Duration) {
         let due = self.push(span, None);
-        poll_fn(|_| if self.now() >= due { Poll::Ready(()) } else { Poll::Pending }).await;
+        until(|| (self.now() >= due).then_some(())).await;
     }
 
     fn random(&self) -> u64 {

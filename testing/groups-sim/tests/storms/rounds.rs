@@ -273,7 +273,7 @@ fn letters_that_go_together_keep_their_order_around_one_that_cannot_apply() {
     storm.keep_apart();
     let [(sender, _, seat), (receiver, _, Seat { copy, .. })] =
         [b"a", b"b"].map(|it| storm.home_of(it));
-    for number in 0..30 {
+    for number in 0..60 {
         let letter = Commit::new().append(0, "m/", number.to_string()).put(0, "text", "no number");
         let letter = if number == 12 { letter.add(0, "text", 1) } else { letter };
         tenant.send(&sender, &seat, Commit::new().send(Group::new("b"), letter.ops)).unwrap();
@@ -282,6 +282,6 @@ fn letters_that_go_together_keep_their_order_around_one_that_cannot_apply() {
     let keys = |it| receiver.scan(Scan::prefix(it, copy.group_prefix(b"b"))).unwrap().entries;
     let values = Vec::from_iter(copy.all_shards().flat_map(keys).map(|it| it.value));
     let [messages @ .., _text, aside] = &values[..] else { panic!("{values:?}") };
-    assert_eq!(messages, Vec::from_iter((0..30).filter(|it| *it != 12).map(|it| it.to_string())));
+    assert_eq!(messages, Vec::from_iter((0..60).filter(|it| *it != 12).map(|it| it.to_string())));
     assert!(aside.starts_with(b"from \"a\""), "{aside:?}");
 }
