@@ -200,3 +200,18 @@ These came later still. Another tester that wrote none of them read them, and ra
 | `stuck/newer-disks-do-not-bring-a-partition-back` | Follows a message's new words | As strict |
 | `testing/tenants`, "unknown only by a timeout" | Also allows a commit under the caller's own identity that its client has shed | Rightly replaced: the manual says that such a commit is unknown. It excuses only that message, but does not check that the client was overloaded |
 | `reruns::a_rerun_shuts_out_its_own_task_and_no_other` | Keeps both connections until the other commit has landed | Stricter, since the abandoned commit has longer to land |
+
+These came last, and a third tester that wrote none of them read them, and ran none. All but the last three rows are in `testing/control-sim`, which is new, so *weaker* there means weaker than its first form.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The ledger's refusals | A refusal no longer binds after a command that may bring an older history back | **Weaker.** The case is real, and the guarantees name only crashes, restarts and elections. But the pages on Python and the gateway say "never", and none says that a refused commit can come back. The excuse is also too wide: a recovery, restore or recreation of any partition will do, even for a commit that was refused at its first try, which no history can have |
+| The ledger's receipts | After such a command, a retry may give an earlier `seq` than the last receipt | Rightly replaced: that is the original receipt, and a key that counts twice still fails. Slightly **weaker** in taking any lower `seq`, after a command on any partition |
+| The loss of a forced recovery | It may begin above the survivor's saved `seq`, where it began above the printed one | The manual allows it, since it promises no `seq`. The command's "at seq N" still suggests one. **Weaker** than it need be: if the one `status` before it gives no `seq` for the survivor, the floor is 0, and any loss in that partition passes |
+| `cluster confirm` beside a catalogue | Allowed while a new or recovered catalogue may lack its lists | The page on replication allows it: with no list, a candidate waits for an operator. The page on failures says only "no catalogue to ask". Slightly **weaker** than its reason, since it excuses any partition until the storm next settles, and not only a lone node |
+| The old cluster after a restore | Its addresses are no seeds, and clients rest while it runs | Sound: the manual says to turn the old machines off |
+| `left` ranges, and "after a recovery" | A lone node's restart may cause them | The manual allows the cancelled move, but "after a recovery" then misleads. A stale or revived range with no recovery still fails, and so does a `left` one after a retirement. The stricter form was never committed, so it was not compared |
+| The drill | Swaps a place only if another remains | Sound: nothing could tell a destination's only place from the drill's own. The check of the dumps still runs |
+| `only_a_state_that_is_new_is_progress`, and the tests of a recreation's number | 0.5.0's exact words, and a random number that is passed in | As strict, with a new test for the field that replaces the words. They no longer show that a command draws a fresh number each time |
+| `test_slow_callers_hold_bounded_memory…` (1470) | Requires 408 and 504, both *unknown*, for 408 and 429 | Rightly replaced, and stricter in checking `error`. The manual says so of a request that did not come whole, and another test still requires 429 of a whole one |
+| `a_record_lasts_ten_minutes…`, `test_grants.py` | The timekeeper gets its slice back, and `Groups/List` is checked | Stricter: each of the timekeeper's commits must now be saved |
