@@ -23,6 +23,7 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [small-node-tails](small-node-tails.md) | Stray reads, filling trees during the sync, and bursts of background work |
 | [slowest-hundredth](slowest-hundredth.md) | Counting the slow commits, the last run's inodes, and switches that flip within a run |
 | [production-setting](production-setting.md) | One setting for every headline, and what its slowest commits wait for. The prototypes are [tail-study.patch](tail-study.patch) and [cpu-study.patch](cpu-study.patch) |
+| [slow-log](slow-log.md) | Stamps on each batch, so that a slow request says what it waited for |
 | [roads-not-taken](roads-not-taken.md) | Three gains that would bend a rule: lazy shard logs, logs made ahead, and a late sync of the mark |
 | [build](build.md) | Link-time and profile-guided optimization, and a quick release build |
 | [ci](ci.md) | Where CI's time goes, and the faults of the promises' checker |
