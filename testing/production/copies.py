@@ -42,6 +42,7 @@ def core_seconds(cores: list[int]) -> tuple[float, float]:
 class Used:
     """What a copy has used so far."""
 
+    process: int
     cpu_seconds: float
     busy_seconds: float
     disk_bytes: int
@@ -77,7 +78,7 @@ class Copy:
         pids = [self.process.pid, *usage.children(self.process.pid)]
         cpu = sum(map(usage.cpu_seconds, pids)) if self.process.poll() is None else float("nan")
         sectors = int(Path(f"/sys/block/{self.device}/stat").read_text().split()[6])
-        return Used(cpu, core_seconds(self.cores)[0], 512 * sectors)
+        return Used(self.process.pid, cpu, core_seconds(self.cores)[0], 512 * sectors)
 
     def peak_bytes(self) -> int:
         return usage.memory_bytes(self.process.pid) if self.process.poll() is None else 0

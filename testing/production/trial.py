@@ -1,6 +1,7 @@
 """One run: a new partition, a load, and perhaps a fault."""
 
 import json
+import math
 import os
 import re
 import signal
@@ -86,6 +87,7 @@ def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) ->
         now = copy.used()
         busy = (now.busy_seconds - then.busy_seconds) / setting.cores / args.seconds
         cpu, written = now.cpu_seconds - then.cpu_seconds, now.disk_bytes - then.disk_bytes
+        cpu = cpu if now.process == then.process else math.nan
         costs.append(Cost(1e6 * cpu / commits, busy, written / commits, copy.peak_bytes()))
     stolen = (core_seconds(args.cpus)[1] - stolen) / len(args.cpus) / args.seconds
     shares_cores = len(args.cpus) == args.copies * setting.cores
