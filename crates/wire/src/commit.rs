@@ -44,13 +44,20 @@ impl pb::Commit {
         *group = self.group.take().map(|group| Box::new(group.into()));
         *letters = parse_all(std::mem::take(&mut self.send))?;
         ops.clear();
-        self.ops.drain(..).try_for_each(|op| match op.kind {
+        self.ops.drain(..).try_for_each(|op| op.of_a_caller().map(|op| ops.push(op)))
+    }
+}
+
+impl pb::Op {
+    /// The store's form, if a caller may ask for it.
+    pub(crate) fn of_a_caller(self) -> Result<Op, Malformed> {
+        match self.kind {
             // The store cannot check its rules.
             Some(Kind::PutAt(_)) => {
                 Err(Malformed("a node takes no put_at from the network: send a put"))
             }
-            _ => op.try_into().map(|op| ops.push(op)),
-        })
+            _ => self.try_into(),
+        }
     }
 }
 

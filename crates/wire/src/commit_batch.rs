@@ -3,6 +3,8 @@
 //! It stays encoded while it waits for room. Its commits are then decoded one at a time, each over the
 //! last, since allocating for each would cost a busy node more than decoding it.
 
+mod usual;
+
 use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use shardroot_types::{Bytes, Commit};
@@ -85,8 +87,12 @@ impl ReceivedBatch {
 
     /// Puts the commit at `index` in place of `commit`, as an attempt under `fence`. Call it once.
     pub fn take(&mut self, index: usize, fence: u64, commit: &mut Commit) -> Result<(), Malformed> {
+        let encoded = std::mem::take(&mut self.commits[index]);
+        if usual::decode(&encoded, fence, commit).is_some() {
+            return Ok(());
+        }
         self.scratch.clear();
-        let decoded = self.scratch.merge(std::mem::take(&mut self.commits[index]));
+        let decoded = self.scratch.merge(encoded);
         decoded.map_err(|_| Malformed("a commit does not decode"))?;
         self.scratch.move_into(commit, Some(fence))
     }

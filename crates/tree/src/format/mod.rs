@@ -44,7 +44,34 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 
 /// Appends `value` to `out`, in postcard's wire format.
 pub fn serialize(value: &impl serde::Serialize, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("these types always serialize, and a Vec takes any length");
+    postcard::serialize_with_flavor(value, Appending(out))
+        .expect("these types always serialize, and a Vec takes any length");
+}
+
+/// Roots and varints come a byte at a time, and through `io::Write` each would be a call of `memcpy`.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [_] | [_, _] | [_, _, _] => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// `value` in postcard's wire format, then the BLAKE3 of that.

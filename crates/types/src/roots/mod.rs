@@ -63,7 +63,8 @@ pub fn advance_all<'a>(
     roots: &mut [Root],
     logs: impl IntoIterator<Item = impl Iterator<Item = (Seq, &'a [u8])>>,
 ) {
-    let (mut seqs, mut ops) = (Vec::new(), Vec::new());
+    let (mut seqs, mut ops) =
+        (Vec::with_capacity(2 * roots.len()), Vec::with_capacity(2 * roots.len()));
     // Each root, and the entries that it has yet to take in.
     let mut chains = Vec::with_capacity(roots.len());
     for (root, log) in roots.iter_mut().zip(logs) {

@@ -28,7 +28,8 @@ impl HashTree {
     /// Sets some shards' roots and rehashes the paths above them. In shard order, each node is
     /// hashed once.
     pub fn update(&mut self, roots: impl IntoIterator<Item = (ShardId, Root)>) {
-        let mut dirty = Vec::new();
+        let roots = roots.into_iter();
+        let mut dirty = Vec::with_capacity(roots.size_hint().0);
         for (shard, root) in roots {
             let leaf = self.leaf(shard);
             self.nodes[leaf] = root.0;

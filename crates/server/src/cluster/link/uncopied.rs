@@ -35,8 +35,11 @@ pub async fn link(
 
 /// The gRPC message that holds `envelope`.
 fn pieces(mut envelope: Envelope) -> Vec<Bytes> {
-    let (mut pieces, mut small) = (Vec::new(), vec![0]);
-    small.extend((envelope.encoded_len() as u32).to_be_bytes());
+    let len = envelope.encoded_len();
+    let large = envelope.batches.iter().map(Bytes::len).filter(|&len| len >= LARGE_BATCH);
+    let (mut pieces, mut small) = (Vec::new(), Vec::with_capacity(5 + len - large.sum::<usize>()));
+    small.push(0);
+    small.extend((len as u32).to_be_bytes());
     let batches = std::mem::take(&mut envelope.batches);
     envelope.encode_raw(&mut small);
     for batch in batches {
