@@ -22,7 +22,7 @@ pub struct StoreArgs {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(limits::SHARDS)))]
     pub shards: Option<u32>,
     /// Memory for recent writes, cached blocks and queued commits [default: 1GiB, or less to fit
-    /// the container or the machine]
+    /// the container or the machine. `serve` takes up to 4GiB, if that is at most a quarter of it]
     #[arg(long, value_name = "SIZE", value_parser = Size::large)]
     pub memory: Option<Size>,
     /// History for the change feed, backups and lagging peers: a duration, a size, or both as in
@@ -62,7 +62,18 @@ fn fitted(budget: u64, limit: u64) -> u64 {
     (limit.saturating_sub(128 << 20) / 4 * 3).clamp(16 << 20, budget)
 }
 
+/// A node usually has its machine to itself. Beyond 4 GiB, more saves its commits little.
+fn for_a_node(limit: u64) -> u64 {
+    fitted(Options::default().memory, limit).max((limit / 4).min(4 << 30) >> 20 << 20)
+}
+
 impl StoreArgs {
+    /// These with a budget that suits a node's machine, unless they have one.
+    pub fn for_a_node(self) -> Self {
+        let budget = for_a_node(shardroot_store::env::memory_limit());
+        Self { memory: self.memory.or(Some(Size(budget))), ..self }
+    }
+
     /// The store's options. This also fits the process's allocator to them.
     pub fn options(&self, create: bool) -> Options {
         let defaults = Options::default();
@@ -117,14 +128,14 @@ impl StoreArgs {
         })
     }
 
-    /// The same settings as flags, for a child process.
+    /// The same settings as flags, for a child process. It shares its machine, so it takes no node's budget.
     pub fn argv(&self) -> Vec<String> {
         fn flag(name: &str, value: Option<impl ToString>) -> Vec<String> {
             value.map(|value| vec![name.to_owned(), value.to_string()]).unwrap_or_default()
         }
         [
             flag("--shards", self.shards),
-            flag("--memory", self.memory),
+            flag("--memory", self.memory.or(Some(Size(default_memory())))),
             flag("--history", self.history),
             flag("--carry-limit", self.carry_limit),
             flag("--pin-cap", self.pin_cap),
@@ -143,5 +154,11 @@ mod tests {
     fn the_default_budget_fits_a_small_container_and_is_no_larger_in_a_large_one() {
         let budgets = [64, 384, 1024, 1 << 40].map(|mib: u64| fitted(1 << 30, mib << 20) >> 20);
         assert_eq!(budgets, [16, 192, 672, 1024]);
+    }
+
+    #[test]
+    fn a_node_takes_a_quarter_of_a_large_machine() {
+        let budgets = [384, 2048, 8192, 1 << 40].map(|mib: u64| for_a_node(mib << 20) >> 20);
+        assert_eq!(budgets, [192, 1024, 2048, 4096]);
     }
 }

@@ -78,6 +78,7 @@ struct Ready {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    let args = Args { store: args.store.for_a_node(), ..args };
     let dir = args.dir.context("no directory to serve: give --dir, or `dir` in a --config file")?;
     local_cluster::end_with_parent()?;
     runtime::start_for_node()?;
