@@ -75,6 +75,9 @@ def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) ->
                 reports.append(line)
             elif line["second"] < length:
                 seconds.append(line)
+                if not args.fault and any(copy.process.poll() is not None for copy in copies):
+                    log = (copies[0].home.parent / "log").read_text()
+                    raise RuntimeError(f"a copy has ended: {log[-1000:]}")
                 if args.each_second:
                     waits = (f"{it}={line[f'{it}_ms']:.1f}" for it in ("p50", "p99", "read_p99"))
                     print(len(seconds), *waits, flush=True)
