@@ -24,6 +24,8 @@ then, and is not kept up to date. The [manual](../README.md#the-manual) describe
 | [slowest-hundredth](slowest-hundredth.md) | Counting the slow commits, the last run's inodes, and switches that flip within a run |
 | [production-setting](production-setting.md) | One setting for every headline, and what its slowest commits wait for. The prototypes are [tail-study.patch](tail-study.patch) and [cpu-study.patch](cpu-study.patch) |
 | [slow-log](slow-log.md) | Stamps on each batch, so that a slow request says what it waited for |
+| [busy-batches](busy-batches.md) | Fewer batches on a busy machine, a quicker decoder, and a trial of ordering keys only for scans |
+| [lulls](lulls.md) | Why background work does not wait for idle time, and no thread is in the idle class |
 | [roads-not-taken](roads-not-taken.md) | Three gains that would bend a rule: lazy shard logs, logs made ahead, and a late sync of the mark |
 | [build](build.md) | Link-time and profile-guided optimization, and a quick release build |
 | [ci](ci.md) | Where CI's time goes, and the faults of the promises' checker |
@@ -206,6 +208,8 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/NAME.pat
 | [small-node-tails.patch](small-node-tails.patch) | `056eb79e` | small-node-tails |
 | [slowest-hundredth.patch](slowest-hundredth.patch) | `181bacc5` | slowest-hundredth |
 | [shorter-waits.patch](shorter-waits.patch) | `ab1a6149` | slowest-hundredth |
+| [lulls.patch](lulls.patch) | `443a7b50` | lulls |
+| [order-for-scans.patch](order-for-scans.patch) | `edadb8cb` | busy-batches |
 | [waits.patch](waits.patch) | `ae6f7b61` | waits |
 | [rootless-entries.patch](rootless-entries.patch) | `a6097cd` | replication-speed |
 
