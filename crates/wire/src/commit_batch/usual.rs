@@ -1,4 +1,4 @@
-//! Decodes the usual commit straight into its place, in less than half of the time that prost takes.
+//! Decodes the usual commit straight into its place, with no message between.
 //!
 //! A leader decodes every commit on one thread. This knows only fields in the order that encoders write
 //! them, each once, and gives up on anything else. So prost still judges all that is odd or malformed.
