@@ -57,6 +57,14 @@ def test_a_rule_expires_the_loaded_keys_that_are_old_enough_and_no_others(pool):
     eventually(lambda: keys(pool, "imported") == ["m/2", "m/3", "m/4"])
 
 
+def test_a_load_gives_no_older_age_to_a_key_that_was_written_again(pool):
+    with Client(pool.addrs) as client:
+        client.group("renewed").commit(Commit().put("c", "m/1", ""))
+    load(pool, "renewed")
+    found = {it["key"]: it["age_s"] for it in cli(pool, "dump", "--group", "renewed", "--ages")[1:]}
+    assert found["m/1"] < DAY < found["m/2"]
+
+
 def test_the_pools_rules_reach_them_too_and_a_group_lists_those(pool):
     load(pool, "shared", {"old/1": 9 * DAY, "old/2": DAY})
     cli(pool, "retention", "set", "--group", "shared", "--keys", "old/", "--after", "10y")

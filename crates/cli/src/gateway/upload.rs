@@ -68,7 +68,9 @@ pub async fn receive(
             None => timeout_at(deadline, body.frame()).await,
         };
         let frame = match frame {
-            Ok(Some(frame)) => frame.map_err(|it| Trouble::invalid(format!("bad body: {it}")))?,
+            Ok(Some(frame)) => {
+                frame.map_err(|it| Trouble::too_slow(format!("the body broke off: {it}")))?
+            }
             Ok(None) => break,
             Err(_) => {
                 let slow = || Trouble::too_slow(format!("the body stopped at {length} bytes"));

@@ -293,7 +293,7 @@ impl Load {
         if had_age && part.age.is_zero() {
             static WARNING: std::sync::Once = std::sync::Once::new();
             WARNING.call_once(|| {
-                tracing::warn!("the keys count as new: load them again once the upgrade has ended");
+                tracing::warn!("the keys count as new, since the upgrade has yet to end");
             });
         }
         part.keys.keys().for_each(|name| self.timers.end(name));
@@ -335,7 +335,9 @@ impl Load {
                 commit = self.add(commit, entry, found, &mut counts)?;
             }
         }
-        for lane in entries.chunk_by(|a, b| a.0 == b.0).filter(|_| !age.is_zero()) {
+        // A caller may have written an equal key just now, so the dump's age could delete it early.
+        let is_aged = !age.is_zero() && counts.unchanged == 0;
+        for lane in entries.chunk_by(|a, b| a.0 == b.0).filter(|_| is_aged) {
             let (first, last) = (lane[0].1.1.clone(), lane[lane.len() - 1].1.1.clone());
             commit = commit.op(Op::Backdate { of_shard: lane[0].0, first, last, age: *age });
         }
