@@ -163,3 +163,17 @@ tests:
           - exp_labels: {job: shardroot, partition: "0", severity: page}
             exp_annotations:
               summary: "Timers of partition 0 are late, so their groups' reads wait. Its leader's log says why."
+  - name: Restarts are no elections
+    interval: 1m
+    input_series:
+      - {series: 'shardroot_term{job="shardroot",instance="a",partition="0"}', values: "1 2 3 0 4 5 5"}
+      - {series: 'shardroot_term{job="shardroot",instance="b",partition="0"}', values: "1 2 3 4 4 0 5"}
+      - {series: 'shardroot_term{job="shardroot",instance="c",partition="0"}', values: "1 0 3 0 4 5 0"}
+      - {series: 'shardroot_term{job="shardroot",instance="d",partition="1"}', values: "1+1x6"}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: ShardrootElectionsRepeat
+        exp_alerts:
+          - exp_labels: {job: shardroot, partition: "1", severity: ticket}
+            exp_annotations:
+              summary: "Partition 1 keeps changing its leader. Check its disks and network."

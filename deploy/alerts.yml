@@ -59,7 +59,8 @@ groups:
           summary: "{{ $labels.instance }} is over a minute behind its partition. Check its disk and network."
 
       - alert: ShardrootElectionsRepeat
-        expr: max by (job, partition) (changes(shardroot_term[15m])) > 5
+        # The partition's term, since a node's own starts from 0 at each restart.
+        expr: changes(max by (job, partition) (shardroot_term)[15m:15s]) > 5
         labels: {severity: ticket}
         annotations:
           summary: "Partition {{ $labels.partition }} keeps changing its leader. Check its disks and network."
