@@ -215,3 +215,7 @@ These came last, and a third tester that wrote none of them read them, and ran n
 | `only_a_state_that_is_new_is_progress`, and the tests of a recreation's number | 0.5.0's exact words, and a random number that is passed in | As strict, with a new test for the field that replaces the words. They no longer show that a command draws a fresh number each time |
 | `test_slow_callers_hold_bounded_memory…` (1470) | Requires 408 and 504, both *unknown*, for 408 and 429 | Rightly replaced, and stricter in checking `error`. The manual says so of a request that did not come whole, and another test still requires 429 of a whole one |
 | `a_record_lasts_ten_minutes…`, `test_grants.py` | The timekeeper gets its slice back, and `Groups/List` is checked | Stricter: each of the timekeeper's commits must now be saved |
+
+## Yet to be read
+
+`stuck/a-storm-of-names-and-addresses` keeps its stores on tmpfs. Its limits, faults, load and seed are the same. It failed twice in CI, once before any fault, while commits on the shared disk took 0.5 to 2 s. Its 30 s cover 200 commits in a row.
