@@ -41,3 +41,15 @@ An append's number is its commit's `seq` [unless keys were loaded](append.md). A
 
 [The figures](../docs/performance.md#groups) show one gap. A pair's letters go at about 170 a second, which is no more than one caller sends by waiting for each receipt. With five such callers, the median letter waited 6 to 11 s in a run of 5.
 A courier could send a round's commits together, each on the condition that the mark is the letter's before it, and then deliver one by one what that left. It was not built, since single calls may pass each other on their way.
+
+## Many at a time
+
+One sender's letters went at one for each replicated commit, since each waited for the last: 110 to 530 a second.
+
+**Chosen.** A round sends up to 512 at once. Each is still its own commit, conditional on the mark that the one before leaves, so any order of arrival is safe and a failure stops all behind it. After one fails, the round goes on with one letter and doubles.
+The node joins the calls that its couriers make to one store, which also serves many pairs of groups with a letter each. A node of 0.5.0 gets them one by one.
+
+**Not chosen.** One commit for a whole round: a commit may append to each prefix only once, and one bad letter would fail the rest.
+
+**What it gained.** At first only the calls of one turn were joined. On four cores of a machine with a load over 100, `testing/stress/letters.py` then gave 4,048 a second from one sender, 4,758 among 30 groups, and 1,033 to 1,398 among 1,000. The network threads took 72% of the CPU, with no hot spot. So a call now also waits for the last to its store, and goes with all that came meanwhile. That step was not timed by itself.
+Among 1,000 groups nearly every letter has an outbox of its own, and so costs three commits and three reads.
