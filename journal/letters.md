@@ -51,5 +51,5 @@ The node joins the calls that its couriers make to one store, which also serves 
 
 **Not chosen.** One commit for a whole round: a commit may append to each prefix only once, and one bad letter would fail the rest.
 
-**What it gained.** At first only the calls of one turn were joined. On four cores of a machine with a load over 100, `testing/stress/letters.py` then gave 4,048 a second from one sender, 4,758 among 30 groups, and 1,033 to 1,398 among 1,000. The network threads took 72% of the CPU, with no hot spot. So a call now also waits for the last to its store, and goes with all that came meanwhile. That step was not timed by itself.
+**What it gained.** At first only the calls of one turn were joined. On four cores of a machine with a load over 100, `testing/stress/letters.py` then gave 4,048 a second from one sender, 4,758 among 30 groups, and 1,033 to 1,398 among 1,000. The network threads took 72% of the CPU, with no hot spot. So a call now also waits for the last to its store, and goes with all that came meanwhile. That step was not timed by itself. [The manual](../docs/performance.md#groups) has both together on a quiet machine.
 Among 1,000 groups nearly every letter has an outbox of its own, and so costs three commits and three reads.
