@@ -218,4 +218,4 @@ These came last, and a third tester that wrote none of them read them, and ran n
 
 ## Yet to be read
 
-`stuck/a-storm-of-names-and-addresses` keeps its stores on tmpfs. Its limits, faults, load and seed are the same. It failed twice in CI, once before any fault, while commits on the shared disk took 0.5 to 2 s. Its 30 s cover 200 commits in a row.
+`wrong/revival-on-the-last-release-reuses-numbers follower` once could not make its node lead by killing the others in turn. It now pauses the third node, and has the leader hand over. Its verdict is the same.

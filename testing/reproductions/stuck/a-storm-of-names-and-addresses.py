@@ -14,16 +14,12 @@ from collections import Counter
 
 from named import NamedPool, rewrite, silence, slow_lookups
 
-from rig import mount, run, verdict_now, within
+from rig import run, verdict_now, within
 from shardroot import AsyncClient, Commit, GroupChange, Unavailable
 
 LIMIT_S = 30
 rng = random.Random(int(sys.argv[1]) if sys.argv[1:] else 1)
-pool = NamedPool()
-# The limit covers 200 commits in a row, so a disk that others stall would decide the verdict.
-for n in pool.all:
-    mount(f"n{n}", "-t", "tmpfs", "tmpfs")
-pool.start().form()
+pool = NamedPool().start().form()
 pair = pool.group_in(0), pool.group_in(1)
 rooms = [f"room{n}" for n in range(200)]
 saved, heard, cursors = Counter(), Counter(), {}
@@ -112,7 +108,9 @@ def is_current():
 
 threading.Thread(target=carry_load, daemon=True).start()
 if not is_current():
-    verdict_now(False, "with no fault, letters or feeds do not arrive")
+    counts = [(sum(saved[g] for g in it), sum(heard[g] for g in it)) for it in (pair, rooms)]
+    state = f"{len(cursors)} feeds are open; letters and messages, saved and heard: {counts}"
+    verdict_now(False, f"with no fault, letters or feeds do not arrive: {state}")
 waits = Counter()
 for fault in [swap, move_in_silence, restart_with_slow_lookups, restart_with_no_names] * 2:
     partition = rng.randrange(2)

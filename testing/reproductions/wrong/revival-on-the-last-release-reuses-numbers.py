@@ -7,6 +7,7 @@ is old until then. That one leads in the end.
 """
 
 import shutil
+import signal
 import sys
 import time
 
@@ -40,9 +41,13 @@ def leader() -> str | None:
 
 
 def is_last_leading() -> bool:
-    """Restarts any other leader."""
+    """Restarts any other leader, while only that node can take its handover."""
     if (addr := leader()) not in (None, pool.addrs[last]):
-        pool.kill(n := pool.addrs.index(addr))
+        (third,) = set(others) - {n := pool.addrs.index(addr)}
+        pool.children[third].send_signal(signal.SIGSTOP)
+        call("put", *group, "x", "v", "--timeout", "5s")
+        rig.stop(pool.children[n])
+        pool.children[third].send_signal(signal.SIGCONT)
         within(30, is_served)
         pool.start(n)
     return addr == pool.addrs[last]
