@@ -234,8 +234,13 @@ async fn reads_that_leave_a_backlog_at_the_leader_do_not_block_its_commits() {
     let behind = leader.behind.write().await;
     leader.streams.lock().clear();
     let get = |shard| client.read(vec![Read::Get { shard, key: key.clone().into() }]);
-    let reads = Vec::from_iter((0..8000).map(|number| get(number % 2)));
-    eventually("two streams wait", async || leader.streams.lock().len() >= 2).await;
+    // One after the other, or both streams might wait for the same barrier.
+    let mut reads = Vec::new();
+    for shard in 0..2 {
+        reads.push(get(shard));
+        eventually("its stream waits", async || leader.streams.lock().len() > shard as usize).await;
+    }
+    reads.extend((2..8000).map(|number| get(number % 2)));
     trio.elect(0, 1, &[1, 2]);
     for read in reads {
         read.await.unwrap();
@@ -302,14 +307,16 @@ async fn a_client_that_knows_of_a_recreation_is_never_answered_by_the_old_nodes(
     let (other, old) = (Trio::start(0, &map).await, Trio::start(1, &Arc::default()).await);
     let config = Config { timeout: Duration::from_millis(500), ..Config::default() };
     let connect = || Client::new([&other.proxy(0).addr, &old.proxy(0).addr], config.clone());
-    let (fresh, attached) = (connect().unwrap(), connect().unwrap());
     map.lock().partitions.extend(old.members[0].0.map.lock().partitions.clone());
+    let (fresh, attached) = (connect().unwrap(), connect().unwrap());
     attached.partition(1).commit(numbered(0)).await.unwrap();
 
     let new = recreate(&map).await;
     (0..3).for_each(|node| new.proxy(node).set(Flow::Frozen));
     for client in [&fresh, &attached] {
-        client.map().await.unwrap();
+        // An old node may be the first to answer, with the old map.
+        let has_heard = |map: pb::PartitionMap| map.partitions.iter().any(|it| it.generation == 1);
+        eventually("it knows", async || client.map().await.is_ok_and(has_heard)).await;
         for client in [client.partition(1), client.fork().partition(1)] {
             client.get(1, "count").await.unwrap_err();
             client.commit(numbered(1)).await.unwrap_err();
