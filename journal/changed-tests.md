@@ -220,4 +220,4 @@ These came last, and a third tester that wrote none of them read them, and ran n
 
 `wrong/revival-on-the-last-release-reuses-numbers follower` once could not make its node lead by killing the others in turn. It now pauses the third node, and has the leader hand over. Its verdict is the same.
 
-Two tests in the node's `failover.rs` now force their setups, and assert what they did. One waits until its client has the new map, since an old node could answer first, and makes its clients after the first map. The other starts its two streams in turn, since they could share one barrier. On crowded cores 159 of 160 runs then passed, and one did not end in 25 s.
+Two tests in the node's `failover.rs` now force their setups, and assert what they did. One freezes the old nodes until its client has the new map, since they could answer first, and makes its clients after the first map. The other starts its two streams in turn, since they could share one barrier. On crowded cores the first still failed 3 of 500 runs. The one that was read had its first commit refused, before any recreation, since the client took a mock node for a stranger. That is not traced.

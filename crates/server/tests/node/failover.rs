@@ -314,9 +314,11 @@ async fn a_client_that_knows_of_a_recreation_is_never_answered_by_the_old_nodes(
     let new = recreate(&map).await;
     (0..3).for_each(|node| new.proxy(node).set(Flow::Frozen));
     for client in [&fresh, &attached] {
-        // An old node may be the first to answer, with the old map.
+        // An old node could otherwise be the first to answer, with the old map.
         let has_heard = |map: pb::PartitionMap| map.partitions.iter().any(|it| it.generation == 1);
+        (0..3).for_each(|node| old.proxy(node).set(Flow::Frozen));
         eventually("it knows", async || client.map().await.is_ok_and(has_heard)).await;
+        (0..3).for_each(|node| old.proxy(node).set(Flow::Open));
         for client in [client.partition(1), client.fork().partition(1)] {
             client.get(1, "count").await.unwrap_err();
             client.commit(numbered(1)).await.unwrap_err();
