@@ -15,7 +15,7 @@ from pathlib import Path
 
 from . import admin, check, clock, faults, load, records, witness
 from .plan import FIRST_REST, REST, Plan
-from .records import Recorder
+from .records import Record, Recorder
 from .server import Server
 from .site import Site
 
@@ -108,10 +108,17 @@ async def _work(site: Site, server: Server) -> None:
 
 
 async def _rest(site: Site, server: Server) -> None:
-    """Measure a node while it gets only empty commits: before the load, and at the end."""
+    """Measure a node while it gets only empty commits: before the load, and at the end.
+
+    A stalled disk can push an earlier commit's checkpoint, or an election, into a rest. If the
+    node's status shows that, it excuses the writes of one rest, but never those of both.
+    """
+    may_excuse = True
     for kind, start in (("quiet", FIRST_REST), ("settled", site.plan.end - REST)):
         if site.started > start:
             continue
+        await site.clock.until(start - 1)
+        asked = asyncio.create_task(_leader_if_checkpointed(site, server))
         try:
             await site.clock.until(start)
             before = server.usage()
@@ -122,9 +129,29 @@ async def _rest(site: Site, server: Server) -> None:
         cpu = (after["cpu_s"] - before["cpu_s"]) / REST
         figures = {"cpu": cpu, "resident": after["resident"], "sockets": after["sockets"]}
         site.out.write(kind=kind, addr=server.node.addr, **figures)
-        if written := after["written"] - before["written"]:
-            how = f"{server.node.addr} wrote {written} bytes from second {start} on"
+        fence = await asked
+        if not (written := after["written"] - before["written"]):
+            continue
+        how = f"{server.node.addr} wrote {written} bytes from second {start} on"
+        if may_excuse and (not fence or fence != (await _status(site, server)).get("fence")):
+            may_excuse = False
+            site.out.write(kind="excused", partition=server.node.partition, how=how)
+        else:
             site.broken(server.node.partition, check.Broken("dirty only", how))
+
+
+async def _status(site: Site, server: Server) -> Record:
+    node = server.node
+    return await site.result("status", f"--addr={node.addr}", f"--partition={node.partition}")
+
+
+async def _leader_if_checkpointed(site: Site, server: Server) -> str | None:
+    """Give the leader's fence, if a checkpoint of this node covers all that its partition saved."""
+    status = await _status(site, server)
+    own = [it for it in status.get("nodes", []) if it["addr"] == server.node.addr]
+    return (
+        status["fence"] if own and (own[0]["lag"], own[0].get("replay_bytes")) == (0, 0) else None
+    )
 
 
 async def _observe(site: Site, server: Server) -> None:

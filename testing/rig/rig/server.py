@@ -33,10 +33,15 @@ class Server:
             *(["--insecure"] if host != node.host else []),
             *shlex.split(self.site.plan.serve),
         ]
+        # What a node logs must not count as its own writes to the disk.
+        reader, writer = os.pipe()
         with self.log.open("a") as log:
-            self.process = await asyncio.create_subprocess_exec(
-                self.site.binary, "serve", *flags, stdout=log, stderr=log
-            )
+            await asyncio.create_subprocess_exec("cat", stdin=reader, stdout=log)
+        self.process = await asyncio.create_subprocess_exec(
+            self.site.binary, "serve", *flags, stdout=writer, stderr=writer
+        )
+        os.close(reader)
+        os.close(writer)
 
     async def stop(self) -> None:
         """Stop the node, and record it if it had died."""
