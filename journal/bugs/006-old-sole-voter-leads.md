@@ -30,7 +30,7 @@ it had diverged, or refused its leader's next entry at every opening. From readi
 could serve its own until the next commit. A wider skip was weighed, and not built. The skips stop once they have used half of an era's 2^28 terms, so each
 halving of that chance also halves the restarts that are covered at all. And the loss comes before any term matters.
 
-**Fix.** A sole voter that has restarted [asks the catalogue](../catalogue.md), or waits for `cluster confirm`.
+**Fix.** A sole voter that has restarted [asks the catalogue](../control/catalogue.md), or waits for `cluster confirm`.
 
 **Test.** `old_logs::an_old_disk_of_a_sole_voter_never_leads`, which was an expected failure, and `catalogue::a_sole_voter_hears_from_every_node_that_it_had_listed`.
 

@@ -13,7 +13,7 @@ ruled out by the carried entries' own checksums; for the rest see bug 232. `veri
 
 **Test.** `flipped_bits::a_flipped_bit_in_the_last_record_is_mended_for_good` fails without the fix. `lose/flipped-bit-steps-back` holds.
 
-**Second fix.** Two wrong bits still dropped the commit in silence. Stamps now [tell a garbled record from a torn one](../garbled-records.md).
+**Second fix.** Two wrong bits still dropped the commit in silence. Stamps now [tell a garbled record from a torn one](../storage/garbled-records.md).
 `lose/garbled-record-steps-back` shows the fault in 0.3.0, and holds. The simulator's `garbled` tests try both kinds, over blank and reused space.
 
 **What failed.** The proposed rule, "a whole header and a bad body within one sector is damage", was weighed and not built. A short write and a

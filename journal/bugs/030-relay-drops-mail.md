@@ -11,7 +11,7 @@ for delivered.
 **Fix.** Each outbox entry names the store and epoch that made it, and each such origin has its own mark. Entries that survive from the earlier epoch
 keep theirs, so they too apply once. The `after-restore` command, which stood in for this, is gone.
 
-**Test.** `testing/reproductions/lose/relay-drops-mail-after-forced-recovery.py`, which has since been ported to [letters](../letters.md). Without the fix the new message was
+**Test.** `testing/reproductions/lose/relay-drops-mail-after-forced-recovery.py`, which has since been ported to [letters](../groups/letters.md). Without the fix the new message was
 missing. It replaces a test that asserted the loss. `lose/relay-drops-mail-after-forced-recovery` holds.
 
 **What failed.** One mark that also holds the sender's current origin was considered and not built: entries left from the earlier epoch would be

@@ -11,7 +11,7 @@ found no message.
 **Fix.** `expire` deletes by `before_seq`, which judges versions. An edit or delete finds its message by a reverse scan. The docstrings of
 `appended_key` and `append` no longer invite the mistake.
 
-**Test.** `testing/reproductions/lose/moved-chat-expires-early.py`, which has since been ported to [letters](../letters.md). Without the fix all three messages expired.
+**Test.** `testing/reproductions/lose/moved-chat-expires-early.py`, which has since been ported to [letters](../groups/letters.md). Without the fix all three messages expired.
 `lose/moved-chat-expires-early` holds.
 
 **What failed.** Nothing was tried before this.

@@ -29,8 +29,8 @@ mounted.
 LVM and RAID have names of their own, in `dm/uuid` and `md/uuid`, and a clone of the whole disk keeps them. They would tell only a copy to a new volume. That was not built: the kernel at hand has neither driver, and a name that
 proved unsteady would stop the real owner's backups. The disks under such a volume, or a btrfs of several, change while it stays the same.
 
-A clone on a disk of the same name, or none, must be accepted: see [the limits](../limits.md#a-perfect-clone-that-backs-up-first). But the original's next backup shows that there are two,
-and from then on [no restore chooses](../backups.md#forks). The tests are in `forks.rs`. 0.3.0 fails each of these scripts in CI: lose/clone-on-a-twin-disk-takes-over-backups,
+A clone on a disk of the same name, or none, must be accepted: see [the limits](../testing/limits.md#a-perfect-clone-that-backs-up-first). But the original's next backup shows that there are two,
+and from then on [no restore chooses](../backups/backups.md#forks). The tests are in `forks.rs`. 0.3.0 fails each of these scripts in CI: lose/clone-on-a-twin-disk-takes-over-backups,
 lose/schedule-believes-a-clone and lose/cluster-restore-chooses-a-fork.
 
 **Cost.** A volume that moves to another disk, or to another device and another path at once, needs `--take-over` once.

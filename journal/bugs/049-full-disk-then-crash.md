@@ -16,4 +16,4 @@ never resumed. `stuck/full-disk-then-crash` holds.
 
 **Cost.** A full disk may take a put now and then. None in speed.
 
-**Replaced.** [A checkpoint now passes a root that was not returned](../unreturned.md), so no commit is refused or let through on that account any more.
+**Replaced.** [A checkpoint now passes a root that was not returned](../commits/unreturned.md), so no commit is refused or let through on that account any more.

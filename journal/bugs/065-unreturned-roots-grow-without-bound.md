@@ -16,5 +16,5 @@ the logs passed half of the budget. `promise/callers-that-time-out` holds, at 68
 
 **Cost.** A program that drops all its futures is refused. Bug 225 says how long the refusals last afterward.
 
-**Replaced.** [A checkpoint now passes a root that was not returned](../unreturned.md), so no commit is refused or let through on that account any more.
+**Replaced.** [A checkpoint now passes a root that was not returned](../commits/unreturned.md), so no commit is refused or let through on that account any more.
 The test is now `unreturned::commits_that_nobody_waits_for_are_all_saved_and_take_no_more_memory_than_others`.

@@ -11,7 +11,7 @@ later mail passed.
 **Fix.** `post` refuses names that are too long. The relay keeps any other invalid event under `undelivered/`, in the commit that moves the mark, and
 says so. If the error was the client's, such as another epoch, that commit fails too and the entry stays in the outbox.
 
-**Test.** `testing/reproductions/stuck/one-message-blocks-the-relay.py`, which has since been ported to [letters](../letters.md). Without the fix the relay raised
+**Test.** `testing/reproductions/stuck/one-message-blocks-the-relay.py`, which has since been ported to [letters](../groups/letters.md). Without the fix the relay raised
 `Invalid`. `stuck/one-message-blocks-the-relay` holds.
 
 **What failed.** Nothing was tried before this.

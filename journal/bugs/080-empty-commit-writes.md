@@ -8,7 +8,7 @@ Found by: the review of 5e87bd0
 **Cause.** The writes belong to the earlier commit. Its checkpoint waits for its root to be returned, since observers must be able
 to read the last returned one, and the empty commit returns it.
 
-**Fix.** [A checkpoint now passes a root that was not returned](../unreturned.md), so that work no longer waits. The older root's files go with history, whether or not a later root is returned.
+**Fix.** [A checkpoint now passes a root that was not returned](../commits/unreturned.md), so that work no longer waits. The older root's files go with history, whether or not a later root is returned.
 
 **Test.** `unreturned::kept::nothing_is_written_after_the_empty_commit_that_returns_a_root` fails without the fix. `promise/empty-commit-writes` holds.
 

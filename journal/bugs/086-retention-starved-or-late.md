@@ -15,7 +15,7 @@ A slice is bounded by time: 10 ms a tick, or 80 ms while no caller commits.
 `rules::the_most_rules_there_can_be_are_all_carried_out_on_time` failed on the old code. Both reproductions hold: with 100 rules
 the keys were gone at 9 s.
 
-**What failed.** The time that a store was idle before its machine lost power is still lost, and [no fix is possible](../limits.md#idle-time-before-a-machine-goes-down). An idle store must write nothing, so its disk is the same
+**What failed.** The time that a store was idle before its machine lost power is still lost, and [no fix is possible](../testing/limits.md#idle-time-before-a-machine-goes-down). An idle store must write nothing, so its disk is the same
 whether the power failed after ten seconds or ten days. After the reboot only the wall clock differs, and the first case with a clock that is ten days ahead looks just like the second.
 A wrong clock must never hasten a deletion, so both count as ten seconds. A replica could ask a peer that stayed up, which would not help a lone node; that was not built.
 

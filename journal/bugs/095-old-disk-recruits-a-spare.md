@@ -24,7 +24,7 @@ and every message among them are the same in both runs, so they elect a leader i
 have to learn of its replacement, or an empty disk to remember. So no protocol keeps both promises. The one complete cure is an operator for every
 restart of all that comes with a lost disk.
 
-**Fix.** A candidate that needs a blank vote [asks the catalogue](../catalogue.md), or waits for `cluster confirm`.
+**Fix.** A candidate that needs a blank vote [asks the catalogue](../control/catalogue.md), or waits for `cluster confirm`.
 
 **Test.** `old_logs::an_old_disk_among_former_members_never_leads`, which was an expected failure, and `lose/old-disk-leads-among-former-members`.
 

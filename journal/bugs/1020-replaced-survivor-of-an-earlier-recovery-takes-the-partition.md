@@ -18,4 +18,4 @@ Found by: the tester of the fixes of epochs
 **Cost.** Up to about 350 bytes in a placement. Wall clocks must agree to within the time between the recovery and the replacement.
 
 **What was left.** A member whose map lacked the replacement still yielded, and so did all if the recovery had gained a node (1056).
-A survivor that was only paused answers those who call it until it hears a peer: [`--off` was not true of it](../limits.md#old-nodes-that-are-named-as-off).
+A survivor that was only paused answers those who call it until it hears a peer: [`--off` was not true of it](../testing/limits.md#old-nodes-that-are-named-as-off).

@@ -9,7 +9,7 @@ Found by: the tester of the fixes of letters
 
 **Fix.** `erase` converts none. `compact --group` does, in a second pass, once every partition has deleted the group's letters.
 
-**Test.** wrong/erasure-during-an-upgrade-delivers-letters-twice. The two releases now [refuse each other](../peers-version-4.md), which it checks too.
+**Test.** wrong/erasure-during-an-upgrade-delivers-letters-twice. The two releases now [refuse each other](../replication/peers-version-4.md), which it checks too.
 
 **Cost.** One more call to each partition.
 

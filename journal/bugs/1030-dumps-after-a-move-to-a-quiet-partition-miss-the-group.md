@@ -13,4 +13,4 @@ Found by: the tester of the fixes of backups
 
 **Cost.** One second for each such dump. An observer is not told whether anything later is saved, so it cannot wait only then. The script of 931 now makes about 5 rounds in a move, from 150.
 
-**What is left.** A program that uses `Observed` on several directories [must check `positions` itself](../limits.md#snapshots-of-several-directories).
+**What is left.** A program that uses `Observed` on several directories [must check `positions` itself](../testing/limits.md#snapshots-of-several-directories).

@@ -7,7 +7,7 @@ Found by: the tester of the fixes of backups
 
 **Cause.** With `born` the retry is only looked up, and the new epoch took its lack of a receipt for proof. A group's `identity()` named no home.
 
-**Fix.** A node refuses a commit with letters only if its group has not been revived since the identity was made ([the rule](../proof-of-no-effect.md)).
+**Fix.** A node refuses a commit with letters only if its group has not been revived since the identity was made ([the rule](../clients/proof-of-no-effect.md)).
 
 **Test.** `wrong/refused-commits-letter-has-arrived`, which now accepts *unknown*, and its control hold.
 

@@ -17,7 +17,7 @@ The short wait cannot hold beside 1019: a kept letter has its sender's name, and
 
 With `long`, the script now holds (1 of 1), so the name does go with the letter. To let those letters go sooner would lose them to a lone receiver that starts on an older disk.
 
-**Fix.** `erase` *disowns* the letters that the group keeps: they go, with their ids, to an outbox that has only the pair's hash. [The decision](../ordered-compactions.md#an-erased-senders-name) says why not every outbox lies there.
+**Fix.** `erase` *disowns* the letters that the group keeps: they go, with their ids, to an outbox that has only the pair's hash. [The decision](../groups/ordered-compactions.md#an-erased-senders-name) says why not every outbox lies there.
 
 **Test.** `an_erased_senders_name_leaves_its_tables_though_its_letters_can_come_again`, `a_receiver_that_goes_back_gets_an_erased_senders_letters_before_its_later_ones`, and the storm `so_it_does_while_its_sender_is_erased`. `secure/erased-senders-name-stays-in-its-letters` holds.
 

@@ -16,4 +16,4 @@ The old disk restarts untrusted, and votes as any old disk does. The members dis
 **Not chosen.** A new epoch at each `confirm` ends every client, also after a true one, and makes the old disk outrank the members. A random skip of terms fails once in so many times. A remembered state of being disproved is lost in a restart.
 
 **Cost.** Up to 22 bytes in a hello. The old disk's last batch is overwritten if it had saved no other. One that was confirmed among emptied former members has several voters too,
-so [neither side can tell](../limits.md#two-logs-that-have-both-grown), and members that need its vote wait for an operator.
+so [neither side can tell](../testing/limits.md#two-logs-that-have-both-grown), and members that need its vote wait for an operator.

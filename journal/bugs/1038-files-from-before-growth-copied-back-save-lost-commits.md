@@ -14,4 +14,4 @@ Found by: the tester of the fixes of leases
 **Not chosen.** The manifest's stamp of 985 reads any doubt as a copy. On a file system with no nanoseconds, every restart would need an operator.
 
 **Cost.** Two syncs in a growth. A tool that rewrites `member` makes a lone node with no catalogue wait for one `confirm`.
-[Hard links to the old files](../limits.md#a-lone-nodes-disk-from-before-its-growth) are those very files, and pass.
+[Hard links to the old files](../testing/limits.md#a-lone-nodes-disk-from-before-its-growth) are those very files, and pass.

@@ -12,7 +12,7 @@ When history passes it, the node searches the later commits, and keeps the root 
 `backup --durable` now also works beside a live node, so a backup gets letters and moved groups with no empty commit.
 
 **Test.** `it_outlasts_history_if_no_later_commit_has_deleted_anything` fails without that checkpoint. So does `a_root_that_survived_a_crash_unreturned_stays_hidden_until_a_commit_returns_it`, which again has no history.
-`promise/quiet-stores-last-returned-root-is-not-kept` had an expiry, after which [the root cannot stay](../limits.md#the-last-returned-root-after-a-delete). It now has a crash and a letter, and fails without the fix.
+`promise/quiet-stores-last-returned-root-is-not-kept` had an expiry, after which [the root cannot stay](../testing/limits.md#the-last-returned-root-after-a-delete). It now has a crash and a letter, and fails without the fix.
 
 **What failed.** A retry can return a root between the kept one and the last. With the records gone, its reader reported damage, and is now refused.
 The root also held the space of keys that were deleted before it, for good. It now goes with history if shards have shrunk by a fifth, which a flush that only compresses can cause too.

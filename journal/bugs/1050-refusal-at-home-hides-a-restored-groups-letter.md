@@ -7,7 +7,7 @@ Found by: the tester of the last record
 
 **Cause.** The client asked whether the answering *store* had gone back. It was the group that had.
 
-**Fix.** The node compares the range's `revived`, which moves with the group ([the rule](../proof-of-no-effect.md)).
+**Fix.** The node compares the range's `revived`, which moves with the group ([the rule](../clients/proof-of-no-effect.md)).
 
 **Test.** The script and its control hold. Script in CI: wrong/refusal-at-home-hides-a-restored-groups-letter
 

@@ -7,7 +7,7 @@ Found by: the tester of the last record
 
 **Cause.** The refusal rested on a number that was only in memory, and that no record would ever list.
 
-**Fix.** The look-up of a bare identity has the next record list its client. It is *unknown* until then, and refused afterward ([the rule](../proof-of-no-effect.md)). In a group, number 2 is listed anyway.
+**Fix.** The look-up of a bare identity has the next record list its client. It is *unknown* until then, and refused afterward ([the rule](../clients/proof-of-no-effect.md)). In a group, number 2 is listed anyway.
 
 **Test.** `identities::with_no_born_a_failure_is_unknown_until_a_record_makes_it_last`. `wrong/superseded-commit-runs-after-a-restart`, whose first answer may now be *unknown*, and its control hold.
 

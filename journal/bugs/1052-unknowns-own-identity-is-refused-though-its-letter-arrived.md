@@ -7,7 +7,7 @@ Found by: the tester of the last record
 
 **Cause.** The fix of 1031 doubted a refusal only if the identity had a `home`, and this one had none.
 
-**Fix.** The node doubts it, unless the identity names the range's present `revived` ([the rule](../proof-of-no-effect.md)). A bare identity names none, since an earlier process may have sent it at any time.
+**Fix.** The node doubts it, unless the identity names the range's present `revived` ([the rule](../clients/proof-of-no-effect.md)). A bare identity names none, since an earlier process may have sent it at any time.
 
 **Test.** The script and its control hold. Script in CI: wrong/unknowns-own-identity-is-refused-though-its-letter-arrived
 

@@ -13,6 +13,6 @@ Found by: a reading of what the fix of 1008 had left
 
 **Test.** `groups::refusals::nor_does_it_take_a_letter_or_a_rule`, and `lose/sole-survivor-takes-letters-and-rules`.
 
-**Not chosen.** To bar all of the pool's commits would stop reads, which need a reconcile, and the replacement of a catalogue's node by a spare. [The rest hold no caller's data](../limits.md#what-a-sole-survivor-still-writes).
+**Not chosen.** To bar all of the pool's commits would stop reads, which need a reconcile, and the replacement of a catalogue's node by a spare. [The rest hold no caller's data](../testing/limits.md#what-a-sole-survivor-still-writes).
 
 **Cost.** Letters to such a partition wait until a second node votes.

@@ -13,4 +13,4 @@ Found by: the review of what got weaker in 0.4.0
 
 **Cost.** A truncation for each draw, on a full disk only.
 
-**What is left.** A program that goes on taking every freed block uses up any reserve in the end: see [limits](../limits.md) and [the design](../reserve.md).
+**What is left.** A program that goes on taking every freed block uses up any reserve in the end: see [limits](../testing/limits.md) and [the design](../storage/reserve.md).

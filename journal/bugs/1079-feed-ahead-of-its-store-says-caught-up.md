@@ -6,7 +6,7 @@ Found by: the tester of the record
 **Promise.** P193, P202 (a cursor is refused by a store "that has not got that far") and P327.
 
 **Trigger.** A lone pooled node starts on an older copy of its directory. Unlike bug 1047, the lost `seq`s are not taken again, so the rollback is plain to see.
-This is the "once" of journal/leads.md, "The last record". It has no test, and a line in the cursor would not fix it.
+This is the "once" of journal/testing/leads.md, "The last record". It has no test, and a line in the cursor would not fix it.
 
 **Seen.** 3 of 3 runs; the control holds. `watch --group G --from CURSOR --no-follow` exits 0, with no reset, and without a commit that was saved before it began.
 

@@ -16,4 +16,4 @@ Otherwise the backup goes to a fork, and no restore chooses. A replica needs non
 
 **Not chosen.** To refuse that backup would leave new commits in none. The names first went into `Owner`, which leases compare, so a reboot would have made a holder a stranger to itself.
 
-**What is left.** Names are trusted to be unique: see [the limits](../limits.md#a-perfect-clone-that-backs-up-first). The first backup after the upgrade has nothing to compare, nor has that of a partition which a clone has seeded.
+**What is left.** Names are trusted to be unique: see [the limits](../testing/limits.md#a-perfect-clone-that-backs-up-first). The first backup after the upgrade has nothing to compare, nor has that of a partition which a clone has seeded.

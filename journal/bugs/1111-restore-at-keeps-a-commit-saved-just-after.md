@@ -9,7 +9,7 @@ Found by: the review of stated limits, as the rest of 138
 
 **Tried and taken back.** A commit was left out if its stamp in history came after the time. But after a crash a stamp dates from the restart. Ten of ten restores then lacked a commit whose receipt had come before their time.
 
-**Fix.** A late stamp leaves a commit out only if the record that carries it is in the commit's own [line](../lines.md), since a writer stamps a batch before it gives a receipt. After any other late stamp the time is refused, and `--in-flight` chooses.
+**Fix.** A late stamp leaves a commit out only if the record that carries it is in the commit's own [line](../storage/lines.md), since a writer stamps a batch before it gives a receipt. After any other late stamp the time is refused, and `--in-flight` chooses.
 
 **Also weighed.** To aim a second earlier would make a root up to two seconds early. To list every wait would take an entry in the manifest for each batch.
 

@@ -7,9 +7,9 @@ Found by: the review of stated limits, as the rest of 22 and 405
 
 **Seen.** The backup is made with a gap, and no fork is reported. Fixed random numbers stand for the memory. It was not run on a real virtual machine.
 
-**Cause.** A [line](../lines.md) is drawn at an open or an election, and such a machine has neither. Notes in the node's directory and in the user's home showed only some rollbacks, since a missing note proved nothing.
+**Cause.** A [line](../storage/lines.md) is drawn at an open or an election, and such a machine has neither. Notes in the node's directory and in the user's home showed only some rollbacks, since a missing note proved nothing.
 
-**Fix.** Each backup has the store keep a [landmark](../landmarks.md), and the next needs history or that landmark. All three kinds of note are gone.
+**Fix.** Each backup has the store keep a [landmark](../backups/landmarks.md), and the next needs history or that landmark. All three kinds of note are gone.
 
 **Test.** `a_machine_that_was_put_back_with_its_memory_and_clock_is_refused` was the expected failure. `rollbacks.rs` runs one past twice, with the same clock and random numbers, and then two courses. It also checks that a sound store never forks.
 

@@ -17,4 +17,4 @@ A record in every store: each restart would make all quiet observers stale.
 
 **Cost.** Each start has every partition search its outboxes, and commit once for each that keeps letters. While another partition is down, a restarted lone node's groups are dumped only with `--without-letters`.
 
-**What is left.** A dump of the old copy itself is [a limit](../limits.md#a-dump-of-an-older-copy-of-a-receivers-directory).
+**What is left.** A dump of the old copy itself is [a limit](../testing/limits.md#a-dump-of-an-older-copy-of-a-receivers-directory).

@@ -7,7 +7,7 @@ Found by: the fixer of 1115
 
 **Cause.** After a timeout that identity had the attempt's fence as its `born`, since it must still be able to run. The store took that for proof.
 
-**Fix.** A client gives a bare identity no `born` but `FINDS_OUT` ([the rule](../bare-identities.md)). The fence goes in `home`, and under that fence the client sends the identity bare.
+**Fix.** A client gives a bare identity no `born` but `FINDS_OUT` ([the rule](../clients/bare-identities.md)). The fence goes in `home`, and under that fence the client sends the identity bare.
 
 **Test.** `retries::a_verdict_after_a_timeout_also_stops_the_bare_identity`. `lose/timed-out-conflict-runs-after-a-restart` and its control hold.
 

@@ -5,7 +5,7 @@ Found by: the fixer of 905
 
 **How it showed.** A partition was backed up by hand. A letter arrived, its sender let go of it, and the partition was recreated from that backup. The command exited 0, and the letter never came.
 
-**Cause.** With no schedule, a sender lets go of a letter after some minutes. [No wait saves it](../limits.md#a-letter-after-a-backup-by-hand), and nothing remembered that it had gone.
+**Cause.** With no schedule, a sender lets go of a letter after some minutes. [No wait saves it](../testing/limits.md#a-letter-after-a-backup-by-hand), and nothing remembered that it had gone.
 
 **Fix.** Before a store deletes letters, it records the `seq` of their receivers' partition by which they had come. A recreation, `cluster restore` and `cluster init` need `--accept-data-loss` to start that partition below it.
 A retired partition leaves its records to the others.

@@ -15,4 +15,4 @@ Found by: the fixer of 931
 
 **Cost.** A script that dumps directories needs `--within` after the first move. Ages are lower bounds, and stand still while the node is stopped, so some sound dumps are refused.
 
-**What is left.** A program that uses `Observed` [must look itself](../limits.md#snapshots-of-several-directories), at `positions` or `last_departure`.
+**What is left.** A program that uses `Observed` [must look itself](../testing/limits.md#snapshots-of-several-directories), at `positions` or `last_departure`.

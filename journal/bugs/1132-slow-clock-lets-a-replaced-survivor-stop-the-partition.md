@@ -7,7 +7,7 @@ Found by: the second reader of the changed tests
 
 **Cause.** With no catalogue, the fixes of 1020 and 1056 order recoveries and departures by wall clocks.
 
-**Weighed, and not built.** [Clocks are all that order the two](../limits.md#two-recoveries-that-never-met).
+**Weighed, and not built.** [Clocks are all that order the two](../testing/limits.md#two-recoveries-that-never-met).
 
 | Option | Why not |
 |---|---|
@@ -17,7 +17,7 @@ Found by: the second reader of the changed tests
 | Compare clocks when the sides meet | The slow node may not be the one that is met, and may have been set since |
 | Take both times from the operator's command | It often runs on the slow machine |
 
-**Fix.** The stop is now the rule, with any clocks, since the right answer cannot be known. Every node that stops names the one command that ends it, `cluster force-recover --keep NODE`, and that works while the old survivor runs ([sides](../sides.md)).
+**Fix.** The stop is now the rule, with any clocks, since the right answer cannot be known. Every node that stops names the one command that ends it, `cluster force-recover --keep NODE`, and that works while the old survivor runs ([sides](../control/sides.md)).
 
 **Test.** `stuck/slow-clock-lets-a-replaced-survivor-stop-the-partition` requires that both sides stop and name the command, that it works at the first try, and that gossip does not bring the stop back.
 

@@ -7,7 +7,7 @@ Found by: the tester of the fixes of record
 
 **Cause.** That of 1126: the identity had a group's `born`, so `post` gave its letter no stamp, though a bare repeat could follow.
 
-**Fix.** Such a commit runs only bare ([the rule](../bare-identities.md)).
+**Fix.** Such a commit runs only bare ([the rule](../clients/bare-identities.md)).
 
 **Test.** The script and its control hold. Script in CI: wrong/timed-out-letter-applies-twice
 

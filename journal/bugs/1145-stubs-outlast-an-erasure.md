@@ -10,7 +10,7 @@ Found by: the tester of the fixes of moves
 **First fix.** The receiver's leader now searches each copy once a day, and deletes all stubs that are a week old. It writes only if there are any.
 `a_stub_goes_after_a_week_though_no_letter_follows` tests the search. No node was run for a week.
 
-**Fix.** Every letter of a lone partition left a stub, since its sender could go back with no revival. It now [cannot](../notes.md), so a first attempt leaves none, as in any other partition.
+**Fix.** Every letter of a lone partition left a stub, since its sender could go back with no revival. It now [cannot](../control/notes.md), so a first attempt leaves none, as in any other partition.
 
 **Test.** The receiver kept 160 kB, and now keeps 917 bytes. Script in CI: promise/stubs-outlast-an-erasure
 

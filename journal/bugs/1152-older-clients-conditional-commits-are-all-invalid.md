@@ -7,7 +7,7 @@ Found by: the tester of upgrades and alerts
 
 **Cause.** Those clients give each commit an identity with no `born`, which 901 had made invalid. 1033 exempted only groups' commits, by a `user-agent` that not every earlier client sends.
 
-**Fix.** A node asks `born` only of a client that says it can give one. For any other, a commit with none that applies nothing gets [its record](../bare-identities.md#ending-the-retries) at the first attempt, and so its verdict.
+**Fix.** A node asks `born` only of a client that says it can give one. For any other, a commit with none that applies nothing gets [its record](../clients/bare-identities.md#ending-the-retries) at the first attempt, and so its verdict.
 To lift the requirement alone would have made each conflict *unknown*.
 
 **Test.** `retries::a_client_that_knows_no_born_gets_verdicts_that_last`. `stuck/older-clients-conditional-commits-are-all-invalid` and its control hold.

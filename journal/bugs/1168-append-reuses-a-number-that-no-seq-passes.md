@@ -14,7 +14,7 @@ Found by: the fixer of 927, by reasoning
 **Cause.** A shard remembered deleted numbers in a bounded list in memory, by hashes that had the copy's number in them.
 
 **Fix.** Each prefix's number is kept exactly, in tables beside the shard's keys, under a hash that is the same in every copy. A move carries them. An upgraded shard's tables are read once, before any new delete can reach them.
-[Numbers](../numbers.md) has the design, and the options that lost.
+[Numbers](../commits/numbers.md) has the design, and the options that lost.
 
 **Built earlier, and undone.** A move gave its target the source's highest large number as a floor. That showed one tenant another's number (1253), and its marker could be a caller's key (1254).
 

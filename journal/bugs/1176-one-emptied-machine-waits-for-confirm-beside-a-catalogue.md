@@ -11,7 +11,7 @@ Found by: the tester of the tables and growth
 
 **Cause, by reading.** The catalogue's own election is doubtful, and it has no catalogue to ask (`catalogue::find`, crates/server/src/cluster/catalogue.rs).
 
-**Fix.** The catalogue is [its own witness](../double-faults.md#the-catalogue-as-its-own-witness). An earlier entry here called the wait needed. It is, unless removals keep a promise.
+**Fix.** The catalogue is [its own witness](../replication/double-faults.md#the-catalogue-as-its-own-witness). An earlier entry here called the wait needed. It is, unless removals keep a promise.
 
 **Test.** `it_heals_a_restart_of_all_in_which_a_machine_loses_both_its_disks` on real processes, `own_witness.rs` and a storm in the simulation, and `three_voters_are_their_own_witness_while_only_the_last_to_leave_may_have_an_old_log` in the model.
 

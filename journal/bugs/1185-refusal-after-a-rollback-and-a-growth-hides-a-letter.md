@@ -27,4 +27,4 @@ A gRPC caller that names it too is told *refused* where it was told *unknown*. T
 
 **Cost.** Clients from before 0.5.0 lose those commits (1033, 1152). Each message of a stream allocates a byte for each commit.
 
-**Since then** a lone node [notes its position](../notes.md), so the ranges and `s/lone` above speak only of what 0.5.0 has run. A commit that a lone node of 0.4.0 left *unknown* cannot be told from others, so the changelog asks to settle those before the upgrade.
+**Since then** a lone node [notes its position](../control/notes.md), so the ranges and `s/lone` above speak only of what 0.5.0 has run. A commit that a lone node of 0.4.0 left *unknown* cannot be told from others, so the changelog asks to settle those before the upgrade.

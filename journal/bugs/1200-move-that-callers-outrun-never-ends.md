@@ -15,7 +15,7 @@ Seed 5011 of `testing/protocol/tables.py pool` is probably this too: after 274 s
   Time in which it rests by choice does not count, and each mover starts afresh, so an outage cancels nothing.
 
 **The long moves of `tables.py`.** Seeds 5011 and 5012 both stuck at their first move. Timings showed that most of the target's commits took a second, on an idle node.
-It had 2 or 4 MiB of `--memory` and no caller. A mover's roots are not returned, so a flush [waits a second](../unreturned.md) for them, and such a target takes about one budget, or one commit, a second.
+It had 2 or 4 MiB of `--memory` and no caller. A mover's roots are not returned, so a flush [waits a second](../commits/unreturned.md) for them, and such a target takes about one budget, or one commit, a second.
 In 5011 the mover fell behind. In 5012 it kept up with its feed once its commits were larger, but copied one page a second, and the first rule alone did not end it.
 Its pass also gained only one page a round on all that was appended meanwhile. A pass now reads further by twice what was written, up to 8 MiB.
 

@@ -5,7 +5,7 @@ Found by: the fixer who weighed 1132
 
 **How it showed.** The replaced survivor of an earlier recovery booted, and stopped the partition (1132). The operator forced a recovery while it ran. The command chose its log, and a key that three answering members had saved was absent.
 
-**Cause.** The command takes the log with the highest term. Only clocks order the eras of [two recoveries that never met](../limits.md#two-recoveries-that-never-met), and the later one's was slow.
+**Cause.** The command takes the log with the highest term. Only clocks order the eras of [two recoveries that never met](../testing/limits.md#two-recoveries-that-never-met), and the later one's was slow.
 
 **Fix.** The command refuses if the logs of the nodes that answer end in more than one forced recovery. It names the nodes of each, and the operator stops all but one side. A log from before any recovery still ranks below the others.
 

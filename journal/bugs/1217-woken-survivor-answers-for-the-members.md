@@ -24,6 +24,6 @@ The clocks and the operator's acts then disagree. The map records that, both era
 **Test.** `two_recoveries_whose_order_is_in_dispute_are_both_over_until_a_third`, `a_recovery_is_not_disputed_by_one_that_it_knew_of_or_whose_node_it_replaced`, and the script.
 
 **Cost.** A replaced node that was truly forced on last now stops too, if the nodes of an earlier recovery boot before it has replaced one of them. A placement grows by up to about 110 bytes.
-A woken survivor still answers those who call it, until maps are next compared: [`--off` was not true of it](../limits.md#old-nodes-that-are-named-as-off).
+A woken survivor still answers those who call it, until maps are next compared: [`--off` was not true of it](../testing/limits.md#old-nodes-that-are-named-as-off).
 
 Script in CI: wrong/woken-survivor-answers-for-the-members

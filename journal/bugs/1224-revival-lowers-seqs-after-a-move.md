@@ -10,7 +10,7 @@ A *neighbour* there had appended `m/…500000000003`, and after the recreation g
 
 **Cause.** The move took its target's `seq` past the imported number, since it had no other way to carry that. A revival adds only 2^36 to 2^37 to the `seq`s that survive.
 
-**Fix.** A caller's number changes no `seq`: a move carries the [numbers](../numbers.md) themselves. A revival now also shifts them, since a prefix that was ahead of the leap used its lost appends' numbers again.
+**Fix.** A caller's number changes no `seq`: a move carries the [numbers](../commits/numbers.md) themselves. A revival now also shifts them, since a prefix that was ahead of the leap used its lost appends' numbers again.
 
 **Built earlier, and undone.** Every revival leapt past 10^12. Moves then took the store's own numbers for times, and appends reused keys (1255).
 

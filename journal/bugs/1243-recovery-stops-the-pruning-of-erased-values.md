@@ -11,7 +11,7 @@ Found by: the tester of the operator's tools
 
 **Cause.** A prune told a backup's age from the age of the newest line's commits. That says nothing of an earlier line, so the fix of bug 180 kept all of those until a commit of the new line was old. A quiet partition has none.
 
-**Fix.** The place [notes each backup's own age](../backup-ages.md). The rules for inherited roots, other lines, idle stores and retired partitions are gone.
+**Fix.** The place [notes each backup's own age](../backups/backup-ages.md). The rules for inherited roots, other lines, idle stores and retired partitions are gone.
 
 **Test.** The script. `ageing::no_backup_goes_early_and_all_go_in_time` runs rival copies with wild clocks, reboots, take-overs, cut connections and stale notes, and judges each prune by the true time.
 

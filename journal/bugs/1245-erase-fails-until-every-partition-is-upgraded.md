@@ -11,7 +11,7 @@ Found by: the tester of the operator's tools
 
 **Cause.** `groups/letters.rs::drain` needs every partition to answer `Drain`, which 0.4.0 lacks.
 
-**Fix.** A release now works only beside the one before it, as [the levels](../rolling-upgrades.md) lay down, and 0.5.0 answers `Drain`. So both commands work at each step of an upgrade.
+**Fix.** A release now works only beside the one before it, as [the levels](../control/rolling-upgrades.md) lay down, and 0.5.0 answers `Drain`. So both commands work at each step of an upgrade.
 Beside a partition that still runs 0.4.0 they change nothing, and name it. Such a partition cannot say whether it holds letters for the group, which would bring erased values back.
 
 **Test.** `promise/erase-fails-until-every-partition-is-upgraded`, which now starts from 0.5.0, and `testing/upgrade storm`, which erases through both releases' commands while the nodes are mixed.

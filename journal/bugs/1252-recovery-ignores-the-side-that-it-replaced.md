@@ -13,7 +13,7 @@ Found by: the tester of the fixes of moves and recoveries
 
 **Fix.** `force-recover` and `confirm` also ask the nodes that have left, and refuse if one runs with a log from before the recovery. The script shows that with `refusal`.
 
-**The rest.** If B had learned A's map, the command did not find it, and if it had heard A's side call it removed, it refused to be forced. Now the search takes every node that has a seat, whatever the map says. A removal bars a recovery only if it is from the node's own era. The kept node's log gives the members ([sides](../sides.md)).
+**The rest.** If B had learned A's map, the command did not find it, and if it had heard A's side call it removed, it refused to be forced. Now the search takes every node that has a seat, whatever the map says. A removal bars a recovery only if it is from the node's own era. The kept node's log gives the members ([sides](../control/sides.md)).
 
 **Test.** `lose/recovery-ignores-the-side-that-it-replaced`, with no argument, `refusal` and `keep`.
 

@@ -11,7 +11,7 @@ Found by: the tester of the fixes of identities and numbers
 
 **Cause.** The leader keeps its lone fence through the growth, so every `born` looks lone until the first election, which may be months later.
 
-**Fix.** A lone node [notes its position](../notes.md), so its rollback is a revival like any other, and its fences are drawn like any other's. Only those that 0.5.0 drew are still doubted.
+**Fix.** A lone node [notes its position](../control/notes.md), so its rollback is a revival like any other, and its fences are drawn like any other's. Only those that 0.5.0 drew are still doubted.
 
 **Test.** The script heard *unknown* three times before, and is now refused. Script in CI: promise/identity-made-after-a-growth-stays-unknown
 

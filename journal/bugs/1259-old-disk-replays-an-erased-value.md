@@ -13,7 +13,7 @@ Found by: the tester of the fixes of connections and backups
 
 That reading was right, and an image does not help either: a node that fetches one keeps its own tables wherever it can.
 
-**Fix.** A compaction is [an entry of the log](../ordered-compactions.md). Each shard that it names owes one until it has been compacted, through restarts and images. Entries before it leave memory with history.
+**Fix.** A compaction is [an entry of the log](../groups/ordered-compactions.md). Each shard that it names owes one until it has been compacted, through restarts and images. Entries before it leave memory with history.
 
 **Test.** `erasure.rs` among the cluster's simulations starts each earlier copy of a follower's disk and searches all files, and has seeded storms of crashes and old disks. `a_copy_that_misses_an_erasure_compacts_by_itself_when_it_is_back` runs the command. `secure/old-disk-replays-an-erased-value` holds.
 

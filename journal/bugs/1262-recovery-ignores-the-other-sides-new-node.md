@@ -11,7 +11,7 @@ Found by: the tester of the last record
 
 **Cause, by reading.** `check_sides` (cc4a9f1e) asks the hosts and `former` of the merged placement, which is A's. D is in neither. The seeds, and the hosts of the seed's own placement, are still not asked.
 
-**Fix.** `force-recover` and `confirm` ask the seeds, and every address that any node which answers has for the partition, in its map or its log. They group those nodes by the eras of their logs, and `force-recover` needs `--keep NODE` unless one side has all ([sides](../sides.md)).
+**Fix.** `force-recover` and `confirm` ask the seeds, and every address that any node which answers has for the partition, in its map or its log. They group those nodes by the eras of their logs, and `force-recover` needs `--keep NODE` unless one side has all ([sides](../control/sides.md)).
 
 **Test.** `lose/recovery-ignores-the-other-sides-new-node`, which now also follows the refusal with `--keep`, and reads the commit.
 

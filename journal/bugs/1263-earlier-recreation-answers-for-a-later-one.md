@@ -7,7 +7,7 @@ Found by: the fixer of 1240
 
 **Cause.** A generation's number comes from the clock, and the higher one stood.
 
-**Fix.** A recreation or a restore names the generations that it knew of. If the higher does not name the lower, the lower exits as before, and the higher serves nothing until `force-recover --keep`. Their backups fork. The clock now only keeps the numbers apart ([sides](../sides.md)).
+**Fix.** A recreation or a restore names the generations that it knew of. If the higher does not name the lower, the lower exits as before, and the higher serves nothing until `force-recover --keep`. Their backups fork. The clock now only keeps the numbers apart ([sides](../control/sides.md)).
 This left gaps: 1266, 1267 and 1268.
 
 **Test.** `wrong/earlier-recreation-answers-for-a-later-one`, also with `right-clock`, and the tests of `generations.rs`.

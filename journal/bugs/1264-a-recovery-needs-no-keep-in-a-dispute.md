@@ -7,7 +7,7 @@ Found by: a tester
 
 **Cause.** The command passes over a lost node that has returned to a running recovery, and told that by its term. A dispute leaves every node at the dawn of the next era, which looked the same.
 
-**Fix.** Each node now reports the [sides](../sides.md) that it has heard of. While those of all that answer are disputed, no log counts as given up. The term must also lie in the recovery's own era. `cluster confirm` uses the same rule.
+**Fix.** Each node now reports the [sides](../control/sides.md) that it has heard of. While those of all that answer are disputed, no log counts as given up. The term must also lie in the recovery's own era. `cluster confirm` uses the same rule.
 
 **Test.** `lose/recovery-needs-no-keep-in-a-dispute`, and `sides::tests::a_log_that_a_dispute_has_stopped_was_not_given_up`. The simulation could not have found it, since it sends its requests to nodes and has no command.
 

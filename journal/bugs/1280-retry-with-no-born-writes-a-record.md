@@ -9,7 +9,7 @@ Found by: the fixer of 1185
 
 **What 1185 took away.** Conditions and `skip_unchanged` are invalid without `born`, and no first attempt writes. The retry is what is left.
 
-**Why it stays.** [No lasting verdict is possible without a write](../limits.md#the-repeat-of-a-commit-that-changed-nothing-with-no-born). The two ways out each break programs that follow the manual of 0.5.0.
+**Why it stays.** [No lasting verdict is possible without a write](../testing/limits.md#the-repeat-of-a-commit-that-changed-nothing-with-no-born). The two ways out each break programs that follow the manual of 0.5.0.
 
 | Way out | Trouble |
 |---|---|

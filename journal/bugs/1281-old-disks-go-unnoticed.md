@@ -7,7 +7,7 @@ Found by: a review of the unsafe defaults
 
 **Cause.** The catalogue knew who votes, and not how far they had come.
 
-**Fix.** [Notes](../notes.md). The partition waits for the newer disks, or for `cluster force-recover --accept-data-loss`.
+**Fix.** [Notes](../control/notes.md). The partition waits for the newer disks, or for `cluster force-recover --accept-data-loss`.
 
 **Test.** The script fails on 0.5.0, with one node and with three. Its control shows that an idle partition writes no note. Script in CI: wrong/old-disks-go-unnoticed
 

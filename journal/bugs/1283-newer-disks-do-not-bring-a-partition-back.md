@@ -3,7 +3,7 @@
 Status: fixed
 Found by: the tester of the notes
 
-**How it shows.** Three nodes start on snapshots, and [stop](../notes.md). Each is restarted on its newer disk, one at a time. Each is told to empty its directory, and with all three back the partition stays down. With one newer disk, `force-recover` offers the old `seq`. Started together, they serve.
+**How it shows.** Three nodes start on snapshots, and [stop](../control/notes.md). Each is restarted on its newer disk, one at a time. Each is told to empty its directory, and with all three back the partition stays down. With one newer disk, `force-recover` offers the old `seq`. Started together, they serve.
 
 **Cause.** A leader on old disks is elected, and writes its term's first entry. So the old logs end in a later term than the newer ones, which hear that leader and count as diverged.
 

@@ -8,7 +8,7 @@ Found by: the tester of the numbers
 **How it showed.** In a mixed pool, a copy that lingered on a partition of 0.5.0 was revived. After the whole upgrade, an imported prefix got a key that a lost append had had.
 So it did when only a follower was old at the revival, and led later.
 
-**Cause.** A reconcile of 0.5.0 sends no [shift](../numbers.md#revivals), and a store of 0.5.0 takes one for a delete of nothing.
+**Cause.** A reconcile of 0.5.0 sends no [shift](../commits/numbers.md#revivals), and a store of 0.5.0 takes one for a delete of nothing.
 
 **Fix.** Such a revival waits (`groups/src/level4/revivals.rs`). An upgraded reconcile asks the copy's leader for its shards with numbers ahead, before it holds any store. One of 0.5.0 cannot say, and an upgraded one
 refuses if it has any while its saved floor allows an old peer. A reconcile of 0.5.0 must record its leap in every store and the catalogue, and each upgraded leader refuses that. `cluster reconcile` names the partition to upgrade.

@@ -8,7 +8,7 @@ Found by: the tester of the numbers
 **Cause.** A leap began at the highest that the restored stores had recorded, and those were from before the first restore.
 
 **Fix.** `cluster restore` reads each partition's newest backup, and puts the highest `seq` in the new placements as `backed_up_seq`. Every leap passes that. It is in the map, since the nodes reconcile by themselves, and may do so after the command has ended.
-A newest backup that cannot be read gets a warning, since it may be why an earlier one is restored. A revival that no backup has [cannot be passed](../limits.md#a-revival-that-every-store-has-lost).
+A newest backup that cannot be read gets a warning, since it may be why an earlier one is restored. A revival that no backup has [cannot be passed](../testing/limits.md#a-revival-that-every-store-has-lost).
 
 **Test.** The script restores eight times. It failed before, and holds. Script in CI: wrong/second-restore-lowers-appended-keys
 

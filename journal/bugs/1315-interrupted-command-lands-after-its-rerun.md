@@ -11,7 +11,7 @@ Found by: the tester of 0.5.0
 
 **Cause.** The kernel goes on sending a dead process's commit. Only its own client could have shut it out, and each command is a new client.
 
-**Fix.** A command names its *task* when it opens a commit stream, and sends nothing until the node knows the stream. A later command with that task ends the earlier streams, also for commits that are already queued. `retention set --groups` is no commit of the caller's, so it holds for one edition of the pool's rules. [The decision](../reruns.md) has the other options.
+**Fix.** A command names its *task* when it opens a commit stream, and sends nothing until the node knows the stream. A later command with that task ends the earlier streams, also for commits that are already queued. `retention set --groups` is no commit of the caller's, so it holds for one edition of the pool's rules. [The decision](../control/reruns.md) has the other options.
 
 **Test.** `reruns.rs` among the node's tests, with a seeded storm of killed runs and restarts. `a_change_for_an_earlier_edition_undoes_no_later_one`. The scripts `lose/interrupted-erase-lands-after-the-recipes-rerun` and `lose/interrupted-command-lands-after-its-rerun` show the fault on 0.5.0, and hold now.
 

@@ -9,7 +9,7 @@ Found by: the tester of 0.5.0
 
 **Cause.** Bugs 1230, 1246 and 902 were settled by a new recipe or a refusal, with no step for those who have the old text in a script.
 
-**Fix.** Each has its line under "To upgrade from 0.4.0". The first also works again: since a compaction is [in the log](../ordered-compactions.md), `erase` exits with 0 beside a copy that is down. It still exits with 1 if a whole partition is down or a move outlasts its timeout, so the step stands. The other two refusals prevent losses, and stay.
+**Fix.** Each has its line under "To upgrade from 0.4.0". The first also works again: since a compaction is [in the log](../groups/ordered-compactions.md), `erase` exits with 0 beside a copy that is down. It still exits with 1 if a whole partition is down or a move outlasts its timeout, so the step stands. The other two refusals prevent losses, and stay.
 
 Every line of a code block that differs between the manuals of 0.4.0 and 0.5.0 was then compared with the steps. The others are `identity()` and `--off`, which had theirs.
 

@@ -7,7 +7,7 @@ Found by: a tester who did not write the code
 
 **Cause.** A node kept one channel for each name. The wrong node refused each call and the connection stayed sound, so the name was never looked up again. It is bug 152, in the nodes' own calls.
 
-**Fix.** A node [says its name and cluster](../connections.md) on each new connection, before any call. A connection is also left once its name no longer gives its address.
+**Fix.** A node [says its name and cluster](../network/connections.md) on each new connection, before any call. A connection is also left once its name no longer gives its address.
 
 **Test.** `a_name_that_leads_to_another_node_is_refused_until_it_is_right` and the others in `server/src/peers/tests.rs`. `stuck/letters-stop-after-nodes-swap-addresses` exits 0.
 

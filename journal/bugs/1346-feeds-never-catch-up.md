@@ -7,7 +7,7 @@ Found by: a stress test of release 0.5.0
 
 **Cause.** A feed that was behind read all of the partition's commits for itself, so the work was feeds times commits.
 
-**Fix.** [Shared passes](../lagging-feeds.md) over history. The metric `shardroot_feeds_behind` counts the feeds that are catching up.
+**Fix.** [Shared passes](../reads/lagging-feeds.md) over history. The metric `shardroot_feeds_behind` counts the feeds that are catching up.
 
 **Test.** `feeds_that_are_behind_together_read_history_a_few_times_in_all`, and the seeded model in `fan/hall.rs`. `cargo bench -p shardroot --bench cluster -- feeds` times it.
 

@@ -10,7 +10,7 @@ delivered.
 
 **Fix.** The key names the author too. A name with `/`, which could make two such keys equal, is refused.
 
-**Test.** `testing/reproductions/lose/chat-drops-message-with-same-id.py`, which has since been ported to [letters](../letters.md). Without the fix Ada saw only her own message.
+**Test.** `testing/reproductions/lose/chat-drops-message-with-same-id.py`, which has since been ported to [letters](../groups/letters.md). Without the fix Ada saw only her own message.
 `lose/chat-drops-message-with-same-id` holds.
 
 **What failed.** Nothing was tried before this.

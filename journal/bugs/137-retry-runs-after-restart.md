@@ -52,5 +52,5 @@ A conflict's listing is also left out past 32,768 waiting clients, and put off w
 a conflict whose answer is lost in a crash ends as `superseded` more often. Speed was not measured.
 
 **The rest of the fix.** The proof assumes that both histories get the same requests. With `born` they do not: the repeat names a fence that is gone, and is only looked up
-([identities](../identities.md#one-fence-for-each-commit)). The clients send it with every identity that they make. The three tests that were expected to fail now send it, and pass.
+([identities](../clients/identities.md#one-fence-for-each-commit)). The clients send it with every identity that they make. The three tests that were expected to fail now send it, and pass.
 For an identity with no `born` the proof stands, so its first answer is *unknown* (1037), and `without_born_such_a_repeat_runs_once` shows it.

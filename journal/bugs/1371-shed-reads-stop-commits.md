@@ -9,7 +9,7 @@ Found by: the stress test of 0.5.0
 
 **Cause.** The router took any `Unavailable` read as a sign that its range had moved, and retired the way. The client's own overload had that error.
 
-**Fix.** A read that the client or its node turns away is `Overloaded`, which says nothing of a way. See [waiting-requests](../waiting-requests.md).
+**Fix.** A read that the client or its node turns away is `Overloaded`, which says nothing of a way. See [waiting-requests](../network/waiting-requests.md).
 
 **Test.** `a_shed_read_keeps_no_commit_back`. `testing/stress/shed_reads.py` failed before the fix and holds, one run each.
 

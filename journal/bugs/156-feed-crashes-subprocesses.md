@@ -10,7 +10,7 @@ In 15 runs of the scripts of 99 and 100, which fork some thousand times each, th
 **Cause.** gRPC's own fork handlers start its threads in the child. Those that aborted said `ev_epoll1_linux.cc:1121 Check failed: next_worker->state
 == KICKED`, after "Other threads are currently calling into gRPC". No code of the client runs there, and `subprocess` runs no Python hooks.
 
-**Fix.** The client no longer uses grpcio ([python-client](../python-client.md#one-core)). Nothing of it runs in a child that does not call it.
+**Fix.** The client no longer uses grpcio ([python-client](../clients/python-client.md#one-core)). Nothing of it runs in a child that does not call it.
 
 **Test.** `stuck/feed-crashes-subprocesses` holds, with 500 of 500 children, and so do the scripts of 99 and 100. `test_processes.py` also has children use and close their parent's client.
 

@@ -16,4 +16,4 @@ next call.
 
 **Cost.** After an abandoned growth, a partition of one takes 3 s longer to start.
 
-**Since.** An old disk [no longer leads](../catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.
+**Since.** An old disk [no longer leads](../control/catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.

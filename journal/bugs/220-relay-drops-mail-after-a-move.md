@@ -9,7 +9,7 @@ Found by: the tester of the clients' fixes
 
 **Fix.** The relay empties the last entry's value and keeps its key, so an outbox's keys always rise.
 
-**Test.** `testing/reproductions/lose/relay-drops-mail-after-a-move.py`, which has since been ported to [letters](../letters.md). Without the fix only the first new
+**Test.** `testing/reproductions/lose/relay-drops-mail-after-a-move.py`, which has since been ported to [letters](../groups/letters.md). Without the fix only the first new
 message came. `lose/relay-drops-mail-after-a-move` holds.
 
 **What failed.** The fix of 30 assumed that keys rise within one origin, and missed this.

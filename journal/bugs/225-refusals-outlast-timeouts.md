@@ -19,5 +19,5 @@ small put to pass within two tries, and failed without the fix. The tester's scr
 **Cost.** A caller who sends only large commits still waits longer: about two minutes for each MiB, and never longer than the
 spell.
 
-**Replaced.** [A checkpoint now passes a root that was not returned](../unreturned.md), so no commit is refused or let through on that account any more.
+**Replaced.** [A checkpoint now passes a root that was not returned](../commits/unreturned.md), so no commit is refused or let through on that account any more.
 The test is now `unreturned::commits_that_nobody_waits_for_are_all_saved_and_take_no_more_memory_than_others`.

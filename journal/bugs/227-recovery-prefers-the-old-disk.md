@@ -20,4 +20,4 @@ reproduction holds: the partition heals by itself.
 
 **Cost.** Hellos carry a trailer, which 0.2.0 ignores.
 
-**Since.** An old disk [no longer leads](../catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.
+**Since.** An old disk [no longer leads](../control/catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.

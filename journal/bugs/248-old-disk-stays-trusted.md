@@ -19,4 +19,4 @@ holds.
 **Cost.** A rightful leader that won so, and is later deposed while it is paused or cut off, may close its store for a second, and then needs every
 other voter to be vouched for.
 
-**Since.** An old disk [no longer leads](../catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.
+**Since.** An old disk [no longer leads](../control/catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.

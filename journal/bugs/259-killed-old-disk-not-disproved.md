@@ -17,4 +17,4 @@ entry still outranked the true log.
 
 **Cost.** None.
 
-**Since.** An old disk [no longer leads](../catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.
+**Since.** An old disk [no longer leads](../control/catalogue.md), so this fix is gone. `old_logs::an_old_disk_of_a_sole_voter_never_leads` and its neighbours replace its test.

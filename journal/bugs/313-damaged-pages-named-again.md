@@ -17,5 +17,5 @@ manifest or its pages, the next checkpoint writes them all again. A close reads 
 **What failed.** Checking the shared pages at each checkpoint was not built. It would read every shard's state each time, which promise 4 forbids, and
 damage after the last checkpoint would do the same harm.
 
-**Second fix.** Damage just before a crash, or to a closed store, is found by nothing in time. So each of those files now has [a twin](../twins.md).
+**Second fix.** Damage just before a crash, or to a closed store, is found by nothing in time. So each of those files now has [a twin](../storage/twins.md).
 `damaged_pages::a_store_that_crashes_opens_though_nothing_had_found_the_damage` was the expected failure. `lose/one-bit-closes-every-shard` shows the fault in 0.3.0, and holds.

@@ -17,4 +17,4 @@ Damage to the small files at the top of the directory no longer asks for an imag
 
 **Cost.** A `runs` or `purged` that stays unreadable is not replaced. Backups of that directory fail on the second until it is removed.
 
-**Since format 3** nothing reads `runs`, and the test above went with it: see [lines](../lines.md).
+**Since format 3** nothing reads `runs`, and the test above went with it: see [lines](../storage/lines.md).

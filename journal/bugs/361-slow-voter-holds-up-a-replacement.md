@@ -7,7 +7,7 @@ Found by: the tester of the core, from reading
 
 **Cause.** Voters changed one at a time, and so passed through two. The old node was demoted only if both others were caught up. Even then, the loss of either needed an operator for a moment.
 
-**Fix.** The new node takes the old one's vote in one joint step: [a swap](../swaps.md). It needs only that all keep pace.
+**Fix.** The new node takes the old one's vote in one joint step: [a swap](../replication/swaps.md). It needs only that all keep pace.
 
 **Test.** `progress::a_live_node_is_replaced_beside_a_voter_that_keeps_pace_a_second_behind`, `progress::any_one_node_can_be_lost_at_any_step_of_a_replacement`, and `stuck/replace-never-ends-beside-a-slow-voter`.
 

@@ -18,4 +18,4 @@ limit on openings are gone. Padding stays, since it spares most appends a change
 **What failed.** Nothing was tried before this.
 
 **Cost.** Two system calls for each dirty shard of a batch, where busy logs shared one. Every busy log now gets padding, where machines with many cores gave it to few. On one quiet machine of 32 cores, in three alternating runs each, the median latency went from 5.2 to 5.5 ms, p99 from 7.7 to 8.5 ms,
-and the reads' p99 from 4.2 to 4.5 ms. The peak rate and the processor time stayed within their spread. Small machines mapped far more logs, and were not measured. [helper-process](../helper-process.md) won that cost back.
+and the reads' p99 from 4.2 to 4.5 ms. The peak rate and the processor time stayed within their spread. Small machines mapped far more logs, and were not measured. [helper-process](../commits/helper-process.md) won that cost back.

@@ -29,7 +29,7 @@ That leaves a client that never lets the retry run: it knows a Python identity b
 The second form would close this case for Python, at the price of the promise that a retried commit applies. The same identity from Rust or the command line would still run. A client cannot tell the two
 histories apart either: an identity is given out before the later commit is made.
 
-**The rest of the fix.** The identity in `Unknown` now has `born`, the fence of its last try ([identities](../identities.md#one-fence-for-each-commit)). After a crash or an election it
+**The rest of the fix.** The identity in `Unknown` now has `born`, the fence of its last try ([identities](../clients/identities.md#one-fence-for-each-commit)). After a crash or an election it
 is only looked up, whoever sends it. So the first fix is deleted. `lose/another-client-finds-out-after-a-crash` showed the fault before, and holds. The model's exception for this case is gone.
 
 **Cost.** After a failover, an `Unknown` commit that was not saved is `Refused`, and must be sent as a new one.

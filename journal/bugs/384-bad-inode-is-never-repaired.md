@@ -22,7 +22,7 @@ and cannot be removed. Such a log takes no more appends. It cannot be replaced e
 nor sync its carried parts. Such a cut now stays owed and holds up no manifest, and a checkpoint that meets an unreadable log has its shard flushed from memory.
 `unreadable::a_log_whose_inode_goes_bad_under_a_running_store_stops_no_other_shard` was the expected failure. It was not run on a real file system.
 
-**Manifests and segments.** A manifest or a file of pages with a bad inode is now read from [its twin](../twins.md), and left when its generation goes. A segment with one is damage,
+**Manifests and segments.** A manifest or a file of pages with a bad inode is now read from [its twin](../storage/twins.md), and left when its generation goes. A segment with one is damage,
 which a replica repairs and `salvage` passes. Three tests named `*bad_inode*` fail without that. None was run on a real file system.
 
 **History.** An old segment with a bad inode kept all later history from expiring, since it could be neither sized nor removed. History now passes it as it does a pinned one, behind a marked gap.

@@ -26,6 +26,6 @@ commit changes data. Speed was not measured.
 **What is left.** Such a client sends no change until its stand-in is taken, so it cannot end the refusals itself. In the simulator the store took 49,152 stand-ins, and still refused the next after ten minutes
 and a checkpoint. From reading, waiting conflicts can take 32,768 of those places. The client's part was read, not run. No fix was tried.
 
-**The rest of the fix.** With `born` ([identities](../identities.md#one-fence-for-each-commit)), a commit need only be shut out for as long as its fence lasts, which memory does. So stand-ins need no
+**The rest of the fix.** With `born` ([identities](../clients/identities.md#one-fence-for-each-commit)), a commit need only be shut out for as long as its fence lasts, which memory does. So stand-ins need no
 record, have no places of their own, and are never refused for lack of one. All of the first fix is deleted, with its tests. `unchanged::any_number_of_commits_are_shut_out_with_no_write_and_for_good`
 shuts out 98,304, and failed before.

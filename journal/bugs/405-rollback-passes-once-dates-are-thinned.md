@@ -20,5 +20,5 @@ A second sign needs no earlier try. The last backup has each client's last recei
 
 **What was left.** No backup was tried while the signs lasted, and the lost commits had no identity. The store then had no root, shard, date or receipt from that stretch.
 
-**The root fix.** Format 3 has a [line](../lines.md) in each record, so the question is a lookup, and a backup that cannot be proven to follow is refused. The sign from receipts went, with its test.
+**The root fix.** Format 3 has a [line](../storage/lines.md) in each record, so the question is a lookup, and a backup that cannot be proven to follow is refused. The sign from receipts went, with its test.
 `a_rollback_is_refused_by_a_first_try_that_comes_after_its_dates_are_thinned` was expected to fail, and passes.

@@ -18,7 +18,7 @@ shorter log, which ends its trust (383).
 
 **Cost.** Such a repair begins up to 5 s later.
 
-**A last commit that was never returned** was in no checkpoint, so the image was still short. [A checkpoint now passes a root that was not returned](../unreturned.md), and an image
+**A last commit that was never returned** was in no checkpoint, so the image was still short. [A checkpoint now passes a root that was not returned](../commits/unreturned.md), and an image
 is then taken of that checkpoint. `and_one_that_was_repaired_after_a_commit_that_was_never_returned` was an expected failure until then.
 
 **What failed.** From reading, an election late in the wait was thought to do the same. It does not, since a new leader begins the 5 s again. With a handover

@@ -10,7 +10,7 @@ there was no leader until it came back or a recovery was forced, in 5 runs of 5.
 
 **Fix.** That fix was undone, and 361 is open again.
 
-**Test.** `progress::the_slow_voter_or_the_old_node_can_be_lost_as_the_new_one_catches_up`: with that fix no commit came, nor with that of 378. It also kills just as a vote is given up: without that it [had come to pass](../blunted-tests.md) with this one. The reproduction holds.
+**Test.** `progress::the_slow_voter_or_the_old_node_can_be_lost_as_the_new_one_catches_up`: with that fix no commit came, nor with that of 378. It also kills just as a vote is given up: without that it [had come to pass](../testing/blunted-tests.md) with this one. The reproduction holds.
 
 **What failed.** The test of that fix had killed only the slow node.
 

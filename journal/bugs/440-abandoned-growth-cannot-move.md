@@ -16,6 +16,6 @@ seed that is at that root. Any other replica's directory is refused as before, s
 which is the first case.
 
 **What failed.** After a crash with no commit since, that fix still refused the seed, since its close left the last root out.
-[A checkpoint now passes a root that was not returned](../unreturned.md), and the script holds with the crash too.
+[A checkpoint now passes a root that was not returned](../commits/unreturned.md), and the script holds with the crash too.
 
 **Cost.** One small file at such a node's stop.

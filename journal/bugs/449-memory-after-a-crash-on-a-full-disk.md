@@ -20,7 +20,7 @@ A read that waits for a flush would stop reads on a full disk.
 
 **Cost.** Such an open takes as long as those checkpoints and flushes. That was not measured.
 
-**Second fix.** The open no longer flushes, and a read [borrows a log](../restart.md) that does not fit, so reads keep to the budget on any disk.
+**Second fix.** The open no longer flushes, and a read [borrows a log](../storage/restart.md) that does not fit, so reads keep to the budget on any disk.
 
 **Third fix.** A review, or a flush that then failed, still loaded its log for good. A review now borrows it too. A flush reads a cold log into memory of its own, which counts toward the flushes' limit and goes when it ends.
 So no log needs unloading. `nor_does_the_store_s_own_work` in `crash_memory.rs` was the expected failure. A flush that keeps failing reads its log each time.

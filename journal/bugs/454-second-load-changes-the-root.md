@@ -20,7 +20,7 @@ in the place of a sealed one. Both fail without the fix. `promise/second-load-ch
 a new field in dumps. One on the loading machine cannot tell two copies of a store apart.
 
 **What is left.** A dump without ages, one of 0.2.0, and lines with no first line name no dump. The same bytes may come from a source that has written the keys again, as when a store is built anew
-each night, so their keys must count as renewed: that is 278, and [a limit](../limits.md#a-second-load-of-a-dump-that-has-no-date). A chunk that a load did not finish, or in which some key has been written or has gone since, has no seal for its versions. Nor has one whose seal the store has forgotten, which takes
+each night, so their keys must count as renewed: that is 278, and [a limit](../testing/limits.md#a-second-load-of-a-dump-that-has-no-date). A chunk that a load did not finish, or in which some key has been written or has gone since, has no seal for its versions. Nor has one whose seal the store has forgotten, which takes
 over 114,000 later named clients.
 
 **Cost.** One more commit for each 64 MiB of a load, which writes to shard 0, shows in feeds, and takes a place among the store's named clients and its 65,536 loads. Not timed.

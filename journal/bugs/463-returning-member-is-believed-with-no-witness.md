@@ -12,7 +12,7 @@ took its former seat. With a lone store on it, it closed that. With nothing paus
 Its directory and every message are the same. There it must take the seat, or the partition stays down (P66), and a store that `--create` has made
 must close, or it saves commits that are lost (5).
 
-**Fix.** A blank node asks the [catalogue](../catalogue.md), which knows whose removal is saved. With no answer it takes a seat only from a caller that has
+**Fix.** A blank node asks the [catalogue](../control/catalogue.md), which knows whose removal is saved. With no answer it takes a seat only from a caller that has
 a leader, is creating or recovering the partition, or has been confirmed. Any other caller could use its vote only in a doubtful election, which waits anyway.
 
 A lone store on that address is left open if the catalogue or a map says that the member has left. With neither it still closes, since that loses nothing.

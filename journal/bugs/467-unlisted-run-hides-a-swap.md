@@ -18,5 +18,5 @@ of 1,000 an observer then took a restart for a swap. That was undone. Failing th
 
 **Cost.** One more listing when a run is listed, and when an observer meets a new run.
 
-**The root fix.** A node that could make no file, and crashed before its first checkpoint, still left no trace. Format 3 has a [line](../lines.md) in each record, so a run that commits cannot
+**The root fix.** A node that could make no file, and crashed before its first checkpoint, still left no trace. Format 3 has a [line](../storage/lines.md) in each record, so a run that commits cannot
 go unlisted. `runs` and the empty files are gone. `a_copy_is_noticed_though_its_first_run_could_make_no_file_and_crashed` was expected to fail, and passes.

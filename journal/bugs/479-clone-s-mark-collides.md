@@ -8,7 +8,7 @@ Found by: a reading of the fixed entries
 **Cause.** A partition inherits a place by its origin, which had 12 bits each for the founder's device, path and disk: see 339. So one disk in 4,095 has the original's mark, and where disks have no names, either of the other two will do. An origin that 0.2.0 made has no marks.
 
 **Fix.** Seats and labels of format 3 hold the founder's device, path and disk as a record does, and the marks are gone. What is left is a perfect clone, whose original
-[forks](../backups.md#forks) the place: see 43.
+[forks](../backups/backups.md#forks) the place: see 43.
 
 **Test.** `no_clone_on_another_disk_founds_a_partition_that_inherits_the_place`, which was expected to fail, and `the_original_of_a_clone_that_founded_a_partition_forks_the_place`.
 

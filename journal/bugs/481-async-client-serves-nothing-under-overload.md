@@ -18,5 +18,5 @@ second, as its control had.
 the calls that do so run short of time and leave more. To keep 15%, 25% or 50% of the timeout gave 20, 15 and 10 s, in one run each. That was not kept: it refuses commits in shorter
 outages too, which now fail none.
 
-**The rest of the fix.** The client now sends through the Rust one ([python-client](../python-client.md#one-core)), which has no turns, and shuts out any number of commits in one stream. The first fix and its test
+**The rest of the fix.** The client now sends through the Rust one ([python-client](../clients/python-client.md#one-core)), which has no turns, and shuts out any number of commits in one stream. The first fix and its test
 are gone with that code. In `stuck/async-client-is-slow-after-an-outage`, 3,999 commits were saved and none failed.

@@ -9,7 +9,7 @@ while the follower's memory grew.
 
 **Cause.** The drain's trial tries only the commit log. A follower did not tell its leader that its background work failed.
 
-**Fix.** A drain has every voter [try each of its folders](../disk-health.md), and waits for the verdicts. It refuses while another voter's disk fails or hangs, or is the only full one.
+**Fix.** A drain has every voter [try each of its folders](../storage/disk-health.md), and waits for the verdicts. It refuses while another voter's disk fails or hangs, or is the only full one.
 No handover for a slow or full disk goes to a follower whose disk fails.
 
 **Test.** `dead_disks::a_drain_tries_every_folder_of_every_other_voter` and `only_the_node_whose_disk_is_full_can_be_drained` fail without it. `stuck/drain-passes-beside-failing-flushes` holds.

@@ -7,7 +7,7 @@ Found by: the tester of the store's fixes, from a lead of the tester of the core
 
 **Cause.** The rules and the loads' ages are read through shard 0, which needs all its logs. A dump reads those ages too.
 
-**Fix.** Records and manifests keep [a second copy](../twins.md) of the rules that are in that log, and the store turns to it. A dump reads the log only if it has a load.
+**Fix.** Records and manifests keep [a second copy](../storage/twins.md) of the rules that are in that log, and the store turns to it. A dump reads the log only if it has a load.
 
 **Test.** `rules::rules_hold_and_can_be_changed_though_the_log_that_set_them_is_lost` in the simulator's `store` suite fails without the fix. `stuck/damaged-shard-zero-stops-all-expiry` holds.
 

@@ -7,7 +7,7 @@ Found by: the tester of the last fixes
 
 **Cause.** The fix of 492 keeps the failure in memory, and the reopened store has no flush due.
 
-**Fix.** Failed work starts [a trial](../disk-health.md), whose file stays in the top folder until one passes. An open that finds it tries again. A drain also tries every disk afresh.
+**Fix.** Failed work starts [a trial](../storage/disk-health.md), whose file stays in the top folder until one passes. An open that finds it tries again. A drain also tries every disk afresh.
 
 **Test.** `health::a_restart_forgets_no_failing_flush_and_a_mended_disk_leaves_no_trace`, and `stuck/restart-hides-failing-flushes-from-drain`.
 

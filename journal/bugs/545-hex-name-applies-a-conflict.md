@@ -9,6 +9,6 @@ Found by: the review of 25a65f45
 answer was due (137). A change that was ordered in between did not list it.
 
 **Fix.** The store no longer looks at a name. Every number that changed nothing is listed by the next change, unless its identity has `born`, which needs no listing
-([identities](../identities.md#one-fence-for-each-commit)). The same guess is gone from 546 and 245.
+([identities](../clients/identities.md#one-fence-for-each-commit)). The same guess is gone from 546 and 245.
 
 **Test.** `unchanged::a_conflict_is_listed_by_the_next_change_whatever_its_name` failed before. `lose/hex-name-applies-a-conflict` holds.

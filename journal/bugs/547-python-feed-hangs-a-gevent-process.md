@@ -7,6 +7,6 @@ Found by: a tester of 25a65f45
 
 **Cause.** grpcio waits in C, where gevent cannot switch, unless the program calls its `init_gevent`.
 
-**Fix.** The client now waits only on Python's own lock and `poll`, which gevent patches ([python-client](../python-client.md#one-core)).
+**Fix.** The client now waits only on Python's own lock and `poll`, which gevent patches ([python-client](../clients/python-client.md#one-core)).
 
 **Test.** `stuck/python-feed-hangs-a-gevent-process` showed the fault before, and holds. `test_greenlets_wait_side_by_side` has 2,000 wait at once.

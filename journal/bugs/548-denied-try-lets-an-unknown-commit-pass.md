@@ -7,6 +7,6 @@ Found by: the tester of the fix of 374
 
 **Cause.** The first form of `born` in Python, which was in no release. The denied try moved `born` to the new fence, but did not count as a try there. So the commit passed for fenced off, with an identity that could run.
 
-**Fix.** That code is gone ([python-client](../python-client.md#one-core)). The Rust client keeps one field for both the fence that it hands out and the one that it judges by.
+**Fix.** That code is gone ([python-client](../clients/python-client.md#one-core)). The Rust client keeps one field for both the fence that it hands out and the one that it judges by.
 
 **Test.** `lose/denied-try-lets-an-unknown-commit-pass` holds. `test_a_try_that_is_denied_under_a_new_fence_frees_no_unknown_commit` forces the same order, and fails with that Python client.

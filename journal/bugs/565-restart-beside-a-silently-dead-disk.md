@@ -7,7 +7,7 @@ Found by: the tester of 0.3.0 under stress
 
 **Cause.** An idle follower never tried its disk, so it kept its vote. It failed at the election's first write, and closed its store. By then the restarted node was untrusted, so the election needed all three.
 
-**Fix.** [Two](../disk-health.md). An idle store looks at its disk once a second, so its node is demoted in time. And a node whose disk takes no writes stays open to give an unwritten vote,
+**Fix.** [Two](../storage/disk-health.md). An idle store looks at its disk once a second, so its node is demoted in time. And a node whose disk takes no writes stays open to give an unwritten vote,
 as one with a hung disk does. That covers the faults that no look can see.
 
 **Test.** `dead_disks::a_restart_heals_even_if_its_election_is_the_first_to_meet_the_dead_disk` gets no leader without the fix. `stuck/restart-beside-a-silently-dead-disk` has four kinds of dead disk.

@@ -6,7 +6,7 @@ Found by: a tester
 **How it shows.** History no longer reaches the last backup, as after a purge, and that backup is of an earlier release or over 65,536 lines ago. Later backups go to `fork-N`.
 Prunes, `cluster restore` and a `restore` with no `--backup` refuse until a `--take-over`. Nothing is lost.
 
-**Cause.** Nothing is left that tells this store from one that was rolled back: see [the proof](../limits.md#a-store-that-has-forgotten-the-line-of-its-last-backup).
+**Cause.** Nothing is left that tells this store from one that was rolled back: see [the proof](../testing/limits.md#a-store-that-has-forgotten-the-line-of-its-last-backup).
 
 | Option | Why not |
 |---|---|

@@ -7,6 +7,6 @@ Found by: a tester of failures at peak
 
 **Cause.** After 100 ms of silence each client polled every member for a new leader, every 2 to 16 ms. The polls kept answers later than 100 ms.
 
-**Fix.** A node holds a `Locate` until it has news, and all of a client's suspicions share one search. See [held searches](../held-searches.md).
+**Fix.** A node holds a `Locate` until it has news, and all of a client's suspicions share one search. See [held searches](../commits/held-searches.md).
 
 Tests: `failover::a_slow_leader_does_not_make_its_clients_poll_the_others`, stuck/crowd-never-recovers-from-a-pause

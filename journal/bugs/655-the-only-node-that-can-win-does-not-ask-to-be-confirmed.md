@@ -1,7 +1,7 @@
 # 655. The only node that could win a doubtful election did not ask to be confirmed
 
 Status: fixed
-Found by: the cluster storms, seed 3006725, with [faster failover](../failover.md)
+Found by: the cluster storms, seed 3006725, with [faster failover](../replication/failover.md)
 
 **How it showed.** With no catalogue, all three lost power and the leader its disk, while a demotion was ending. The demoted node held that end, and the
 other voter did not. That voter said that it waited for the demoted node "to be elected". So an operator confirmed only nodes that could not lead, and the partition stayed down.

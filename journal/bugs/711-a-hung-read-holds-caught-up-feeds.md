@@ -1,7 +1,7 @@
 # 711. A read that hangs holds every feed that has caught up
 
 Status: fixed
-Found by: a tester of the [fan](../feeds.md)
+Found by: a tester of the [fan](../reads/feeds.md)
 
 **How it showed.** With reads of its commit log hung, a node said that it had stalled, and its feeds waited for ever.
 

@@ -7,7 +7,7 @@ Found by: the tester of stated limits
 
 **Cause.** A commit that changes nothing may write nothing, so only `born` tells its repeat from a first attempt (137 has the proof). `born` was optional, and groups took none.
 
-**Fix.** Groups take `born`, and each client makes such an identity in one call ([the design](../born-in-groups.md)). A node calls a commit invalid if it has an identity with no `born`,
+**Fix.** Groups take `born`, and each client makes such an identity in one call ([the design](../clients/born-in-groups.md)). A node calls a commit invalid if it has an identity with no `born`,
 something to apply, and conditions or `skip_unchanged`. That uses up no number, and a saved commit's retry still gets its receipt.
 
 **Test.** `a_conflict_with_born_does_not_run_after_a_kill_and_a_saved_commit_keeps_its_receipt`. `lose/repeated-conflict-replaces-a-later-value` and its control hold.

@@ -7,7 +7,7 @@ Found by: the tester of stated limits
 
 **Cause.** The client drops a waiting commit at a new fence. `error.identity` had no `born`, so the repeat was a first attempt.
 
-**Fix.** Every identity in `Unknown` has `born`: the fence of its last attempt, or 0 if it had none. In a group it is the sum of that fence and the tenure, and travels as `group_born` ([why](../born-in-groups.md)).
+**Fix.** Every identity in `Unknown` has `born`: the fence of its last attempt, or 0 if it had none. In a group it is the sum of that fence and the tenure, and travels as `group_born` ([why](../clients/born-in-groups.md)).
 
 **Test.** `test_finding_out_under_your_own_identity_passes_no_later_commit` in `python/tests/test_identities.py` fails on 0.4.0. `lose/resent-unknown-commit-passes-a-later-one` and its control hold.
 

@@ -7,9 +7,9 @@ Found by: the tester of stated limits
 
 **Cause.** Nothing fenced a majority that heard nothing.
 
-**Fix.** A [lease](../leases.md), which a recovery waits out. Where there is none, as with no catalogue or in a recreation, each silent node must be named with `--off`.
+**Fix.** A [lease](../control/leases.md), which a recovery waits out. Where there is none, as with no catalogue or in a recreation, each silent node must be named with `--off`.
 
 **Test.** `cluster-sim`'s `leases`, and `fleet::recreation::nothing_goes_on_without_silent_nodes_that_no_lease_stops_unless_each_is_named_as_off`.
 The script now passes `--one-copy`, since it writes to the sole survivor.
 
-**Cost.** See [leases](../leases.md#cost).
+**Cost.** See [leases](../control/leases.md#cost).

@@ -7,7 +7,7 @@ Found by: the tester of the clients
 
 **Cause.** The client's own identities stay in their store, and named no epoch. The new epoch's lack of a receipt was taken for proof.
 
-**Fix.** An identity names its `home` ([why](../born-in-groups.md)). For a group, a refusal by another store or epoch becomes *unknown*. One of 0.4.0 has no home, and is refused only by a partition in its first epoch and generation.
+**Fix.** An identity names its `home` ([why](../clients/born-in-groups.md)). For a group, a refusal by another store or epoch becomes *unknown*. One of 0.4.0 has no home, and is refused only by a partition in its first epoch and generation.
 
 **Test.** `wrong/saved-commit-is-called-refused-after-its-group-left` and its control hold.
 

@@ -7,7 +7,7 @@ Found by: the tester of stress
 
 **Cause.** The identity named no partition, so any store judged it.
 
-**Fix.** An identity names its `home` ([why](../born-in-groups.md)), and is sent there. A refusal by another store becomes *unknown*.
+**Fix.** An identity names its `home` ([why](../clients/born-in-groups.md)), and is sent there. A refusal by another store becomes *unknown*.
 
 **Test.** `test_another_store_does_not_refuse_what_may_be_saved` in `python/tests/test_identities.py` fails on 0.4.0. `wrong/other-partitions-client-calls-a-saved-commit-refused` and its control hold.
 

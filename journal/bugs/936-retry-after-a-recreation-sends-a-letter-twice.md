@@ -7,7 +7,7 @@ Found by: the tester of backups
 
 **Cause.** A letter was known only by its commit's `seq` and the sender's `revived`, and a revival changes both.
 
-**Fix.** A letter of a commit with the caller's own identity has a hash of that, and leaves a stub at its receiver. One whose stub is from another revival only moves the mark. See [the design](../kept-letters.md).
+**Fix.** A letter of a commit with the caller's own identity has a hash of that, and leaves a stub at its receiver. One whose stub is from another revival only moves the mark. See [the design](../groups/kept-letters.md).
 
 **Test.** `a_retry_after_its_sender_went_back_sends_no_second_letter`.
 

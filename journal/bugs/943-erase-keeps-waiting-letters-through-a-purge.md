@@ -7,7 +7,7 @@ Found by: the tester of stated limits
 
 **Cause.** Neither command looked at any outbox.
 
-**Fix.** Both ask every partition until the replies cover every position with no earlier letter from or to the group. Kept letters are deleted once they are secured, and their shards compacted. See [the design](../kept-letters.md).
+**Fix.** Both ask every partition until the replies cover every position with no earlier letter from or to the group. Kept letters are deleted once they are secured, and their shards compacted. See [the design](../groups/kept-letters.md).
 
 **Test.** `an_erasure_and_a_purge_fail_while_letters_wait`, `a_purge_takes_a_deleted_value_from_the_letter_that_brought_it`.
 

@@ -7,7 +7,7 @@ Found by: the tester of stated limits
 
 **Cause.** A mark's key had both names, and no mark may ever be deleted.
 
-**Fix.** A mark has a hash of the pair, and lies at the receiver's position under no name. `compact --group` converts the marks of 0.4.0 that name the group. See [the design](../kept-letters.md).
+**Fix.** A mark has a hash of the pair, and lies at the receiver's position under no name. `compact --group` converts the marks of 0.4.0 that name the group. See [the design](../groups/kept-letters.md).
 
 **Test.** `a_purge_leaves_the_name_of_no_erased_sender_or_receiver`, `an_old_letter_applies_once_before_and_after_its_mark_loses_the_names`.
 

@@ -7,7 +7,7 @@ Found by: the tester of one store
 
 **Cause.** An open took the files that it read from the page cache for durable.
 
-**Fix.** Whoever takes the writer's lock syncs the whole store and the names that lead to it, unless its newest manifest was written in this directory. [The options](../copied-stores.md).
+**Fix.** Whoever takes the writer's lock syncs the whole store and the names that lead to it, unless its newest manifest was written in this directory. [The options](../storage/copied-stores.md).
 
 **Test.** `a_store_that_was_just_copied_keeps_what_it_saves_through_a_power_loss`.
 

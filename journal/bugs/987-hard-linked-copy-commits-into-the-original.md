@@ -7,7 +7,7 @@ Found by: the tester of one store
 
 **Cause.** Segments and logs are written in place, and nothing looked at link counts.
 
-**Fix.** Whoever takes the writer's lock first gives the directory its own copy of each shared file that could be written. A shared `lock` is replaced too, unless a writer holds it. [The options](../copied-stores.md).
+**Fix.** Whoever takes the writer's lock first gives the directory its own copy of each shared file that could be written. A shared `lock` is replaced too, unless a writer holds it. [The options](../storage/copied-stores.md).
 
 **Test.** `a_store_and_its_hard_linked_copy_leave_each_other_alone`.
 

@@ -15,6 +15,6 @@ A directory that 0.4.0 or earlier left in a crash can still have the first kind 
 
 **Test.** That script, and in `store/unsynced.rs`: `a_lone_stores_manifest_relies_on_no_record_that_it_covers`, `a_salvage_ends_before_a_commit_that_has_lost_a_part_since_the_checkpoint` and `a_salvage_takes_each_shard_that_lost_a_copy_back_to_a_state_that_it_had`.
 
-**Cost.** A lone store whose checkpoints are under 7.5 s apart gives up the gain of [deferred syncs](../fewer-bytes.md), measured there as 1.8 bytes written to logs for each committed, against 2.8. It was not measured again. `Options::defers_log_syncs` keeps that path for the tests of one store.
+**Cost.** A lone store whose checkpoints are under 7.5 s apart gives up the gain of [deferred syncs](../storage/fewer-bytes.md), measured there as 1.8 bytes written to logs for each committed, against 2.8. It was not measured again. `Options::defers_log_syncs` keeps that path for the tests of one store.
 
 **Not built.** Keeping an older manifest to go back to. It would hold the tables of four checkpoints, and lose more commits.

@@ -15,7 +15,7 @@ pub struct Work {
     /// The most bytes to read each second.
     // Spares a shared disk or link; that gain was not measured. Off, because a backup already holds
     // back beside a live node, and no fixed rate suits both a slow disk and a store that writes
-    // fast. Set it where the link is the limit: journal/beside-the-node.md.
+    // fast. Set it where the link is the limit: journal/backups/beside-the-node.md.
     pub rate: Option<NonZeroU64>,
     /// How many packs or files to work on at once. Each can take about 50 MiB of memory.
     pub jobs: usize,

@@ -3,7 +3,7 @@
 //! A large node's logs and cached blocks are gigabytes. On small pages, each 4 KiB of those costs a
 //! fault as it fills, most reads of it walk the page tables, and a killed node takes a second to give
 //! it back. But whoever first touches a huge page waits for up to 7 ms. So the heap grows in long
-//! steps, and a thread of its own touches each step at once: journal/huge-pages.md.
+//! steps, and a thread of its own touches each step at once: journal/storage/huge-pages.md.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

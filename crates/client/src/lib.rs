@@ -79,7 +79,7 @@ pub struct Config {
     // Takes reading off the leader, which sets a partition's rate. The gain over reading from the
     // leader alone was not measured; over spreading reads on all three, the leader's CPU fell from
     // 65-69 to 54-55 µs a commit. Off, because each read then waits for a round trip to the leader.
-    // Turn it on when reads fill the leader's cores: journal/reads-beside-commits.md.
+    // Turn it on when reads fill the leader's cores: journal/reads/reads-beside-commits.md.
     pub follower_reads: bool,
     /// How many bytes of unanswered commits to hold for a partition, and separately of reads. As
     /// much again may wait for each range of groups that no partition serves.

@@ -30,8 +30,8 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// Allows listening beyond loopback without TLS, where anyone can read and change everything.
     // Saves handshakes and encryption, which was measured only for `cluster status`
-    // (journal/cluster-status.md). Off, because anyone who can connect may then change everything.
-    // Turn it on only in a network that is closed by other means.
+    // (journal/control/cluster-status.md). Off, because anyone who can connect may then change
+    // everything. Turn it on only in a network that is closed by other means.
     pub insecure: bool,
     /// Where to serve `/metrics`, `/livez` and `/readyz`, over plain HTTP.
     pub metrics: Option<String>,

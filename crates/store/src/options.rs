@@ -9,7 +9,7 @@ use crate::Info;
 pub struct Options {
     /// Makes the store if the directory has none. Off, an unmounted volume is an error.
     // It gains no speed. Off, because an unmounted volume would pass for an empty store. Turn it on
-    // for a first start only: journal/fault-tests.md.
+    // for a first start only: journal/testing/fault-tests.md.
     pub create: bool,
     /// The shard count of a new store, 4,096 by default. An existing store must match it.
     pub shards: Option<u32>,
@@ -23,7 +23,7 @@ pub struct Options {
     /// as it takes, up to half, to keep the whole process within `memory` and 128 MiB.
     // An overrun node on 1 GiB peaked at 1,109 MiB with it, and 1,218 to 1,327 without. Off,
     // because an embedding program's own memory would count against the store. Turn it on in a
-    // process that only runs the store, as `serve` does: journal/allocator.md.
+    // process that only runs the store, as `serve` does: journal/storage/allocator.md.
     pub resident: Option<fn() -> u64>,
     /// The most bytes of history to keep. By default, 2% of the disk.
     pub history: Option<u64>,

@@ -74,8 +74,8 @@ pub struct Commit {
     /// as the put that it becomes, so adding 0 to a counter is dropped. An `append` never is.
     // Saves the write and the sync of a commit that changes nothing; that gain was not measured.
     // Off, because every key is read first, and a dropped put does not renew its key's version or
-    // age. Turn it on where most writes repeat what is there. journal/ordering.md has the cost of
-    // such reads.
+    // age. Turn it on where most writes repeat what is there. journal/commits/ordering.md has the
+    // cost of such reads.
     pub skip_unchanged: bool,
     /// With one, a client finds its partition, and its shards are the numbers of that group's lanes.
     pub group: Option<Box<Group>>,

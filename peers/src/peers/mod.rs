@@ -30,7 +30,8 @@ pub enum Peer {
     Nothing,
 }
 
-/// How the caller groups commits. Each peer's default is the best that `journal/peers.md` found.
+/// How the caller groups commits. Each peer's default is the best that `journal/figures/peers.md`
+/// found.
 #[derive(Default, clap::Args)]
 pub struct Tuning {
     /// Threads or connections that write

@@ -28,7 +28,8 @@ pub struct NodeArgs {
     memory: String,
     /// Have an observer follow each node's directory, on that node's cores
     // It gains no speed, but completes the customer's load. It is off because observers take the
-    // cores whose cost is being measured. Turn it on to time the whole load: journal/forged-store.md.
+    // cores whose cost is being measured. Turn it on to time the whole load:
+    // journal/testing/forged-store.md.
     #[arg(long)]
     observers: bool,
     /// Each node's other flags

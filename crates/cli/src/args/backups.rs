@@ -36,7 +36,7 @@ pub struct BackupArgs {
 pub struct BackupKey {
     /// Encrypt backups, and read only encrypted ones. Each line is a key of 64 hex digits
     // It hides backups from whoever reads their place, for 14% more CPU. Off, because a lost key loses
-    // them all. Turn it on wherever others can read that place: journal/backup-keys.md.
+    // them all. Turn it on wherever others can read that place: journal/backups/backup-keys.md.
     #[arg(long, value_name = "FILE")]
     backup_key: Option<PathBuf>,
 }

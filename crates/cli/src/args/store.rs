@@ -39,7 +39,7 @@ pub struct StoreArgs {
     pub pin_cap: Option<Size>,
     /// Added to every fsync, for test rigs
     // It gains nothing, and only slows commits. Turn it on to make a fast disk stand in for a slow
-    // one in a test: journal/overlapping-syncs.md.
+    // one in a test: journal/commits/overlapping-syncs.md.
     #[arg(long, value_name = "DURATION")]
     pub fsync_delay: Option<Span>,
 }

@@ -42,7 +42,7 @@ pub struct Remote {
     #[arg(long, value_name = "DURATION")]
     pub timeout: Option<Span>,
     /// Spread reads over all of a partition's replicas. They stay linearizable
-    // See `Config::follower_reads` for its gain, and journal/reads-beside-commits.md.
+    // See `Config::follower_reads` for its gain, and journal/reads/reads-beside-commits.md.
     #[arg(long)]
     pub follower_reads: bool,
     /// Certificates.

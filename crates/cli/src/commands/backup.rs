@@ -31,7 +31,8 @@ pub struct Args {
     to: Option<String>,
     /// Take all that is saved, returned or not. After a crash that is the root that a reopen would report
     // It gains no speed. Off, because that root may never have been returned. Turn it on to save
-    // the disk of a node that will not start again, or a quiet partition's letters: journal/returned.md.
+    // the disk of a node that will not start again, or a quiet partition's letters:
+    // journal/commits/returned.md.
     #[arg(long)]
     durable: bool,
     /// If a crashed replica's last commits are not known to be saved: keep them, though its partition
@@ -42,17 +43,18 @@ pub struct Args {
     in_flight: Option<InFlight>,
     /// Rely on what earlier backups copied, without reading it back
     // Spares one read of the newest backup; not measured. Off, because a backup would build on
-    // damage. Turn it on if `backup check` follows: journal/bugs/908-backup-by-hand-builds-on-damage.md.
+    // damage. Turn it on if `backup check` follows:
+    // journal/bugs/908-backup-by-hand-builds-on-damage.md.
     #[arg(long)]
     skip_read_back: bool,
     /// Go on even if the directory may be behind its partition
     // It gains no speed. Off, because an old root would pass for the present one. Turn it on when
-    // any past root will do: journal/observers.md.
+    // any past root will do: journal/reads/observers.md.
     #[arg(long)]
     allow_stale: bool,
     /// Make a first backup on the root file system or the store's own, or beneath what may be a mount point
     // It gains no speed. Off, because a volume that is not mounted would go unnoticed. Give it once,
-    // and never in a script that repeats: journal/first-backups.md.
+    // and never in a script that repeats: journal/backups/first-backups.md.
     #[arg(long)]
     create: bool,
     /// Copy everything anew, and rely on no earlier backup

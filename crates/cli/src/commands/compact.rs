@@ -32,8 +32,8 @@ pub struct Args {
     /// End all history too, and fail unless every copy is rid of the values. Feeds that are behind
     /// must start again
     // Gains the erasure of deleted values at once, in 0.9 to 6.2 s for the stores of
-    // journal/retention.md. Off, because it ends all history, which feeds and backups need. Turn it
-    // on when a value must be gone.
+    // journal/groups/retention.md. Off, because it ends all history, which feeds and backups need.
+    // Turn it on when a value must be gone.
     #[arg(long)]
     purge: bool,
     #[command(flatten)]

@@ -35,12 +35,12 @@ pub struct Args {
     ages: bool,
     /// Give no ages, so that two dumps of one root are the same bytes. Loaded keys then count as new
     // It gains no speed. Off, because a load of such a dump postpones expiry. Turn it on to compare
-    // dumps: journal/safe-dumps-and-scans.md.
+    // dumps: journal/reads/safe-dumps-and-scans.md.
     #[arg(long, conflicts_with_all = ["ages", "shard", "prefix"])]
     no_ages: bool,
     /// Dump a directory even if its node may have saved more since
     // It gains no speed. Off, because an old root would pass for the present one. Turn it on when
-    // any past root will do: journal/observers.md.
+    // any past root will do: journal/reads/observers.md.
     #[arg(long)]
     allow_stale: bool,
     /// Give in the first line the `cursor` from which `watch` goes on, and each key's `version`
@@ -57,7 +57,7 @@ pub struct Args {
     within: Option<Span>,
     /// Dump a group even if letters that it has sent may not have arrived. No dump has those
     // It gains no speed. Off, because a copy made from such dumps loses those letters. Turn it on
-    // when the cluster goes on and delivers them: journal/kept-letters.md.
+    // when the cluster goes on and delivers them: journal/groups/kept-letters.md.
     #[arg(long, conflicts_with_all = ["shard", "cursor"])]
     without_letters: bool,
     /// Read --group from the backups that its cluster keeps here. Its shards pass through TMPDIR

@@ -28,7 +28,7 @@ pub struct GroupArgs {
 pub struct Sealed {
     /// In a directory, also show complete copies of groups that it does not serve. They may be out of date
     // It gains no speed. Off, because such a copy would pass for the present one. Turn it on to read
-    // all of a pool's directories with no gap during a move: journal/group-retention.md.
+    // all of a pool's directories with no gap during a move: journal/groups/group-retention.md.
     #[arg(long, conflicts_with = "addr")]
     pub sealed: bool,
 }

@@ -41,12 +41,12 @@ pub struct Shape {
     replicas: Option<usize>,
     /// Also run a catalogue of voters, on three more nodes
     // With it no election waits for an operator. Off, because scripts count on P×R processes.
-    // Turn it on to test faults: journal/catalogue.md.
+    // Turn it on to test faults: journal/control/catalogue.md.
     #[arg(long)]
     catalogue: bool,
     /// Make the partitions a pool that holds groups, with a catalogue
     // The cluster then places and moves tenants' data. Off, because a pool refuses requests by shard,
-    // for life. Turn it on for an application that names groups: journal/moves.md.
+    // for life. Turn it on for an application that names groups: journal/groups/moves.md.
     #[arg(long)]
     groups: bool,
 }

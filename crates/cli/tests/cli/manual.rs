@@ -69,12 +69,12 @@ fn every_link_leads_to_something_that_a_release_has() {
 #[test]
 fn the_indexes_list_every_page_and_journal_entry() {
     let list = |folder: PathBuf| folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let (chapters, mut pages): (Vec<_>, Vec<_>) =
-        list(in_repository("docs")).partition(|path| path.is_dir());
-    pages.extend(chapters.into_iter().flat_map(list));
-    let entries = list(in_repository("journal")).collect();
-    for (index, paths) in [("docs/README.md", pages), ("journal/README.md", entries)] {
+    for index in ["docs/README.md", "journal/README.md"] {
         let index = in_repository(index);
+        let (folders, mut paths): (Vec<_>, Vec<_>) =
+            list(index.parent().unwrap().into()).partition(|path| path.is_dir());
+        // The bugs have an index of their own, which a script writes.
+        paths.extend(folders.into_iter().filter(|it| !it.ends_with("bugs")).flat_map(list));
         let links = Page::read(&index).links;
         for path in paths {
             let is_entry = path.extension().is_some_and(|it| it == "md" || it == "patch");

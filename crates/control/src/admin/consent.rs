@@ -14,7 +14,7 @@ pub struct Consent {
     /// Go on, though saved commits may be lost. Without this, the command only explains, and gives the
     /// TOKEN that accepts just those losses. With no TOKEN it accepts any, also one that arises meanwhile
     // It gains no speed. Off, because saved commits may go. Turn it on when the copies that had
-    // them are gone for good: journal/accepted-losses.md.
+    // them are gone for good: journal/control/accepted-losses.md.
     #[arg(long, value_name = "TOKEN", num_args = 0..=1, require_equals = true)]
     #[arg(value_delimiter = ',', value_parser = parse)]
     accept_data_loss: Option<Vec<String>>,

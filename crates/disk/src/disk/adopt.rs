@@ -1,7 +1,7 @@
 //! Makes a directory that other programs have copied fit to be written.
 //!
 //! A writer relies on two things that `cp`, `mv` and `rsync` do not give: that the files which it
-//! finds are durable, and that no other directory has them. See journal/copied-stores.md.
+//! finds are durable, and that no other directory has them. See journal/storage/copied-stores.md.
 
 use std::fs::{File, Metadata};
 use std::io;

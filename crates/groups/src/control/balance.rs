@@ -1,4 +1,4 @@
-//! Decides which ranges move or split. `journal/balancing.md` has the reasons.
+//! Decides which ranges move or split. `journal/groups/balancing.md` has the reasons.
 //!
 //! A partition has two *shares*, of load and of size, each 1 at the mean. The *score* is the sum of
 //! the fourth powers of all shares. A move must lower it, by as much as possible for its bytes.

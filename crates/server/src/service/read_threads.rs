@@ -47,7 +47,7 @@ struct State {
 
 impl ReadThreads {
     /// Half the cores, or all but one of three or four. The rest are for commits, which wait longer
-    /// if reads may have every core: journal/read-turns.md.
+    /// if reads may have every core: journal/reads/read-turns.md.
     pub fn start(memory: u64, cold_reads: &Counter) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let count = (cores / 2).clamp((cores - 1).clamp(1, 3), 16);

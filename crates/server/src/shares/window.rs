@@ -18,7 +18,8 @@ const FILLING: Duration = Duration::from_millis(1);
 /// Once in so many spells the queue is cut short, since a disk that has got faster shows only then.
 const PROBE_EVERY: u32 = 50;
 /// About 1,000 commits, which are too few to count as a queue. A busy machine is slow with no queue
-/// too, and a smaller window would then starve a load that fits. See journal/thirty-machines.md.
+/// too, and a smaller window would then starve a load that fits. See
+/// journal/figures/thirty-machines.md.
 ///
 /// A window that is not used shrinks to this, so that a flood's first instant cannot fill the store.
 const SMALLEST: u64 = 2 << 20;

@@ -18,7 +18,7 @@ use crate::{Error, Result};
 
 /// To sync a log that has grown takes a commit of the file system's journal and a flush of the
 /// device, which records wait behind. So this many logs are sent to the disk first, a few at a time,
-/// and then synced at once, to share both. See journal/checkpoint-rounds.md.
+/// and then synced at once, to share both. See journal/storage/checkpoint-rounds.md.
 const ROUND: usize = 16;
 
 pub(super) struct Run {

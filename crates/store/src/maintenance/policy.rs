@@ -32,7 +32,7 @@ pub(super) const SMALLEST_TABLE: u64 = 512;
 const FILTER_BYTES: f64 = 1.23;
 
 /// Flushing keeps all logs under this whatever the budget, or under so much for each shard if that is
-/// more. After a restart, commits that read keys wait for them to load: journal/restart.md.
+/// more. After a restart, commits that read keys wait for them to load: journal/storage/restart.md.
 pub(super) fn most_logs(shards: u64) -> u64 {
     (1280 << 20).max(shards * (128 << 10))
 }

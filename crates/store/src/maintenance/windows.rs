@@ -14,7 +14,7 @@ use crate::tree::{Run, TableSet, Totals};
 const GROWTH: f64 = 20.0;
 
 /// A shard is from so few to so many windows. One that is expiring holds its space until the end.
-/// Smaller ones would save a merge, and cost each scan more blocks: journal/directory.md.
+/// Smaller ones would save a merge, and cost each scan more blocks: journal/storage/directory.md.
 const FEWEST: u64 = 10;
 const MOST: u64 = 24;
 

@@ -25,7 +25,8 @@ const DIGITS: usize = 18;
 const SAME_STEM: u64 = 1;
 const OWN_VERSION: u64 = 2;
 
-/// Higher levels save 2% of chat, and take a fifth longer to read: journal/packed-blocks.md.
+/// Higher levels save 2% of chat, and take a fifth longer to read:
+/// journal/storage/packed-blocks.md.
 const LEVEL: i32 = 1;
 
 /// Each takes 100 kB, which is too much for every thread that ever reads to keep one.

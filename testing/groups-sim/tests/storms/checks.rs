@@ -84,7 +84,8 @@ impl Storm {
         }
     }
 
-    /// No later revival can pass one that every store has lost to a restore. See `journal/limits.md`.
+    /// No later revival can pass one that every store has lost to a restore. See
+    /// `journal/testing/limits.md`.
     fn note_leaps(&mut self) {
         let stores = || self.partitions.iter().chain([&self.catalogue]);
         let records = stores().filter_map(|it| it.store.get(DEEDS_SHARD, "pool/revived").unwrap());

@@ -41,7 +41,8 @@ pub struct Args {
     in_flight: u32,
     /// Stop at the first request that fails, with no later one applied. Requests go one at a time
     // Gains an input that is applied only up to its first failure. Off, because each line then
-    // waits for the disk. Turn it on when later lines depend on earlier ones: journal/retention.md.
+    // waits for the disk. Turn it on when later lines depend on earlier ones:
+    // journal/groups/retention.md.
     #[arg(long, conflicts_with = "in_flight")]
     stop_on_error: bool,
     #[command(flatten)]

@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u32).range(..i64::from(map::CATALOGUE)))]
     recreate: Option<u32>,
     /// Make it part of the pool that holds groups. It fills by itself
-    // See `cluster up --groups` for why it is off, and journal/moves.md.
+    // See `cluster up --groups` for why it is off, and journal/groups/moves.md.
     #[arg(long)]
     groups: bool,
     #[command(flatten)]

@@ -27,7 +27,7 @@ pub struct Args {
     /// Let a sole survivor take commits before a second node has caught up. They are lost if its
     /// disk is
     // It ends the outage sooner, by the time of a copy. Off, because one disk then holds saved
-    // commits. Turn it on when that is the smaller risk: journal/leases.md.
+    // commits. Turn it on when that is the smaller risk: journal/control/leases.md.
     #[arg(long)]
     one_copy: bool,
     #[command(flatten)]

@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     /// Make the partitions a pool that holds groups. The topology must have a catalogue
-    // See `cluster up --groups` for why it is off, and journal/moves.md.
+    // See `cluster up --groups` for why it is off, and journal/groups/moves.md.
     #[arg(long)]
     groups: bool,
     #[command(flatten)]

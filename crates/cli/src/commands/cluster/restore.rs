@@ -39,7 +39,7 @@ pub struct Args {
     dry_run: bool,
     /// Replace the old cluster, under its name. Its places then refuse its old nodes
     // It gains no speed. Off, because a drill would displace the live cluster's backups. Turn it on
-    // when the old cluster is gone: journal/scheduled-backups.md.
+    // when the old cluster is gone: journal/backups/scheduled-backups.md.
     #[arg(long)]
     take_over: bool,
     #[command(flatten)]

@@ -41,7 +41,7 @@ const AGE_BITS: u32 = 6;
 pub struct Args {
     /// Replace keys that have another value, where the load would otherwise fail
     // It gains no speed. Off, because nothing saved is replaced unasked. Turn it on to repeat a
-    // load after its source has changed: journal/retention.md.
+    // load after its source has changed: journal/groups/retention.md.
     #[arg(long)]
     overwrite: bool,
     /// Load a dump into the store that it is of, as to bring deleted keys back

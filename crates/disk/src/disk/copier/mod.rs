@@ -7,7 +7,8 @@
 //! The helper only saves time. Whatever goes wrong with it, it is ended first, and the caller then
 //! writes the same bytes in the plain way, which gives the error if there is one. It writes only
 //! while a caller waits for it, or else its writer has died: then it is killed, and the next writer
-//! [waits](outwait_helpers) for that. It runs only under load. See journal/helper-process.md.
+//! [waits](outwait_helpers) for that. It runs only under load. See
+//! journal/commits/helper-process.md.
 
 mod helper;
 mod orders;
@@ -39,7 +40,7 @@ const IDLE: Duration = Duration::from_secs(1);
 const SETBACK: Duration = Duration::from_secs(10);
 
 // It gains nothing, and costs a busy copy about 10 µs a commit. Turn it on in a program that must
-// start no process, as under a seccomp filter that kills for it: journal/helper-process.md.
+// start no process, as under a seccomp filter that kills for it: journal/commits/helper-process.md.
 static IS_FORBIDDEN: LazyLock<bool> = LazyLock::new(|| {
     std::env::var_os("SHARDROOT_NO_HELPER").is_some_and(|it| it == "1" || it == "true")
 });

@@ -3,7 +3,7 @@
 //! A leader whose commits or probes wait is *examined*: all three voters time the ways between them.
 //! It gives way once it has done far more harm than its followers would have. Only a difference
 //! between the nodes counts, so noise and load that all of them share move nobody. See
-//! journal/sick-leaders.md.
+//! journal/replication/sick-leaders.md.
 
 mod account;
 mod callers;

@@ -3,7 +3,7 @@
 //! Nearly every such scan follows a write, so a page cannot just be dropped when it changes. It
 //! follows its shard's log instead. Reads do that as far as their own `seq`, and a flush does it
 //! before the log goes. So commits do nothing for pages, no page shows what is not saved, and
-//! flushes and merges leave them as they are. See journal/latest-pages.md.
+//! flushes and merges leave them as they are. See journal/reads/latest-pages.md.
 
 mod kept;
 mod shelf;

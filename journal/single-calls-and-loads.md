@@ -1,41 +1,0 @@
-# Single calls, `load`, and TypeScript's scans
-
-The [study of the CPU](production-setting.md) named these as the slowest interfaces. Every figure here is from three copies of two cores on tmpfs, with 1 ms added to each fsync, on a machine whose load average was 100 to 200.
-That made everything two to five times slower than in the study, so only builds that ran in turn compare. None is a headline.
-
-## Single gRPC calls
-
-`h2load` kept 64 calls under way on each of 4 or 16 connections. The figures are the leader's µs a call, in runs of 3 to 5 s. **The target of 30 is missed.**
-
-| Build | Get | Get, before callers had a thread | Commit | Commit, before |
-|---|---|---|---|---|
-| With [a thread for callers](callers-threads.md) | 60 to 73 | 39 to 49 | 50 to 58 | 44 to 52 |
-| Its tasks run in order, and the first try at shared barriers | 61 to 69 | The same runs | 54 to 71 | The same runs |
-| Reads that come together share a barrier (chosen), later runs | 57 to 67 | 58 to 60 | 70 to 73 | 53 to 61 |
-
-A thread of their own made single calls dearer at about the same rate. Raft's thread was now free, so it began a barrier or a batch for every few calls, where it had found dozens waiting. The followers paid too: 12 µs a get, where they had paid 3.
-The first try had the barrier itself yield to other tasks before it asked. It gained almost nothing, because the second read to poll it ended that yield. Now each read yields. Gets then cost the leader about what they did, and followers 7 to 12.
-
-Single commits still cost a quarter more than before, in smaller batches. Of a get's 32 µs on the callers' thread, the socket took 7, HTTP/2 about 7, tonic about 7, and the read with its barrier 4.5.
-The next step is to answer `Get` and `Commit` without tonic and without a task each, as streams are.
-
-## Letters
-
-A second design was built beside the one that was kept, and is much like it: a round's letters go at once, each on the condition of the last one's mark. It joined reads too, in a new field of the message that 0.5.0 ignores.
-On four partitions that shared four cores, one run each, it took one pair from 376 letters a second to 9,300, 400 pairs from 5,400 to 11,500, and about 20,000 pairs from 2,300 to 3,400. The later runs were longer, and the machine calmer. The two designs were not timed side by side.
-
-## `load`
-
-It parsed 64 MiB, then looked for those keys 1,024 at a time, and then saved them one commit at a time, so nothing was busy. Now a thread parses the next chunk, and four reads or commits are under way. Commits of different ages still go oldest first.
-
-| A million keys of 100 bytes, keys a second | `load` | `apply` of the same, in the same run |
-|---|---|---|
-| Before | 111,000, 114,000 | 273,000, 245,000 |
-| After | 260,000, 239,000 | 363,000, 276,000 |
-
-That is 72 and 86% of `apply`, which makes no read and checks no condition. A chunk's reads still end before its commits begin. `load --group` is unchanged, since a timer's line must not pass its key's.
-
-## TypeScript's scans
-
-Rust made two `Buffer`s and an object for each entry. It now gives a page as one, and TypeScript cuts that up. So a page's entries share their memory. In one run each of `typescript/bench.js`, a scan of 20 went from 302 µs of the client's CPU to 147, and from 3,800 a second to 6,700.
-A get took 84 and 93 µs in those runs, at a sixth of its usual rate. **So the target of 25,000 a second is not shown.** `entries()` and feeds still make each entry in Rust.

@@ -1,0 +1,72 @@
+# Making a node of 2 TB cheaper
+
+## The problem
+
+On a [forged store](../testing/forged-store.md), a commit paid up to 15 µs for retention's search, a cold get cost 79 µs and a cold scan 174, and `kill -9` stalled a lone node for over 4 s. The aims were 2, 30, 70 and 1.
+**The first was nearly met, and the others were missed.** The forger itself had stopped working: format 5 gave its templates tables of numbers, which it did not copy.
+
+## Method
+
+One binary had a switch for each change. `large --lanes 2 --warmup 40s --duration 12s --reads 5 --cold --then crash` ran four lone nodes at once, each on four cores of a 32-core AMD EPYC machine, three times.
+**The stores were forged, and lay in memory.** The machine did nothing else, but its host withheld 92, 32 and 27 core-seconds, so waits say little. No answer was wrong.
+
+| Run by run | All off | All on |
+|---|---|---|
+| Background CPU, µs a commit, with expiry | 12.8, 12.7, 12.6 | **2.6, 2.6, 2.5** |
+| All CPU of commits alone | 66, 65, 60 | 54, 55, 50 |
+| A cold get: µs; disk reads | 116, 93, 96; 1.2 to 1.3 | 84, 76, 74; 0.83 |
+| A cold scan: µs; disk reads | 222, 192, 200; 2.9 | 216, 154, 139; 2.9 |
+| `kill -9` with five reads a commit: exit, s | 0.82, 0.88, 0.90 | 0.21, 0.29, 0.17 |
+| The longest wait, s | 4.3, 3.9, 3.9 | **2.8, 3.0, 2.4** |
+
+An eighth of the gets are of counters, which are mostly cached. "All on" had [routes.patch](../patches/routes.patch) too, which the product lacks. Both columns had the quicker open.
+
+## Each change
+
+The figures are of all on but for that change. Three that touch different costs were switched off together, and are marked †.
+
+| Change | Without it |
+|---|---|
+| Tables note their lowest version, and a search reads only the runs that reach back far enough (`tree/oldest.rs`)† | The background takes 12.9 µs a commit, twice. The 2.6 that are left include reviews and flushes |
+| The heap lies on [huge pages](huge-pages.md) | The exit takes 0.88 and 0.78 s, and the longest wait 4.8 and 4.2. A scan takes 283 and 165 µs |
+| Top blocks, and recent directories and filters, are fetched ahead (`tree/guides.rs`) | A get takes 1.21 and 1.17 disk reads, and 82 and 85 µs |
+| A cold block is read in its ring's buffer, and cached at its second use (`table/doorkeeper.rs`)† | A get takes 78 and 80 µs, and a scan 195 and 142. **That is within the noise,** [as before](../reads/rings.md). On a busy machine, the changes together left the process 5.2 GB after 90 s, and not 7.6 |
+| Logs are loaded sixteen at a time, with their chains in the lanes of a vector (`tree/loading.rs`)† | The longest wait is 3.1 and 2.7 s. **No gain shows here,** perhaps since the reads load most logs singly. With commits alone on a busy machine, hashing went from about 1.6 s of CPU to 1.3 |
+| The open lists tables once and on the side, and decodes their lists on four threads | Not timed alone. An open still takes 0.8 to 1.0 s |
+| One summary of all runs' bands for a get ([routes.patch](../patches/routes.patch)) | Not timed alone. It passed the benchmark's checks, but the simulations were not run on it, so it is not in the product |
+
+## Three copies
+
+One run of each, side by side, of `--copies 3 --observers --reads 5,5 --then crash,rebuild` with phases of 15 s. The host withheld 78 core-seconds. **Nothing held.**
+
+| p99 of commits and of reads, ms; requests refused | All off | All on |
+|---|---|---|
+| The first reads | 55, refused; 806,648 | 52, 2,130; 13,204 |
+| Then | 20, 22; none | 17, 12; none |
+| The leader is killed | 410, refused; 274,368 | 177, 1,630; 13,732 |
+| A rebuild | 39, refused; 67,338, at 143 MB/s | 25, 73; none, at 279 MB/s |
+
+## A small store's open
+
+The fix of [bug 820](../bugs/820-repeated-crashes-pass-the-memory-bound.md) flushed every excess log before serving. With 256 descriptors that is three syncs at a time, for thousands of logs. But only a *long* log breaks the bound, since reads borrow
+the others one at a time. So only those are flushed first now. A store of 670 MB on `--memory 64MiB` opened in 0.49 s where it took 1.66, in one run each, and peaked at 104 MiB against 99.
+The bug's script peaked at 224 MiB of its 256, over 23 lives.
+
+## Why a scan still takes three reads
+
+A conversation's last 21 messages are six bursts, and lie in flushes, open runs and a window. [large-scans-model.py](../probes/large-scans-model.py) counts what other policies would read. It is a model, and gives the built one's measured figures.
+
+| Policy | Blocks | Times that a byte is merged |
+|---|---|---|
+| As built | 3.0 | 1.8 |
+| Twenty flushes at a time merge into one head, until that is a window | 2.4 | 2.5 |
+| Eight at a time, into windows of a fifth of the shard | 1.7 | 10 |
+| Four at a time, into a third | 1.4 | 31 |
+
+The customer makes one cold scan for twenty commits, so a block fewer saves about 2 µs a commit, and one more merge costs about as much. None was built.
+
+## What is left
+
+- **The restart** spends about 3 s of CPU on loading 1 GiB of logs, after an open that leaves three cores idle. Reads should load them together too. A second needs loads during the open and a checksum in place of the chain, or shorter logs.
+- **A cold get** has a flat profile: cache misses in the log's index and the runs, opening the file, and the request itself. With 20,000 descriptors nearly every one opens a file.
+- **The real engine at 40 GB** was not run. `testing/storage-bench/beyond-memory.sh` is for that, and has not been run as a whole either.
