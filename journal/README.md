@@ -3,6 +3,8 @@
 Each entry is one decision: the problem, the options with their numbers, the choice, and what failed. An entry describes the code as it was
 then, and is not kept up to date. The [manual](../README.md#the-manual) describes the product as it is.
 
+Start with [where-the-time-goes](where-the-time-goes.md): the main job on separate machines, beside their limit.
+
 ## Commits: `commits/`
 
 | Entry | Decision |

@@ -13,7 +13,7 @@ from dataclasses import asdict
 from itertools import chain
 from pathlib import Path
 
-from . import admin, check, clock, faults, load, records, witness
+from . import admin, check, clock, faults, floor, load, meter, records, witness
 from .plan import FIRST_REST, REST, Plan
 from .records import Record, Recorder
 from .server import Server
@@ -51,7 +51,8 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
             *(witness.run(site, partition) for partition in witnessed),
             *(load.send(site, partition, rate) for partition, rate in plan.loads(host).items()),
             _time_trips(site),
-            *(_work(site, server) for server in servers.values()),
+            meter.machine(site, "spent", 0, plan.duration),
+            *(meter.node(site, server) for server in servers.values()),
             *(_rest(site, server) for server in servers.values()),
             *(
                 faults.suffer(site, servers[f.node], f)
@@ -65,6 +66,8 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
         _judge(site, partition, [s for s in servers.values() if s.node.partition == partition])
     await agreed.until(plan.end + LINGER)
     await asyncio.gather(*(server.stop() for server in [*servers.values(), *catalogue]))
+    if plan.floor:
+        await floor.run(site, plan.end + LINGER)
 
 
 async def _note_jumps(site: Site) -> None:
@@ -85,26 +88,6 @@ async def _time_trips(site: Site) -> None:
         neighbour = plan.machines[plan.machines.index(site.host) - 1]
         if trips := await clock.round_trips(plan, neighbour):
             site.out.write(kind="trip", host=site.host, ms=statistics.median(trips))
-
-
-async def _work(site: Site, server: Server) -> None:
-    """Record the cores that a node, and its whole machine, use under the load, if it stays up."""
-
-    async def used_by(when: int) -> dict[str, float]:
-        await site.clock.until(when)
-        ticks = Path("/proc/stat").read_text().split()[1:9]
-        user, nice, system, _, _, irq, softirq, stolen = (
-            int(each) / os.sysconf("SC_CLK_TCK") for each in ticks
-        )
-        busy = user + nice + system + irq + softirq
-        return {"node": server.usage()["cpu_s"], "machine": busy, "stolen": stolen}
-
-    process, duration = server.process, site.plan.duration
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        before, after = await used_by(0), await used_by(duration)
-        if site.started < 0 and server.process is process:
-            cores = {key: (after[key] - before[key]) / duration for key in after}
-            site.out.write(kind="worked", partition=server.node.partition, **cores)
 
 
 async def _rest(site: Site, server: Server) -> None:

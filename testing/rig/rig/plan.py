@@ -22,9 +22,14 @@ FIRST_REST = -12
 WARMUP = 3
 
 
+def is_local(host: str) -> bool:
+    """Say whether a host is a loopback address, and so shares its machine with the others."""
+    return host.startswith("127.")
+
+
 def listen_host(host: str) -> str:
-    """Give the address to listen on. Loopback hosts share a machine, so each takes only its own."""
-    return host if host.startswith("127.") else "0.0.0.0"
+    """Give the address to listen on."""
+    return host if is_local(host) else "0.0.0.0"
 
 
 @dataclass(frozen=True)
@@ -132,6 +137,14 @@ class Plan:
     fault_seconds: int = field(
         default=8, metadata={"help": "a fault's length; waves are twice that apart"}
     )
+    slow_ms: int = field(
+        default=15, metadata={"help": "the slowest commits' stages are sampled from this wait up"}
+    )
+    floor: str = field(
+        default="",
+        metadata={"help": "the `shardroot-floor` to run afterwards on the same machines"},
+    )
+    floor_seconds: int = field(default=20, metadata={"help": "for how long"})
     root_sample: int = field(default=16, metadata={"help": "record one root in this many"})
     seed: int = field(default=0, metadata={"help": "decides the faults"})
 
@@ -168,6 +181,8 @@ class Plan:
             raise SystemExit("--grow-at needs three replicas")
         if "tight-disk" in self.faults and self.nodes_per_host > 1:
             raise SystemExit("tight-disk needs one node on each host")
+        if self.floor and not self.loaders:
+            raise SystemExit("--floor needs --loaders")
         if self.lose and (not self.loaders or self.nodes_per_host > 1):
             raise SystemExit("--lose needs --loaders, and one node on each host")
         for loss in self.lose:

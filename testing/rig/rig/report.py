@@ -5,24 +5,11 @@ import json
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 
-from . import check, plot, targets
+from . import check, plot, spending, targets
+from .figures import percentile, row, table
 from .records import Record
 from .run import Outage, Run
-
-
-def percentile(loads: list[Record], share: float) -> float:
-    """Give a percentile of the generators' merged histograms, in milliseconds."""
-    waits: Counter[int] = Counter()
-    for load in loads:
-        waits.update(dict(load["commit_waits"]))
-    remaining = waits.total() * share
-    for micros, count in sorted(waits.items()):
-        remaining -= count
-        if remaining <= 0:
-            return micros / 1000
-    return 0
 
 
 def _speed(run: Run) -> Record:
@@ -62,12 +49,14 @@ def _speed(run: Run) -> Record:
 
 
 def _machines(run: Run) -> Record:
-    worked = [it for it in run.by_kind["worked"] if run.is_spared(it["partition"])]
-    users = {"node": "a spared node", "machine": "its machine", "stolen": "that machine's host"}
+    spent = [it for it in run.by_kind["spent"] if it["host"] in run.plan.hosts]
+    users = {"busy": "a node's machine", "stolen": "that machine's host"}
     return {
         "round trip, ms": _spread([it["ms"] for it in run.by_kind["trip"]]),
         **{
-            f"cores taken by {who}": _spread([it[key] for it in worked])
+            f"cores taken by {who}": _spread(
+                [it["cores"].get(key, 0) / it["seconds"] for it in spent]
+            )
             for key, who in users.items()
         },
     }
@@ -165,11 +154,7 @@ def _outage_row(run: Run, outage: Outage) -> str:
         _longest(run, outage),
         sum(second["errors"] for second in _during(run, outage)),
     ]
-    return _row(cells)
-
-
-def _row(cells: Iterable[object]) -> str:
-    return "| " + " | ".join(map(str, cells)) + " |"
+    return row(cells)
 
 
 def _timeline(run: Run) -> str:
@@ -201,7 +186,7 @@ def _details(run: Run) -> list[str]:
     lines += [_broken(partition, broken) for partition, broken in run.broken[:50]]
     if run.outages:
         heads = ["Fault", "Partition", "Seconds", "Healthy at", "Longest wait, ms", "Errors"]
-        lines += ["", _row(heads), _row("---" for _ in heads)]
+        lines += ["", row(heads), row("---" for _ in heads)]
         lines += [_outage_row(run, outage) for outage in run.outages]
     return lines
 
@@ -219,8 +204,9 @@ def main(args: argparse.Namespace) -> int:
     ]
     for run, each in zip(runs, figures, strict=True):
         each["targets missed"] = targets.missed(each, run.plan.replicas, args.round_trip)
-    lines = [_row(["", *(run.name for run in runs)]), _row(["---"] * (len(runs) + 1))]
-    lines += [_row([key, *(each[key] for each in figures)]) for key in figures[0]]
+    names = [run.name for run in runs]
+    lines = [*table(names, figures), "", "## Where the time goes", ""]
+    lines += table(names, [spending.rows(run) for run in runs])
     for run, each in zip(runs, figures, strict=True):
         print(json.dumps({"run": run.name, **each}))
         for partition, broken in run.broken[:50]:

@@ -6,9 +6,12 @@ import os
 import shlex
 from pathlib import Path
 
-from .plan import Node, listen_host
+from .plan import Node, is_local, listen_host
 from .records import Record
 from .site import Site
+
+# A node serves its metrics this many ports above its own, to its own machine alone.
+METRICS = 1000
 
 
 class Server:
@@ -21,6 +24,7 @@ class Server:
         self.name = f"{node.host}-{node.port}"
         self.directory = site.data / self.name
         self.log = site.work / f"{self.name}.log"
+        self.metrics = (node.host if is_local(node.host) else "127.0.0.1", node.port + METRICS)
 
     async def start(self) -> None:
         """Start the node, with the same command each time."""
@@ -30,6 +34,9 @@ class Server:
             f"--dir={self.directory}",
             f"--advertise={node.addr}",
             f"--listen={host}:{node.port}",
+            "--metrics={}:{}".format(*self.metrics),
+            f"--slow-log={self.site.plan.slow_ms}ms",
+            "--log-format=json",
             *(["--insecure"] if host != node.host else []),
             *shlex.split(self.site.plan.serve),
         ]

@@ -26,11 +26,15 @@ class Site:
     work: Path
     out: Recorder
 
-    async def lines(self, *args: str) -> AsyncGenerator[Record, None]:
+    async def lines(self, *args: str, program: str = "") -> AsyncGenerator[Record, None]:
         """Run a command, and give its results. It ends if the caller does."""
         with (self.work / "commands.log").open("a") as log:
             process = await asyncio.create_subprocess_exec(
-                self.binary, *args, stdout=asyncio.subprocess.PIPE, stderr=log, limit=1 << 24
+                program or self.binary,
+                *args,
+                stdout=asyncio.subprocess.PIPE,
+                stderr=log,
+                limit=1 << 24,
             )
         assert process.stdout
         try:

@@ -103,10 +103,10 @@ async def run(site: Site, partition: int) -> None:
     ]
     apply = [site.binary, "apply", *_target(site, partition)]
     pipe = asyncio.subprocess.PIPE
-    process = None
+    process, has_saved = None, False
 
     async def ask(ledger: Ledger, request: Record, *, final: bool = False) -> None:
-        nonlocal process
+        nonlocal process, has_saved
         if process is None or process.stdout is None or process.stdout.at_eof():
             process = await asyncio.create_subprocess_exec(
                 *apply, stdin=pipe, stdout=pipe, limit=1 << 26
@@ -120,6 +120,9 @@ async def run(site: Site, partition: int) -> None:
         answerer = result.pop("partition", partition)
         log.write(ledger=ledger.name, at=site.clock.now(), got=result)
         if "root_seq" in result:
+            if not has_saved:
+                has_saved = True
+                site.out.write(kind="first saved", partition=partition, at=site.clock.now())
             site.sample("returned", answerer, result["root_seq"], result["root"])
 
     await site.clock.until(WITNESSES_START)
