@@ -47,3 +47,8 @@ The hosts' load changes from minute to minute, so a run and its floor can meet d
 - **Wrong guess: the hosts are slow to wake a halted core.** A loop at idle priority keeps every core awake. The hosts still took 8 to 18%, and the floor got no better.
 - **A fuller probe,** which also keeps the shards' logs and roots, had p99s of 41, 276 and 25 ms in one run of each size. Its leader took 11 to 17 µs a commit, where ours takes 36 on two cores.
 - **On two cores the leader's threads take turns 11,000 times a second, for 300 batches.** Checkpoints have 1,750 of those. It writes to its peers 1,420 times, where the batches need 600.
+
+## Ten partitions
+
+**The questions.** Do ten partitions on two cores a node keep their load through faults and sick leaders, on machines whose hosts hold them back? And since a leader needs half as much again as a follower,
+do six cores shared by one leader and two followers serve better than two cores each? The answer picks the machines for 300 partitions. One partition cannot give it, since machines differ more than the choices do.
