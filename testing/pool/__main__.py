@@ -3,6 +3,7 @@
 python3 testing/pool fleet --partitions 300
 python3 testing/pool balance
 python3 testing/pool move --gigabytes 2
+python3 testing/pool restore --partitions 100
 
 Each prints its figures as JSON lines, and fails if a target is missed.
 """
@@ -19,13 +20,14 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))  # For `harness`.
 import balance
 import fleet
 import move
+import restore
 from cluster import Cluster
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("--binary", default="target/release/shardroot", type=Path)
 parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
 trials = parser.add_subparsers(required=True)
-for trial in (fleet, balance, move):
+for trial in (fleet, balance, move, restore):
     own = trials.add_parser(trial.__name__, help=trial.__doc__)
     own.set_defaults(run=trial.run)
     for flag, default in trial.FLAGS.items():

@@ -49,12 +49,17 @@ class Cluster:
 
     def create(self, partitions, shards, replicas=3):
         """Starts a pool, and gives each partition's nodes."""
+        crews = self.lay_out(partitions, shards, replicas)
+        system(self.binary, "cluster", "init", "--groups", self.home / "topology.toml")
+        return crews
+
+    def lay_out(self, partitions: int, shards: int, replicas: int) -> list[list[str]]:
+        """Starts blank nodes, and writes their topology."""
         crews = [[self.start(zone) for zone in ZONES[:replicas]] for _ in range(partitions)]
         self.catalogue = [self.start(zone) for zone in ZONES]
         zones = {f"z{zone}": [it for it in self.nodes if zone_of(it) == zone] for zone in ZONES}
         settings = dict(cluster="pool", shards=shards, replicas=replicas, catalogue=self.catalogue)
         (self.home / "topology.toml").write_text(topology(zones, crews, **settings))
-        system(self.binary, "cluster", "init", "--groups", self.home / "topology.toml")
         return crews
 
     def command(self, *words):

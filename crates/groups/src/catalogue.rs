@@ -5,6 +5,7 @@
 //! | `pool/store/PARTITION` | A [`Listing`] |
 //! | `pool/census` | The catalogue's own store and epoch, once every partition is listed in that |
 //! | `pool/revived` | The highest `seq` that a revival has skipped to |
+//! | `pool/turn` | The token of the reconcile that [stands for all](crate::turn) |
 //! | `auto` | The controller's settings and spares |
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use shardroot_types::Answer;
 use shardroot_types::{Commit, DEEDS_SHARD, Origin, Read, Scan, Seq};
 
 use crate::edits::Edits;
-use crate::fleet::{Ask, Call, Carry, Reply, reply};
+use crate::fleet::{Ask, Call, Carry, Reply, reply, together};
 use crate::records::{self, CENSUS, Move, Saved, Site, Stage, Survey};
 use crate::{CATALOGUE, Fault, Fleet, Pool, Positions, Result};
 
@@ -97,6 +98,11 @@ impl Catalogue {
         Scan::prefix(DEEDS_SHARD, "pool/")
     }
 
+    /// Whether every store has been listed in it.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.counted.as_ref().is_some_and(|it| it.value == self.site.origin)
+    }
+
     /// The partitions that may have a copy of any of `positions`.
     pub(crate) fn members(&self, positions: &Positions) -> Vec<u32> {
         assert!(self.scope.as_ref().is_none_or(|it| it.covers(positions)), "they were asked for");
@@ -146,12 +152,10 @@ impl<F: Fleet> Pool<F> {
     pub(crate) async fn catalogue_on(&self, scope: Option<&Positions>) -> Result<Catalogue> {
         loop {
             let known = self.hints_on(scope).await?;
-            if known.counted.as_ref().is_some_and(|it| it.value == known.site.origin) {
+            if known.is_complete() {
                 return Ok(known);
             }
-            for partition in self.0.partitions() {
-                self.list_if_pooled(partition).await?;
-            }
+            self.list_all().await?;
             let commit = Commit::new().record(COUNTED, &known.site.origin);
             self.commit(known.site, commit, Carry::Nothing).await?;
         }
@@ -160,6 +164,17 @@ impl<F: Fleet> Pool<F> {
     /// Brings the listing of `partition` up to date. It writes only if there is news.
     pub(crate) async fn list(&self, partition: u32) -> Result<Listed> {
         self.list_if_pooled(partition).await?.ok_or(Fault::Plain(partition))
+    }
+
+    /// The same for all that are pooled.
+    pub(crate) async fn list_all(&self) -> Result<Vec<Listed>> {
+        self.list_each(&self.0.partitions()).await
+    }
+
+    /// The same for those of `partitions`.
+    pub(crate) async fn list_each(&self, partitions: &[u32]) -> Result<Vec<Listed>> {
+        let lists = Vec::from_iter(partitions.iter().map(|&it| self.list_if_pooled(it)));
+        Ok(together(lists).await?.into_iter().flatten().collect())
     }
 
     pub(crate) async fn list_if_pooled(&self, partition: u32) -> Result<Option<Listed>> {
@@ -243,20 +258,25 @@ impl<F: Fleet> Pool<F> {
     /// A `seq` far above `seen`, and above any that an earlier revival can have reached. Every store
     /// records it too, since the catalogue and the revived store may both be recovered, and forget it.
     pub(crate) async fn leap(&self, catalogue: &Catalogue, seen: Seq) -> Result<Seq> {
-        let mut ceilings = vec![(catalogue.site, catalogue.revived.clone())];
-        for partition in self.0.partitions() {
-            match self.record::<Seq>(partition, REVIVED.into()).await {
-                Err(Fault::Plain(_)) => {}
-                found => ceilings.push(found?),
+        let ceiling = |partition| async move {
+            match self.last_revival(partition).await {
+                Err(Fault::Plain(_)) => Ok(None),
+                found => found.map(Some),
             }
-        }
+        };
+        let found = together(Vec::from_iter(self.0.partitions().into_iter().map(ceiling))).await?;
+        let mut ceilings = vec![(catalogue.site, catalogue.revived.clone())];
+        ceilings.extend(found.into_iter().flatten());
         let seen = seen.max(self.0.backed_up_seq());
         let highest = ceilings.iter().flat_map(|it| &it.1).map(|it| it.value).fold(seen, Seq::max);
         let seq = highest + LEAP + self.0.random() % LEAP;
-        for (site, last) in ceilings {
+        let mut raises = Vec::from_iter(ceilings.into_iter().map(|(site, last)| {
             let commit = Commit::new().unchanged(REVIVED, last.as_ref()).record(REVIVED, &seq);
-            self.commit(site, commit, Carry::Nothing).await?;
-        }
+            self.commit(site, commit, Carry::Nothing)
+        }));
+        // Of two that leap at once, the catalogue lets one go on.
+        raises.remove(0).await?;
+        together(raises).await?;
         Ok(seq)
     }
 }

@@ -266,6 +266,13 @@ macro_rules! reply {
 }
 pub(crate) use reply;
 
+/// Makes all the `calls` at once. It lets each end, so that a failure cuts no other short.
+pub(crate) async fn together<T>(
+    calls: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
+    futures_util::future::join_all(calls).await.into_iter().collect()
+}
+
 impl<F: Fleet> Pool<F> {
     /// What `partition` holds now.
     pub async fn survey(&self, partition: u32) -> Result<Survey> {

@@ -9,16 +9,10 @@ use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Reply, reply};
 use crate::keys::Copy;
 use crate::records::{self, Pace, Part, Saved, Site, Stage, State, Survey, ages_key, linger_key};
-use crate::{Fault, Fleet, Pool, Positions, Result};
+use crate::{Fault, Fleet, Patience, Pool, Positions, Result};
 
-/// A hold that has stood for between one and two of these has lost its reconcile.
-const ABANDONED: Duration = Duration::from_secs(3);
 /// A drop has an operation for each stretch in each shard. What passes this is left for the next.
 const DROP_OPS: usize = limits::SHARDS as usize;
-
-/// What [`Pool::tidy`] remembers: a hold's version, and when to give up on whoever saved it.
-#[derive(Default)]
-pub struct Patience(Option<(Seq, Duration)>);
 
 /// What is to become of a sealed or left part.
 pub(crate) enum Fate {
@@ -93,15 +87,14 @@ impl<F: Fleet> Pool<F> {
     pub async fn tidy(&self, partition: u32, patience: &mut Patience) -> Result<()> {
         let listed = self.list(partition).await?;
         let survey = &listed.survey;
-        if let Some(hold) = &survey.hold {
-            patience.0.take_if(|(version, _)| *version != hold.version);
-            let wait = ABANDONED.mul_f64(1.0 + self.0.random() as f64 / u64::MAX as f64);
-            if self.0.now() < patience.0.get_or_insert((hold.version, self.0.now() + wait)).1 {
-                return Ok(());
-            }
+        if let Some(hold) = &survey.hold
+            && self.stands(hold, patience).await?
+        {
+            return Ok(());
         }
-        let (mut doubts, mut tidied) = (survey.unsettled(), Ok(()));
-        if doubts.is_empty() {
+        let (unsettled, mut doubts, mut tidied) =
+            (survey.unsettled(), Positions::default(), Ok(()));
+        if unsettled.is_empty() {
             doubts = self.contested(survey).await?;
             for booking in &listed.listing.value.booked {
                 tidied = tidied.and(self.open(booking).await);
@@ -113,8 +106,8 @@ impl<F: Fleet> Pool<F> {
                 }
             }
         }
-        if !doubts.is_empty() {
-            self.reconcile(doubts, false).await?;
+        if !(unsettled.is_empty() && doubts.is_empty()) {
+            self.settle(&unsettled, &doubts, patience).await?;
         }
         tidied
     }
@@ -150,7 +143,7 @@ impl<F: Fleet> Pool<F> {
             let is_rivalled =
                 |it: &Saved<Part>| other.survey.outdoes(it) || moving.overlaps(&it.value.positions);
             if let Some(claim) = claims.iter().find(|it| is_rivalled(it)) {
-                self.reconcile(claim.value.positions.clone(), false).await?;
+                self.reconcile(claim.value.positions.clone(), self.0.random(), false).await?;
                 return Err(Fault::Changed(format!("partition {member} had a later copy")));
             }
         }

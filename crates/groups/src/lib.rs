@@ -50,6 +50,7 @@ mod rules;
 mod scales;
 mod spread;
 pub mod timers;
+mod turn;
 mod weights;
 
 pub use ages::Ages;
@@ -59,7 +60,6 @@ pub use expiry::Expirer;
 pub use fleet::{CATALOGUE, Fault, Fleet, Pool, Result};
 #[cfg(feature = "host")]
 pub use host::Host;
-pub use keeper::Patience;
 #[cfg(feature = "host")]
 pub use observed::{Calendar, Entry, Moment, Observed};
 pub use opening::Order;
@@ -68,4 +68,5 @@ pub use post::{Author, Courier, Gone, Kept, Letters, Outbox, ROUND_BYTES, Round,
 pub use reconcile::{Ruling, Verdict};
 pub use request::{Seat, Translator};
 pub use spread::Spread;
+pub use turn::Patience;
 pub use weights::{Weight, Weights};

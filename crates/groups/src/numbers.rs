@@ -59,10 +59,11 @@ impl<F: Fleet> Pool<F> {
         revived: Seq,
     ) -> Result<Vec<Op>> {
         let share = |part: &Part| (revived.saturating_sub(part.revived) / SHARE_OF_LEAP).into();
-        let mut markers = Vec::new();
+        let copies = won.iter().map(|it| it.0.copy).collect();
+        let (ahead, mut markers) = (self.shards_to_shift(survey.site, copies).await?, Vec::new());
         for (at, &(part, positions)) in won.iter().enumerate() {
             let (copy, by) = (part.copy, share(part));
-            let shards = self.shards_to_shift(survey.site, copy).await?;
+            let shards = Vec::from_iter(copy.all_shards().filter(|it| ahead.contains(it)));
             // To shift too many only makes their appends skip.
             let hull = Positions::from_iter([positions.hull()]);
             let is_scattered = shards.len() * positions.intervals().count() > MOST_MARKERS;

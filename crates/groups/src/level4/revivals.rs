@@ -15,15 +15,27 @@ use crate::{Fault, Fleet, Pool, Result};
 const WHY: &str = "release 0.5.0 would give out the keys of lost appends again";
 
 impl<F: Fleet> Pool<F> {
-    /// The shards of `copy` that have numbers ahead, if every node of `site` would shift those.
-    pub(crate) async fn shards_to_shift(&self, site: Site, copy: Copy) -> Result<Vec<ShardId>> {
-        match self.ask(site, Ask::Ahead(copy)).await {
-            Err(Fault::Refused(_)) => Err(Fault::Refused(format!(
-                "a revival waits, since {WHY}: upgrade the nodes of partition {}",
-                site.partition
-            ))),
-            reply => Ok(reply!(reply?, Reply::Ahead(shards) => shards)),
+    /// The shards of `copies` that have numbers ahead, if every node of `site` would shift those.
+    pub(crate) async fn shards_to_shift(
+        &self,
+        site: Site,
+        copies: Vec<Copy>,
+    ) -> Result<Vec<ShardId>> {
+        let mut ahead = Vec::new();
+        // Only a copy's shards matter to the question, so neighbours share one.
+        for run in rangemap::RangeSet::from_iter(copies.iter().map(|it| it.all_shards())) {
+            let all = Copy { number: 0, first_shard: run.start, shards: run.len() as u32 };
+            match self.ask(site, Ask::Ahead(all)).await {
+                Err(Fault::Refused(_)) => {
+                    return Err(Fault::Refused(format!(
+                        "a revival waits, since {WHY}: upgrade the nodes of partition {}",
+                        site.partition
+                    )));
+                }
+                reply => ahead.extend(reply!(reply?, Reply::Ahead(shards) => shards)),
+            }
         }
+        Ok(ahead)
     }
 }
 

@@ -1,10 +1,11 @@
 //! Orders of events that storms reach too rarely.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shardroot_groups::fleet::{Ask, Call};
 use shardroot_groups::records::{Pace, Part, Saved, encode};
-use shardroot_groups::{Fault, Order, Position, Positions, Verdict, keys};
+use shardroot_groups::{Fault, Fleet, Order, Position, Positions, Verdict, keys};
 use shardroot_store::{Cause, Commit, CommitError, Op, Scan};
 
 use crate::storm::{Storm, Weather};
@@ -72,6 +73,54 @@ fn a_verdict_does_not_apply_once_another_reconcile_has_read_its_store() {
     assert!(matches!(storm.deliver(0, first), Err(Fault::Changed(_))));
     storm.deliver(0, second).unwrap();
     assert!(storm.is_calm());
+}
+
+/// Has each partition's leader tidy, until all serve.
+fn tidy_all(storm: &mut Storm) {
+    for partition in 0..3 {
+        storm.command(async move |pool| {
+            let mut patience = Default::default();
+            while !pool.survey(partition).await.unwrap().unsettled().is_empty() {
+                pool.tidy(partition, &mut patience).await.ok();
+                pool.0.sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+}
+
+fn revivals(storm: &Storm) -> BTreeSet<u64> {
+    storm.surveys().iter().flat_map(|it| it.deeds().map(|deed| deed.value.revived)).collect()
+}
+
+#[test]
+fn partitions_that_are_restored_together_share_one_reconcile() {
+    let mut storm = founded();
+    storm.catalogue.restore();
+    storm.partitions.iter_mut().for_each(|it| it.restore());
+    tidy_all(&mut storm);
+    storm.pass(Duration::from_secs(2));
+    assert!(storm.is_calm());
+    assert_eq!(revivals(&storm).len(), 1, "each has made a leap of its own");
+}
+
+#[test]
+fn nobody_takes_over_from_a_slow_reconcile_until_it_has_died() {
+    let mut storm = founded();
+    storm.partitions.iter_mut().for_each(|it| it.restore());
+    storm.command(async |pool| drop(pool.reconcile_all(false).await));
+    let is_leap = |op: &Op| keys::of_op(op).is_some_and(|(_, key)| key == "pool/revived");
+    storm.catch(|_, call| has_op(call, is_leap));
+    let holds = |storm: &Storm| Vec::from_iter(storm.surveys().into_iter().map(|it| it.hold));
+    let held = holds(&storm);
+    assert!(held.iter().all(Option::is_some));
+
+    tidy_all(&mut storm);
+    storm.pass(Duration::from_secs(30));
+    assert_eq!(holds(&storm), held);
+    drop(storm.commands.remove(0));
+    storm.pass(Duration::from_secs(10));
+    assert!(storm.is_calm());
+    assert_eq!(revivals(&storm).len(), 1);
 }
 
 #[test]
