@@ -1,12 +1,12 @@
-# Runs stages side by side, each as soon as those that it needs have passed. A small
-# machine runs only a few at a time, in the order of their declarations.
+# Runs stages side by side, in the order of their declarations: each as soon as those that it needs have
+# passed, and the machine has the cores that it asks for. One that asks for more than there are runs alone.
 # A stage is a function. Its output goes to a file, and is printed whole when it ends.
 
 stages=()
-declare -A needs wanted
+declare -A cores needs wanted
 
-# stage NAME [NEEDED...]
-stage() { stages+=("$1") && needs[$1]=${*:2}; }
+# stage NAME CORES [NEEDED...]
+stage() { stages+=("$1") && cores[$1]=$2 && needs[$1]=${*:3}; }
 
 step() {
   printf '\n[%4d s] %s\n' $SECONDS "$*"
@@ -31,7 +31,7 @@ is_ready() {
 
 # run_stages FOLDER [--alone] [STAGE...]
 run_stages() {
-  local folder=$1 is_alone=false most=$(($(nproc) / 2 + 2)) name pid code failed=() shown=0
+  local folder=$1 is_alone=false free=$(nproc) name pid code failed=() shown=0
   local -A running=() outcomes=() began ended
   shift
   [ "${1:-}" != --alone ] || { is_alone=true && shift; }
@@ -40,9 +40,9 @@ run_stages() {
 
   while true; do
     for name in "${stages[@]}"; do
-      [ ${#running[@]} -lt $most ] || break
+      [ ${#running[@]} = 0 ] || [ "${cores[$name]}" -le "$free" ] || continue
       if [ -v "wanted[$name]" ] && [ ! -v "began[$name]" ] && is_ready "$name"; then
-        began[$name]=$SECONDS
+        began[$name]=$SECONDS free=$((free - cores[$name]))
         # Not in a condition, where a failing command would not end the stage.
         (
           trap 'times > "$folder/$name.times"' EXIT
@@ -66,7 +66,7 @@ run_stages() {
       ! kill -0 "$pid" 2> /dev/null || continue
       wait "$pid" || code=$?
       unset "running[$name]"
-      ended[$name]=$SECONDS outcomes[$name]=passed
+      ended[$name]=$SECONDS outcomes[$name]=passed free=$((free + cores[$name]))
       [ $code = 0 ] || outcomes[$name]=FAILED
       cat "$folder/$name.log"
       printf '\n[%4d s] Stage %s: %s\n' $SECONDS "$name" "${outcomes[$name]}"

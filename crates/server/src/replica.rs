@@ -52,6 +52,12 @@ pub trait Replica: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether no partition counts on it, by all that it has heard: it is blank or has been replaced,
+    /// or its partition has gone on without it. Such a node may never become ready.
+    fn is_off_duty(&self) -> bool {
+        false
+    }
+
     /// Whether a peer is fetching this node's store.
     fn is_source(&self) -> bool {
         false

@@ -27,6 +27,9 @@ pub struct MemberArgs {
     /// same [default: leaders are spread over the zones]
     #[arg(long, value_name = "ZONE", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     lead_in: Option<String>,
+    /// The zone that this node is in, by which `cluster grow` places it
+    #[arg(long, value_name = "ZONE", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    zone: Option<String>,
 }
 
 impl MemberArgs {
@@ -34,7 +37,7 @@ impl MemberArgs {
     pub fn settings(self, listen: &str, tls: Option<Tls>) -> Result<Settings> {
         ensure!(
             self.cluster.is_some() || self == Self::default(),
-            "--advertise, --fetch-rate and --lead-in need --cluster: \
+            "--advertise, --fetch-rate, --lead-in and --zone need --cluster: \
              leave them out, or make this a cluster of one node"
         );
         let advertise = self.advertise.unwrap_or_else(|| listen.into());
@@ -44,6 +47,7 @@ impl MemberArgs {
         }
         let fetch_rate = self.fetch_rate.map_or(512 * MIB, |size| size.0);
         ensure!(fetch_rate > 0, "with --fetch-rate 0 a node would never catch up");
-        Ok(Settings { cluster: self.cluster, advertise, tls, fetch_rate, lead_in: self.lead_in })
+        let Self { cluster, lead_in, zone, .. } = self;
+        Ok(Settings { cluster, advertise, tls, fetch_rate, lead_in, zone })
     }
 }

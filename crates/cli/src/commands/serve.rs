@@ -36,6 +36,12 @@ pub struct Args {
     /// [default: 100ms]
     #[arg(long, value_name = "DURATION")]
     slow_log: Option<Span>,
+    /// If its partition was retired or went on without it, stay idle until stopped, in place of
+    /// exiting with 78
+    // It gains no speed. Off, because the exit shows that the machine is free. Turn it on under a
+    // supervisor that starts it again whatever its status: journal/control/kubernetes.md.
+    #[arg(long)]
+    idle_when_retired: bool,
     /// Listen beyond loopback without TLS, open to anyone who can connect
     #[arg(long, help_heading = "TLS")]
     insecure: bool,
@@ -123,7 +129,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             }
             Member::open(args.store.env(&dir), options, settings)?
         };
-        serve(listener, Arc::new(member), ready, stop).await
+        serve(listener, Arc::new(member), args.idle_when_retired, ready, stop).await
     })
 }
 
@@ -148,10 +154,11 @@ fn without_flag(
 async fn serve(
     listener: Listener,
     member: Arc<Member>,
+    idles_when_left_over: bool,
     ready: impl FnOnce(Head),
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
-    let mut node = Some(listener.serve(member.clone()));
+    let (mut node, told_to_stop) = (Some(listener.serve(member.clone())), stop.shared());
     let announce = async {
         ready(member.ready().await);
         std::future::pending().await
@@ -159,13 +166,20 @@ async fn serve(
     // A replica needs its connections to hand over. A sole voter's callers have nobody else to ask,
     // so they get their answers before the store closes.
     let stop = async {
-        stop.await;
+        told_to_stop.clone().await;
         OptionFuture::from(node.take_if(|_| member.commits_alone()).map(Node::shutdown)).await;
     };
     let ended = tokio::select! {
         biased;
         never = announce => never,
         ended = member.run(stop) => ended,
+    };
+    let ended = match ended {
+        Err(why) if idles_when_left_over && member.is_left_over() => {
+            tracing::warn!("{why}. This node stays idle");
+            told_to_stop.map(Ok).await
+        }
+        ended => ended,
     };
     OptionFuture::from(node.map(Node::shutdown)).await;
     ended.map_err(|error| match member.is_left_over() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use shardroot_wire::pb::{ClusterMap, DrainRequest};
+use shardroot_wire::pb::{ClusterMap, Description, DrainRequest};
 
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::span::Span;
@@ -16,8 +16,19 @@ pub struct Drain {
     pub to_downgrade: bool,
 }
 
-/// Gives the node's partition.
-pub async fn drain(fleet: &Fleet, map: ClusterMap, args: &Drain) -> Result<u32> {
+/// Gives the node's partition, unless it is in none and says so itself. So a rolling restart need not
+/// know which nodes are spares, or whether the cluster has been created.
+pub async fn drain(fleet: &Fleet, seeds: &[String], args: &Drain) -> Result<Option<u32>> {
+    let map = fleet.map_from(seeds, ASKING).await;
+    let is_member = map.as_ref().is_ok_and(|map| fleet::find(map, &args.node).is_ok());
+    let is_off_duty = |node: Description| node.is_off_duty && node.addr == args.node;
+    if !is_member && fleet.describe(&args.node, ASKING).await.is_ok_and(is_off_duty) {
+        return Ok(None);
+    }
+    drain_member(fleet, map?, args).await.map(Some)
+}
+
+async fn drain_member(fleet: &Fleet, map: ClusterMap, args: &Drain) -> Result<u32> {
     let (placement, host) = fleet::find(&map, &args.node)?;
     ensure!(
         placement.hosts.len() > 1,

@@ -15,6 +15,7 @@ pub mod desk;
 pub mod drain;
 pub mod fleet;
 pub mod force_recover;
+pub mod grow;
 pub mod health;
 pub mod init;
 pub mod judges;

@@ -7,7 +7,7 @@ use shardroot_wire::pb::Host;
 
 use super::fleet::{ASKING, Fleet};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Off {
     /// Your word that these old nodes, which do not answer, are turned off and not just cut off
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]

@@ -297,6 +297,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         last_term,
         kept_in_era,
         is_replaced,
+        zone: shared.settings.zone.clone().unwrap_or_default(),
+        is_off_duty: shared.is_off_duty(),
         sides: shared.process.sides().encode(),
         restoring,
         fetched_bytes: standing.fetched_bytes,

@@ -90,6 +90,8 @@ pub struct Settings {
     pub fetch_rate: u64,
     /// The zone to keep leaders in. With none, they are spread over the zones.
     pub lead_in: Option<String>,
+    /// The zone that it is in, for a command that places blank nodes.
+    pub zone: Option<String>,
 }
 
 /// A node of a cluster. Give it to a listener to serve, and [`run`](Self::run) it.
@@ -304,6 +306,10 @@ impl Replica for Member {
         self.0.damage_while_closed()
     }
 
+    fn is_off_duty(&self) -> bool {
+        self.0.is_off_duty()
+    }
+
     fn is_source(&self) -> bool {
         self.0.pins.is_held()
     }
@@ -381,6 +387,15 @@ impl Shared {
             "this partition is new, and takes no commit until a node of another knows of it: start \
              those, or run the command that creates it again",
         )
+    }
+
+    /// See [`Replica::is_off_duty`].
+    fn is_off_duty(&self) -> bool {
+        let Some(seat) = self.seat.get() else { return self.settings.cluster.is_some() };
+        let map = self.map.load();
+        let is_left_out =
+            map::placement(&map, seat.partition).is_some() && map::host(&map, seat).is_none();
+        is_left_out || self.left_over.initialized()
     }
 
     fn dir(&self) -> &Path {

@@ -1,4 +1,4 @@
-//! The HTTP port for monitoring: `/metrics`, `/livez` and `/readyz`.
+//! The HTTP port for monitoring: `/metrics`, `/livez`, `/readyz` and `/settledz`.
 
 mod metrics;
 mod stages;
@@ -51,11 +51,12 @@ async fn respond(service: &Arc<Service>, path: &str) -> Response<String> {
     let (status, kind, body) = match path {
         "/metrics" => (StatusCode::OK, OPEN_METRICS, metrics::render(service).await),
         "/livez" => (StatusCode::OK, TEXT, "ok\n".into()),
-        "/readyz" => match service.ready().await {
+        "/settledz" if service.replica.is_off_duty() => (StatusCode::OK, TEXT, "off duty\n".into()),
+        "/readyz" | "/settledz" => match service.ready().await {
             Ok(()) => (StatusCode::OK, TEXT, "ok\n".into()),
             Err(why) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, format!("{}\n", why.message())),
         },
-        _ => (StatusCode::NOT_FOUND, TEXT, "try /metrics, /livez or /readyz\n".into()),
+        _ => (StatusCode::NOT_FOUND, TEXT, "try /metrics, /livez, /readyz or /settledz\n".into()),
     };
     let response = Response::builder().status(status).header(CONTENT_TYPE, kind);
     response.body(body).expect("the header is valid")

@@ -5,14 +5,15 @@ use serde_json::json;
 use shardroot_control::admin::drain::{Drain, drain};
 use shardroot_control::admin::number::Number;
 
-use crate::admin::Seeds;
+use crate::admin::{Seeds, fleet};
 use crate::args::Span;
 use crate::output::Output;
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Every other drain in the partition is refused until this node has restarted, or for ten minutes.")]
+Every other drain in the partition is refused until this node has restarted, or for ten minutes.
+A node that is in no partition, such as a spare, can always be stopped.")]
 pub struct Args {
     /// The node that is to be stopped
     #[arg(value_name = "HOST:PORT")]
@@ -33,11 +34,11 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let Args { wait, cancel, to_downgrade, .. } = args;
     let partition = block_on(async {
-        let (fleet, map) = args.seeds.connect().await?;
-        drain(&fleet, map, &Drain { node: args.node.clone(), wait, cancel, to_downgrade }).await
+        let asked = Drain { node: args.node.clone(), wait, cancel, to_downgrade };
+        drain(&fleet(&args.seeds.tls)?, &args.seeds.addr, &asked).await
     })?;
     let result =
-        json!({"node": args.node, "partition": Number(partition), "drained": !args.cancel});
+        json!({"node": args.node, "partition": partition.map(Number), "drained": !args.cancel});
     let state = match (args.cancel, args.to_downgrade) {
         (true, _) => "is not drained",
         (_, true) => "can be stopped and emptied now",

@@ -7,6 +7,7 @@ mod auto;
 mod confirm;
 mod drain;
 mod force_recover;
+mod grow;
 mod init;
 mod move_range;
 mod reconcile;
@@ -27,6 +28,8 @@ pub enum Command {
     Up(up::Args),
     /// Create a cluster on running machines, from a topology file
     Init(init::Args),
+    /// Make a pool of so many partitions from a list of nodes, and spares of the rest
+    Grow(grow::Args),
     /// Restore every partition from the backups that its nodes made, onto blank nodes
     Restore(restore::Args),
     /// Show every partition and node, problems first
@@ -62,6 +65,7 @@ pub fn run(command: Command, out: Output) -> Result<()> {
     match command {
         Command::Up(args) => up::run(args, out),
         Command::Init(args) => init::run(args, out),
+        Command::Grow(args) => grow::run(args, out),
         Command::Restore(args) => restore::run(args, out),
         Command::Status(args) => status::run(args, out),
         Command::Drain(args) => drain::run(args, out),

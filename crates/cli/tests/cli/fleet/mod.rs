@@ -6,6 +6,7 @@ mod catalogue;
 mod creation;
 mod damage;
 mod faults;
+mod grow;
 mod growth;
 mod membership;
 mod recreation;
