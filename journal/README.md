@@ -143,6 +143,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | Entry | Decision |
 |---|---|
 | [cluster](control/cluster.md) | A map that no one node holds |
+| [kubernetes](control/kubernetes.md) | One StatefulSet, a drain before each stop, and a command that grows a pool |
 | [cluster-status](control/cluster-status.md) | Asking a thousand nodes in two seconds |
 | [catalogue](control/catalogue.md) | Elections that an old disk could win, and whom they ask |
 | [notes](control/notes.md) | Noting each partition's position, so that an old disk shows |

@@ -1,4 +1,4 @@
-"""Takes the Helm chart through an install, a growth, a retirement, a roll and an uninstall.
+"""Takes the Helm chart through an install, a growth, a retirement, a roll and a second install.
 
 Kubernetes' own control plane decides, and `kubelet.py` runs the pods as processes. A caller commits
 through the gateways meanwhile. It needs root, `helm`, `etcd` and the `kube-*` programs, and
@@ -237,6 +237,8 @@ def roll(trial: Trial, partitions: dict[object, list[str]]) -> None:
         "a stop is put off", lambda: first.deleted.is_set() and "error: " in log.read_text()
     )
     assert (first.name, False) not in kubelet.changes[start:]
+    # The waiting drain may see that it is sound before its next probe does.
+    kubelet.note(down.name, is_up=True)
     kubelet.held_down.clear()
 
     def has_rolled() -> bool:
@@ -292,6 +294,9 @@ def run(trial: Trial) -> None:
     system(*trial.apply("install", "trial", small))
     assert len(trial.await_pool(1, "trial")) == 2
     trial.until("the uninstalled pods have gone", lambda: not trial.kubelet.current("prod-"))
+    system(*trial.apply("install", "prod", "partitions=2"))
+    assert trial.await_pool(1)[0] == partitions[0]
+    caller.check()
 
 
 def main() -> None:

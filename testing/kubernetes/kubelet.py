@@ -86,9 +86,9 @@ class Pod:
             assert self.failed_liveness < probe["failureThreshold"], f"{self.name} is not live"
         elif passed != self.is_ready:
             self.is_ready = passed
-            self._report("Running")
             if passed:
                 self.kubelet.note(self.name, is_up=True)
+            self._report("Running")
 
     def _report(self, phase: str) -> None:
         now = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

@@ -87,11 +87,11 @@ async fn found(fleet: &Fleet, args: &Growth) -> Result<()> {
         let machines = Vec::from_iter(addrs.iter().map(unplaced));
         create::meet(fleet, &args.cluster, &machines, args.patience.timeout.0).await
     };
+    let catalogue = meet(&args.catalogue).await?.iter().map(machine).collect::<Result<Vec<_>>>()?;
     let has_catalogue = |map| map::placement(map, CATALOGUE).is_some_and(|it| it.version > 0);
     if fleet.map_from(&args.catalogue, ASKING).await.as_ref().is_ok_and(has_catalogue) {
         return Ok(());
     }
-    let catalogue = meet(&args.catalogue).await?.iter().map(machine).collect::<Result<Vec<_>>>()?;
     check_partition(&catalogue, COPIES).map_err(|why| anyhow!("in the catalogue, {why}"))?;
     let nodes = meet(&args.nodes).await?;
     let earlier = init::existing(fleet, &nodes).await?;
