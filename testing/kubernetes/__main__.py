@@ -249,7 +249,7 @@ def roll(trial: Trial, partitions: dict[object, list[str]]) -> None:
     trial.until("every pod has rolled", has_rolled)
     assert all(trial.pod(name).sandbox.ip != ip for name, ip in addresses.items())
     for number in (0, "catalogue"):
-        stopped = set()
+        stopped: set[str] = set()
         for name, is_up in kubelet.changes[start:]:
             if name in partitions[number]:
                 stopped = stopped - {name} if is_up else stopped | {name}

@@ -67,7 +67,7 @@ class ControlPlane:
         context = ssl.create_default_context(cafile=self.authority)
         connection = HTTPSConnection("127.0.0.1", PORT, context=context, timeout=120)
         try:
-            connection.request(method, path, body and json.dumps(body), headers)
+            connection.request(method, path, json.dumps(body) if body else None, headers)
             response = connection.getresponse()
             return response.status, response.read()
         finally:

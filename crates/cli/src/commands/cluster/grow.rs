@@ -49,7 +49,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let growth =
         Growth { cluster, catalogue, nodes, partitions, shards, may_create: create, patience };
     let (map, spares) = crate::runtime::block_on(grow(&fleet(&tls)?, &growth))?;
-    for placement in &map.placements {
+    for placement in map.placements.iter().filter(|it| it.retired.is_none()) {
         out.line_as(&create::placement_json(placement), || create::placement_text(placement))?;
     }
     spares.iter().try_for_each(|spare| out.line(spare))
