@@ -10,7 +10,7 @@ One machine cannot say: its packets cost little, and a round trip takes microsec
 The build is `79ac05ee` with thin LTO, under the standard load at 25,000 commits/s for 45 s, with an observer and a recording client beside each node and 1 ms added to each sync. The machines are virtual, with AMD EPYC cores
 that differ up to twofold, on crowded hosts. Their network runs through tunnels on those cores. [The rig](../testing/rig/README.md#where-the-time-goes) says how each row is measured. These runs took 8 core-hours.
 
-**The limit** is [the floor](../testing/floor/src/main.rs), run on the same machines straight afterwards: it passes the same bytes on, syncs them on two copies and answers, and does nothing else.
+**The limit** is the floor, in `testing/floor`, run on the same machines straight afterwards: it passes the same bytes on, syncs them on two copies and answers, and does nothing else.
 By arithmetic it is two round trips and a sync, 6 ms. With one partition each phase has one end, so there is no half and no 90% yet.
 
 | The first run of each size | 1 core | 2 cores | 4 cores |

@@ -93,7 +93,7 @@ spec:
             {{- with $.Values.backup.to }}
             - {{ printf "--backup-to=%s" . | quote }}
             {{- end }}
-            {{- if $.Values.backup.keySecret }}
+            {{- if and $.Values.backup.to $.Values.backup.keySecret }}
             - --backup-key=/keys/backup.key
             {{- end }}
             {{- range $own.args }}
