@@ -290,7 +290,7 @@ def run(trial: Trial) -> None:
     caller.check()
 
     system(*trial.helm("uninstall", "prod"))
-    small = "trial=true,zones=null,gateway.replicas=0,node.args=null,backup.to=,monitoring.enabled=false"
+    small = "trial=true,zones=null,gateway.replicas=0,node.args=null,backup.to="
     system(*trial.apply("install", "trial", small))
     assert len(trial.await_pool(1, "trial")) == 2
     trial.until("the uninstalled pods have gone", lambda: not trial.kubelet.current("prod-"))
