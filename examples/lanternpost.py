@@ -1,4 +1,4 @@
-"""Lanternpost: a small chat service on Shardroot. `docs/building/python.md` walks through it.
+"""Lanternpost: a small chat service on Shardroot. `docs/building/chat.md` has simpler recipes.
 
 A user is NAME@WORKSPACE, and each workspace is a group. It keeps its own copy of the chats that its
 users are in, and letters reach the other copies.

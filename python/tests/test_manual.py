@@ -8,10 +8,13 @@ import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
 
 import shardroot
-from conftest import SHARDROOT, Cluster
-from shardroot import Client
+from conftest import SHARDROOT, Cluster, eventually
+from shardroot import Client, Commit, Scan
 
 DOCS = Path(__file__).parents[2] / "docs"
 
@@ -75,3 +78,85 @@ def test_the_common_patterns_run_as_they_are_written(processes, tmp_path, capsys
     conflict, listed = capsys.readouterr().out.splitlines()
     assert (conflict, listed[:18]) == ("b'c/9' b'members/eve'", "b'acme' b'c/9' b'm")
     assert sorted(value[:5] for value, _ in names["copy"].values()) == [b"00000", b"LUNCH", b"hi"]
+
+
+@pytest.fixture
+def pool(processes, tmp_path):
+    with Client(Cluster(processes, tmp_path, 1, "--groups").addrs) as client:
+        yield client
+
+
+def defined_by(page, **names):
+    exec("\n".join(blocks(page, "python")), names)
+    return SimpleNamespace(**names)
+
+
+def test_the_chat_recipes_make_a_chat_service(pool):
+    chat, acme = defined_by("building/chat.md"), pool.group("acme")
+
+    def texts(workspace, name, **options):
+        return [message["text"] for _, message in chat.history(workspace, name, **options)]
+
+    for name in ("general", "ann"), ("general", "bob"), ("lunch", "ann"), ("lunch", "bob"):
+        chat.join(acme, *name)
+    feed = chat.live(acme, "general")
+    _, cursor = next(feed)
+    feed.close()
+
+    one, again, two = (chat.send(acme, "general", "ann", it, it) for it in ("a", "a", "b"))
+    assert one == again < two
+    chat.send(acme, "lunch", "ann", "c", "c")
+    with pytest.raises(PermissionError):
+        chat.send(acme, "general", "eve", "d", "d")
+    assert texts(acme, "general") == ["b", "a"]
+    assert texts(acme, "general", limit=1) + texts(acme, "general", before=two) == ["b", "a"]
+
+    chat.mark_read(acme, "general", "bob", one)
+    assert chat.chats(acme, "bob") == [("lunch", 1), ("general", 2)]
+    chat.mark_read(acme, "general", "bob", two)
+    assert chat.chats(acme, "bob") == [("lunch", 1), ("general", 0)]
+
+    chat.edit(acme, "general", one, "ann", "A")
+    with pytest.raises(PermissionError):
+        chat.edit(acme, "general", one, "bob", "B")
+    chat.react(acme, "general", two, "bob", "+1")
+    chat.reply(acme, "general", two, "bob", "yes")
+    around = [Scan.prefix("c/general", f"{kind}/{two}/") for kind in "rt"]
+    assert [len(page.entries) for page in acme.read(around).results] == [1, 1]
+    chat.delete(acme, "general", two, "ann")
+    assert [len(page.entries) for page in acme.read(around).results] == [0, 0]
+    assert texts(acme, "general") == ["A"]
+
+    chat.keep_for(acme, days=30)
+    chat.send_secret(acme, "general", "ann", "psst", seconds=1)
+    news, feed = [], chat.live(acme, "general", cursor)
+    eventually(lambda: news.extend(next(feed)[0]) or len(news) >= 6)
+    assert [message and message["text"] for _, message in news] == [
+        "a",
+        "b",
+        "A",
+        None,
+        "psst",
+        None,
+    ]
+
+    chat.send_across(acme, "shared", "ann", "hello", "zeta", "zoe")
+    eventually(lambda: texts(pool.group("zeta"), "shared") == ["hello"])
+    assert chat.chats(pool.group("zeta"), "zoe") == [("shared", 1)]
+
+
+def test_the_retries_apply_a_commit_once(pool):
+    retries, acme = defined_by("building/retries.md", **vars(shardroot)), pool.group("acme")
+    for _ in range(2):
+        retries.send_once(acme, "1", "hi")
+    assert len(acme.scan(Scan.prefix("c/9", "m/")).entries) == 1
+
+    def commit_and_lose_the_first_answer(commit, identity):
+        if identity:
+            return acme.commit(commit, identity)
+        acme.commit(commit, own := shardroot.Identity("api", 1))
+        raise shardroot.Unknown("no answer", own)
+
+    lossy = SimpleNamespace(commit=commit_and_lose_the_first_answer)
+    retries.settle(lossy, Commit().add("bob", "unread", 1))
+    assert acme.get("bob", "unread").value == b"1"
