@@ -244,10 +244,6 @@ Three testers attacked them, and found bugs 1264 to 1267, 1283, 1284, 1291, 1292
 
 These were found by reading only, and nobody has tried them.
 
-- **A group's `load` can make a live key older.** `groups/load.rs` puts an equal key again under the dump's age, and never reads the age that the key has. If a client has since written the same value, retention then deletes it early. A plain `load` takes the lower of the two ages, as the manual says of `load`.
-- The page on restores still says that a group's loaded keys "count as new for retention". They now keep their ages if a rule holds, so a group that is restored to get expired keys back may lose them again at once.
-- A group's `load` drops the ages after any *invalid* answer, and not only one that names the upgrade. Its warning then blames the upgrade.
-- **The gateway calls a body that ends early `invalid`,** with 400 ("bad body" in `upload.rs`), even with an idempotency key or an `id`. The manual says *unknown* of a request that did not come whole. It may be the retry of a saved commit, as in bug 1470. It takes a caller or a proxy that closes only its sending side, and no test does.
 - Couriers' calls to one store now take turns, in `pool/carrier.rs`. One read that hangs on a bad shard would hold up every other group's letters to that partition. That costs only time.
 
 Nothing was found in kept pages, shared barriers, letters that go together, or the steps of an idempotency key. Timers' deletes, reliefs and the witnesses' notes were not read.

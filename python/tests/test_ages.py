@@ -65,6 +65,21 @@ def test_a_load_gives_no_older_age_to_a_key_that_was_written_again(pool):
     assert found["m/1"] < DAY < found["m/2"]
 
 
+def test_a_load_that_is_run_again_keeps_the_lower_age_of_each_key(pool):
+    def ages():
+        return {it["key"]: it["age_s"] for it in cli(pool, "dump", "--group=again", "--ages")[1:]}
+
+    load(pool, "again")
+    load(pool, "again")
+    assert_kept(cli(pool, "dump", "--group=again", "--ages"))
+    # One commit would take all three, but only the first is as old as this says.
+    with Client(pool.addrs) as client:
+        client.group("again").commit(Commit().put("c", "m/4", ""))
+    load(pool, "again", dict.fromkeys(["title", "m/2", "m/4", "new"], 30 * DAY))
+    days = {key: round(age / DAY) for key, age in ages().items()}
+    assert days == {"title": 30, "m/1": 40, "m/2": 20, "m/3": 0, "m/4": 0, "new": 30}
+
+
 def test_the_pools_rules_reach_them_too_and_a_group_lists_those(pool):
     load(pool, "shared", {"old/1": 9 * DAY, "old/2": DAY})
     cli(pool, "retention", "set", "--group", "shared", "--keys", "old/", "--after", "10y")

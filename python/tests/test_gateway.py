@@ -2,6 +2,7 @@
 
 import json
 import re
+import socket
 import ssl
 import subprocess
 from contextlib import ExitStack, closing
@@ -230,6 +231,13 @@ def test_slow_callers_hold_bounded_memory_and_are_told_so(plain):
         assert answers == {(408, "unknown"), (504, "unknown")}
         assert answer(headless)[0] == answer(promised)[0] == 408
     eventually(lambda: plain.metric("held_bytes") < 200_000)
+
+
+def test_a_body_that_breaks_off_may_be_a_retry(plain):
+    with plain.dial(head(100, "Idempotency-Key: k") + b'{"group":"g","ops":[') as raw:
+        raw.shutdown(socket.SHUT_WR)
+        status, result = answer(raw)
+    assert (status, result["error"]) == (408, "unknown")
 
 
 def test_connections_beyond_the_limit_are_told_so(plain):

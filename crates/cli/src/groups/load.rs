@@ -1,13 +1,13 @@
 //! `shardroot load --group`
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::stdin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use shardroot_client::{Client, Error};
+use shardroot_client::{Client, CommitError, Error};
 use shardroot_store::{
     Answer, Bytes, Commit, Expect, Group, Op, Read, Seq, ShardId, Versioned, limits, split_number,
     timers,
@@ -130,6 +130,8 @@ fn is_zero(count: &usize) -> bool {
 /// Keys with their values and ages.
 type Entries = BTreeMap<Name, (Bytes, Duration)>;
 
+type Found = HashMap<Name, Versioned>;
+
 /// One commit's keys. Those with no value have only timers.
 #[derive(Default)]
 struct Part {
@@ -162,6 +164,8 @@ struct Load {
     group: Group,
     overwrites: bool,
     timers: Timers,
+    /// By version, once they have been needed.
+    ages: Option<HashMap<Seq, Duration>>,
     summary: Summary,
 }
 
@@ -177,7 +181,7 @@ pub async fn run(
     client.group(group.clone()).locate().await?;
     let (_spinner, mut input) = (progress::spinner("loading"), Input::new(stdin()));
     let (reader, (timers, summary)) = (client.group(group.clone()), Default::default());
-    let mut load = Load { client, group: group.clone(), overwrites, timers, summary };
+    let mut load = Load { client, group: group.clone(), overwrites, timers, ages: None, summary };
     let (mut entries, mut bytes) = (Entries::new(), 0);
     let (mut ending, mut may_end, mut is_empty, mut has_ages) =
         (Ending::Anywhere, true, true, false);
@@ -274,28 +278,56 @@ fn parse(text: &[u8], target: &Group, usual_lane: &Option<Bytes>) -> Result<Line
     })
 }
 
+/// Whether a commit with ages was invalid only because of the cluster's level, or its leader's release.
+fn awaits_upgrade(why: &str) -> bool {
+    why.contains("this needs level") || why.contains("a group takes no backdate")
+}
+
 impl Load {
-    async fn save(&mut self, mut part: Part) -> Result<()> {
-        let (mut tries, had_age) = (0, !part.age.is_zero());
+    async fn save(&mut self, part: Part) -> Result<()> {
+        let mut due = vec![part];
+        while let Some(part) = due.pop() {
+            self.save_most(part, &mut due).await?;
+        }
+        Ok(())
+    }
+
+    /// Saves `part`, but for the keys that need a commit of their own, which it adds to `due`.
+    async fn save_most(&mut self, mut part: Part, due: &mut Vec<Part>) -> Result<()> {
+        let mut tries = 0;
         let (receipt, counts) = loop {
-            let (commit, counts) = self.commit_of(&part).await?;
+            let mut found = self.find(&part).await?;
+            due.extend(parts(self.take_younger(&mut part, &mut found).await?));
+            let (commit, counts) = self.commit_of(&part, found)?;
+            let is_aged = !part.age.is_zero();
             tries += 1;
-            match self.client.commit(commit).await.map_err(Failure::from) {
+            match self.client.commit(commit).await {
+                // A key that others keep writing must neither stop the load nor cost the rest their age.
+                Err(CommitError::Conflict(_)) if self.overwrites && is_aged => {
+                    match part.keys.keys().nth(part.keys.len() / 2).cloned() {
+                        Some(middle) if part.keys.len() > 1 => {
+                            due.push(Part { keys: part.keys.split_off(&middle), age: part.age })
+                        }
+                        _ => part.age = Duration::ZERO,
+                    }
+                    tries = 0;
+                }
                 // A timer of an earlier run may have deleted a key just then.
-                Err(failure) if failure.error == "conflict" && tries < TRIES => {}
+                Err(CommitError::Conflict(_)) if tries < TRIES => {}
                 // A restore must work in the midst of an upgrade too, and no key goes early for this.
-                Err(failure) if failure.error == "invalid" && !part.age.is_zero() => {
+                Err(CommitError::Invalid(why)) if is_aged && awaits_upgrade(&why) => {
+                    static WARNING: std::sync::Once = std::sync::Once::new();
+                    WARNING.call_once(|| {
+                        tracing::warn!("the keys count as new, since the upgrade has yet to end");
+                    });
                     part.age = Duration::ZERO;
                 }
-                saved => break (saved.context("the load is incomplete: run it again")?, counts),
+                saved => {
+                    let saved = saved.map_err(Failure::from);
+                    break (saved.context("the load is incomplete: run it again")?, counts);
+                }
             }
         };
-        if had_age && part.age.is_zero() {
-            static WARNING: std::sync::Once = std::sync::Once::new();
-            WARNING.call_once(|| {
-                tracing::warn!("the keys count as new, since the upgrade has yet to end");
-            });
-        }
         part.keys.keys().for_each(|name| self.timers.end(name));
         let all = &mut self.summary;
         all.loaded += counts.loaded;
@@ -306,38 +338,68 @@ impl Load {
         Ok(())
     }
 
-    /// The commit that saves `part` as the group is now, and what it counts for.
-    async fn commit_of(&self, Part { keys, age }: &Part) -> Result<(Commit, Summary)> {
+    /// What the group has now under the keys of `part`.
+    async fn find(&self, part: &Part) -> Result<Found> {
+        let mut group = self.group.clone();
+        let get =
+            |(lane, key): &Name| Read::Get { shard: group.lane(lane.clone()), key: key.clone() };
+        let gets = Vec::from_iter(part.keys.keys().map(get));
+        let (reader, mut answers, mut at_once) = (self.client.group(group), Vec::new(), gets.len());
+        while let Some(some) = gets[answers.len()..].chunks(at_once.max(1)).next() {
+            match reader.read(some.to_vec()).await {
+                // The values that are there may be too large for one answer.
+                Err(Error::Invalid(_)) if some.len() > 1 => at_once = some.len().div_ceil(2),
+                reads => answers.extend(reads?.answers),
+            }
+        }
+        let value = |(name, answer): (&Name, _)| match answer {
+            Answer::Value(found) => Some((name.clone(), found?)),
+            _ => unreachable!("a get is answered by a value"),
+        };
+        Ok(part.keys.keys().zip(answers).filter_map(value).collect())
+    }
+
+    /// Takes out the keys that the group has with an equal value and a lower age, each with that age.
+    /// A caller may have renewed one, so the dump's age could delete it early.
+    async fn take_younger(&mut self, part: &mut Part, found: &mut Found) -> Result<Entries> {
+        let mut younger = Entries::new();
+        for (name, it) in found.iter().filter(|_| !part.age.is_zero()) {
+            if part.keys[name].as_ref() == Some(&it.value)
+                && let age = self.age_of(it.version).await?
+                && age < part.age
+            {
+                part.keys.remove(name);
+                younger.insert(name.clone(), (it.value.clone(), age));
+            }
+        }
+        found.retain(|name, _| !younger.contains_key(name));
+        Ok(younger)
+    }
+
+    /// The least age of the group's keys of this `version`. Only a dump gives ages, so it takes one, once.
+    async fn age_of(&mut self, version: Seq) -> Result<Duration> {
+        if self.ages.is_none() {
+            let (mut dump, mut ages) =
+                (self.client.group(self.group.clone()).dump().await?, HashMap::new());
+            while let Some(lane) = dump.next().await? {
+                ages.extend(lane.entries.into_iter().map(|(item, age)| (item.version, age)));
+            }
+            self.ages = Some(ages);
+        }
+        Ok(self.ages.as_ref().and_then(|it| it.get(&version)).copied().unwrap_or_default())
+    }
+
+    /// The commit that saves `part` over what was `found`, and what it counts for.
+    fn commit_of(&self, Part { keys, age }: &Part, mut found: Found) -> Result<(Commit, Summary)> {
         let (mut group, mut commit, mut counts) =
             (self.group.clone(), Commit::new(), Summary::default());
         let entries = Vec::from_iter(
             keys.iter().map(|(name, value)| (group.lane(name.0.clone()), name, value)),
         );
-        let gets =
-            entries.iter().map(|(shard, name, _)| Read::Get { shard: *shard, key: name.1.clone() });
-        let (reader, gets) = (self.client.group(group.clone()), Vec::from_iter(gets));
-        let (mut done, mut at_once) = (0, entries.len());
-        while done < entries.len() {
-            let some = done..entries.len().min(done + at_once);
-            let found = match reader.read(gets[some.clone()].to_vec()).await {
-                // The values that are there may be too large for one answer.
-                Err(Error::Invalid(_)) if some.len() > 1 => {
-                    at_once = some.len().div_ceil(2);
-                    continue;
-                }
-                reads => reads?.answers,
-            };
-            done = some.end;
-            for (&entry, found) in entries[some].iter().zip(found) {
-                let Answer::Value(found) = found else {
-                    unreachable!("a get is answered by a value")
-                };
-                commit = self.add(commit, entry, found, &mut counts)?;
-            }
+        for &entry in &entries {
+            commit = self.add(commit, (entry, *age), found.remove(entry.1), &mut counts)?;
         }
-        // A caller may have written an equal key just now, so the dump's age could delete it early.
-        let is_aged = !age.is_zero() && counts.unchanged == 0;
-        for lane in entries.chunk_by(|a, b| a.0 == b.0).filter(|_| is_aged) {
+        for lane in entries.chunk_by(|a, b| a.0 == b.0).filter(|_| !age.is_zero()) {
             let (first, last) = (lane[0].1.1.clone(), lane[lane.len() - 1].1.1.clone());
             commit = commit.op(Op::Backdate { of_shard: lane[0].0, first, last, age: *age });
         }
@@ -348,7 +410,7 @@ impl Load {
     fn add(
         &self,
         mut commit: Commit,
-        (shard, name @ (lane, key), value): (ShardId, &Name, &Option<Bytes>),
+        ((shard, name @ (lane, key), value), age): ((ShardId, &Name, &Option<Bytes>), Duration),
         found: Option<Versioned>,
         counts: &mut Summary,
     ) -> Result<Commit> {
@@ -376,7 +438,8 @@ impl Load {
             ),
             (None, None) => {}
         }
-        if !self.overwrites || !given.is_empty() {
+        // An age must not fall on what a caller has written since.
+        if !self.overwrites || !given.is_empty() || !age.is_zero() {
             let expect = found.as_ref().map_or(Expect::Absent, |it| Expect::Version(it.version));
             commit = commit.when(shard, key.clone(), expect);
         }
