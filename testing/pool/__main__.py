@@ -1,6 +1,7 @@
 """Trials of a pool that runs itself, on real nodes. They need root, for a network of their own.
 
 python3 testing/pool fleet --partitions 300
+python3 testing/pool crowd --partitions 300 --clients 1000 --groups-each 40
 python3 testing/pool balance
 python3 testing/pool move --gigabytes 2
 python3 testing/pool restore --partitions 100
@@ -18,6 +19,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))  # For `harness`.
 
 import balance
+import crowd
 import fleet
 import move
 import restore
@@ -27,7 +29,7 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("--binary", default="target/release/shardroot", type=Path)
 parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
 trials = parser.add_subparsers(required=True)
-for trial in (fleet, balance, move, restore):
+for trial in (fleet, crowd, balance, move, restore):
     own = trials.add_parser(trial.__name__, help=trial.__doc__)
     own.set_defaults(run=trial.run)
     for flag, default in trial.FLAGS.items():

@@ -1,6 +1,6 @@
 //! What all partitions share: the first addresses, the connections, and what is known.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -11,8 +11,10 @@ use shardroot_wire::{Line, Names};
 use tokio::runtime::Handle;
 use tonic::transport::Channel;
 
+use crate::connections::Connections;
 use crate::feed_lines::FeedLines;
 use crate::known::{Kin, Known};
+use crate::members::Followed;
 use crate::unnamed::Unnamed;
 use crate::{Config, Error, Result};
 
@@ -36,7 +38,8 @@ pub(crate) struct Fleet {
     pub feed_lines: FeedLines,
     /// See [`Client::take_over`](crate::Client::take_over).
     pub task: OnceLock<u64>,
-    connections: Mutex<HashMap<String, Line>>,
+    pub followed: Followed,
+    connections: Arc<Connections>,
     /// When the map was last asked for.
     map_asked: Mutex<Option<Instant>>,
     /// The addresses whose last answer to `Locate` was a lasting error.
@@ -75,7 +78,9 @@ impl Fleet {
         runtime: Handle,
         (known, unnamed): (Arc<Known>, Arc<Unnamed>),
     ) -> Arc<Self> {
-        let (feed_lines, task, connections, map_asked, refusing, slow) = Default::default();
+        let (feed_lines, task, followed, map_asked, refusing, slow) = Default::default();
+        let connections = Arc::default();
+        runtime.spawn(Connections::sweep(Arc::downgrade(&connections)));
         Arc::new(Self {
             seeds,
             names: Names::default(),
@@ -85,6 +90,7 @@ impl Fleet {
             unnamed,
             feed_lines,
             task,
+            followed,
             connections,
             map_asked,
             refusing,
@@ -111,30 +117,21 @@ impl Fleet {
     pub fn everyone(&self) -> Vec<String> {
         let map = self.known.map();
         let mapped = map.partitions.iter().flat_map(|it| &it.members).map(|it| &it.addr);
-        self.connections.lock().keys().chain(mapped).cloned().collect()
+        self.connections.addrs().into_iter().chain(mapped.cloned()).collect()
     }
 
     pub fn rpc(&self, addr: &str) -> Result<Rpc> {
         Ok(rpc(self.line(addr)?.channel))
     }
 
-    /// The connection to `addr` that short calls share. It is made when it is first used, and
-    /// again for a new certificate, since it keeps its role. Calls end on the one that they began on.
+    /// The connection to `addr` that short calls share.
     pub fn line(&self, addr: &str) -> Result<Line> {
-        let mut connections = self.connections.lock();
-        if let Some(line) = connections.get(addr).filter(|line| !line.is_outdated()) {
-            return Ok(line.clone());
-        }
-        let line = self.dial(addr)?;
-        connections.insert(addr.to_owned(), line.clone());
-        Ok(line)
+        self.connections.line(addr, || self.dial(addr))
     }
 
     /// Gives later calls to `addr` a new connection.
-    pub fn redial(&self, addr: &str) -> Result<()> {
-        let fresh = self.dial(addr)?;
-        self.connections.lock().insert(addr.to_owned(), fresh);
-        Ok(())
+    pub fn redial(&self, addr: &str) {
+        self.connections.let_go(addr);
     }
 
     /// A connection for one stream that its caller reads at its own pace. On a shared one, a few such
@@ -211,7 +208,7 @@ impl Fleet {
             !info.members.is_empty() && info.addr != addr && self.known.is_member(&addr.to_owned());
         if is_misdirected || !is_ours {
             // The name may lead elsewhere by now, and a connection that works never looks it up again.
-            self.redial(addr)?;
+            self.redial(addr);
         }
         if !is_ours {
             let pb::NodeInfo { store_id, epoch, detail, .. } = &info;
@@ -235,6 +232,20 @@ impl Fleet {
     pub async fn fetch_map(&self, addr: &str) -> Result<Arc<pb::PartitionMap>> {
         *self.map_asked.lock() = Some(Instant::now());
         Ok(self.known.merge(self.ask_for_map(addr).await?))
+    }
+
+    /// The same for a node that has answered with `info`, unless its map has been taken in. Searches for all
+    /// partitions may ask at once, and one answer does for them all.
+    pub async fn catch_up_with(&self, addr: &str, info: &pb::NodeInfo) -> Result<()> {
+        if info.map_digest == 0 {
+            return self.fetch_map(addr).await.map(drop);
+        }
+        let _turn = self.connections.map_turn(addr).lock_owned().await;
+        if !self.known.has_merged(info) {
+            self.fetch_map(addr).await?;
+            self.known.note_merged(info);
+        }
+        Ok(())
     }
 
     async fn ask_for_map(&self, addr: &str) -> Result<pb::PartitionMap> {

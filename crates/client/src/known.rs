@@ -33,6 +33,8 @@ struct Cluster {
     /// Until a node has served, `nonce` only says whose `map` and `generations` these are.
     is_pinned: bool,
     map: Arc<pb::PartitionMap>,
+    /// The nonce and digest of a node's map that `map` is at least as late as.
+    merged: (u64, u64),
     /// The highest that was seen of each partition.
     generations: HashMap<u32, u64>,
     /// Each partition's members, as a node that serves it last named them.
@@ -174,6 +176,15 @@ impl Known {
         cluster.map.clone()
     }
 
+    /// Whether the map of the node that gave `info` has been merged.
+    pub fn has_merged(&self, info: &pb::NodeInfo) -> bool {
+        self.cluster.lock().merged == (info.cluster, info.map_digest)
+    }
+
+    pub fn note_merged(&self, info: &pb::NodeInfo) {
+        self.cluster.lock().merged = (info.cluster, info.map_digest);
+    }
+
     /// What tells the cluster from others, or 0 if no node has said.
     pub fn nonce(&self) -> u64 {
         self.cluster.lock().nonce
@@ -233,7 +244,7 @@ impl Cluster {
         if info.cluster != 0 {
             if self.nonce != 0 && self.nonce != info.cluster {
                 debug_assert!(!self.is_pinned, "only a stranger has another nonce");
-                (self.map, self.generations, self.members) = Default::default();
+                (self.map, self.merged, self.generations, self.members) = Default::default();
             }
             self.nonce = info.cluster;
         }
@@ -256,8 +267,8 @@ impl Cluster {
 }
 
 fn mapped(map: &pb::PartitionMap, partition: u32) -> Vec<String> {
-    let found = map.partitions.iter().filter(|found| found.id == partition);
-    found.flat_map(|found| &found.members).map(|member| member.addr.clone()).collect()
+    let found = map.partitions.binary_search_by_key(&partition, |it| it.id).into_iter();
+    found.flat_map(|at| &map.partitions[at].members).map(|member| member.addr.clone()).collect()
 }
 
 impl Seen {

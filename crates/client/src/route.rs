@@ -1,6 +1,5 @@
 //! What a client knows of one partition, and how a request reaches it.
 
-use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -13,17 +12,14 @@ use tonic::{Code, Status};
 use crate::crowd::Crowd;
 use crate::fleet::{self, Fleet, Rpc};
 use crate::known::Seen;
-use crate::search::{HOLD, Search, Want, serves};
+use crate::members;
+use crate::search::{HOLD, Search, Want};
 use crate::spread::REPLICAS;
 use crate::succession::{Vigils, successor};
 use crate::{Error, Result};
 
 /// After this long without an answer, the client looks for a node to move to.
 pub(crate) const SUSPECT_AFTER: Duration = Duration::from_millis(100);
-/// How often the leader is asked who the members are.
-const MEMBERS_POLL: Duration = Duration::from_secs(1);
-/// A leader with a crowd of clients can stretch that to this.
-const CROWDED_POLL: Duration = Duration::from_secs(20);
 
 /// A node that a search found.
 #[derive(Clone)]
@@ -48,6 +44,7 @@ impl Node {
 pub(crate) struct Route {
     pub fleet: Arc<Fleet>,
     pub partition: u32,
+    itself: Weak<Self>,
     pub seen: Arc<Seen>,
     pub vigils: Vigils,
     pub crowd: Crowd,
@@ -80,9 +77,10 @@ impl Route {
     fn having_seen(fleet: Arc<Fleet>, partition: u32, seen: Arc<Seen>) -> Arc<Self> {
         let (vigils, crowd, is_loader, has_copies, absent, trouble) = Default::default();
         let leader = usize::MAX.into();
-        let route = Arc::new(Self {
+        let route = Arc::new_cyclic(|itself| Self {
             fleet,
             partition,
+            itself: itself.clone(),
             seen,
             vigils,
             crowd,
@@ -93,7 +91,7 @@ impl Route {
             absent,
             trouble,
         });
-        route.fleet.runtime.spawn(follow_members(Arc::downgrade(&route)));
+        route.fleet.follow(&route.itself, false);
         route
     }
 
@@ -121,7 +119,7 @@ impl Route {
         let is_mismatch = status.code() == Code::FailedPrecondition;
         // No node gives this. Whatever did may garble all calls on its connection, and never close it.
         if status.code() == Code::Unknown && std::error::Error::source(&status).is_none() {
-            _ = self.fleet.redial(&node.addr);
+            self.fleet.redial(&node.addr);
         }
         match self.failure(status) {
             Error::Failed(why) if is_indirect && is_mismatch => {
@@ -170,10 +168,11 @@ impl Route {
         }
         self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
         self.learn_members(addr, info);
+        self.fleet.follow(&self.itself, true);
         Ok(())
     }
 
-    fn learn_members(&self, addr: &String, info: &pb::NodeInfo) {
+    pub fn learn_members(&self, addr: &String, info: &pb::NodeInfo) {
         let leader = if info.role() == pb::Role::Leader { addr } else { &info.leader };
         let known = std::iter::once(leader).chain(&info.members).filter(|addr| !addr.is_empty());
         *self.seen.addrs.lock() = known.cloned().collect();
@@ -181,62 +180,6 @@ impl Route {
         let place = info.members.iter().position(|member| member == leader);
         self.leader.store(place.unwrap_or(usize::MAX), Ordering::Relaxed);
         self.has_copies.store(info.members.len() > 1, Ordering::Relaxed);
-    }
-
-    /// Asks the known nodes who the members are, until the leader has answered. A lone node is
-    /// asked too, since it may grow. Gives how long a node has asked to be left alone.
-    async fn refresh_members(&self) -> Option<Duration> {
-        let (fleet, mut asked) = (&self.fleet, HashSet::new());
-        let (mut idle, mut any_serves) = (Vec::new(), false);
-        for addr in self.candidates().iter().filter(|&addr| asked.insert(addr)) {
-            let seen = self.seen.seq();
-            let Ok(info) = fleet.locate(addr).await else { continue };
-            if !serves(&info) {
-                idle.extend(self.includes(&info).then(|| addr.clone()));
-                continue;
-            }
-            any_serves = true;
-            if self.partition == 0 && fleet.config.partition.is_none() {
-                // While the given nodes are still there to ask. A request gets any error.
-                fleet.unnamed.check(fleet, addr, &info).await.ok();
-            }
-            let is_ours = self.seen.origin.get().is_none_or(|(id, _)| *id == info.store_id);
-            if !(is_ours && self.includes(&info)) {
-                // Any live partition leads back to this one.
-                return None;
-            }
-            self.learn_members(addr, &info);
-            if self.seen.origin.get().is_some_and(|(_, epoch)| *epoch == info.epoch) {
-                // It is the `since` of new commits. The store cannot judge one that is far behind.
-                self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
-            }
-            if info.role() == pb::Role::Leader {
-                if info.head.as_ref().is_some_and(|head| head.seq < seen)
-                    && self.seen.check().is_ok()
-                {
-                    self.look_for_rollback(addr).await;
-                }
-                // Its whole partition may be retired, and then only others can lead on.
-                if !info.members.is_empty() && fleet.map_is_older_than(MAP_REFRESH) {
-                    fleet.fetch_map(addr).await.ok();
-                }
-                return Some(Duration::from_millis(info.poll_ms.into()));
-            }
-        }
-        // All may have been replaced since the last poll. Their maps then name the heirs.
-        for addr in idle.iter().filter(|_| !any_serves) {
-            fleet.fetch_map(addr).await.ok();
-        }
-        None
-    }
-
-    /// A new leader may be behind for a moment. A read tells, before other commits hide a loss.
-    async fn look_for_rollback(&self, addr: &str) {
-        let Ok(mut rpc) = self.fleet.rpc(addr) else { return };
-        let read = rpc.read(pb::ReadRequest { header: self.header(), reads: Vec::new() });
-        if let Ok(Err(status)) = timeout(fleet::ASK_TIMEOUT, read).await {
-            self.failure(status);
-        }
     }
 
     pub fn note_trouble(&self, trouble: String) {
@@ -277,8 +220,8 @@ impl Route {
     /// have been succeeded, and a replica must have stopped sending anything at all.
     pub async fn rival(self: &Arc<Self>, node: &Node, want: Want) -> Result<Node> {
         // While there is no other, a dead node's connection will fail.
-        while !self.has_copies() {
-            sleep(MEMBERS_POLL).await;
+        while !self.has_copies() && self.fleet.known.mapped(self.partition).len() < 2 {
+            sleep(members::POLL).await;
         }
         if let Want::Leader { .. } = want {
             return tokio::select! {
@@ -299,7 +242,7 @@ impl Route {
             }
             // A replica that is only overloaded must not be asked ever more.
             sleep(pause).await;
-            pause = (2 * pause).min(MEMBERS_POLL);
+            pause = (2 * pause).min(members::POLL);
         }
     }
 
@@ -451,20 +394,6 @@ pub(crate) fn replaced(what: String) -> Error {
         "{what}: it was restored or replaced, or forced to recover; check the address, then make \
          a new client"
     ))
-}
-
-/// An idle client's map is about this old at most.
-const MAP_REFRESH: Duration = Duration::from_secs(30);
-
-/// Follows a partition's membership for as long as its client lives. Otherwise a client that is
-/// idle, or whose leader stays up, would know only retired nodes by the time that it needs another.
-async fn follow_members(route: Weak<Route>) {
-    let mut pause = MEMBERS_POLL;
-    loop {
-        sleep(pause).await;
-        let Some(route) = route.upgrade() else { return };
-        pause = route.refresh_members().await.unwrap_or(pause).clamp(MEMBERS_POLL, CROWDED_POLL);
-    }
 }
 
 /// Pauses between failures in a row: none after the first, then 1 ms doubling to 128 ms.

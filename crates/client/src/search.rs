@@ -225,7 +225,7 @@ impl<'a> Search<'a> {
                     (known, pause) = (Some(node.info.clone()), pause.min(POLL[1]));
                 } else if age >= DIRECT_FOR {
                     // It may be a balancer, and the only way in. Its next connection leads elsewhere.
-                    self.route.fleet.redial(&addr)?;
+                    self.route.fleet.redial(&addr);
                 }
                 self.try_next(node.info.members);
                 self.try_next(vec![node.info.leader]);
@@ -320,6 +320,6 @@ async fn visit(
         }
         return Ok(Found::Member(info));
     }
-    fleet.fetch_map(addr).await?;
+    fleet.catch_up_with(addr, &info).await?;
     Ok(Found::Elsewhere(info))
 }

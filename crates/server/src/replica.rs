@@ -73,7 +73,12 @@ pub trait Replica: Send + Sync + 'static {
         pb::PartitionMap::default()
     }
 
-    /// The same as its cluster keeps it, which is what a backup saves.
+    /// Changes after [`map`](Self::map) has, unless it is 0.
+    fn map_digest(&self) -> u64 {
+        0
+    }
+
+    /// The map as its cluster keeps it, which is what a backup saves.
     fn cluster_map(&self) -> pb::ClusterMap {
         pb::ClusterMap::default()
     }

@@ -27,6 +27,7 @@ pub struct Line {
     /// The channel.
     pub channel: Channel,
     received: Arc<AtomicU64>,
+    clones: Arc<()>,
     /// With the certificate that was in use when it was dialled.
     tls: Option<Arc<(Tls, Arc<[u8]>)>>,
 }
@@ -110,6 +111,11 @@ impl Line {
         self.received.load(Relaxed)
     }
 
+    /// Whether it has a clone. A call that has only its channel does not count.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.clones) > 1
+    }
+
     /// Whether this side's certificate has been replaced. A connection keeps the role of the old one.
     pub fn is_outdated(&self) -> bool {
         self.tls.as_deref().is_some_and(|(tls, dialled)| tls.certificate() != *dialled)
@@ -150,7 +156,7 @@ impl Line {
                 Ok::<_, StdError>(TokioIo::new(target.secure(socket, tls.as_ref(), limit).await?))
             }
         }));
-        Ok(Self { channel, received, tls: dialled })
+        Ok(Self { channel, received, clones: Arc::default(), tls: dialled })
     }
 }
 

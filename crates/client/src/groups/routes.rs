@@ -8,6 +8,7 @@
 //! - Requests that wait leave in order, on each way and under each of the caller's own names.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::ops::Range;
 
 use rangemap::RangeMap;
 use shardroot_groups::{Position, Positions};
@@ -88,9 +89,10 @@ impl<T> Routes<T> {
         if self.waiting.is_empty() { 0 } else { self.waiting.bytes_in(self.range_of(position)) }
     }
 
-    /// Each range in which requests wait with no way, with each of the `hints` that those have.
-    pub fn wayless(&self, hints: &RangeMap<u64, u32>) -> HashSet<(WayId, Option<u32>)> {
-        let (mut found, mut rest) = (HashSet::new(), Positions::all().hull());
+    /// Each range in which requests wait with no way, with each of the `hints` that those have, and
+    /// an interval that holds them.
+    pub fn wayless(&self, hints: &RangeMap<u64, u32>) -> Vec<(WayId, Option<u32>, Range<u64>)> {
+        let (mut found, mut rest) = (Vec::new(), Positions::all().hull());
         while let Some((position, _)) = self.waiting.within(rest.clone()).next() {
             let (interval, &range) = self.ranges.get_key_value(&position).expect("all have one");
             let (hint, until) = match hints.overlapping(position..rest.end).next() {
@@ -98,8 +100,12 @@ impl<T> Routes<T> {
                 Some((own, &hint)) => (Some(hint), own.end),
                 None => (None, rest.end),
             };
-            found.extend(self.current(range).is_none().then_some((range, hint)));
             rest.start = interval.end.min(until);
+            found.extend(self.current(range).is_none().then_some((
+                range,
+                hint,
+                position..rest.start,
+            )));
         }
         found
     }

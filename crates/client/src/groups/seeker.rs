@@ -2,9 +2,10 @@
 //!
 //! Only a partition's own word makes a way. Hints say whom to ask: they come from any node, and from
 //! the seals that ranges leave behind. Without one, or if it leads nowhere, every partition is asked.
-//! So the catalogue is never needed.
+//! So the catalogue is never needed. In a large pool a node does that for all its callers.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// The pause before a partition is asked again is a share of the wait, within these.
 const POLL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(500)];
 const POLL_SHARE: u32 = 8;
+/// A client asks only so many partitions at a time on the chance that they have what it seeks.
+const FEW: usize = 8;
 /// How often it looks for requests that have begun to wait, or have run out of time.
 const TICK: Duration = Duration::from_millis(5);
 
@@ -55,12 +58,15 @@ pub(super) struct Knowledge {
 enum Source {
     Hints,
     Map,
+    /// A node, which asks every partition.
+    Survey,
     Partition(u32),
 }
 
 enum Heard {
     Hints(Option<pb::RouteList>),
     Map(Result<pb::PartitionMap>),
+    Survey(Option<pb::RouteList>),
     Ranges(u32, Result<pb::RangeList>),
 }
 
@@ -72,12 +78,24 @@ struct Seeker {
     since: HashMap<WayId, Instant>,
     /// When each last answered, or `None` while it is being asked.
     answered: HashMap<Source, Option<Instant>>,
+    /// Where the requests wait that hints have not helped.
+    lost: Vec<Range<u64>>,
+    suspects: Suspects,
+    surveys: usize,
+}
+
+/// Which partitions of a large pool to ask, by the last survey.
+enum Suspects {
+    These(Vec<u32>),
+    /// No node could make one.
+    All,
 }
 
 /// Runs until no request waits.
 pub(super) fn seek(router: Arc<Router>) -> impl Future<Output = ()> {
-    let mut seeker =
-        Seeker { router, has_ended: false, since: HashMap::new(), answered: HashMap::new() };
+    let (since, answered, lost, surveys) = Default::default();
+    let suspects = Suspects::These(Vec::new());
+    let mut seeker = Seeker { router, has_ended: false, since, answered, lost, suspects, surveys };
     async move {
         let mut questions = FuturesUnordered::new();
         while let Some(wanted) = seeker.wanted() {
@@ -87,7 +105,8 @@ pub(super) fn seek(router: Arc<Router>) -> impl Future<Output = ()> {
                 if last.is_none_or(|it| it.is_some_and(|at| at.elapsed() >= pause)) {
                     seeker.answered.insert(source, None);
                     questions.push(
-                        question(seeker.router.client.clone(), source).map(move |it| (source, it)),
+                        question(seeker.router.client.clone(), source, &seeker.lost)
+                            .map(move |it| (source, it)),
                     );
                 }
             }
@@ -102,9 +121,13 @@ pub(super) fn seek(router: Arc<Router>) -> impl Future<Output = ()> {
     }
 }
 
-fn question(client: Client, source: Source) -> BoxFuture<'static, Heard> {
+fn question(client: Client, source: Source, lost: &[Range<u64>]) -> BoxFuture<'static, Heard> {
     match source {
-        Source::Hints => async move { Heard::Hints(hints(&client).await) }.boxed(),
+        Source::Hints => async move { Heard::Hints(hints(&client, String::new()).await) }.boxed(),
+        Source::Survey => {
+            let lost = Positions::from_iter(lost.iter().cloned()).to_string();
+            async move { Heard::Survey(hints(&client, lost).await) }.boxed()
+        }
         Source::Map => async move { Heard::Map(client.map().await) }.boxed(),
         Source::Partition(it) => {
             async move { Heard::Ranges(it, client.partition(it).ranges(false).await) }.boxed()
@@ -112,11 +135,11 @@ fn question(client: Client, source: Source) -> BoxFuture<'static, Heard> {
     }
 }
 
-async fn hints(client: &Client) -> Option<pb::RouteList> {
+async fn hints(client: &Client, lost: String) -> Option<pb::RouteList> {
     let fleet = &client.route().fleet;
     let addr = fleet.any_seed().await.ok()?;
     let mut node = GroupsClient::new(fleet.line(&addr).ok()?.channel);
-    ask(&addr, node.routes(pb::RoutesRequest {})).await.ok()
+    ask(&addr, node.routes(pb::RoutesRequest { lost })).await.ok()
 }
 
 impl Seeker {
@@ -142,13 +165,14 @@ impl Seeker {
         let known = &state.knowledge;
         let wayless = state.routes.wayless(&known.hints);
         let since = |range| self.since.get(&range).copied().unwrap_or(now);
-        self.since = wayless.iter().map(|&(range, _)| (range, since(range))).collect();
+        self.since = wayless.iter().map(|&(range, ..)| (range, since(range))).collect();
         let (mut wanted, mut lost_for) = (BTreeMap::new(), None);
         let mut want = |source, pause: Duration| {
             let least = wanted.entry(source).or_insert(pause);
             *least = pause.min(*least);
         };
-        for (range, hint) in wayless {
+        self.lost.clear();
+        for (range, hint, interval) in wayless {
             let waited = now - self.since[&range];
             match hint {
                 Some(it) => {
@@ -158,12 +182,24 @@ impl Seeker {
             }
             if waited >= PATIENCE || (hint.is_none() && known.has_asked) {
                 lost_for = Some(lost_for.map_or(waited, |least| waited.min(least)));
+                self.lost.push(interval);
             }
         }
         if let Some(pause) = lost_for.map(|waited| (waited / 2).clamp(PATIENCE / 8, 8 * PATIENCE)) {
-            want(Source::Map, 4 * PATIENCE);
             let pooled = known.partitions.iter().flatten().filter(|it| !known.plain.contains(it));
-            pooled.for_each(|&it| want(Source::Partition(it), pause));
+            let is_large = pooled.clone().nth(FEW).is_some();
+            if is_large {
+                want(Source::Survey, pause);
+            }
+            match &self.suspects {
+                Suspects::These(few) if is_large => {
+                    few.iter().for_each(|&it| want(Source::Partition(it), pause))
+                }
+                _ => {
+                    want(Source::Map, 4 * PATIENCE);
+                    pooled.for_each(|&it| want(Source::Partition(it), pause));
+                }
+            }
         }
         Some(wanted)
     }
@@ -171,20 +207,25 @@ impl Seeker {
     fn hear(&mut self, heard: Heard) {
         let shared = &self.router.client.route().fleet.known;
         let mut state = self.router.state.lock();
-        let (known, mut failure) = (&mut state.knowledge, None);
+        let (State { knowledge: known, routes, .. }, mut failure) = (&mut *state, None);
         match heard {
             Heard::Hints(list) => {
                 known.has_asked = true;
+                let mut hinted = known.hinted(None);
                 for (partition, positions) in list.into_iter().flat_map(|it| it.positions) {
                     if known.plain.contains(&partition) {
                         continue;
                     }
-                    let unknown = positions
-                        .parse::<Positions>()
-                        .unwrap_or_default()
-                        .without(&known.hinted(None));
+                    let unknown =
+                        positions.parse::<Positions>().unwrap_or_default().without(&hinted);
+                    hinted.add(&unknown);
                     known.hints.extend(unknown.intervals().map(|it| (it, partition)));
                 }
+            }
+            Heard::Survey(list) => {
+                self.surveys += 1;
+                let is_awaited = |it| routes.waiting.within(it).next().is_some();
+                self.suspects = known.suspects(list, is_awaited, self.surveys);
             }
             Heard::Map(Ok(map)) => {
                 known.partitions = Some(map.partitions.iter().map(|it| it.id).collect())
@@ -192,7 +233,7 @@ impl Seeker {
             Heard::Ranges(partition, Ok(list)) => {
                 known.trouble.clear();
                 let ways = known.learn(shared, partition, list);
-                state.routes.learn(ways);
+                routes.learn(ways);
             }
             // Like a plain one, it will never hold a group.
             Heard::Ranges(partition, Err(error)) if error == Error::retired() => {
@@ -259,6 +300,29 @@ impl Knowledge {
         let pooled = self.partitions.iter().flatten().filter(|it| !self.plain.contains(it));
         let silent = pooled.filter(|it| self.heard.get(it).is_none_or(|at| *at < then));
         silent.take(5).map(|it| format!(", and partition {it} gave no answer")).collect()
+    }
+
+    /// Those that serve positions at which requests wait, and a few of those that did not say, by `turn`.
+    fn suspects(
+        &self,
+        survey: Option<pb::RouteList>,
+        is_awaited: impl Fn(Range<u64>) -> bool,
+        turn: usize,
+    ) -> Suspects {
+        let Some(pb::RouteList { is_surveyed: true, positions, mut silent }) = survey else {
+            return Suspects::All;
+        };
+        silent.retain(|it| !self.plain.contains(it));
+        let pooled = self.partitions.iter().flatten().filter(|it| !self.plain.contains(it));
+        // That node may be cut off.
+        if 2 * silent.len() > pooled.count() {
+            return Suspects::All;
+        }
+        let serves =
+            |it: &str| it.parse::<Positions>().is_ok_and(|it| it.intervals().any(&is_awaited));
+        let holders = positions.into_iter().filter(|it| serves(&it.1)).map(|it| it.0);
+        let some = silent.iter().cycle().skip(turn * FEW % silent.len().max(1));
+        Suspects::These(holders.chain(some.take(FEW.min(silent.len())).copied()).collect())
     }
 
     /// The positions whose hint is `partition`, or that have any.

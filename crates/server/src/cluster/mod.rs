@@ -324,6 +324,10 @@ impl Replica for Member {
         map::for_clients(self.cluster_map())
     }
 
+    fn map_digest(&self) -> u64 {
+        if self.0.seat.initialized() { *self.0.map.digest.borrow() } else { 0 }
+    }
+
     fn hear_complaint(&self, addr: String) {
         self.0.inbox().into_iter().for_each(|inbox| inbox.post(Input::Complaint(addr.clone())));
     }

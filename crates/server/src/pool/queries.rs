@@ -1,6 +1,6 @@
 //! What callers ask about groups, besides their keys' values.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,7 +32,13 @@ const DROPS_TIMERS: &str = "this group has timers, and its keys would never expi
 
 /// The catalogue's routes or else each partition's own, and when to fetch them again. An idle node fetches none.
 #[derive(Default)]
-pub(super) struct Hints(Mutex<(pb::RouteList, Option<Instant>)>);
+pub(super) struct Hints(Mutex<(pb::RouteList, Option<Instant>)>, Mutex<Option<Round>>);
+
+/// What each partition said that it serves, if it answered.
+struct Round {
+    ended: Instant,
+    served: BTreeMap<u32, Option<Positions>>,
+}
 
 impl Service {
     pub(super) async fn hints(self: &Arc<Self>) -> pb::RouteList {
@@ -42,9 +48,8 @@ impl Service {
             let served: Vec<(u32, Positions)> = if let Ok(Ok(catalogue)) = fetched {
                 catalogue.listings.into_iter().map(|(at, it)| (at, it.serves)).collect()
             } else {
-                let surveys = self.surveys(self.pool().0.partitions(), CATALOGUE_WAIT).await;
-                let served = |it: &Survey| it.deeds().map(|it| &it.value.positions).collect();
-                surveys.iter().map(|it| (it.site.partition, served(it))).collect()
+                let served = self.survey_all().await.served.into_iter();
+                served.filter_map(|(at, it)| Some((at, it?))).collect()
             };
             let is_empty = served.iter().all(|it| it.1.is_empty());
             *due = Some(Instant::now() + KEPT_FOR[usize::from(is_empty)]);
@@ -52,6 +57,33 @@ impl Service {
             routes.positions.retain(|_, positions| !positions.is_empty());
         }
         routes.clone()
+    }
+
+    /// Who serves any of `lost`. One round answers all callers, each of which would otherwise make its own.
+    pub(super) async fn look_for(self: &Arc<Self>, lost: Positions) -> pb::RouteList {
+        let mut last = self.pooling.hints.1.lock().await;
+        let round = match last.take_if(|it| it.ended.elapsed() < KEPT_FOR[1]) {
+            Some(round) => last.insert(round),
+            None => last.insert(self.survey_all().await),
+        };
+        let mut list = pb::RouteList { is_surveyed: true, ..<_>::default() };
+        for (&at, served) in &round.served {
+            match served {
+                Some(it) if it.overlaps(&lost) => drop(list.positions.insert(at, it.to_string())),
+                Some(_) => {}
+                None => list.silent.push(at),
+            }
+        }
+        list
+    }
+
+    async fn survey_all(self: &Arc<Self>) -> Round {
+        let all = self.pool().0.partitions();
+        let mut served = BTreeMap::from_iter(all.iter().map(|&it| (it, None)));
+        let of = |it: &Survey| it.deeds().map(|it| &it.value.positions).collect();
+        let surveys = self.surveys(all, CATALOGUE_WAIT).await;
+        served.extend(surveys.iter().map(|it| (it.site.partition, Some(of(it)))));
+        Round { ended: Instant::now(), served }
     }
 
     pub(super) async fn ranges(&self, request: pb::RangesRequest) -> Result<pb::RangeList, Status> {

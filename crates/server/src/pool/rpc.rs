@@ -60,8 +60,11 @@ pub(crate) fn add_services(service: &Arc<Service>, routes: &mut RoutesBuilder) {
 impl Groups for Rpc {
     type DumpStream = Empty<Result<pb::GroupChunk>>;
 
-    async fn routes(&self, _: Request<pb::RoutesRequest>) -> Result<Response<pb::RouteList>> {
-        Ok(Response::new(self.0.hints().await))
+    async fn routes(&self, request: Request<pb::RoutesRequest>) -> Result<Response<pb::RouteList>> {
+        Ok(Response::new(match request.get_ref().lost.as_str() {
+            "" => self.0.hints().await,
+            lost => self.0.look_for(lost.parse().map_err(Status::invalid_argument)?).await,
+        }))
     }
 
     async fn ranges(&self, request: Request<pb::RangesRequest>) -> Result<Response<pb::RangeList>> {

@@ -69,5 +69,5 @@ impl Service {
 
 /// Leaves out what changes all the time, and does not decide where a request goes.
 fn gist(info: pb::NodeInfo) -> pb::NodeInfo {
-    pb::NodeInfo { head: None, detail: String::new(), poll_ms: 0, ..info }
+    pb::NodeInfo { head: None, detail: String::new(), poll_ms: 0, map_digest: 0, ..info }
 }

@@ -26,6 +26,7 @@ impl Service {
             detail: standing.detail.unwrap_or_default().to_string(),
             // So all of them together ask a thousand times a second at most.
             poll_ms: self.metrics.connections.get() as u32,
+            map_digest: self.replica.map_digest(),
             ..Default::default()
         };
         if let Some(store) = self.replica.store() {

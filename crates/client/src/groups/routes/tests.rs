@@ -118,7 +118,10 @@ fn requests_with_no_way_are_named_once_for_each_range_and_hint() {
     let hints = RangeMap::from_iter([(5..22, 8), (28..40, 9)]);
     let expected =
         [(UNKNOWN, None), (UNKNOWN, Some(8)), (lost, Some(8)), (lost, None), (lost, Some(9))];
-    assert_eq!(routes.wayless(&hints), HashSet::from(expected));
+    let found = routes.wayless(&hints);
+    assert_eq!(HashSet::from_iter(found.iter().map(|it| (it.0, it.1))), HashSet::from(expected));
+    let covers = |position| found.iter().any(|it| it.2.contains(&position));
+    assert_eq!([2, 7, 15, 21, 29].map(covers), [true, true, false, true, true]);
 }
 
 /// Ranges split, join and move, and requests are turned back, answered and given up at random.
