@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::inflow::Inflow;
 use super::outgoing::Chunk;
 use super::paced::Heard;
+use crate::service::Single;
 
 /// A caller that is silent for one such period is pinged.
 const PING_PERIOD: Duration = Duration::from_secs(10);
@@ -40,7 +41,7 @@ where
 {
     let pings = connection.ping_pong().expect("it is asked once");
     let (mut stop, mut silence) = (pin!(stop.fuse()), pin!(silence(pings, heard)));
-    let mut pumps = FuturesUnordered::new();
+    let (mut pumps, mut calls) = (FuturesUnordered::new(), FuturesUnordered::new());
     poll_fn(|context| {
         if stop.poll_unpin(context).is_ready() {
             connection.graceful_shutdown();
@@ -50,9 +51,16 @@ where
             let (head, stream) = request.into_parts();
             let (body, pump) = Inflow::new(stream);
             pumps.push(pump);
-            tokio::spawn(answer(Box::pin(dispatch(Request::from_parts(head, body))), reply));
+            let is_single = Single::at(head.uri.path()).is_some();
+            let response = dispatch(Request::from_parts(head, body));
+            match is_single {
+                // With a task each, they would cost a fifth more.
+                true => calls.push(answer(response, reply)),
+                false => drop(tokio::spawn(answer(Box::pin(response), reply))),
+            }
         }
         while let Poll::Ready(Some(_)) = pumps.poll_next_unpin(context) {}
+        while let Poll::Ready(Some(_)) = calls.poll_next_unpin(context) {}
         heard.small_frames.store(0, Relaxed);
         silence.poll_unpin(context).map(|()| Err("its caller answers no ping".into()))
     })

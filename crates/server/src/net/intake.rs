@@ -53,6 +53,23 @@ impl Meter {
     /// A stream's next message. It holds its room until the one after is asked for.
     pub async fn message(&mut self) -> Result<Option<Bytes>, Status> {
         self.held = None;
+        match self.gather().await? {
+            None if self.remaining > 0 || !self.prefix.is_empty() => {
+                Err(Malformed("it was cut short").into())
+            }
+            message => Ok(message),
+        }
+    }
+
+    /// The request of a call that has one. It holds its room until the body has ended.
+    pub async fn only(mut self) -> Result<Bytes, Status> {
+        let message = self.gather().await?;
+        while self.next().await?.is_some() {}
+        message.ok_or_else(|| Status::internal("Unexpected EOF: the request did not come whole"))
+    }
+
+    /// `None` if the body ends first.
+    async fn gather(&mut self) -> Result<Option<Bytes>, Status> {
         let mut gathered = Vec::new();
         while let Some(piece) = self.next().await? {
             let whole = self.remaining == 0 && self.prefix.is_empty();
@@ -65,7 +82,7 @@ impl Meter {
                 return Ok(Some(Bytes::from(gathered).slice(PREFIX..)));
             }
         }
-        if gathered.is_empty() { Ok(None) } else { Err(Malformed("it was cut short").into()) }
+        Ok(None)
     }
 
     /// The next bytes to pass on. They never reach past the end of a message.

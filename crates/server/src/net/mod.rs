@@ -23,9 +23,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use futures_util::future::{Either, FutureExt, TryFutureExt, ready};
-use hyper::Request;
+use futures_util::future::{BoxFuture, Either, FutureExt, TryFutureExt, ready};
 use hyper::body::Bytes;
+use hyper::{Request, Uri};
 use shardroot_wire::{Task, pb};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
@@ -44,7 +44,7 @@ pub(crate) use streams::{Framed, Requests, frame};
 pub(crate) use who::Who;
 
 use crate::runtimes::{Desks, Place, rehome};
-use crate::service::Service;
+use crate::service::{Service, Single};
 use crate::top::Asked;
 use caller::Caller;
 use gate::Gate;
@@ -61,6 +61,8 @@ const SPARE_CONNECTIONS: usize = 16;
 const MAX_SINGLE_CALLS: usize = 65_536;
 /// For TLS's handshake, and again for HTTP/2's greeting. After those, pings find a silent caller.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Answer = BoxFuture<'static, Result<hyper::Response<Body>, Infallible>>;
 
 /// What all of a node's connections share.
 pub(crate) struct Front {
@@ -247,18 +249,18 @@ impl Front {
             "/shardroot.v1.Store/Watch" => {
                 let service = self.service.clone();
                 let open = |request| async move { service.watch(request).await }.boxed();
-                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+                return Either::Right(streams::serve(messages(request), open));
             }
             "/shardroot.v1.Store/Dump" => {
                 let service = self.service.clone();
                 caller.who.asks("dump");
                 let open = |request| async move { service.dump(request).await }.boxed();
-                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+                return Either::Right(streams::serve(messages(request), open));
             }
             "/shardroot.v1.Store/ScanStream" => {
                 let service = self.service.clone();
                 let open = |request| async move { service.scan_stream(request).await }.boxed();
-                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+                return Either::Right(streams::serve(messages(request), open));
             }
             "/shardroot.v1.Groups/Dump" => {
                 let (service, who) = (self.service.clone(), caller.who.clone());
@@ -266,7 +268,7 @@ impl Front {
                     who.dumps("dump", request.group.as_ref().map(|it| (&it.name, &it.lanes[..])));
                     async move { service.dump_group(request).await }.boxed()
                 };
-                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+                return Either::Right(streams::serve(messages(request), open));
             }
             "/shardroot.v1.Feeds/Snapshot" => {
                 let (service, who) = (self.service.clone(), caller.who.clone());
@@ -277,12 +279,14 @@ impl Front {
                     );
                     async move { service.feed_snapshot(request).await }.boxed()
                 };
-                return Either::Right(Either::Left(streams::serve(messages(request), open)));
+                return Either::Right(streams::serve(messages(request), open));
             }
-            _ => match self.route(request, caller, gate) {
-                Ok(answer) => return Either::Right(Either::Right(answer)),
-                Err(refusal) => refusal.into_http(),
-            },
+            _ => {
+                return Either::Right(match Single::at(path) {
+                    Some(call) => self.single(call, request, caller, gate),
+                    None => self.route(request, caller, gate),
+                });
+            }
         })))
     }
 
@@ -296,36 +300,64 @@ impl Front {
         let (head, body) = request.into_parts();
         let messages = streams::encoded_requests(Meter::new(body, &self.rooms, &caller.holders));
         let Some(gate) = gate else { return messages };
-        let (service, who) = (self.service.clone(), caller.who.clone());
-        Box::pin(messages.and_then(move |message| {
-            let is_pooled = service.replica.store().map(|store| store.info().is_pooled());
-            if is_pooled.is_none() && gate.needs_store() {
-                return ready(Err(Status::unavailable("this node has no store open")));
-            }
-            ready(gate.check(&message, is_pooled == Some(true)).map(|()| message).map_err(|why| {
-                caller::deny(&who, &service.metrics, &format!("{}: {why}", head.uri.path()), why)
-            }))
-        }))
+        let check = self.checker(gate, caller, head.uri);
+        Box::pin(messages.and_then(move |message| ready(check(message))))
     }
 
-    /// Hands a call to the generated services.
-    fn route(
+    /// What passes the messages that `gate` allows.
+    fn checker(
         &self,
+        gate: Gate,
+        caller: &Caller,
+        call: Uri,
+    ) -> impl Fn(Bytes) -> Result<Bytes, Status> + use<> {
+        let (service, who) = (self.service.clone(), caller.who.clone());
+        move |message| {
+            let is_pooled = service.replica.store().map(|store| store.info().is_pooled());
+            if is_pooled.is_none() && gate.needs_store() {
+                return Err(Status::unavailable("this node has no store open"));
+            }
+            gate.check(&message, is_pooled == Some(true)).map(|()| message).map_err(|why| {
+                caller::deny(&who, &service.metrics, &format!("{}: {why}", call.path()), why)
+            })
+        }
+    }
+
+    /// Answers a single commit or read. tonic would add two buffers, a router and several boxes to each.
+    fn single(
+        &self,
+        call: Single,
         request: Request<Inflow>,
         caller: &Caller,
         gate: Option<Gate>,
-    ) -> Result<impl Future<Output = Result<hyper::Response<Body>, Infallible>> + use<>, Status>
-    {
-        let path = request.uri().path();
-        let call = path.strip_prefix("/shardroot.v1.Store/");
-        let is_read = matches!(call, Some("Get" | "Scan" | "Read"));
-        let service = is_read.then(|| self.service.clone());
+    ) -> Answer {
         // Before the request is read, so that a refusal costs as little as it can.
-        let is_single = is_read || call == Some("Commit");
-        let names_its_caller = is_single || Access::needed_for(path) == Access::Admin;
-        let turn = is_single.then(|| self.single_calls.clone().try_acquire_owned()).transpose();
-        let turn =
-            turn.map_err(|_| Status::unavailable("overloaded: too many calls; slow down"))?;
+        let Ok(turn) = self.single_calls.clone().try_acquire_owned() else {
+            let refusal = Status::unavailable("overloaded: too many calls; slow down");
+            return ready(Ok(refusal.into_http())).boxed();
+        };
+        let (head, body) = request.into_parts();
+        let share = caller.share(&self.service.shares, &head.headers);
+        let check = gate.map(|gate| self.checker(gate, caller, head.uri));
+        let meter = Meter::new(body, &self.rooms, &caller.holders);
+        let (service, who) = (self.service.clone(), caller.who.clone());
+        let answer = async move {
+            let (_turn, request) = (turn, meter.only().await?);
+            let request = check.into_iter().try_fold(request, |request, check| check(request))?;
+            let (reply, carried) = service.single(call, (&who, &share), request).await?;
+            let mut response = streams::respond_once(reply);
+            if carried.is_some() {
+                response.extensions_mut().get_or_insert_default::<Label>().set(carried);
+            }
+            Ok(response)
+        };
+        answer.map(|it| Ok(it.unwrap_or_else(Status::into_http))).boxed()
+    }
+
+    /// Hands a call to the generated services.
+    fn route(&self, request: Request<Inflow>, caller: &Caller, gate: Option<Gate>) -> Answer {
+        let path = request.uri().path();
+        let names_its_caller = Access::needed_for(path) == Access::Admin;
         let mut request = match Access::needed_for(path) {
             _ if gate.is_some() => {
                 let (head, body) = request.into_parts();
@@ -337,16 +369,9 @@ impl Front {
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
         if names_its_caller {
-            let share = caller.share(&self.service.shares, request.headers());
-            request.extensions_mut().insert((caller.who.clone(), share));
+            request.extensions_mut().insert(caller.who.clone());
         }
-        Ok(self.routes.clone().call(request).map_ok(|response| {
-            drop(turn);
-            match service.and_then(|service| service.replica.store()) {
-                Some(store) => response.map(|body| outflow::charged(body, store.memory().clone())),
-                None => response,
-            }
-        }))
+        self.routes.clone().call(request).boxed()
     }
 }
 

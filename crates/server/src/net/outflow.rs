@@ -7,14 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http_body_util::BodyExt;
-use hyper::body::{Bytes, Frame};
+use hyper::body::Bytes;
 use shardroot_store::{Charge, Memory, Use};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
-use tonic::{Status, body::Body};
-
-use super::streams::trailers;
+use tonic::Status;
 
 pub(crate) const SMALL_ANSWER: usize = 64 << 10;
 /// How long a stream's large answer waits while other callers' fill the share.
@@ -100,17 +97,11 @@ impl Allowance {
     }
 }
 
-/// Sends `body`, which is one message in one frame, or an error if there is no room for it.
-pub(super) fn charged(body: Body, memory: Memory) -> Body {
-    Body::new(body.map_frame(move |frame| {
-        let answer = match frame.into_data() {
-            Ok(answer) => answer,
-            Err(trailers) => return trailers,
-        };
-        let charge = match answer.len() {
-            small @ ..=SMALL_ANSWER => Some(memory.force(Use::Readers, small as u64)),
-            large => try_charge_large(&memory, large),
-        };
-        charge.map_or_else(|| trailers(&no_room()), |charge| Frame::data(holding(answer, charge)))
-    }))
+/// A single call's `answer`, or an error if there is no room for it.
+pub(crate) fn charged(answer: Bytes, memory: &Memory) -> Result<Bytes, Status> {
+    let charge = match answer.len() {
+        small @ ..=SMALL_ANSWER => memory.force(Use::Readers, small as u64),
+        large => try_charge_large(memory, large).ok_or_else(no_room)?,
+    };
+    Ok(holding(answer, charge))
 }

@@ -72,6 +72,15 @@ pub(super) fn respond(
     response
 }
 
+/// Sends the one framed `reply` of a call that has succeeded.
+pub(super) fn respond_once(reply: Bytes) -> Response<Body> {
+    let ok = HeaderMap::from_iter([(Status::GRPC_STATUS, 0.into())]);
+    let frames = [Frame::data(reply), Frame::trailers(ok)].map(Ok::<_, Infallible>);
+    let mut response = Response::new(Body::new(StreamBody::new(stream::iter(frames))));
+    response.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+    response
+}
+
 /// A message that is being written behind its prefix.
 pub(crate) struct Framed(Vec<u8>);
 

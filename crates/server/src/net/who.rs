@@ -14,7 +14,6 @@ use shardroot_store::{Bytes, Commit, Group, Op, limits};
 use tonic::Request;
 
 use super::Access;
-use crate::shares::Share;
 
 /// The target of these lines, by which a filter can choose them.
 const AUDIT: &str = "audit";
@@ -222,7 +221,7 @@ impl Who {
     }
 
     pub fn of<T>(request: &Request<T>) -> &Self {
-        &request.extensions().get::<(Self, Share)>().expect("the connection has named its caller").0
+        request.extensions().get().expect("the connection has named its caller")
     }
 
     pub(super) fn is_denied(&self, request: &str) {

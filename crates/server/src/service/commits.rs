@@ -1,7 +1,7 @@
 //! Commits, one at a time and on streams.
 //!
 //! Each is forwarded to the store, so its root is not returned by the callback. The reply has a
-//! [`Label`], and the connection returns the root once it has written that reply.
+//! [`Label`](crate::net::Label), and the connection returns the root once it has written that reply.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,22 +10,21 @@ use std::time::{Duration, Instant};
 use futures_util::TryStreamExt;
 use shardroot_groups::CATALOGUE;
 use shardroot_store::{
-    Bytes, Cause, Charge, Commit, CommitError, Outcome, Passage, Receipt, Recipient, Store,
-    Unbound, Use,
+    Bytes, Cause, Charge, Commit, CommitError, Outcome, Passage, Recipient, Store, Unbound, Use,
 };
 use shardroot_wire::{Malformed, ReceivedBatch, commit_status, pb, trailers};
 use tokio::sync::oneshot;
 use tokio::task::yield_now;
 use tokio::time::timeout;
 use tonic::metadata::MetadataValue;
-use tonic::{Code, Response, Status};
+use tonic::{Code, Status};
 
 use super::commit_clock::{CommitClock, Groups};
 use super::identities::{mark_identity, receipt_moves};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
-use crate::net::{Carried, Label, Requests, Who};
+use crate::net::{Carried, Requests, Who};
 use crate::pool::Posted;
 use crate::shares::{Pass, Share, Usher};
 
@@ -103,23 +102,19 @@ impl Service {
         request: pb::CommitRequest,
         who: &Who,
         share: &Share,
-    ) -> Result<Response<pb::Receipt>, Status> {
+    ) -> Result<(pb::Receipt, Carried), Status> {
         let commit = request.commit.ok_or(Malformed("a request needs a commit"));
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let mut commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
         who.commits(&commit);
         mark_identity(&mut commit, who);
-        let (label, mut hold_back) = (Label::default(), PATIENCE);
+        let (mut delivery, mut hold_back) = (None, PATIENCE);
         let header = request.header.unwrap_or_default();
         check_meant(header.partition, &commit).map_err(|error| commit_status(&error))?;
         let outcome = match self.for_commits(&header).await {
             Ok(store) => {
-                let outcome = self
-                    .submit(&store, (commit, header.seen_seq), (who, share), &mut hold_back)
-                    .await;
-                outcome.inspect(|&Receipt { root_seq, .. }| {
-                    label.set(Some(Carried { delivery: store.delivery(), root_seq }));
-                })
+                delivery = Some(store.delivery());
+                self.submit(&store, (commit, header.seen_seq), (who, share), &mut hold_back).await
             }
             Err(status) if status.code() == Code::Unavailable => {
                 Err(not_run(&commit, Cause::NotLeader, status.message()))
@@ -129,9 +124,9 @@ impl Service {
         };
         self.metrics.count_commit(&outcome);
         let receipt = outcome.map_err(|error| self.redirect(status_after(&error, hold_back)))?;
-        let mut response = Response::new(receipt.into());
-        response.extensions_mut().insert(label);
-        Ok(response)
+        let delivery = delivery.expect("a store has saved it");
+        let carried = Carried { delivery, root_seq: receipt.root_seq };
+        Ok((receipt.into(), carried))
     }
 
     async fn submit(

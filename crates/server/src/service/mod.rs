@@ -25,6 +25,7 @@ mod relay;
 mod replies;
 mod rpc;
 mod scan_stream;
+mod singles;
 mod status;
 mod tasks;
 
@@ -51,6 +52,7 @@ pub(crate) use history::SharedSnapshot;
 pub(crate) use pages::{Pages, Pieces};
 pub(crate) use queries::STAGES as READ_STAGES;
 pub(crate) use rpc::misrouted;
+pub(crate) use singles::Single;
 
 /// The most requested compactions that run at once.
 const COMPACTIONS: usize = 4;

@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::Empty;
-use shardroot_wire::pb::{self, answer, read, store_server};
+use shardroot_wire::pb::{self, store_server};
 use shardroot_wire::repeated;
 use tonic::{Request, Response, Result, Status, Streaming};
 
 use super::{Service, compact, stopped};
 use crate::net::Who;
-use crate::shares::Share;
-use crate::top::Asked;
 
 pub(super) struct Rpc(pub Arc<Service>);
 
@@ -23,10 +21,8 @@ impl store_server::Store for Rpc {
     type DumpStream = Empty<Result<pb::DumpChunk>>;
     type WatchStream = Empty<Result<pb::ChangeBatch>>;
 
-    async fn commit(&self, request: Request<pb::CommitRequest>) -> Result<Response<pb::Receipt>> {
-        let ((who, share), request) = from_caller(request);
-        request.commit.iter().for_each(|commit| self.0.top.note(&who, Asked::Commit(commit)));
-        self.0.commit(request, &who, &share).await
+    async fn commit(&self, _: Request<pb::CommitRequest>) -> Result<Response<pb::Receipt>> {
+        Err(misrouted())
     }
 
     async fn commit_stream(
@@ -36,24 +32,12 @@ impl store_server::Store for Rpc {
         Err(misrouted())
     }
 
-    async fn get(&self, request: Request<pb::GetRequest>) -> Result<Response<pb::GetResponse>> {
-        let ((who, _), pb::GetRequest { header, get }) = from_caller(request);
-        match self.read_one(&who, header, get.map(read::Kind::Get)).await? {
-            (head, Some(answer::Kind::Value(value))) => {
-                Ok(Response::new(pb::GetResponse { head, value: Some(value) }))
-            }
-            _ => Err(Status::internal("a get gave no value")),
-        }
+    async fn get(&self, _: Request<pb::GetRequest>) -> Result<Response<pb::GetResponse>> {
+        Err(misrouted())
     }
 
-    async fn scan(&self, request: Request<pb::ScanRequest>) -> Result<Response<pb::ScanResponse>> {
-        let ((who, _), pb::ScanRequest { header, scan }) = from_caller(request);
-        match self.read_one(&who, header, scan.map(read::Kind::Scan)).await? {
-            (head, Some(answer::Kind::Page(page))) => {
-                Ok(Response::new(pb::ScanResponse { head, page: Some(page) }))
-            }
-            _ => Err(Status::internal("a scan gave no page")),
-        }
+    async fn scan(&self, _: Request<pb::ScanRequest>) -> Result<Response<pb::ScanResponse>> {
+        Err(misrouted())
     }
 
     async fn scan_stream(
@@ -63,9 +47,8 @@ impl store_server::Store for Rpc {
         Err(misrouted())
     }
 
-    async fn read(&self, request: Request<pb::ReadRequest>) -> Result<Response<pb::ReadResponse>> {
-        let ((who, _), pb::ReadRequest { header, reads }) = from_caller(request);
-        self.count_and_read(&who, header, reads).await.map(Response::new)
+    async fn read(&self, _: Request<pb::ReadRequest>) -> Result<Response<pb::ReadResponse>> {
+        Err(misrouted())
     }
 
     async fn read_stream(
@@ -179,43 +162,14 @@ impl store_server::Store for Rpc {
 
 fn logged(request: Request<pb::CompactRequest>, verb: &str) -> pb::CompactRequest {
     let (_, extensions, request) = request.into_parts();
-    if let Some((who, _)) = extensions.get::<(Who, Share)>() {
+    if let Some(who) = extensions.get::<Who>() {
         let shards = request.shard.map_or("all shards".into(), |shard| format!("shard {shard}"));
         who.asks(&format!("{verb} {shards}"));
     }
     request
 }
 
-/// `net::streams` serves every stream, before a call gets here.
+/// `net` serves every stream, and single commits and reads, before a call gets here.
 pub(crate) fn misrouted() -> Status {
     Status::internal("a stream was routed to the wrong handler")
-}
-
-/// A single commit or read, and who sent it.
-fn from_caller<T>(request: Request<T>) -> ((Who, Share), T) {
-    let (_, mut extensions, request) = request.into_parts();
-    (extensions.remove().expect("the connection has named its caller"), request)
-}
-
-impl Rpc {
-    async fn count_and_read(
-        &self,
-        who: &Who,
-        header: Option<pb::Header>,
-        reads: Vec<pb::Read>,
-    ) -> Result<pb::ReadResponse> {
-        let group = header.as_ref().and_then(|header| header.group.as_ref());
-        self.0.top.note(who, Asked::Reads(group, &reads));
-        self.0.read(header, reads).await
-    }
-
-    async fn read_one(
-        &self,
-        who: &Who,
-        header: Option<pb::Header>,
-        kind: Option<read::Kind>,
-    ) -> Result<(Option<pb::Head>, Option<answer::Kind>)> {
-        let mut response = self.count_and_read(who, header, vec![pb::Read { kind }]).await?;
-        Ok((response.head, response.answers.pop().and_then(|answer| answer.kind)))
-    }
 }
