@@ -169,6 +169,29 @@ fn a_second_load_makes_an_equal_key_younger_and_never_older() {
 }
 
 #[test]
+fn a_load_that_has_found_no_key_for_a_whole_chunk_still_notices_those_of_the_next() {
+    let line = |key: usize, value: &str| {
+        format!("{}\n", json!({"shard": 1, "key": format!("{key:03}"), "value": value, "age_s": 0}))
+    };
+    // The first 64 fill a chunk, and the others take three commits.
+    let large = "x".repeat(1 << 20);
+    let input = String::from_iter((0..74).map(|key| line(key, &large)));
+    let load = |there: &str, flags: &[&str]| {
+        let dir = tempdir().unwrap();
+        let node = Node::start(&dir, &["--shards=8"]);
+        node.call(["load"]).input(line(70, there)).run().success();
+        let ran = node.call(["load"].iter().chain(flags)).input(input.clone()).run();
+        (ran, node.call(["get", "--shard=1", "070"]).run().success().last()["value"].clone())
+    };
+    let last = load(&large, &[]).0.success().last();
+    assert_eq!([&last["loaded"], &last["unchanged"]], [73, 1]);
+    let (ran, value) = load("other", &[]);
+    assert!(ran.stderr.contains("--overwrite") && value == "other", "{}", ran.stderr);
+    let (ran, value) = load("other", &["--overwrite"]);
+    assert!(ran.success().last()["loaded"] == 74 && value == large);
+}
+
+#[test]
 fn small_values_are_loaded_over_large_ones() {
     let dir = tempdir().unwrap();
     let node = Node::start(&dir, &["--shards=8"]);

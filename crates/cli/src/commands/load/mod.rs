@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use shardroot_store::{Bytes, Commit, CommitError, Expect, Op, Seq, ShardId};
+use shardroot_store::{Bytes, Commit, Expect, Op, Seq, ShardId};
 
 use self::input::Piece;
 use self::overlap::overlap;
@@ -83,7 +83,17 @@ struct Put<'a> {
     saved: Option<Seq>,
 }
 
-impl Put<'_> {
+/// A chunk was taken to be fresh, and one of its keys is there.
+#[derive(Debug, thiserror::Error)]
+#[error("a key is there")]
+struct Misjudged;
+
+impl<'a> Put<'a> {
+    fn new(entry: &'a Dumped) -> Self {
+        let age_s = entry.age_s.unwrap_or(0);
+        Self { entry, age_s, found: None, is_equal: false, replaces: 0, saved: None }
+    }
+
     fn step_of_age(&self) -> u64 {
         let low_bits = (u64::BITS - self.age_s.leading_zeros()).saturating_sub(AGE_BITS);
         self.age_s >> low_bits << low_bits
@@ -98,13 +108,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let line = args.writer.with(|writer| {
         Task::AllKeys(None).begin_in(writer);
         let (_spinner, mut line) = (progress::spinner("loading"), Line::default());
-        let mut lacks_ages = false;
+        let (mut lacks_ages, mut is_fresh) = (false, false);
         for piece in input::read_ahead(writer.shards())? {
             match piece? {
                 Piece::Source(source) => args.check_source(writer, &source)?,
                 Piece::Chunk(chunk, made) => {
                     lacks_ages |= chunk.iter().any(|entry| entry.age_s.is_none());
-                    args.load(writer, chunk, made, &mut line)?;
+                    is_fresh = args.load(writer, (chunk, made), is_fresh, &mut line)?;
                 }
             }
         }
@@ -140,19 +150,26 @@ impl Args {
         Ok(())
     }
 
-    /// Saves a chunk that is sorted by shard and key.
+    /// Saves a chunk that is sorted by shard and key, and says whether none of its keys was there.
+    ///
+    /// After such a chunk the next likely `is_fresh` too. Its conditions show that, so it is read only
+    /// once one of those has failed.
     fn load(
         &self,
         writer: &Writer,
-        chunk: Vec<Dumped>,
-        made: Option<Instant>,
+        (chunk, made): (Vec<Dumped>, Option<Instant>),
+        is_fresh: bool,
         line: &mut Line,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let ranges = chunk.chunk_by(|left, right| left.shard == right.shard);
         let ranges: BTreeMap<ShardId, [Bytes; 2]> = ranges
             .map(|all| (all[0].shard, [all[0].key.clone(), all[all.len() - 1].key.clone()]))
             .collect();
-        let mut new = self.to_put(writer, &chunk, made)?;
+        let mut new = match is_fresh {
+            true => chunk.iter().map(Put::new).collect(),
+            false => self.to_put(writer, &chunk, made)?,
+        };
+        let were_absent = new.len() == chunk.len() && new.iter().all(|put| put.found.is_none());
         new.sort_by_key(|put| Reverse(put.step_of_age()));
         // Commits of one age have different keys, and need no order.
         for mut rest in new.chunk_by_mut(|left, right| left.step_of_age() == right.step_of_age()) {
@@ -166,7 +183,21 @@ impl Args {
                 let count = rest.iter().position(fills).map_or(rest.len(), |last| last + 1);
                 rest.split_off_mut(..count).filter(|puts| !puts.is_empty())
             });
-            let saved = overlap(commits.collect(), |puts| self.save(writer, puts, &ranges));
+            let saved = overlap(commits.collect(), |puts| match is_fresh {
+                true => match Self::try_save(writer, puts, &ranges) {
+                    // The values that are there may be too large for one commit's conditions.
+                    Err(it) if matches!(it.error, "conflict" | "invalid") => bail!(Misjudged),
+                    saved => Ok(saved?),
+                },
+                false => self.save(writer, puts, &ranges),
+            });
+            if saved.as_ref().is_err_and(|it| it.is::<Misjudged>()) {
+                let left = new.iter().filter(|put| put.saved.is_none());
+                let mut left = Vec::from_iter(left.map(|put| put.entry.clone()));
+                left.sort_by(|a, b| (a.shard, &a.key).cmp(&(b.shard, &b.key)));
+                line.loaded += chunk.len() - left.len();
+                return self.load(writer, (left, made), false, line).map(|_| false);
+            }
             saved.context("the load is incomplete: run it again")?;
         }
         let loaded = new.iter().filter(|put| !put.is_equal).count();
@@ -176,7 +207,7 @@ impl Args {
         }
         line.loaded += loaded;
         line.unchanged += chunk.len() - loaded;
-        Ok(())
+        Ok(were_absent)
     }
 
     fn to_put<'a>(
@@ -201,14 +232,10 @@ impl Args {
                     ),
                     _ => {
                         let replaces = found.as_ref().map_or(0, |it| it.value.len());
-                        let (age_s, found) = (entry.age_s.unwrap_or(0), found.map(|it| it.version));
                         new.push(Put {
-                            entry,
-                            age_s,
-                            found,
-                            is_equal: false,
+                            found: found.map(|it| it.version),
                             replaces,
-                            saved: None,
+                            ..Put::new(entry)
                         });
                     }
                 }
@@ -238,6 +265,16 @@ impl Args {
         Ok(new)
     }
 
+    fn try_save(
+        writer: &Writer,
+        puts: &mut [Put],
+        ranges: &BTreeMap<ShardId, [Bytes; 2]>,
+    ) -> Result<(), Failure> {
+        let seq = runtime::block_on(writer.commit(Self::commit(puts, ranges)))?.seq;
+        puts.iter_mut().for_each(|put| put.saved = Some(seq));
+        Ok(())
+    }
+
     /// Commits `puts`. A key that has gone since it was found, as by expiry, is put as a new one. One
     /// that was written since is put with no age.
     fn save(
@@ -246,13 +283,9 @@ impl Args {
         puts: &mut [Put],
         ranges: &BTreeMap<ShardId, [Bytes; 2]>,
     ) -> Result<()> {
-        let conflict = match runtime::block_on(writer.commit(Self::commit(puts, ranges))) {
-            Err(conflict @ CommitError::Conflict(_)) => Failure::from(conflict),
-            outcome => {
-                let seq = outcome.map_err(Failure::from)?.seq;
-                puts.iter_mut().for_each(|put| put.saved = Some(seq));
-                return Ok(());
-            }
+        let conflict = match Self::try_save(writer, puts, ranges) {
+            Err(conflict) if conflict.error == "conflict" => conflict,
+            saved => return Ok(saved?),
         };
         let mut versions = Vec::new();
         for group in puts.chunks(READ_KEYS) {
