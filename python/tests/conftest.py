@@ -86,8 +86,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, processes, dir, partitions, *flags):
-        size = ["--partitions", str(partitions), "--replicas", "3", "--shards", "64"]
+    def __init__(self, processes, dir, partitions, *flags, replicas=3):
+        size = ["--partitions", str(partitions), "--replicas", str(replicas), "--shards", "64"]
         up = processes.start([SHARDROOT, "cluster", "up", "--dir", dir, *size, *flags])
         self.processes = processes
         self.nodes = {node["addr"]: node for node in json.loads(up.stdout.readline())["nodes"]}

@@ -2,8 +2,8 @@
 //!
 //! Each wait counts from when its commit was due. Afterwards the counters must add up to the saved commits.
 
-use std::io::{BufRead, BufReader};
-use std::process::{Child, Command, Stdio};
+mod started;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,10 +11,10 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
-use serde_json::{Value, json};
+use serde_json::json;
 use shardroot_client::{Client, Commit, Config, Group};
 use shardroot_load::Usage;
+use started::Started;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
@@ -52,9 +52,6 @@ enum Way {
     /// With an `Idempotency-Key`
     Keyed,
 }
-
-/// A program, and the line that it printed when it could serve.
-struct Started(Child, Value);
 
 struct Target {
     client: Client,
@@ -175,22 +172,5 @@ impl Target {
             }
         }
         Ok(sum)
-    }
-}
-
-impl Started {
-    fn new(cores: &str, args: &str) -> Result<Self> {
-        let mut command = Command::new("taskset");
-        command.args(["-c", cores, env!("CARGO_BIN_EXE_shardroot"), "--log", "error"]);
-        let mut child = command.args(args.split(' ')).stdout(Stdio::piped()).spawn()?;
-        let ready = BufReader::new(child.stdout.take().context("no output")?).lines().next();
-        Ok(Self(child, serde_json::from_str(&ready.context("it did not start")??)?))
-    }
-}
-
-impl Drop for Started {
-    fn drop(&mut self) {
-        kill_process(Pid::from_child(&self.0), Signal::TERM).ok();
-        self.0.wait().ok();
     }
 }
