@@ -49,6 +49,7 @@ pub(crate) struct Fleet {
 }
 
 /// What answered at an address.
+#[expect(clippy::large_enum_variant, reason = "nearly all are ours")]
 pub(crate) enum Located {
     Ours(pb::NodeInfo),
     /// A node of another cluster or store. This says which.

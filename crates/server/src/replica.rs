@@ -79,8 +79,8 @@ pub trait Replica: Send + Sync + 'static {
     }
 
     /// The map as its cluster keeps it, which is what a backup saves.
-    fn cluster_map(&self) -> pb::ClusterMap {
-        pb::ClusterMap::default()
+    fn cluster_map(&self) -> Arc<pb::ClusterMap> {
+        Arc::default()
     }
 
     /// Takes in that a caller cannot reach the node at that address.

@@ -70,7 +70,7 @@ impl Cluster for Service {
     async fn describe(&self, request: Request<pb::DescribeRequest>) -> Answer<Description> {
         let mut description = describe(&self.0).await;
         if request.get_ref().with_map && description.seat.is_some() {
-            description.map = Some(self.0.load_map().await);
+            description.map = Some(Arc::unwrap_or_clone(self.0.load_map().await));
         }
         let store = self.0.view.borrow().store.clone().filter(|it| it.info().is_pooled());
         if let Some(store) = store.filter(|_| request.get_ref().with_letters) {

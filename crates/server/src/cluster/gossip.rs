@@ -32,14 +32,14 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Only other partitions' nodes can tell it. One that is dead must not delay every start in the
 /// fleet, so it goes on once all but one have answered.
 pub async fn check_in(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String> {
-    let others = shared.load_map().await.placements.into_iter();
+    let others = shared.load_map().await.placements.clone().into_iter();
     let hosts = others.filter(|it| it.partition != seat.partition).flat_map(|it| it.hosts);
     let mut addrs: Vec<String> = hosts.map(|host| host.addr).collect();
     addrs.sort_by_cached_key(|_| (shared.env.random)());
     join_all(addrs.iter().take(WITNESSES).map(|addr| shared.peers.look_up(addr))).await;
     let calls = addrs.iter().map(|addr| exchange(shared, seat, addr));
     timeout(WITNESS_TIMEOUT, successes(calls, WITNESSES - 1)).await.ok();
-    let verdict = check_generation(seat, map::placement(&shared.load_map().await, seat.partition));
+    let verdict = check_generation(seat, map::placement(&*shared.load_map().await, seat.partition));
     // A node that is only taking its seat has no commits to tell of.
     if verdict.is_err() && shared.seat.initialized() {
         tell_rival(shared, seat).await;
@@ -69,7 +69,7 @@ pub async fn regain_map(shared: &Arc<Shared>, seat: &Seat) -> Result<(), String>
 pub async fn fetch_naming(shared: &Arc<Shared>, seat: &Seat, from: &str) -> Result<(), Status> {
     exchange(shared, seat, from).await?;
     let mut until = None;
-    while map::host(&shared.load_map().await, seat).is_none()
+    while map::host(&*shared.load_map().await, seat).is_none()
         && Instant::now() < *until.get_or_insert(Instant::now() + WITNESS_TIMEOUT)
     {
         sleep(WITNESS_TIMEOUT / 20).await;
@@ -149,7 +149,7 @@ async fn pick(shared: &Arc<Shared>, seat: &Seat) -> Option<String> {
     let map = shared.load_map().await;
     let recovered = map::placement(&map, seat.partition).filter(|own| own.era > 0);
     let mut addrs = recovered.map(|own| own.former.clone()).unwrap_or_default();
-    addrs.extend(map.placements.into_iter().flat_map(|it| it.hosts).map(|host| host.addr));
+    addrs.extend(map.placements.iter().flat_map(|it| &it.hosts).map(|host| host.addr.clone()));
     addrs.extend_from_slice(&shared.view.borrow().standing.members);
     addrs.retain(|addr| *addr != seat.addr);
     let index = (shared.env.random)().checked_rem(addrs.len() as u64)?;
@@ -309,7 +309,7 @@ pub async fn answer(
         shared.absorb_map(ClusterMap { cluster, placements, level }).await?;
     }
     let differs = *shared.map.digest.borrow() != digest;
-    Ok(pb::GossipResponse { map: if differs { Some(shared.load_map().await) } else { None } })
+    Ok(pb::GossipResponse { map: differs.then(|| ClusterMap::clone(&shared.map.load())) })
 }
 
 impl Shared {
@@ -346,7 +346,7 @@ impl Shared {
         }
     }
 
-    pub(super) async fn load_map(self: &Arc<Self>) -> ClusterMap {
+    pub(super) async fn load_map(self: &Arc<Self>) -> Arc<ClusterMap> {
         let shared = self.clone();
         blocking(move || shared.map.load()).await
     }
@@ -460,7 +460,7 @@ mod tests {
         let leader = late(&seat).await.0;
 
         shared.join(&leader.addr().to_string(), seat.clone(), true).await.unwrap();
-        assert!(map::host(&shared.load_map().await, &seat).is_some());
+        assert!(map::host(&*shared.load_map().await, &seat).is_some());
     }
 
     #[tokio::test]

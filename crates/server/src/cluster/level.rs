@@ -88,7 +88,7 @@ async fn raise(shared: &Arc<Shared>, seat: &Seat) {
         tracing::warn!("{}", status.message());
     }
     // Gossip reaches any that this misses.
-    let hosts = shared.map.load().placements.into_iter().flat_map(|it| it.hosts);
+    let hosts = shared.map.load().placements.clone().into_iter().flat_map(|it| it.hosts);
     let others = Vec::from_iter(hosts.filter(|host| host.id != seat.id).map(|host| host.addr));
     let tell = |addr: String| async move { drop(gossip::exchange(shared, seat, &addr).await) };
     stream::iter(others).for_each_concurrent(TOLD_AT_ONCE, tell).await;

@@ -63,7 +63,7 @@ pub async fn live(shared: &Arc<Shared>) -> Result<()> {
 
 /// No later purge visits a retired partition, and its leader waits for no follower's compaction or history.
 async fn purge_if_retired(shared: &Arc<Shared>, seat: &Seat) {
-    let is_retired = map::placement(&shared.load_map().await, seat.partition)
+    let is_retired = map::placement(&*shared.load_map().await, seat.partition)
         .is_some_and(|it| it.retired.is_some());
     let Some(store) = shared.view.borrow().store.clone().filter(|_| is_retired) else { return };
     let is_empty = |store: &Store| -> Result<bool> {

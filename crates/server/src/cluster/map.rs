@@ -21,7 +21,9 @@ const SPARE: &str = "map.spare";
 
 /// The copy in a node's directory, or an empty map if that has none that can be read.
 pub fn saved_in(dir: &Path) -> ClusterMap {
-    MapFile::open(Arc::new(OsDisk::new(dir))).map(|file| file.load()).unwrap_or_default()
+    MapFile::open(Arc::new(OsDisk::new(dir)))
+        .map(|file| Arc::unwrap_or_clone(file.load()))
+        .unwrap_or_default()
 }
 
 /// A node's copy of the map.
@@ -30,7 +32,7 @@ pub(super) struct MapFile {
     /// Held while the file is written. It says whether that lacks any of `held`.
     is_behind: Mutex<bool>,
     /// All that this node has heard. It is never locked while the disk works.
-    held: Mutex<ClusterMap>,
+    held: Mutex<Arc<ClusterMap>>,
     /// The digest of that.
     pub digest: watch::Sender<u64>,
     /// Whether any of its placements has rivals. It spares each request a look at the map.
@@ -77,7 +79,7 @@ impl MapFile {
         let is_behind = Mutex::new(!is_whole && !map.placements.is_empty());
         let digest = watch::Sender::new(digest(&map));
         let has_rivals = has_rivals(&map).into();
-        Ok(Self { disk, is_behind, held: Mutex::new(map), digest, has_rivals, was_lost })
+        Ok(Self { disk, is_behind, held: Mutex::new(map.into()), digest, has_rivals, was_lost })
     }
 
     /// Why `partition` may not serve, if it has been recreated twice.
@@ -91,8 +93,8 @@ impl MapFile {
         self.was_lost && self.held.lock().placements.is_empty()
     }
 
-    /// The copy. It does not wait for the disk.
-    pub fn load(&self) -> ClusterMap {
+    /// The copy. It does not wait for the disk, and costs the same in a cluster of any size.
+    pub fn load(&self) -> Arc<ClusterMap> {
         self.held.lock().clone()
     }
 
@@ -100,14 +102,14 @@ impl MapFile {
     /// that cannot be written still counts, since it may say that this node must not serve.
     pub fn absorb(&self, other: ClusterMap) -> io::Result<ClusterMap> {
         let (mut is_behind, other) = (self.is_behind.lock(), without_runaways(other));
-        let mut map = self.load();
+        let mut map = ClusterMap::clone(&self.load());
         if map.cluster != other.cluster {
             map = ClusterMap { cluster: other.cluster.clone(), ..ClusterMap::default() };
         }
         learn(&mut map, other);
-        if map != *self.held.lock() {
+        if map != *self.load() {
             *is_behind = true;
-            self.held.lock().clone_from(&map);
+            *self.held.lock() = Arc::new(map.clone());
             self.has_rivals.store(has_rivals(&map), Ordering::Relaxed);
         }
         let written = self.write_if(&mut is_behind);
@@ -127,7 +129,7 @@ impl MapFile {
             let map = self.load();
             [SPARE, FILE]
                 .iter()
-                .try_for_each(|it| files::write(&*self.disk, Path::new(it), &map))?;
+                .try_for_each(|it| files::write(&*self.disk, Path::new(it), &*map))?;
             *is_behind = false;
         }
         Ok(())
@@ -168,7 +170,7 @@ mod tests {
         let map = file.absorb(merged((0..2000).map(|at| placed(at, 0, 1, 7)))).unwrap();
         let long_ago = fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH);
         fs::File::open(&path).unwrap().set_times(long_ago).unwrap();
-        assert_eq!(open(dir.path()).unwrap().load(), map);
+        assert_eq!(*open(dir.path()).unwrap().load(), map);
         assert_eq!(path.metadata().unwrap().accessed().unwrap(), std::time::UNIX_EPOCH);
     }
 
@@ -178,11 +180,11 @@ mod tests {
         let map = merged([placed(0, 0, 1, 7)]);
         fs::write(dir.path().join(FILE), [0; 40]).unwrap();
         let file = open(dir.path()).unwrap();
-        assert_eq!(file.load(), ClusterMap::default());
+        assert_eq!(*file.load(), ClusterMap::default());
         assert!(file.is_lost(), "it has no spare, and may have said that this node must not serve");
         assert_ne!(*file.digest.borrow(), digest(&map));
         file.absorb(map.clone()).unwrap();
-        assert_eq!(open(dir.path()).unwrap().load(), map);
+        assert_eq!(*open(dir.path()).unwrap().load(), map);
     }
 
     #[test]
@@ -208,7 +210,7 @@ mod tests {
             fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink("/proc/self/mem", path))
         };
         spoil(FILE).unwrap();
-        assert_eq!(open(dir.path()).unwrap().load(), map);
+        assert_eq!(*open(dir.path()).unwrap().load(), map);
         spoil(SPARE).unwrap();
         assert!(open(dir.path()).is_err());
         fs::remove_file(dir.path().join(FILE)).unwrap();
@@ -222,10 +224,10 @@ mod tests {
         let news = merged([placed(0, 1, 1, 7)]);
         fs::create_dir(&draft).unwrap();
         file.absorb(news.clone()).unwrap_err();
-        assert_eq!((file.load(), *file.digest.borrow()), (news.clone(), digest(&news)));
+        assert_eq!((&*file.load(), *file.digest.borrow()), (&news, digest(&news)));
         fs::remove_dir(&draft).unwrap();
         file.catch_up().unwrap();
-        assert_eq!(open(dir.path()).unwrap().load(), news);
+        assert_eq!(*open(dir.path()).unwrap().load(), news);
     }
 
     #[test]
@@ -238,7 +240,7 @@ mod tests {
         let new = fs::read(&path).unwrap();
         fs::write(&path, old).unwrap();
         let file = open(dir.path()).unwrap();
-        assert_eq!(file.load(), news);
+        assert_eq!(*file.load(), news);
         file.catch_up().unwrap();
         assert_eq!(fs::read(&path).unwrap(), new);
     }

@@ -321,7 +321,7 @@ impl Replica for Member {
     }
 
     fn map(&self) -> pb::PartitionMap {
-        map::for_clients(self.cluster_map())
+        map::for_clients(Arc::unwrap_or_clone(self.cluster_map()))
     }
 
     fn map_digest(&self) -> u64 {
@@ -344,7 +344,7 @@ impl Replica for Member {
         *self.0.backup_fault.lock() = fault;
     }
 
-    fn cluster_map(&self) -> pb::ClusterMap {
+    fn cluster_map(&self) -> Arc<pb::ClusterMap> {
         // A directory that was copied out of a cluster may still have that one's map.
         let is_in_cluster = self.0.settings.cluster.is_some() || self.0.seat.initialized();
         if is_in_cluster { self.0.map.load() } else { Default::default() }

@@ -23,8 +23,9 @@ pub async fn describe(shared: &Arc<Shared>, partitions: &[u32]) -> Result<Descri
     if partitions.len() > MOST_PARTITIONS {
         return Err(Malformed("a node asks at most 32 partitions at a time").into());
     }
-    let placements = shared.load_map().await.placements.into_iter();
-    let hosts = placements.filter(|it| partitions.contains(&it.partition)).flat_map(|it| it.hosts);
+    let map = shared.load_map().await;
+    let asked = map.placements.iter().filter(|it| partitions.contains(&it.partition));
+    let hosts = asked.flat_map(|it| it.hosts.clone());
     let calls: FuturesUnordered<_> = hosts.map(|host| ask(shared.clone(), host.addr)).collect();
     Ok(calls.filter_map(std::future::ready).map(Ok).boxed())
 }

@@ -135,7 +135,7 @@ impl Links {
 
 impl Machines for Links {
     fn placements(&self) -> BTreeMap<u32, Vec<Node>> {
-        let all = self.0.replica.cluster_map().placements.into_iter();
+        let all = self.0.replica.cluster_map().placements.clone().into_iter();
         let live = all.filter(|placement| placement.version > 0 && placement.retired.is_none());
         live.map(|it| (it.partition, it.hosts.into_iter().map(node).collect())).collect()
     }
@@ -152,7 +152,7 @@ impl Machines for Links {
             Some(seat) => seat.cluster.as_ref()?.nonce == self.0.standing().cluster,
             None => {
                 let is_empty = found.head.is_none() && found.unreadable.is_empty();
-                let cluster = self.0.replica.cluster_map().cluster?;
+                let cluster = self.0.replica.cluster_map().cluster.clone()?;
                 is_empty && !found.restoring && found.cluster == cluster.name
             }
         };

@@ -153,12 +153,12 @@ impl Fleet for Links {
 
     fn partitions(&self) -> Vec<u32> {
         // One that is being recreated exists, though it cannot answer yet.
-        let exists = |it: &&pb::Partition| it.version > 0 || it.generation > 0;
-        self.0.replica.map().partitions.iter().filter(exists).map(|it| it.id).collect()
+        let exists = |it: &&pb::Placement| it.version > 0 || it.generation > 0;
+        map::live(&self.0.replica.cluster_map()).filter(exists).map(|it| it.partition).collect()
     }
 
     fn generation(&self) -> u64 {
-        self.0.replica.map().partitions.iter().map(|it| it.generation).max().unwrap_or(0)
+        map::live(&self.0.replica.cluster_map()).map(|it| it.generation).max().unwrap_or(0)
     }
 
     fn backed_up_seq(&self) -> u64 {
