@@ -115,8 +115,9 @@ impl Replica for Catalogue {
         pb::PartitionMap { retired: [(1, 0)].into(), ..Default::default() }
     }
 
-    fn cluster_map(&self) -> pb::ClusterMap {
+    fn cluster_map(&self) -> Arc<pb::ClusterMap> {
         pb::ClusterMap { cluster: None, placements: vec![Default::default()], ..<_>::default() }
+            .into()
     }
 }
 
