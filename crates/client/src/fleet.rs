@@ -235,14 +235,19 @@ impl Fleet {
         Ok(self.known.merge(self.ask_for_map(addr).await?))
     }
 
-    /// The same for a node that has answered with `info`, unless its map has been taken in. Searches for all
-    /// partitions may ask at once, and one answer does for them all.
-    pub async fn catch_up_with(&self, addr: &str, info: &pb::NodeInfo) -> Result<()> {
+    /// The same for a node that has answered with `info`, unless its map has been taken in and
+    /// `will_do`. Searches for all partitions may ask at once, and one answer does for them all.
+    pub async fn catch_up_with(
+        &self,
+        addr: &str,
+        info: &pb::NodeInfo,
+        will_do: impl Fn() -> bool,
+    ) -> Result<()> {
         if info.map_digest == 0 {
             return self.fetch_map(addr).await.map(drop);
         }
         let _turn = self.connections.map_turn(addr).lock_owned().await;
-        if !self.known.has_merged(info) {
+        if !(self.known.has_merged(info) && will_do()) {
             self.fetch_map(addr).await?;
             self.known.note_merged(info);
         }

@@ -56,7 +56,7 @@ impl Fleet {
     async fn keep_map(&self, addr: &str, info: &pb::NodeInfo) {
         let pause = MAP_REFRESH[usize::from(info.map_digest == 0)];
         if !info.members.is_empty() && self.map_is_older_than(pause) {
-            self.catch_up_with(addr, info).await.ok();
+            self.catch_up_with(addr, info, || true).await.ok();
         }
     }
 }

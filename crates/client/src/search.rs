@@ -30,6 +30,8 @@ const POLL: [Duration; 3] =
 pub(crate) const HOLD: Duration = Duration::from_secs(5);
 /// How often another partition's node is asked for its map again.
 pub(crate) const MAP_POLL: Duration = Duration::from_secs(1);
+/// How long a search goes by a map that seems not to have changed.
+const MAP_TRUST: Duration = Duration::from_secs(5);
 /// How long no node may serve before the search turns to every address that it has heard of.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 
@@ -320,6 +322,9 @@ async fn visit(
         }
         return Ok(Found::Member(info));
     }
-    fleet.catch_up_with(addr, &info).await?;
+    // Behind a balancer, that map may have come from another node than its digest did.
+    let will_do =
+        || !fleet.map_is_older_than(MAP_TRUST) && !fleet.known.mapped(route.partition).is_empty();
+    fleet.catch_up_with(addr, &info, will_do).await?;
     Ok(Found::Elsewhere(info))
 }
