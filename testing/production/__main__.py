@@ -63,6 +63,11 @@ def parse() -> argparse.Namespace:
     )
     add("--each-second", action="store_true", help="also print each second's waits")
     add("--stages", action="store_true", help="also print each stage's mean, in µs")
+    add(
+        "--threads",
+        action="store_true",
+        help="also print, for a commit, each kind of thread's µs running+waiting(turns) for a core",
+    )
     add("--log-lines", type=int, default=0, help="also print so many of the nodes' warnings")
     args = parser.parse_intermixed_args()
     args.server = args.server or [Path("target/release/shardroot")]

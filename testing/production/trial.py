@@ -17,6 +17,7 @@ from pathlib import Path
 from copies import Copy, core_seconds, create
 from result import Cost, Json, Result
 from setting import Setting
+from threads import Threads
 
 from harness.launch import Launcher, poll
 
@@ -67,6 +68,7 @@ def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) ->
 
     before, stolen = [copy.used() for copy in copies], core_seconds(args.cpus)[1]
     steps = {args.seconds * n // 3: it for n, it in enumerate(FAULTS.get(args.fault, []), 1)}
+    watched = [Threads(copy.process.pid) for copy in copies if args.threads]
     seconds: list[Json] = []
     reports: list[Json] = []
     for generator, length in parts:
@@ -78,6 +80,8 @@ def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) ->
                 if not args.fault and any(copy.process.poll() is not None for copy in copies):
                     log = (copies[0].home.parent / "log").read_text()
                     raise RuntimeError(f"a copy has ended: {log[-1000:]}")
+                for threads in watched:
+                    threads.look()
                 if args.each_second:
                     waits = (f"{it}={line[f'{it}_ms']:.1f}" for it in ("p50", "p99", "read_p99"))
                     print(len(seconds), *waits, flush=True)
@@ -86,6 +90,8 @@ def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) ->
     if len(reports) < len(parts):
         raise RuntimeError("the generator failed")
     commits, costs = max(1, sum(report["commits"] for report in reports)), []
+    for name, threads in zip(["leader", "follower", "follower"], watched, strict=False):
+        print(f"  {name}:", threads.describe(commits))
     for copy, then in zip(copies, before, strict=True):
         now = copy.used()
         busy = (now.busy_seconds - then.busy_seconds) / setting.cores / args.seconds
