@@ -9,6 +9,7 @@ mod commit_stream;
 mod dial;
 mod encoded;
 mod feed;
+mod fields;
 mod history;
 mod names;
 mod query_stream;

@@ -3,7 +3,10 @@
 //! The generated types would build a tree of small allocations for each query and each answer, and
 //! measure every entry once for each level above it. These read and write the same bytes directly.
 
+mod usual;
+
 use prost::Message;
+use prost::bytes::Buf;
 use prost::encoding::{
     DecodeContext, WireType, decode_key, encoded_len_varint, message, skip_field,
 };
@@ -61,6 +64,10 @@ impl EncodedQueries {
 
     /// Decodes the next query over `query`, whose allocation is used again. False at the end.
     pub fn next_into(&mut self, query: &mut pb::Query) -> Result<bool, Status> {
+        if let Some(len) = usual::decode(&self.fields, query) {
+            self.fields.advance(len);
+            return Ok(true);
+        }
         while !self.fields.is_empty() {
             let (field, kind) = decode_key(&mut self.fields).map_err(malformed)?;
             if field == QUERIES_FIELD {

@@ -1,76 +1,18 @@
 //! Decodes the usual commit straight into its place, with no message between.
 //!
-//! A leader decodes every commit on one thread. This knows only fields in the order that encoders write
-//! them, each once, and gives up on anything else. So prost still judges all that is odd or malformed.
+//! A leader decodes every commit. This gives up where [`Fields`] does, and prost then judges it.
 
 use prost::Message;
-use shardroot_types::{Bytes, Commit, Group, Op};
+use shardroot_types::{Bytes, Commit, Op};
 
+use crate::fields::Fields;
 use crate::pb;
-
-/// The fields that are left of a message, which lies within `whole`.
-struct Fields<'a> {
-    whole: &'a Bytes,
-    rest: &'a [u8],
-}
-
-impl<'a> Fields<'a> {
-    /// Takes the key of the next field, if that is the one. No number here is above 15.
-    fn is_next(&mut self, number: u8, wire_type: u8) -> bool {
-        let is_next = self.rest.first() == Some(&(number << 3 | wire_type));
-        self.rest = &self.rest[usize::from(is_next)..];
-        is_next
-    }
-
-    fn varint(&mut self) -> Option<u64> {
-        let mut value = 0;
-        for shift in (0..63).step_by(7) {
-            let byte = *self.rest.split_off_first()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Some(value);
-            }
-        }
-        None
-    }
-
-    // Each of these gives `None` if the field is malformed, and `Some(None)` if it is not next.
-
-    fn number(&mut self, number: u8) -> Option<Option<u64>> {
-        if self.is_next(number, 0) { self.varint().map(Some) } else { Some(None) }
-    }
-
-    fn fixed(&mut self, number: u8) -> Option<Option<u64>> {
-        let take = |rest: &mut &[u8]| rest.split_off(..8)?.try_into().ok().map(u64::from_le_bytes);
-        if self.is_next(number, 1) { take(&mut self.rest).map(Some) } else { Some(None) }
-    }
-
-    fn nested(&mut self, number: u8) -> Option<Option<Self>> {
-        if !self.is_next(number, 2) {
-            return Some(None);
-        }
-        let len = self.varint()?.try_into().ok()?;
-        Some(Some(Self { whole: self.whole, rest: self.rest.split_off(..len)? }))
-    }
-
-    fn bytes(&mut self, number: u8) -> Option<Bytes> {
-        Some(self.nested(number)?.map(|it| it.share()).unwrap_or_default())
-    }
-
-    fn share(&self) -> Bytes {
-        self.whole.slice_ref(self.rest)
-    }
-
-    fn end<T>(self, decoded: T) -> Option<T> {
-        self.rest.is_empty().then_some(decoded)
-    }
-}
 
 /// Puts what is `encoded` in place of `commit`, as an attempt under `fence`. After `None`, that holds
 /// anything.
 pub(super) fn decode(encoded: &Bytes, fence: u64, commit: &mut Commit) -> Option<()> {
     let Commit { id, conditions, ops, skip_unchanged, group, letters } = commit;
-    let mut fields = Fields { whole: encoded, rest: encoded };
+    let mut fields = Fields::of(encoded);
     *id = match fields.nested(1)? {
         Some(fields) => Some(identity(fields)?.into()),
         None => None,
@@ -86,10 +28,7 @@ pub(super) fn decode(encoded: &Bytes, fence: u64, commit: &mut Commit) -> Option
     }
     *skip_unchanged = fields.number(4)?.is_some_and(|it| it != 0);
     letters.clear();
-    *group = match fields.nested(15)? {
-        Some(fields) => Some(Box::new(group_of(fields)?)),
-        None => None,
-    };
+    *group = fields.group()?.map(|group| Box::new(group.into()));
     fields.end(())
 }
 
@@ -106,26 +45,17 @@ fn identity(mut fields: Fields<'_>) -> Option<pb::Identity> {
     fields.end(id)
 }
 
-fn group_of(mut fields: Fields<'_>) -> Option<Group> {
-    let (name, mut lanes) = (fields.bytes(1)?, Vec::new());
-    while let Some(lane) = fields.nested(2)? {
-        lanes.push(lane.share());
-    }
-    let tenure = fields.number(3)?.unwrap_or(0);
-    fields.end(Group { name, lanes, tenure })
-}
-
 fn op(mut outer: Fields<'_>) -> Option<Op> {
     const PUT: u8 = 1;
     const DELETE: u8 = 2;
     const ADD: u8 = 4;
     const APPEND: u8 = 5;
-    let kind = outer.rest.first()? >> 3;
+    let kind = outer.next_number()?;
     if !matches!(kind, PUT | DELETE | ADD | APPEND) {
         return pb::Op::decode(outer.share()).ok()?.of_a_caller().ok();
     }
     let mut fields = outer.nested(kind)??;
-    let (shard, key) = (fields.number(1)?.unwrap_or(0).try_into().ok()?, fields.bytes(2)?);
+    let (shard, key) = (fields.shard()?, fields.bytes(2)?);
     let op = match kind {
         PUT => Op::Put { shard, key, value: fields.bytes(3)? },
         DELETE => Op::Delete { shard, key },
@@ -140,9 +70,11 @@ fn op(mut outer: Fields<'_>) -> Option<Op> {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_types::{Expect, Identity};
+    use shardroot_types::{Expect, Group, Identity};
 
     use super::*;
+    use crate::encoded::Encoded;
+    use crate::fields::tests::damage;
 
     fn draw(rng: &mut fastrand::Rng) -> Commit {
         let number = |rng: &mut fastrand::Rng| rng.u64(..) >> rng.u32(2..64);
@@ -188,18 +120,11 @@ mod tests {
             })
         };
         for _ in 0..3000 {
-            let encoded = pb::Commit::from(draw(&mut rng)).encode_to_vec();
+            // As the client sends it: a tenure follows as a second group.
+            let (sent, mut encoded) = (Encoded::new(&pb::Commit::from(draw(&mut rng))), Vec::new());
+            sent.under(rng.u64(..3) * 300).put(&mut encoded);
             assert!(agrees(&encoded).is_some());
-            for _ in 0..encoded.len().min(20) {
-                let (mut changed, at) = (encoded.clone(), rng.usize(..encoded.len()));
-                match rng.u8(..4) {
-                    0 => changed[at] ^= 1 << rng.u8(..8),
-                    1 => changed[at] = rng.u8(..),
-                    2 => changed.truncate(at),
-                    _ => changed.extend(&encoded[at..]),
-                }
-                taken += usize::from(agrees(&changed).is_some());
-            }
+            taken += damage(&encoded, &mut rng).filter(|it| agrees(it).is_some()).count();
         }
         assert!(taken > 1000, "{taken}");
         let put_at = pb::Commit::from(Commit::new().put_at(1, "k", "v", 7));
