@@ -53,6 +53,17 @@ pub(crate) struct View {
 /// The same for the commits of one message. A plain store has none.
 pub(crate) struct Placer<'a>(Option<(Arc<View>, Store)>, &'a dyn Replica, Option<Unfinished>);
 
+/// The same for reads that begin together. Those of one seat share a handle, since each clone of one
+/// changes counts that every core uses.
+pub(crate) struct Aimer<'a> {
+    deeds: &'a Deeds,
+    store: &'a Store,
+    view: Option<Arc<View>>,
+    pub handles: Vec<Store>,
+    /// The deeds of those that are not one group's alone, each with its handle's number.
+    unbarred: Vec<(Arc<Deed>, usize)>,
+}
+
 impl Deeds {
     /// Those of a pooled `store`, at its latest root.
     pub async fn refresh(&self, store: &Store, partition: u32) -> Result<Arc<View>, Status> {
@@ -83,22 +94,15 @@ impl Deeds {
         Placer(self.last(store).map(|view| (view, store.clone())), replica, upgrade)
     }
 
-    /// Places `reads`. Those of a group get the handle to make them with.
-    pub fn aim(
-        &self,
-        store: &Store,
-        group: Option<Group>,
-        reads: &mut [Read],
-    ) -> Result<Option<Store>, Status> {
-        let Some(group) = group else {
-            return if reads.is_empty() { Ok(None) } else { check_plain(store).map(|()| None) };
-        };
-        let view = self.last(store).ok_or_else(|| Status::invalid_argument(PLAIN))?;
-        let (position, seat, handle) = self.handle(&view, store, &group)?;
-        TRANSLATOR
-            .with_borrow_mut(|it| it.reads((&group, position), seat.copy, reads))
-            .map_err(Status::invalid_argument)?;
-        Ok(Some(handle))
+    /// Call it after [`refresh`](Self::refresh), and just before the reads.
+    pub fn aimer<'a>(&'a self, store: &'a Store) -> Aimer<'a> {
+        Aimer {
+            deeds: self,
+            store,
+            view: self.last(store),
+            handles: Vec::new(),
+            unbarred: Vec::new(),
+        }
     }
 
     /// Where `group` is, and the handle for reads of its keys that begin now.
@@ -109,9 +113,20 @@ impl Deeds {
         group: &Group,
     ) -> Result<(Position, &'a Seat, Store), Status> {
         let (position, (seat, deed)) = view.seat(group).map_err(status_of)?;
-        let bar = self.agenda.bar(store, (&view.survey, seat), (position, &group.name));
-        let deed = bar.map_or_else(|| deed.clone(), |bar| deed.with_bar(Some(bar)).into());
-        Ok((position, seat, store.clone().under_deed(deed)))
+        let barred = self.barred(view, store, (position, group), (seat, deed));
+        Ok((position, seat, store.clone().under_deed(barred.unwrap_or_else(|| deed.clone()))))
+    }
+
+    /// `deed` with a bar, if reads of `group` that begin now must wait for its timers.
+    fn barred(
+        &self,
+        view: &View,
+        store: &Store,
+        (position, group): (Position, &Group),
+        (seat, deed): (&Seat, &Deed),
+    ) -> Option<Arc<Deed>> {
+        let bar = self.agenda.bar(store, (&view.survey, seat), (position, &group.name))?;
+        Some(deed.with_bar(Some(bar)).into())
     }
 
     pub(crate) fn last(&self, store: &Store) -> Option<Arc<View>> {
@@ -152,6 +167,34 @@ impl View {
 
     fn find(&self, group: &Group, position: Position) -> Option<&(Seat, Arc<Deed>)> {
         self.seat_at(position).filter(|it| [0, it.0.tenure].contains(&group.tenure))
+    }
+}
+
+impl Aimer<'_> {
+    /// Places `reads`. Those of a group get the number of the handle to make them with.
+    pub fn aim(
+        &mut self,
+        group: Option<Group>,
+        reads: &mut [Read],
+    ) -> Result<Option<usize>, Status> {
+        let Self { deeds, store, view, handles, unbarred } = self;
+        let Some(group) = group else {
+            return if reads.is_empty() { Ok(None) } else { check_plain(store).map(|()| None) };
+        };
+        let view = view.as_ref().ok_or_else(|| Status::invalid_argument(PLAIN))?;
+        let (position, (seat, deed)) = view.seat(&group).map_err(status_of)?;
+        TRANSLATOR
+            .with_borrow_mut(|it| it.reads((&group, position), seat.copy, reads))
+            .map_err(Status::invalid_argument)?;
+        let deed = match deeds.barred(view, store, (position, &group), (seat, deed)) {
+            Some(barred) => barred,
+            None => match unbarred.iter().find(|(known, _)| Arc::ptr_eq(known, deed)) {
+                Some(&(_, at)) => return Ok(Some(at)),
+                None => unbarred.push_mut((deed.clone(), handles.len())).0.clone(),
+            },
+        };
+        handles.push(store.clone().under_deed(deed));
+        Ok(Some(handles.len() - 1))
     }
 }
 

@@ -58,10 +58,12 @@ struct Decoded {
     cleared: Arc<Cleared>,
     reads: Vec<Read>,
     tags: Vec<Parsed>,
+    /// For the reads of groups.
+    handles: Vec<Store>,
 }
 
-/// A query's tag, its part of `reads` unless it is malformed, and a group's own handle.
-type Parsed = (u64, Result<Range<usize>, Status>, Option<Store>);
+/// A query's tag, its part of `reads` unless it is malformed, and which of `handles` it needs.
+type Parsed = (u64, Result<Range<usize>, Status>, Option<usize>);
 
 #[derive(Clone)]
 pub(super) struct Query {
@@ -145,6 +147,7 @@ impl Queries {
         let Cleared { service, store, .. } = &*self.cleared;
         let count = self.left.min(TOGETHER);
         let (mut reads, mut tags) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let mut aimer = service.deeds.aimer(store);
         while reads.len().max(tags.len()) < TOGETHER
             && let Some(group) = self.groups.as_mut_slice().first_mut()
         {
@@ -152,7 +155,7 @@ impl Queries {
                 let parsed = parse(self.query.reads.drain(..), &mut reads);
                 let (group, mut handle) = (self.query.group.take().map(Into::into), None);
                 let parsed = parsed.and_then(|at| {
-                    handle = service.deeds.aim(store, group, &mut reads[at.clone()])?;
+                    handle = aimer.aim(group, &mut reads[at.clone()])?;
                     Ok(at)
                 });
                 tags.push((self.query.tag, parsed, handle));
@@ -161,7 +164,7 @@ impl Queries {
             }
         }
         store.prefetch(&reads[..reads.len().min(2 * TOGETHER)]);
-        Ok(Decoded { cleared: self.cleared.clone(), reads, tags })
+        Ok(Decoded { cleared: self.cleared.clone(), reads, tags, handles: aimer.handles })
     }
 }
 
@@ -176,7 +179,8 @@ impl Query {
 
     /// The handle to read them through.
     pub fn store(&self) -> &Store {
-        self.among.tags[self.at].2.as_ref().unwrap_or(&self.among.cleared.store)
+        let Decoded { cleared, tags, handles, .. } = &*self.among;
+        tags[self.at].2.map_or(&cleared.store, |at| &handles[at])
     }
 
     /// A malformed query has none.

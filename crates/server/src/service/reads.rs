@@ -72,7 +72,9 @@ impl Service {
         let group = header.group.take().map(Into::into);
         parse(asked, &mut reads)?;
         let store = self.for_reads(&header).await?;
-        let store = self.deeds.aim(&store, group, &mut reads)?.unwrap_or(store);
+        let mut aimer = self.deeds.aimer(&store);
+        let store =
+            aimer.aim(group, &mut reads)?.map(|at| aimer.handles.swap_remove(at)).unwrap_or(store);
         self.metrics.reads.inc();
         let reads = Arc::<[Read]>::from(reads);
         let answers = match self.read_soon(&store, &reads).await? {
