@@ -1,7 +1,7 @@
-//! The puts and deletes of a log that was loaded, until they are in [order](super::order).
+//! The puts and deletes of a log that have yet to be put in [order](super::order).
 //!
-//! To order one takes ten times as long as to hash its key. After a restart, commits that read keys
-//! wait for every shard's log, and a search through a log's hashes is all that they need.
+//! To order one takes ten times as long as to hash its key, and only scans need that. A leader's
+//! commits read keys but scan none, and after a restart they wait for every shard's log.
 
 use std::collections::VecDeque;
 
@@ -11,6 +11,9 @@ use super::order::GROUP;
 /// Puts and deletes in the log's order, each with its key's hash.
 pub(super) type Group = [(u32, Place); GROUP];
 
+/// About how much more a key takes in order than here.
+const ORDER_RESERVE: usize = 12;
+
 /// The hashes lie apart, so that a search reads nothing else.
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -19,10 +22,16 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
+    /// With room to put it in order, since a scan may need that once the logs can no longer shrink.
     pub fn memory(&self) -> usize {
         GROUP
             * (self.hashes.capacity() * size_of::<u32>()
-                + self.places.capacity() * size_of::<Place>())
+                + self.places.capacity() * size_of::<Place>()
+                + self.groups() * ORDER_RESERVE)
+    }
+
+    pub fn groups(&self) -> usize {
+        self.hashes.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -48,6 +57,11 @@ impl Backlog {
     pub fn pop(&mut self) -> Option<Group> {
         let (hashes, places) = self.hashes.pop_front().zip(self.places.pop_front())?;
         Some(std::array::from_fn(|at| (hashes[at], places[at])))
+    }
+
+    /// All places, in the log's order.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.places.iter().flatten().copied()
     }
 
     /// The places whose keys may have this `hash`, last first.

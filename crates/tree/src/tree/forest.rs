@@ -49,6 +49,8 @@ pub struct Forest {
     growth: AtomicU64,
     /// The store counts as being read until `growth` reaches this.
     read_until: AtomicU64,
+    /// The same for scans.
+    scanned_until: AtomicU64,
     /// Shards that have changed in a way that maintenance should hear of.
     notices: Mutex<BTreeSet<ShardId>>,
     /// Tables that no manifest will name, and that could not be removed.
@@ -84,6 +86,7 @@ impl Forest {
             logs: Arc::default(),
             growth: 0.into(),
             read_until: 0.into(),
+            scanned_until: 0.into(),
             notices: Mutex::default(),
             strays: Mutex::default(),
             borrowing: ReentrantMutex::default(),
@@ -142,21 +145,27 @@ impl Forest {
 
     /// Notes a read that a caller waits for.
     pub(super) fn note_read(&self) {
-        self.stay_ready(GROWTH_PER_READ);
+        self.stay_ready(&self.read_until, GROWTH_PER_READ);
+    }
+
+    /// Notes that such a read needs keys in order.
+    pub(super) fn note_scan(&self) {
+        self.stay_ready(&self.scanned_until, GROWTH_PER_READ);
     }
 
     /// Notes that many reads are to come.
     pub fn expect_reads(&self) {
-        self.stay_ready(self.memory);
+        self.stay_ready(&self.read_until, self.memory);
+        self.stay_ready(&self.scanned_until, self.memory);
     }
 
-    fn stay_ready(&self, more_growth: u64) {
+    fn stay_ready(&self, ready_until: &AtomicU64, more_growth: u64) {
         // Under many reads it changes seldom, since every core reads it.
         let now = self.log_growth().next_multiple_of(1 << 20);
-        let known = self.read_until.load(Ordering::Relaxed);
+        let known = ready_until.load(Ordering::Relaxed);
         let until = known.max(now).saturating_add(more_growth).min(now.saturating_add(self.memory));
         if until > known {
-            self.read_until.store(until, Ordering::Relaxed);
+            ready_until.store(until, Ordering::Relaxed);
         }
     }
 
@@ -164,6 +173,11 @@ impl Forest {
     /// lasts at most while the logs grow by the whole budget.
     pub(super) fn is_being_read(&self) -> bool {
         self.log_growth() < self.read_until.load(Ordering::Relaxed)
+    }
+
+    /// The same for scans, and for keeping every log's keys in order.
+    pub(super) fn is_being_scanned(&self) -> bool {
+        self.log_growth() < self.scanned_until.load(Ordering::Relaxed)
     }
 
     /// Notes that tables of so many bytes have come and gone.

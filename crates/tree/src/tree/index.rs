@@ -15,7 +15,9 @@ use crate::table::{Direction, Span, key_hash};
 /// Operations indexed under one hold of the memtable's lock.
 pub(super) const SLICE: usize = 256;
 
-/// The steps that an append takes beside a backlog: one for its own group, and two to put others in order.
+/// Appends leave so many groups to the next scan. Put in order together, they share their cache misses.
+const RIPE: usize = if cfg!(test) { 2 } else { 4 };
+/// The groups that an append puts in order beside a longer backlog: one for its own, and two to gain.
 /// A whole slice would slow the commits that have queued up during a restart.
 const UPKEEP: usize = 3;
 
@@ -28,12 +30,13 @@ pub(super) struct Index {
     /// The last puts and deletes, with their keys' hashes. They wait here until they make a whole
     /// group, since putting a few in order costs nearly as much.
     newest: Vec<(u32, Place)>,
-    /// Those before them, if it began with a whole log. Only gets can use it while there are any.
-    backlog: Option<Box<Backlog>>,
-    /// Of the others, the newest version of each key: by its hash, and in order.
+    /// Of all before them, the newest version of each key, by its hash.
     latest: Latest,
+    /// The last of those. A scan begins by putting them in order.
+    backlog: Option<Box<Backlog>>,
+    /// Of the others, the newest version of each key.
     pub order: Order,
-    /// Each version that is not its key's first, and the one before it, in the log's order.
+    /// Each of those versions that is not its key's first, and the one before it, in the log's order.
     replaced: Vec<(Place, Place)>,
     pub deletes: Deletes,
     pub floors: LogFloors,
@@ -44,7 +47,7 @@ pub(super) struct Index {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Need {
     Key,
-    /// As for a key, and a little of the backlog is put in order.
+    /// As for a key, and the backlog is kept short.
     Upkeep,
     Order,
 }
@@ -52,11 +55,10 @@ pub(super) enum Need {
 impl Index {
     /// The index of all of `log`, with none of it in order.
     pub fn listing(log: &Log) -> Self {
-        let mut index = Self { backlog: Some(Box::default()), ..Self::default() };
+        let mut index = Self::default();
         while index.through < log.last_seq() {
             index.add_ops(log, log.last_seq());
         }
-        index.backlog.take_if(|backlog| backlog.is_empty());
         index.backlog.iter_mut().for_each(|backlog| backlog.shrink_to_fit());
         index
     }
@@ -72,6 +74,11 @@ impl Index {
             + self.floors.memory()
     }
 
+    /// The most that has been needed of it.
+    pub fn need(&self) -> Need {
+        if self.order.memory() > 0 { Need::Order } else { Need::Key }
+    }
+
     /// Whether it can answer reads as of `at`.
     pub fn is_ready(&self, at: Seq, need: Need) -> bool {
         self.through >= at
@@ -82,17 +89,22 @@ impl Index {
     /// Does one slice of the work that [`is_ready`](Self::is_ready) waits for. The log must have
     /// every entry up to `at`.
     pub fn catch_up(&mut self, log: &Log, at: Seq, need: Need) {
-        let steps =
-            if need == Need::Upkeep && self.backlog.is_some() { UPKEEP } else { SLICE / GROUP };
-        for _ in 0..steps {
-            if self.through < at {
-                self.add_ops(log, at);
-            } else if need != Need::Key
-                && let Some(group) = self.backlog.as_mut().and_then(|backlog| backlog.pop())
-            {
-                self.backlog.take_if(|backlog| backlog.is_empty());
-                self.put_in_order(log, &group);
-            }
+        let mut added = 0;
+        while added < SLICE / GROUP && self.through < at {
+            self.add_ops(log, at);
+            added += 1;
+        }
+        let waiting = self.backlog.as_ref().map_or(0, |backlog| backlog.groups());
+        let due = match need {
+            Need::Order => SLICE / GROUP,
+            Need::Upkeep if waiting > RIPE + UPKEEP => added.max(1) + UPKEEP - 1,
+            Need::Upkeep if waiting >= RIPE => waiting,
+            Need::Upkeep | Need::Key => 0,
+        };
+        for _ in 0..due {
+            let Some(group) = self.backlog.as_mut().and_then(|it| it.pop()) else { break };
+            self.backlog.take_if(|backlog| backlog.is_empty());
+            self.put_in_order(log, &group);
         }
         self.gaps.catch_up(log, at);
     }
@@ -120,19 +132,17 @@ impl Index {
         }
         if let Some(&group) = self.newest.first_chunk::<GROUP>() {
             self.newest.clear();
-            match &mut self.backlog {
-                Some(backlog) => backlog.push(&group),
-                None => self.put_in_order(log, &group),
-            }
+            group.iter().for_each(|&(hash, _)| self.latest.prefetch(hash));
+            self.backlog.get_or_insert_default().push(&group);
+            self.latest.add(&group);
         }
     }
 
     fn put_in_order(&mut self, log: &Log, group: &Group) {
         let places = group.map(|(_, place)| place);
+        places.iter().for_each(|&place| log.prefetch_chunk(place));
         places.iter().for_each(|&place| log.prefetch_key(place));
-        group.iter().for_each(|&(hash, _)| self.latest.prefetch(hash));
         self.order.add(log, &places, |new, old| self.replaced.push((new, old)));
-        self.latest.add(group);
     }
 
     /// The last put or delete of `key` as of `at`. `hash` is the key's [`key_hash`].
@@ -140,13 +150,10 @@ impl Index {
         let has_key = |place: &Place| log.key(*place) == key;
         let is_it = |place: &Place| has_key(place) && log.seq(*place) <= at;
         let in_backlog = || self.backlog.as_ref()?.with(hash as u32).find(is_it);
-        self.newest_with(hash).find(is_it).or_else(in_backlog).or_else(|| {
-            let latest = match self.latest.get(hash as u32) {
-                Hint::Absent => return None,
-                Hint::At(place) if has_key(&place) => place,
-                _ => self.order.get(log, key)?,
-            };
-            self.version(log, latest, at)
+        self.newest_with(hash).find(is_it).or_else(|| match self.latest.get(hash as u32) {
+            Hint::Absent => None,
+            Hint::At(place) if is_it(&place) => Some(place),
+            _ => in_backlog().or_else(|| self.version(log, self.order.get(log, key)?, at)),
         })
     }
 
@@ -182,7 +189,6 @@ impl Index {
         count: usize,
         at: Seq,
     ) -> Vec<(&'l [u8], Place)> {
-        assert!(self.backlog.is_none(), "a scan needs the order");
         self.newest.iter().for_each(|&(_, place)| log.prefetch_key(place));
         let mut keys = Vec::with_capacity(count + 1);
         keys.extend(self.order.within(log, span, direction).take(count).map(|it| (&[][..], it)));
@@ -191,8 +197,11 @@ impl Index {
         keys.iter_mut().for_each(|(key, place)| *key = log.key(*place));
         keys.truncate(keys.partition_point(|it| direction.is_short_of(it.0, direction.exit(span))));
 
-        let newest = self.newest.iter().map(|&(_, place)| (log.key(place), place));
-        for new in newest.filter(|&(key, place)| span.contains(key) && log.seq(place) <= at) {
+        // A scan begins with no backlog, but appends may since have moved `newest` there.
+        let backlog = self.backlog.iter().flat_map(|backlog| backlog.places());
+        let unordered = backlog.chain(self.newest.iter().map(|&(_, place)| place));
+        let visible = unordered.take_while(|&place| log.seq(place) <= at);
+        for new in visible.map(|place| (log.key(place), place)).filter(|it| span.contains(it.0)) {
             match keys.binary_search_by(|it| direction.order(it.0, new.0)) {
                 Ok(rank) => keys[rank] = new,
                 Err(rank) => keys.insert(rank, new),

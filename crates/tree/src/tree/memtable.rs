@@ -1,7 +1,8 @@
 //! A shard's unflushed log with its index, charged to the memory budget.
 //!
 //! A read indexes whatever it needs. While any shard of the store is being read, appends keep every
-//! shard's index close to its log's end, so that is little even where no read has been before.
+//! shard's index close to its log's end, so that is little even where no read has been before. They
+//! keep the keys in order only while some shard is being scanned.
 
 use std::sync::Arc;
 
@@ -64,8 +65,8 @@ impl Memtable {
         if self.lag >= turn && forest.is_being_read() {
             // Twice as many as came, so that an index which is far behind gains on its log.
             let slices = (2 * self.lag / SLICE).max(1);
-            self.is_far_behind =
-                !self.catch_up(forest, shard, (self.log.last_seq(), Need::Upkeep), slices);
+            let need = if forest.is_being_scanned() { Need::Upkeep } else { Need::Key };
+            self.is_far_behind = !self.catch_up(forest, shard, (self.log.last_seq(), need), slices);
         }
         self.lag %= turn;
         if !std::mem::replace(&mut self.is_changed, true) {
@@ -152,17 +153,13 @@ impl Memtable {
 /// Indexes the entries after `flushed` on the side, with a `pause` between slices. A busy shard has
 /// many by the end of its flush, and otherwise its next read or commit would have to.
 pub(super) fn prepare_successor(memtable: &RwLock<Memtable>, flushed: Seq, pause: impl Fn()) {
-    let (mut rest, is_indexed) = (Box::<Memtable>::default(), memtable.read().index.is_some());
+    let (mut rest, need) = (Box::<Memtable>::default(), memtable.read().index().map(Index::need));
     // The second round takes what came during the first.
     for _ in 0..2 {
         let more = memtable.read().log.slice(flushed.max(rest.log.last_seq()) + 1..=Seq::MAX);
         rest.log.extend(more);
-        while is_indexed && !rest.is_ready(rest.log.last_seq(), Need::Order) {
-            rest.index.get_or_insert_default().catch_up(
-                &rest.log,
-                rest.log.last_seq(),
-                Need::Order,
-            );
+        while let Some(need) = need.filter(|&need| !rest.is_ready(rest.log.last_seq(), need)) {
+            rest.index.get_or_insert_default().catch_up(&rest.log, rest.log.last_seq(), need);
             pause();
         }
     }
@@ -202,6 +199,9 @@ pub(super) fn ready<'a>(
     drop(guard);
     if access != Access::Once {
         forest.note_read();
+        if need == Need::Order {
+            forest.note_scan();
+        }
     }
     let mut guard = memtable.write();
     for slice in 0..if access.is_quick() { QUICK_SLICES } else { usize::MAX } {

@@ -84,3 +84,39 @@ fn entries_that_are_rolled_back_during_a_flush_stay_away() {
     rig.install(flushed.onto(&rig.tree.tables().0), 1);
     rig.check_all();
 }
+
+#[test]
+fn appends_keep_keys_in_order_only_while_the_store_is_scanned() {
+    let mut rig = Rig::new(1 << 24, 1 << 20);
+    let need = |rig: &Rig| rig.tree.state.read().memtable.read().index().unwrap().need();
+    rig.commit(&put(0..KEYS));
+    read_another_shard(&rig);
+    commit_many(&mut rig);
+    assert!(is_quick(&rig) && need(&rig) == index::Need::Key);
+    rig.forest.note_scan();
+    rig.commit(&put(0..KEYS));
+    assert!(need(&rig) == index::Need::Order);
+    rig.check_all();
+}
+
+#[test]
+fn a_scan_misses_no_key_that_appends_move_to_the_backlog_under_it() {
+    use crate::table::{Direction, Edge, Span};
+    for keys in 30..70 {
+        let mut rig = Rig::new(1 << 24, 1 << 20);
+        rig.commit(&put(0..keys));
+        let (forest, at) = (rig.forest.clone(), rig.last());
+        let view = rig.tree.bulk_view(&forest).unwrap();
+        assert!(view.indexed(at).is_ok());
+        let span = Span { start: Edge::START, end: Edge::End };
+        let (mut cursor, mut seen) = (view.log_cursor(at, &span, Direction::Forward, 1), vec![]);
+        rig.commit(&put(20..KEYS));
+        rig.tree.get(&forest, &key(7), rig.last(), Reach::Disk).unwrap();
+        while let Some(key) = cursor.key() {
+            seen.push(Bytes::copy_from_slice(key));
+            assert!(cursor.record().is_ok_and(|(moment, _)| moment.seq == at));
+            assert!(cursor.advance().is_ok());
+        }
+        assert!(seen.iter().eq(rig.history[at as usize].0.keys()));
+    }
+}
