@@ -124,7 +124,8 @@ impl Request {
         earlier: &mut impl Earlier,
     ) -> Result<Encoded, Stop> {
         let is_keyed = self.check_key(earlier)?;
-        for (at, condition) in self.conditions.iter().enumerate() {
+        let conditions = self.conditions.iter().enumerate();
+        for (at, condition) in conditions.filter(|it| !matches!(it.1.expect, Expect::Tenure(_))) {
             check(
                 at,
                 condition,
