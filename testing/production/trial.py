@@ -120,7 +120,8 @@ def end_group(shell: subprocess.Popen[bytes]) -> None:
 
 
 def print_stages(copies: list[Copy]) -> None:
-    """The mean of each stage in µs: the leader's for a request, and a follower's for a batch."""
+    """The mean of each stage in µs: the leader's for a request, and a follower's for a batch.
+    A request's stages also have the buckets of their median and their p99."""
     for name, copy in [("leader", copies[0]), ("follower", copies[-1])]:
         text, means = copy.scrape(), []
         of = r'^shardroot_(\w+)_stage_seconds_{}\{{.*stage="(\w+)".*\}} (\S+)'
@@ -133,5 +134,13 @@ def print_stages(copies: list[Copy]) -> None:
         for (kind, stage, seconds), (*_, count) in zip(sums, counts, strict=True):
             if int(count):
                 means.append(f"{kind}.{stage}={1e6 * float(seconds) / int(count):.0f}")
+                means[-1] += buckets_of(text, kind, stage, int(count))
         means += [f"batches={it}" for it in batches]
         print(f"  {name}:", *means)
+
+
+def buckets_of(metrics: str, kind: str, stage: str, count: int) -> str:
+    lines = re.findall(rf'^shardroot_{kind}_stage_seconds_bucket.*"{stage}".*', metrics, re.M)
+    buckets = [(float(it.split('le="')[1].split('"')[0]), int(it.split()[-1])) for it in lines]
+    ends = ([end for end, below in buckets if below >= share * count] for share in (0.5, 0.99))
+    return "".join(f"/{1e6 * min(it):.0f}" for it in ends if it)
