@@ -98,6 +98,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [clocks](groups/clocks.md) | Deleting by age when the clock may be wrong |
 | [group-retention](groups/group-retention.md) | Retention, erasure and observers by group |
 | [timers](groups/timers.md) | Deletes that a commit schedules, the partition's clock, and ages in a group |
+| [legal-holds](groups/legal-holds.md) | Preserving what a held group deletes, and what an erasure can prove |
 | [letters](groups/letters.md) | Letters between groups, limited certificates, and appended keys |
 | [kept-letters](groups/kept-letters.md) | A sender keeps a letter until its receiver cannot lose it |
 | [moves](groups/moves.md) | Moving keys between stores with their versions and receipts |

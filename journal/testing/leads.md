@@ -247,5 +247,3 @@ These were found by reading only, and nobody has tried them.
 - Couriers' calls to one store now take turns, in `pool/carrier.rs`. One read that hangs on a bad shard would hold up every other group's letters to that partition. That costs only time.
 
 Nothing was found in kept pages, shared barriers, letters that go together, or the steps of an idempotency key. Timers' deletes, reliefs and the witnesses' notes were not read.
-
-Also by reading, and not tried: a letter that has only a timer does not count as `is_delivery`, so it passes `bar_to_commits` and takes no second note. A timer whose key lies in a damaged shard may hold up its whole group's reads.

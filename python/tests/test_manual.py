@@ -49,6 +49,7 @@ def test_the_start_page_deploys_serves_replaces_and_restores(tmp_path):
         blocks("concepts/groups.md", "sh")[0],
         blocks("building/retention.md", "sh")[0],
         blocks("building/timers.md", "sh")[0],
+        *blocks("building/holds.md", "sh"),
         f"shardroot apply --addr ANY <<'END'\n{blocks('reference/cli.md', 'json')[0]}END\n",
         f"python3 <<'END'\n{blocks('building/python.md', 'python')[0]}END\n",
     ]
@@ -69,6 +70,9 @@ def test_the_start_page_deploys_serves_replaces_and_restores(tmp_path):
     assert sum(line.endswith(" b'hi'") for line in lines[end:]) == 3
     assert sum('"see you"' in line for line in lines[end:]) == 1
     assert not any("the code is" in line for line in lines[end:])
+    assert sum('"sell at noon"' in line and '"ended"' in line for line in lines[end:]) == 1
+    assert sum('"case-114"' in line for line in lines[end:]) == 3
+    assert sum('"held_by"' in line for line in lines[end:]) == 1
 
 
 def test_the_common_patterns_run_as_they_are_written(processes, tmp_path, capsys):

@@ -8,7 +8,7 @@ use shardroot_wire::pb::{self, RangeState};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, Commit, CommitError, Error, Group, Position, Positions, Receipt, Result, ShardId,
+    Cause, Client, Commit, CommitError, Error, Group, Position, Positions, Receipt, Result, ShardId,
 };
 
 const UNDER_WAY: &str = "letters from or to this group may still be on their way";
@@ -41,6 +41,7 @@ impl Client {
         let erasure = self.begin_erasure(group).await?;
         let receipt = self.commit(Commit::erasing(group.clone())).await.map_err(|it| match it {
             CommitError::Invalid(why) => Error::Invalid(why),
+            CommitError::Refused(Cause::Held, _) => Error::Invalid(it.to_string()),
             error => Error::Unavailable(error.to_string()),
         })?;
         erasure.finish().await.map(|_| receipt)

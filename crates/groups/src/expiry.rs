@@ -1,7 +1,7 @@
 //! Finds what is due under the [rules](crate::rules), in the copies that one store serves.
 //!
 //! Each commit carries out one rule in one copy. It depends on the copy's parts and on the rule, so none
-//! follows a seal, or the rule's removal.
+//! follows a seal, a legal hold, or the rule's removal.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -155,7 +155,8 @@ impl Work {
 
     /// Its commits, which do not depend on its parts yet.
     fn find(&mut self, slice: &mut Slice, may_thaw: bool) -> Result<Vec<Commit>> {
-        let (Slice { store, pool, pages, seeks, .. }, copy) = (&mut *slice, self.copy);
+        let (Slice { store, survey, pool, pages, seeks }, copy) = (&mut *slice, self.copy);
+        let by_group = may_thaw || survey.legal.at(copy, &Positions::all()).next().is_some();
         self.search(store, seeks)?;
         let rules = pool.iter().flat_map(|it| &it.value.rules);
         let rules = rules.map(|(pattern, &after)| Retention { pattern: pattern.clone(), after });
@@ -177,7 +178,7 @@ impl Work {
             *pages = granted.min(*pages);
             Ok((!ops.is_empty()).then(|| Commit { ops, ..Commit::new() }))
         };
-        for sweep in self.own.values_mut() {
+        for sweep in self.own.values_mut().filter(|it| !survey.legal.cover(&it.rule().pattern)) {
             if let Some(commit) = advance(sweep, pages)? {
                 let Retention { pattern, after } = sweep.rule();
                 let (group, rest) = pattern.split_at(keys::group_len(pattern));
@@ -186,21 +187,24 @@ impl Work {
             }
         }
         let of_the_pool = |commit: Commit| commit.unchanged(rules::POOL, pool.as_ref());
-        for sweep in self.shared.values_mut().filter(|_| !may_thaw) {
+        for sweep in self.shared.values_mut().filter(|_| !by_group) {
             // This tells feeds whom it is about.
             let key = format!("x/{:x}", copy.number);
             let tell =
                 |it: Commit| it.record(key.clone(), &self.positions).delete(DEEDS_SHARD, key);
             commits.extend(advance(sweep, pages)?.map(tell).map(of_the_pool));
         }
-        // A pattern for all groups would reach the sealed ones, whose feeds would never hear of it.
-        while may_thaw && !self.shared.is_empty() && *pages > 0 {
+        // A pattern for all groups would reach held ones, and sealed ones, whose feeds would never hear
+        // of it.
+        self.walk.1.retain(|it| !survey.legal.cover(&it.rule().pattern));
+        while by_group && !self.shared.is_empty() && *pages > 0 {
             if let Some(mut sweep) = self.walk.1.pop() {
                 let commit = advance(&mut sweep, pages)?;
                 self.walk.1.extend((commit.is_none() && *pages == 0).then_some(sweep));
                 commits.extend(commit.map(of_the_pool));
             } else if let Some(group) = self.next_in(store, copy.all_shards(), &self.walk.0)? {
-                let rules = rules.clone().filter(|_| self.serves(&group));
+                let rules =
+                    rules.clone().filter(|_| self.serves(&group) && !survey.legal.cover(&group));
                 self.walk = (past(&group), rules.map(|it| sweep(copy, &group, it)).collect());
             } else {
                 self.walk.0.clear();
@@ -217,7 +221,7 @@ impl Work {
         let (Slice { store, survey, pool, pages, .. }, copy) = (slice, self.copy);
         let (mut commits, clock) =
             (Vec::new(), || survey.skew(copy).to_copy(store.clock().unwrap_or(0)));
-        for (group, passes) in &mut self.loaded {
+        for (group, passes) in self.loaded.iter_mut().filter(|it| !survey.legal.cover(it.0)) {
             let own = self.own.range(group.clone()..past(group)).map(|(pattern, sweep)| {
                 (pattern.slice(group.len() + EACH_LANE.len()..), sweep.rule().after, true)
             });

@@ -155,12 +155,16 @@ impl Ask {
         matches!(self, Self::Commit { .. } | Self::Commits(_))
     }
 
-    /// Whether it changes callers' keys in a range that is served, as a letter's delivery does.
+    /// Whether it changes or times callers' keys in a served range, as a letter's delivery does.
     pub fn is_delivery(&self) -> bool {
-        self.commits().into_iter().any(|(conditions, ops)| {
-            rests_on_deed(conditions)
-                && ops.iter().filter_map(keys::of_op).any(|(_, key)| keys::lane_of(key).is_some())
-        })
+        // A timer is among its group's own keys.
+        let is_callers = |op: &Op| {
+            matches!(op, Op::PutWith { .. })
+                || keys::of_op(op).is_some_and(|(_, key)| keys::lane_of(key).is_some())
+        };
+        self.commits()
+            .into_iter()
+            .any(|(conditions, ops)| rests_on_deed(conditions) && ops.iter().any(is_callers))
     }
 
     /// Whether it rests on a deed, sizes up a move's source, or changes a part and is no reconcile's verdict.

@@ -9,11 +9,13 @@ use shardroot_store::observer::{Cursor, Feed, Observer, ObserverOptions};
 use shardroot_store::{
     Cause, Commit, CommitError, Condition, DEEDS_SHARD, Error, Op, Read, Seq, ShardId, Store,
 };
+use shardroot_types::preserved;
 
 use crate::catalogue::{Catalogue, Sieve};
 use crate::digest::digest;
 use crate::fleet::{Ask, Carry, NumberPage, Reply, Room};
 use crate::keys::{self, Copy};
+use crate::legal::HeldGroup;
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
 use crate::{Ages, Fault, Letters, Outbox, Positions, Result, level4, numbers, records};
@@ -120,7 +122,9 @@ impl Host {
         });
         async {
             outcome?.await.map(|receipt| Reply::Commit(receipt.seq)).map_err(|error| match error {
-                CommitError::Conflict(why) => Fault::Changed(why),
+                CommitError::Conflict(why) | CommitError::Refused(Cause::Held, why) => {
+                    Fault::Changed(why)
+                }
                 CommitError::Invalid(_) | CommitError::Refused(Cause::DiskFull, _) => {
                     Fault::Refused(error.to_string())
                 }
@@ -188,6 +192,30 @@ impl Host {
             .filter(|it| it.positions.overlaps(positions))
             .map(|it| format!("move: it has a copy of {} that does not serve", it.positions))
             .collect())
+    }
+
+    /// The size of what a `held` group has preserved in `copy`.
+    pub fn preserved_bytes(
+        store: &Store,
+        copy: Copy,
+        held: &HeldGroup,
+    ) -> shardroot_store::Result<u64> {
+        let (shard, shelf) = held.shelf(copy);
+        Ok(store.get(shard, shelf)?.map_or(0, |it| preserved::bytes_in(&it.value)))
+    }
+
+    /// The same for all groups that are served in `survey`.
+    pub fn all_preserved_bytes(store: &Store, survey: &Survey) -> shardroot_store::Result<u64> {
+        let held = survey
+            .deeds()
+            .flat_map(|it| survey.legal.of(&it.value).map(|held| (it.value.copy, held)));
+        held.map(|(copy, held)| Self::preserved_bytes(store, copy, held)).sum()
+    }
+
+    /// Says so if held groups keep deleted values in `store`.
+    pub fn legal_holder(store: &Store) -> shardroot_store::Result<Option<String>> {
+        let bytes = Self::all_preserved_bytes(store, &Self::survey(store)?)?;
+        Ok((bytes > 0).then(|| format!("legal_hold: held groups have preserved {bytes} bytes")))
     }
 
     /// Closes the feeds. A mover that is still there opens its own again.

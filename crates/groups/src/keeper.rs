@@ -243,6 +243,7 @@ impl<F: Fleet> Pool<F> {
             Positions::from_iter(positions.intervals().take(DROP_OPS / copy.shards as usize));
         let (mut commit, mut carry) =
             (Commit::new().erase(part, &first).record(DEPARTED, &()), Carry::Nothing);
+        commit.ops.extend(survey.legal.at(*copy, &first).flat_map(|it| it.forget(*copy)));
         if first == *positions
             && others.iter().all(|other| other.value.copy != *copy || other == part)
         {

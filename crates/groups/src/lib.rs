@@ -28,6 +28,7 @@ pub mod fleet;
 mod host;
 mod keeper;
 pub mod keys;
+pub mod legal;
 pub mod level4;
 pub mod listing;
 pub mod loads;

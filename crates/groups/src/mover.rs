@@ -18,6 +18,7 @@ use crate::chase::{BEARABLE, Chase, MOST_GROWTH};
 use crate::edits::Edits;
 use crate::fleet::{Ask, Carry, Digest, Reply, reply};
 use crate::keys::{self, Copy};
+use crate::legal::LegalHolds;
 use crate::records::{
     Move, Pace, Part, Pass, Place, Progress, Saved, Stage, State, Survey, Taken, ages_key,
 };
@@ -214,9 +215,9 @@ impl<F: Fleet> Mover<'_, F> {
         self.pages().await?;
         // Letters are let go of until the seal. The first call spares callers most of the second.
         self.pool.pass_gone(self.booked.source, self.target.site).await?;
-        let (seal, sealed_at) = self.seal().await?;
+        let (seal, holds, sealed_at) = self.seal().await?;
         self.pool.pass_gone(self.booked.source, self.target.site).await?;
-        self.take(&seal, sealed_at).await
+        self.take((&seal, &holds), sealed_at).await
     }
 
     /// Refuses a target that would take no caller's commit.
@@ -360,15 +361,15 @@ impl<F: Fleet> Mover<'_, F> {
         Err(Fault::Refused("the copy differs from its source".into()))
     }
 
-    /// Follows the source until little is left, and then has it stop serving. It also gives the time
-    /// of that, unless an earlier mover did it.
-    async fn seal(&mut self) -> Result<(Saved<Part>, Option<Duration>)> {
+    /// Follows the source until little is left, and then has it stop serving. It also gives the
+    /// source's holds, and the time of that, unless an earlier mover did it.
+    async fn seal(&mut self) -> Result<(Saved<Part>, LegalHolds, Option<Duration>)> {
         let (mut light_rounds, mut last) = (0, (u64::MAX, Duration::MAX));
         loop {
             self.chase.begin_round(self.pool.0.now());
             let (pages, source) = (self.pages, self.source().await?);
             if let Some(seal) = self.seal_in(&source) {
-                return Ok((seal.clone(), None));
+                return Ok((seal.clone(), source.legal.clone(), None));
             }
             self.follow_to(source.seq).await?;
             let carry = self.hand_over().await?;
@@ -393,7 +394,7 @@ impl<F: Fleet> Mover<'_, F> {
             let value = Part { positions, state, ..deed.value.clone() };
             let commit = Commit::new().replace(deed, [rest, value.clone()]);
             let version = self.pool.step(&source, commit, Carry::Nothing).await?;
-            return Ok((Saved { value, version }, Some(now)));
+            return Ok((Saved { value, version }, source.legal, Some(now)));
         }
     }
 
@@ -409,7 +410,11 @@ impl<F: Fleet> Mover<'_, F> {
     }
 
     /// Applies the rest of the feed, and saves the deed and the outcome with it.
-    async fn take(&mut self, seal: &Saved<Part>, sealed_at: Option<Duration>) -> Result<()> {
+    async fn take(
+        &mut self,
+        (seal, holds): (&Saved<Part>, &LegalHolds),
+        sealed_at: Option<Duration>,
+    ) -> Result<()> {
         self.chase.begin_last_round(self.pool.0.now());
         self.follow_to(seal.version).await?;
         let carry = self.hand_over().await?;
@@ -428,6 +433,7 @@ impl<F: Fleet> Mover<'_, F> {
         let commit = commit.delete(DEEDS_SHARD, Stage::numbers_key(self.booked.id));
         let mut commit = commit.record(ages_key(self.to()), &ages);
         commit.ops.extend(clock.map(|time| timers::resume(self.to(), time)));
+        commit.ops.extend(holds.of(&seal.value).flat_map(|it| it.carry(self.to())));
         let tenure = self.pool.step(self.target, commit, carry).await?;
 
         let report = Some((tenure, sealed_at.map(|at| self.pool.0.now() - at)));

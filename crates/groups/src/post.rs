@@ -323,7 +323,7 @@ pub(crate) fn post(
         return Err("a letter changes only keys of the lanes that it names".into());
     }
     let longest = Copy { number: u32::MAX, first_shard: 0, shards: 1 };
-    let seat = Seat { deed: Bytes::new(), tenure: 1, copy: longest, revived };
+    let seat = Seat { deed: Bytes::new(), tenure: 1, copy: longest, revived, held: [].into() };
     Translator::default().commit((&to, Position(0)), Some(&seat), &mut trial)?;
     let scope = trial.id.take().and_then(|id| id.scope).expect("it was just given one");
     trial.validate(1).map_err(|error| error.to_string())?;

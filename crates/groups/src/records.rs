@@ -8,6 +8,7 @@
 //! | `s/copies` | The highest number that it has given to a copy |
 //! | `s/founders` | The stores among which the pool's positions were first shared |
 //! | `s/clock/COPY` | The [`Skew`] of a copy that came with a clock |
+//! | `s/legal/COPY/GROUP/NAME` | A [legal hold](crate::legal) |
 //! | `s/retirement` | Its [`Retirement`] |
 //! | `s/lone` | Nothing. It has taken a range that a lone node of 0.5.0 may have had |
 //! | `pool/revived` | The highest `seq` that any revival in the pool has skipped to |
@@ -31,6 +32,7 @@ use shardroot_types::timers::Skew;
 use shardroot_types::{Answer, DEEDS_SHARD, Error, Item, Origin, Page, Reads, Result, Scan, Seq};
 
 use crate::keys::Copy;
+use crate::legal::LegalHolds;
 use crate::{Fault, Positions, Seat};
 
 /// The first byte of every record.
@@ -229,6 +231,8 @@ pub struct Survey {
     pub skews: BTreeMap<u32, Skew>,
     /// Whether it has taken a range that a lone node of 0.5.0 may have had, and lost commits of unnoticed.
     pub took_from_lone: bool,
+    /// Those of all its copies.
+    pub legal: LegalHolds,
 }
 
 impl Default for Pace {
@@ -271,16 +275,6 @@ impl Saved<Part> {
             State::Sealed(Move { tenure, .. }) | State::Left(tenure) => Some(*tenure),
         }
     }
-
-    /// What requests for it need, if it is a deed.
-    pub fn seat(&self) -> Seat {
-        Seat {
-            deed: self.value.key(),
-            tenure: self.version,
-            copy: self.value.copy,
-            revived: self.value.revived,
-        }
-    }
 }
 
 impl Survey {
@@ -308,7 +302,14 @@ impl Survey {
             retirement: find(entries, RETIREMENT)?,
             skews: entries.iter().filter_map(skew_in).collect::<Result<_>>()?,
             took_from_lone: find::<()>(entries, LONE)?.is_some(),
+            legal: LegalHolds::among(entries)?,
         })
+    }
+
+    /// What requests for one of its deeds need.
+    pub fn seat(&self, Saved { value: deed, version }: &Saved<Part>) -> Seat {
+        let held = self.legal.of(deed).map(|it| it.name.clone()).collect();
+        Seat { deed: deed.key(), tenure: *version, copy: deed.copy, revived: deed.revived, held }
     }
 
     /// How far the clock of `copy` is ahead of the partition's.
@@ -423,6 +424,6 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     record.ok_or_else(unreadable)
 }
 
-fn unreadable() -> Error {
+pub(crate) fn unreadable() -> Error {
     Error::Invalid("a record of the pool cannot be read by this release: use a newer one".into())
 }

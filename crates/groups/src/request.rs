@@ -28,6 +28,8 @@ pub struct Seat {
     pub copy: Copy,
     /// See [`Part::revived`](crate::records::Part::revived).
     pub revived: Seq,
+    /// The names of its groups that are under a [legal hold](crate::legal).
+    pub held: BTreeSet<Bytes>,
 }
 
 /// Keeps its buffers from one request to the next.
@@ -71,6 +73,7 @@ impl Translator {
                 Expect::Version(version) => (3, *version, &[][..]),
                 Expect::Value(value) => (4, 0, &value[..]),
                 Expect::Tenure(_) => return Err("a group's tenure goes beside its name".into()),
+                Expect::Preserving => return Err("only a node says that a group is held".into()),
                 Expect::Once(_) => return Err("an idempotency key is the last condition".into()),
             };
             digest.add(tag, self.lane(*shard)?, number, key, value);
@@ -168,6 +171,11 @@ impl Translator {
             id.may_have_posted = is_revived && !receivers.is_empty();
             let group = self.lane(0)?.hash.to_le_bytes();
             id.scope = Some(Scope { copy, digest: digest.0.to_le_bytes(), group });
+        }
+        if seat.is_some_and(|it| it.held.contains(&group.name)) {
+            let lane = &self.prefixes[self.lane(0)?.prefix.clone()];
+            *commit =
+                std::mem::take(commit).preserving(copy.first_shard, &lane[..keys::group_len(lane)]);
         }
         let (key, tenure) = match seat {
             Some(seat) => (seat.deed.clone(), seat.tenure),
@@ -375,6 +383,7 @@ mod tests {
             deed: "d".into(),
             tenure: 7,
             revived: 0,
+            held: BTreeSet::new(),
             copy: Copy { number, first_shard: 1, shards },
         }
     }

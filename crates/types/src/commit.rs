@@ -200,6 +200,9 @@ pub enum Expect {
     /// one's [record](crate::once), which must be absent, and these bytes are the commit's digest.
     /// This is checked before the caller's conditions.
     Once(Bytes),
+    /// It is where a group under a legal hold [keeps](crate::preserved) the values that the commit
+    /// ends. Only a node adds this. It refuses range deletes and expiries as [`Held`](crate::Cause::Held).
+    Preserving,
 }
 
 /// Says that a commit is saved.

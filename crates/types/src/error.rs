@@ -176,6 +176,8 @@ pub enum Cause {
     Closed,
     /// No node answered in time.
     Unreachable,
+    /// Its group is under a legal hold, and it would end values that cannot be preserved.
+    Held,
 }
 
 impl Cause {
@@ -203,6 +205,7 @@ impl fmt::Display for Cause {
             Cause::Moved => "moved",
             Cause::Closed => "closed",
             Cause::Unreachable => "unreachable",
+            Cause::Held => "held",
         })
     }
 }

@@ -14,6 +14,7 @@ pub mod numbers;
 pub mod once;
 mod pieces;
 pub mod prefetch;
+pub mod preserved;
 mod proof;
 mod read;
 pub mod retention;

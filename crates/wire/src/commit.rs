@@ -224,6 +224,8 @@ impl From<Condition> for pb::Condition {
             Expect::Tenure(seq) => condition::Expect::Tenure(seq),
             Expect::Once(fate) => condition::Expect::Once(fate),
             Expect::Value(value) => condition::Expect::Value(value),
+            // No caller may send it, and a node refuses a condition that expects nothing.
+            Expect::Preserving => return Self { shard, key, expect: None },
         };
         Self { shard, key, expect: Some(expect) }
     }
@@ -315,7 +317,7 @@ macro_rules! same_causes {
 
 same_causes! {
     Unreachable, Overloaded, DiskFull, DiskError, Damaged, Superseded, Forgotten, Fenced, NotLeader,
-    Closed, Moved
+    Closed, Moved, Held
 }
 
 /// Whether `error` leaves its commit for another attempt to decide. Such an answer ends a stream,

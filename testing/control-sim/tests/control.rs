@@ -37,3 +37,8 @@ fn a_group_is_erased() {
 fn a_pool_is_upgraded_if_the_last_release_is_at_hand() {
     storms("--seeds=6..7 --kind=pool --copies=3,1 --only=upgrade");
 }
+
+#[test]
+fn a_held_group_loses_no_value() {
+    storms("--seeds=7..8 --kind=pool --copies=1,1 --only=legal-hold");
+}

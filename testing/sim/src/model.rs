@@ -126,6 +126,7 @@ impl Model {
 
     fn holds(&self, condition: &Condition) -> bool {
         match (self.get(condition.shard, &condition.key), &condition.expect) {
+            (_, Expect::Preserving) => unreachable!("only a node adds it"),
             (None, expect) => *expect == Expect::Absent,
             (Some(_), Expect::Absent | Expect::Once(_)) => false,
             (Some(_), Expect::Present) => true,

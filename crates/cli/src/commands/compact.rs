@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::future::try_join_all;
 use serde::Serialize;
@@ -85,7 +85,16 @@ async fn group(
     purges: Option<Duration>,
     out: Output,
 ) -> Result<()> {
-    client.group(group.clone()).locate().await?;
+    let reader = client.group(group.clone());
+    let partition = reader.locate().await?.partition;
+    let holds = if purges.is_some() { reader.legal_holds().await? } else { Vec::new() };
+    if !holds.is_empty() {
+        let held_by = Vec::from_iter(holds.iter().map(|it| format!("legal_hold: {}", it.name)));
+        let line = serde_json::json!({ "held_by": held_by });
+        out.in_partition(Some(partition))
+            .line_as(&line, || format!("the group:{}", list(&held_by)))?;
+        bail!("{STILL_HELD}. No history was ended");
+    }
     client.await_letters(group).await?;
     let spinner = progress::spinner("waiting until its letters are backed up");
     let mut positions = client.release_letters(group, false).await?;
@@ -171,6 +180,7 @@ fn of_store(store: &Store, shard: Option<ShardId>, purges: bool) -> Result<Line>
     );
     let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } = compact(store, shard)?;
     held_by.extend(copies);
+    held_by.extend(Host::legal_holder(store)?.filter(|_| purges));
     if Host::keeps_letters(store)? {
         held_by.push("letters: it keeps some for their receivers: purge it with --addr".into());
     }

@@ -60,6 +60,10 @@ pub struct Args {
     // when the cluster goes on and delivers them: journal/groups/kept-letters.md.
     #[arg(long, conflicts_with_all = ["shard", "cursor"])]
     without_letters: bool,
+    /// Give the values that --group has ended under its legal holds, in that order. It needs the admin role
+    #[arg(long, requires_all = ["group", "addr"])]
+    #[arg(conflicts_with_all = ["dir", "from", "ages", "no_ages", "allow_stale", "without_letters"])]
+    preserved: bool,
     /// Read --group from the backups that its cluster keeps here. Its shards pass through TMPDIR
     #[arg(long, value_name = "PLACE", group = "target", requires = "group")]
     #[arg(conflicts_with_all = ["shard", "cursor", "partition", "dir", "addr"])]
@@ -167,6 +171,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 fn print(args: Args, out: Output) -> Result<()> {
     let mut group = args.tenant.group();
     group.iter_mut().for_each(|group| group.lanes.extend(args.tenant.lane()));
+    if let Some(group) = group.take_if(|_| args.preserved) {
+        return super::legal_hold::dump(
+            &args.target.remote,
+            group,
+            &args.selection().prefixes,
+            out,
+        );
+    }
     let (has_groups, prefixes) = (group.is_some() || args.groups, args.selection().prefixes);
     let (ages, without_letters) =
         ((args.ages || args.no_ages).then_some(args.ages), args.without_letters);

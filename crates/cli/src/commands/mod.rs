@@ -12,6 +12,7 @@ mod dump;
 mod erase;
 mod gateway;
 mod get;
+mod legal_hold;
 mod load;
 mod observe;
 mod prove;
@@ -71,6 +72,9 @@ pub enum Command {
     /// Have the store delete keys of a kind once they are old
     #[command(subcommand)]
     Retention(retention::Command),
+    /// Keep all that a group's users delete or edit, for as long as a legal case needs it
+    #[command(subcommand)]
+    LegalHold(legal_hold::Command),
     /// Delete all of a group's keys in one commit, and compact its shards
     Erase(erase::Args),
     /// Remove deleted values from disk now, and name whatever still holds them
@@ -122,6 +126,7 @@ impl Command {
             Self::Locate(args) => ranges::locate(args, out),
             Self::Ranges(args) => ranges::ranges(args, out),
             Self::Retention(command) => retention::run(command, out),
+            Self::LegalHold(command) => legal_hold::run(command, out),
             Self::Erase(args) => erase::run(args, out),
             Self::Compact(args) => compact::run(args, out),
             Self::Status(args) => status::run(args, out),

@@ -46,8 +46,9 @@ pub fn status_of(failure: &Failure) -> StatusCode {
     match failure.error {
         "invalid" => StatusCode::BAD_REQUEST,
         "conflict" => StatusCode::CONFLICT,
+        // A message's first word is its cause. No retry passes a hold.
+        _ if failure.message.starts_with("held") => StatusCode::LOCKED,
         "unknown" => StatusCode::GATEWAY_TIMEOUT,
-        // A message's first word is its cause.
         _ if failure.message.starts_with("overloaded") => StatusCode::TOO_MANY_REQUESTS,
         _ => StatusCode::SERVICE_UNAVAILABLE,
     }

@@ -41,6 +41,33 @@ fn plant(call: impl Fn(&[&str]) -> Call) {
 }
 
 #[test]
+fn an_erased_group_leaves_every_copy_with_no_purge_and_another_groups_feed_misses_nothing() {
+    let dir = tempdir().unwrap();
+    let cluster = Cluster::start(&dir, 2, 3, &["--groups", "--shards=16", "--history=10s"]);
+    let last = |words: &str| cluster.call(words.split(' ')).run().success().last();
+    let feed = cluster.call(["watch", "--group=other", "--timeout=90s"]).spawn();
+    feed.line();
+    // A value that was preserved, one that has moved, and one that came since.
+    last(&format!("put --group=eve held {SECRET}"));
+    last("legal-hold set --group=eve --name=case --no-wait");
+    last("delete --group=eve held");
+    last(&format!("put --group=eve moved {SECRET}"));
+    let away = 1 - last("locate --group=eve")["partition"].as_u64().unwrap();
+    last(&format!("cluster move --group=eve --to={away} --linger=1s"));
+    last(&format!("put --group=eve new {SECRET}"));
+    last("legal-hold remove --group=eve --name=case");
+    assert!(!holders(dir.path()).is_empty());
+
+    last("erase --group=eve");
+    eventually("no file has a value", || {
+        let seq = last("put --group=other k v")["seq"].clone();
+        let next = std::iter::repeat_with(|| feed.line()).find(|it| it.get("ops").is_some());
+        assert_eq!(next.unwrap()["seq"], seq);
+        holders(dir.path()).is_empty().then_some(())
+    });
+}
+
+#[test]
 fn a_purge_reaches_every_copy_or_names_the_one_that_is_down() {
     for carry_limit in ["--carry-limit=0", "--carry-limit=1MiB"] {
         let dir = tempdir().unwrap();

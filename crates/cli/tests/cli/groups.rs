@@ -1,6 +1,7 @@
 //! A pool of partitions that hold groups.
 
 mod copying;
+mod legal;
 mod letters;
 mod limits;
 mod refusals;

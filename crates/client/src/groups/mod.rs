@@ -3,6 +3,7 @@
 mod dump;
 mod feed;
 mod keyed;
+mod legal;
 mod listing;
 mod mirror;
 mod restraint;

@@ -91,7 +91,7 @@ impl<F: Fleet> Courier<F> {
                     && let Some(deed) =
                         survey.deeds().find(|it| it.value.positions.contains(position))
                 {
-                    return Ok((survey.site, deed.seat()));
+                    return Ok((survey.site, survey.seat(deed)));
                 }
                 let next = hint.filter(|it| !asked.contains(it)).or_else(|| {
                     let everyone = || book.may_ask(None, now).then(|| self.pool.0.partitions());

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardroot_store::timers::{self, PLACE_DIGITS, QUEUE};
-use shardroot_store::{Bytes, Commit, Error, Expect, Item, Result, Scan, Seq, Store};
+use shardroot_store::{
+    Bytes, Commit, Error, Expect, Item, Result, Scan, Seq, ShardId, Store, limits,
+};
 
 use super::agenda::{Agenda, Queue};
 use super::{bound, target};
@@ -18,6 +20,8 @@ use crate::records::{Part, Saved, Survey};
 /// The most timers that one commit ends: in a queue's first turn, and while it is behind. So a flood in
 /// many groups holds up another's for little, and other groups' commits never wait for long.
 const TURNS: [usize; 2] = [32, 256];
+/// The most bytes of values that one commit ends in a held group. That leaves room for their keys.
+const PRESERVED_BYTES: usize = 3 * limits::VALUE_BYTES;
 /// How many are read first. Most looks find one that is due, and the next.
 const GLANCE: usize = 4;
 /// A slice takes no further queue once it has so many timers, and each look counts for some.
@@ -229,20 +233,26 @@ impl Timekeeper {
         };
         let (copy, from) = (deed.value.copy, self.agenda.known.read().queues[&queue].due);
         let all = Scan::prefix(copy.first_shard, queue.clone()).resume(bound(&queue, from));
-        let (due, rest) = match read_due(store, survey, (copy, all), most) {
-            Ok(found) => found,
-            Err(error) => {
-                self.put_behind(queue);
-                return Some(Err(error));
-            }
-        };
+        let (is_held, found) =
+            (survey.legal.cover(&queue), read_due(store, survey, (copy, all), most));
+        let (due, rest) =
+            match found.and_then(|it| if is_held { bearable(store, copy, it) } else { Ok(it) }) {
+                Ok(found) => found,
+                Err(error) => {
+                    self.put_behind(queue);
+                    return Some(Err(error));
+                }
+            };
         if due.is_empty() {
             self.place(survey, queue, rest);
             return None;
         }
         *spent += due.len();
         self.expiring = self.expiring.into_iter().chain([on_partition(survey, &queue, from)]).min();
-        let commit = Commit::new().under(deed.value.key(), deed.version);
+        let mut commit = Commit::new().under(deed.value.key(), deed.version);
+        if is_held {
+            commit = commit.preserving(copy.first_shard, &queue[..keys::group_len(&queue)]);
+        }
         let commit = due.into_iter().fold(commit, |commit, timer| end(commit, copy, timer));
         Some(Ok(Expiry { commit, queue, rest }))
     }
@@ -305,12 +315,39 @@ fn read_due(
     }
 }
 
+/// As many of the `due` timers of a held group as one commit can preserve the values of.
+fn bearable(
+    store: &Store,
+    copy: Copy,
+    (mut due, rest): (Vec<Item>, Option<Queue>),
+) -> Result<(Vec<Item>, Option<Queue>)> {
+    let mut bytes = 0;
+    for (at, timer) in due.iter().enumerate() {
+        let (shard, key) = place_of(copy, timer);
+        bytes += store.get(shard, key)?.map_or(0, |it| it.value.len());
+        if bytes > PRESERVED_BYTES {
+            let whole = due[..at].partition_point(|it| setting(it) != setting(timer));
+            let kept = if whole > 0 { whole } else { at };
+            let rest = Queue { due: deadline_of(&due[kept])?, is_behind: true };
+            due.truncate(kept);
+            return Ok((due, Some(rest)));
+        }
+    }
+    Ok((due, rest))
+}
+
+/// The shard and the key that `timer` deletes.
+fn place_of(copy: Copy, timer: &Item) -> (ShardId, Bytes) {
+    let key = target(timer);
+    let stem = keys::split(&key).map_or(&[][..], |(_, stored)| stored.stem);
+    (copy.shard_of(keys::hash(stem)), key)
+}
+
 /// Adds what deletes `timer` and its key. An erasure, or another leader, may have ended it first.
 fn end(commit: Commit, copy: Copy, timer: Item) -> Commit {
-    let key = target(&timer);
-    let stem = keys::split(&key).map_or(&[][..], |(_, stored)| stored.stem);
+    let (shard, key) = place_of(copy, &timer);
     let commit = commit.when(copy.first_shard, timer.key.clone(), Expect::Present);
-    commit.delete(copy.shard_of(keys::hash(stem)), key).delete(copy.first_shard, timer.key)
+    commit.delete(shard, key).delete(copy.first_shard, timer.key)
 }
 
 fn deadline_of(timer: &Item) -> Result<u64> {

@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     pub cold_reads: Counter,
     pub relayed_reads: Counter,
     pub feeds_behind: Gauge,
+    pub preserved_bytes: Gauge,
     pub feed_commits_read: Counter,
     pub expiry_lateness: Gauge<f64, std::sync::atomic::AtomicU64>,
     pub backups: backups::Report,
@@ -61,6 +62,7 @@ impl Metrics {
             cold_reads: Counter::default(),
             relayed_reads: Counter::default(),
             feeds_behind: Gauge::default(),
+            preserved_bytes: Gauge::default(),
             feed_commits_read: Counter::default(),
             expiry_lateness: Gauge::default(),
             backups: backups::Report::default(),
@@ -91,6 +93,8 @@ impl Metrics {
         self.read_stages.register(registry);
         registry.register("connections", "Open connections", self.connections.clone());
         registry.register("feeds_behind", "Feeds that are catching up", self.feeds_behind.clone());
+        let preserved = self.preserved_bytes.clone();
+        registry.register("preserved_bytes", "What legal holds keep, on a leader", preserved);
         let late = self.expiry_lateness.clone();
         registry.register("expiry_late_seconds", "Since the oldest timer fell due", late);
         for (name, help, counter) in [

@@ -23,7 +23,8 @@ const NAMED_LANES: usize = 8;
 /// An operator's calls that change nothing.
 const LOOKS: [&str; 6] = ["CheckPurge", "Describe", "Letters", "Oversee", "Relay", "Top"];
 /// Those whose handlers log their arguments. Any other is logged by its name.
-const LOGS_ITSELF: [&str; 14] = [
+const LOGS_ITSELF: [&str; 17] = [
+    "ChangeHold",
     "ChangeSpares",
     "Claim",
     "Compact",
@@ -31,8 +32,10 @@ const LOGS_ITSELF: [&str; 14] = [
     "Drain",
     "Found",
     "Grow",
+    "Holds",
     "Move",
     "OrderCompaction",
+    "Preserved",
     "Reconcile",
     "Replace",
     "Restore",
@@ -196,6 +199,25 @@ impl Who {
         let (pattern, link) =
             (String::from_utf8_lossy(pattern), if within.is_empty() { "" } else { " in " });
         self.asks(&format!("retention: expire {pattern} {after}{link}{within}"));
+    }
+
+    /// Logs that a legal hold is to be set or removed.
+    pub fn changes_hold(&self, group: &[u8], name: &str, removes: bool) {
+        let verb = if removes { "remove" } else { "set" };
+        self.asks(&format!(
+            "{verb} legal hold {} of group {}",
+            quote(name.as_bytes()),
+            quote(group)
+        ));
+    }
+
+    /// Logs a look at the legal holds of a group, or of all. A command that waits repeats it.
+    pub fn lists_holds(&self, group: Option<&[u8]>) {
+        let whose = group.map_or("all groups".into(), |it| format!("group {}", quote(it)));
+        let request = format!("list legal holds of {whose}");
+        if let Some(times) = self.count(&request) {
+            self.asks(&format!("{request}, time {times}"));
+        }
     }
 
     /// Logs the call at `path` if only an operator may make it, unless it only looks or logs itself.

@@ -140,7 +140,7 @@ impl View {
         let (mut positions, mut seats) = (RangeMap::new(), Vec::new());
         for deed in survey.deeds() {
             positions.extend(deed.value.positions.intervals().map(|it| (it, seats.len())));
-            let seat = deed.seat();
+            let seat = survey.seat(deed);
             let checked = Deed::new(seat.deed.clone(), seat.tenure).trimming(keys::prefix_len);
             seats.push((seat, Arc::new(checked)));
         }

@@ -123,7 +123,7 @@ impl Service {
                     own.extend(placed.extract_if(interval, |_, _| true).flat_map(|it| it.1));
                 }
                 while !own.is_empty() {
-                    let (seat, rest) = (deed.seat(), own.len().saturating_sub(ASKED));
+                    let (seat, rest) = (survey.seat(deed), own.len().saturating_sub(ASKED));
                     let ask = pool.have_arrived((survey.site, &seat), &own[rest..]);
                     let Ok(Ok(answers)) = timeout(SILENCE, Box::pin(ask)).await else {
                         lacking.extend(own);

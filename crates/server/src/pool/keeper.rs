@@ -173,6 +173,7 @@ async fn tidy(service: &Arc<Service>) {
         }
         if rested.elapsed() > LIST_EVERY[0] {
             service.pooling.host.rest();
+            service.count_preserved().await;
             rested = Instant::now();
         }
         if timeout(TICK, news.changed()).await.is_ok() {

@@ -10,6 +10,7 @@
 //! | `scour` | Has every replica compact what was dropped |
 //! | `expiry` | Has a leader carry out retention rules |
 //! | `timers` | Has a leader carry out timers, and reads wait for late ones |
+//! | `legal` | Sets, lists and removes legal holds, and reads what they have preserved |
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
 //! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
 //! | `posted` | Tells those tasks of new letters and rules |
@@ -24,6 +25,7 @@ mod drain;
 mod expiry;
 mod feed;
 mod keeper;
+mod legal;
 mod links;
 mod listing;
 mod meter;

@@ -93,6 +93,31 @@ impl Groups for Rpc {
         self.0.release(request.into_inner()).await.map(Response::new)
     }
 
+    async fn change_hold(
+        &self,
+        request: Request<pb::ChangeHoldRequest>,
+    ) -> Result<Response<pb::Done>> {
+        let pb::ChangeHoldRequest { group, name, remove, .. } = request.get_ref();
+        let group = group.as_ref().map_or(&[][..], |it| &it.name);
+        Who::of(&request).changes_hold(group, name, *remove);
+        self.0.change_hold(request.into_inner()).await.map(|()| Response::new(pb::Done {}))
+    }
+
+    async fn holds(&self, request: Request<pb::HoldsRequest>) -> Result<Response<pb::HoldList>> {
+        let group = request.get_ref().group.as_ref().map(|it| &it.name[..]);
+        Who::of(&request).lists_holds(group);
+        self.0.holds(request.into_inner()).await.map(Response::new)
+    }
+
+    async fn preserved(
+        &self,
+        request: Request<pb::PreservedRequest>,
+    ) -> Result<Response<pb::PreservedPage>> {
+        let group = request.get_ref().group.as_ref().map(|it| (&it.name, &[][..]));
+        Who::of(&request).dumps("dump preserved values", group);
+        self.0.preserved(request.into_inner()).await.map(Response::new)
+    }
+
     async fn found(&self, request: Request<pb::FoundRequest>) -> Result<Response<pb::Done>> {
         Who::log(&request);
         let pool = self.0.pool();

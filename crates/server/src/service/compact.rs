@@ -91,7 +91,12 @@ impl Service {
             (false, true) => Store::compact_as_ordered,
             (false, false) => Store::compact,
         };
-        let (own, copies) = (store.clone(), idle_copies(&store, &positions).await?);
+        let (own, mut copies) = (store.clone(), idle_copies(&store, &positions).await?);
+        // A group's purge asks for that group's holds itself.
+        if purge && positions.is_empty() {
+            let own = store.clone();
+            copies.extend(blocking(move || Host::legal_holder(&own)).await?);
+        }
         let compaction = blocking_in_turn(&self.compactions, move || compact(&own, shard));
         let Compacted { shards, bytes_before, bytes_after, mut held_by, .. } =
             self.unless_disk_hangs(&store, compaction).await?;

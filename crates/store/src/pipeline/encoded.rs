@@ -169,6 +169,24 @@ impl Encoded {
         self.bytes.splice(..before as usize, order);
     }
 
+    /// The same, with `puts` in `shard` as its last operations.
+    pub fn with_puts(&self, shard: ShardId, puts: &[(Vec<u8>, Vec<u8>)]) -> Self {
+        let mut order = take_op_order(&mut self.op_order()).expect("it was encoded here");
+        order.extend(puts.iter().map(|_| shard));
+        let mut bytes = Vec::new();
+        put_op_order(&mut bytes, order.into_iter());
+        let (entries_at, &Self { is_timed, ahead, .. }) = (bytes.len() as u32, self);
+        let mut out = Self { bytes, entries_at, is_timed, ahead, ..Self::default() };
+        self.entries().filter(|it| it.shard < shard).for_each(|it| out.copy(self, &it));
+        let start = out.begin_entry();
+        let own = self.entries().filter(|it| it.shard == shard).flat_map(|it| it.ops());
+        let added = puts.iter().map(|(key, value)| Asked::Logged(LoggedOp::put(key, value)));
+        own.chain(added).for_each(|op| out.push(op));
+        out.end_entry(shard, start);
+        self.entries().filter(|it| it.shard > shard).for_each(|it| out.copy(self, &it));
+        out
+    }
+
     /// The `numbers` of some appends, by their places in the commit. Each came with its shard, and its
     /// place among that shard's operations.
     pub fn by_place(&self, numbers: &BTreeMap<(ShardId, usize), Number>) -> BTreeMap<u32, Number> {
@@ -257,6 +275,14 @@ impl<'a> Entry<'a> {
 }
 
 impl<'a> Asked<'a> {
+    /// Its key, if it is a plain put or a delete.
+    pub fn key_written(self) -> Option<&'a [u8]> {
+        match self {
+            Self::Logged(LoggedOp::Put { key, .. } | LoggedOp::Delete { key }) => Some(key),
+            _ => None,
+        }
+    }
+
     fn of(op: &'a Op, buffer: &'a mut Vec<u8>) -> Self {
         Self::Logged(match *op {
             Op::DeleteAfter { .. } => unreachable!("a store takes it only as a group's timer"),

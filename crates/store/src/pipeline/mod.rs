@@ -35,6 +35,7 @@ mod order;
 mod outcome;
 mod own_writes;
 mod parking;
+mod preserve;
 mod recent;
 mod resolve;
 mod role;

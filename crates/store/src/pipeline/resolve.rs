@@ -8,6 +8,7 @@ use shardroot_types::{Bytes, Conflict, Place, once};
 use super::blanks::{Facts, ahead_of};
 use super::encoded::{Asked, Encoded, Entry};
 use super::own_writes::OwnWrites;
+use super::preserve;
 use super::tally::Tally;
 use crate::catalog::Handover;
 use crate::commit::{LAST_NUMBER, Number, numbered_key, split_number};
@@ -24,6 +25,8 @@ pub(super) struct Request {
     pub conditions: Vec<Condition>,
     pub ops: Encoded,
     pub skip_unchanged: bool,
+    /// It has an [`Expect::Preserving`].
+    pub is_held: bool,
     /// With its size.
     pub handover: Option<Box<(Handover, u64)>>,
 }
@@ -88,7 +91,7 @@ impl Request {
             Asked::Add { key, .. } => Some((shard, key, Need::Value)),
             Asked::PutWith { blanks, .. } => Some((DEEDS_SHARD, blanks.key_read()?, Need::Value)),
             Asked::Logged(LoggedOp::Put { key, .. } | LoggedOp::Delete { key }) => {
-                self.skip_unchanged.then_some((shard, key, Need::Value))
+                (self.skip_unchanged || self.is_held).then_some((shard, key, Need::Value))
             }
             _ => None,
         });
@@ -135,6 +138,22 @@ impl Request {
         if self.is_final() {
             return Ok(std::mem::take(&mut self.ops));
         }
+        if !self.is_held {
+            return self.fill((seq, now), (is_pooled, is_keyed), earlier);
+        }
+        preserve::check(&self.ops)?;
+        let logged = self.fill((seq, now), (is_pooled, is_keyed), earlier)?;
+        let shelf = self.conditions.iter().find(|it| it.expect == Expect::Preserving);
+        preserve::preserve((&self.ops, logged), (shelf.expect("it is held"), seq), earlier)
+    }
+
+    /// The entries that its operations come to.
+    fn fill(
+        &self,
+        (seq, now): (Seq, u64),
+        (is_pooled, is_keyed): (bool, bool),
+        earlier: &mut impl Earlier,
+    ) -> Result<Encoded, Stop> {
         // An append nearly always gets the `seq`, so blanks are first filled in as if all did.
         let mut facts = Facts { seq, now, ahead: BTreeMap::new() };
         let (out, ahead) = self.resolve_ops(&facts, is_pooled, earlier)?;
@@ -218,12 +237,12 @@ impl Request {
 
     /// Whether its operations are logged just as they were asked for.
     fn is_final(&self) -> bool {
-        !self.ops.has_holes && !self.skip_unchanged
+        !self.ops.has_holes && !self.skip_unchanged && !self.is_held
     }
 
     fn ops_to_resolve(&self) -> impl Iterator<Item = (ShardId, Asked<'_>)> {
         let entries = self.ops.entries().take_while(|_| !self.is_final());
-        entries.filter(|entry| self.resolves(entry)).flat_map(Entry::ops_with_shard)
+        entries.filter(|entry| self.resolves(entry) || self.is_held).flat_map(Entry::ops_with_shard)
     }
 
     /// Whether an entry of its own may be logged otherwise than it was asked for.
@@ -365,7 +384,7 @@ impl<'a> Resolving<'a> {
 }
 
 fn need_of(condition: &Condition) -> Need {
-    if let Expect::Value(_) | Expect::Once(_) = condition.expect {
+    if let Expect::Value(_) | Expect::Once(_) | Expect::Preserving = condition.expect {
         Need::Value
     } else {
         Need::Version
@@ -383,7 +402,7 @@ fn conflict(shard: ShardId, key: &[u8], what: String) -> Stop {
 
 fn check(at: usize, condition: &Condition, found: Option<Stored<'_>>) -> Result<(), Stop> {
     let wanted = match (&condition.expect, &found) {
-        (Expect::Tenure(_) | Expect::Once(_), _)
+        (Expect::Tenure(_) | Expect::Once(_) | Expect::Preserving, _)
         | (Expect::Absent, None)
         | (Expect::Present, Some(_)) => {
             return Ok(());

@@ -30,7 +30,7 @@ impl Digest {
                 Expect::Version(version) => chain.item(3, shard, *version, [key]),
                 Expect::Value(value) => chain.item(4, shard, 0, [key, value]),
                 Expect::Once(digest) => chain.item(20, shard, 0, [key, digest]),
-                Expect::Tenure(_) => {}
+                Expect::Tenure(_) | Expect::Preserving => {}
             }
         }
         for op in &commit.ops {

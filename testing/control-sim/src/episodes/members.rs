@@ -71,6 +71,12 @@ impl Storm {
         for machine in [self.roster.get(&CATALOGUE).cloned().unwrap_or_default(), rest].concat() {
             tell!("node {} is upgraded", machine.0);
             self.fleet.stop(machine);
+            if self.kind == Kind::Pool && chance(0.3) {
+                let set =
+                    self.command("legal-hold set --group g --name case --timeout 2s --addr ALL");
+                let is_refused = !set.is_ok && !set.errors.contains("in force");
+                demand!(is_refused, "a hold is set beside a node of the last release");
+            }
             let partition =
                 self.roster.range(..CATALOGUE).find(|it| it.1.len() > 1 && it.1.contains(&machine));
             if let Some((&partition, _)) =

@@ -4,6 +4,7 @@ mod copies;
 mod disks;
 mod erasure;
 mod growth;
+mod legal;
 mod members;
 mod recoveries;
 mod restores;
@@ -60,6 +61,8 @@ pub enum Episode {
     DamageTarget,
     /// A group with large values moves
     LargeValues,
+    /// A group is edited, moved and restored under a legal hold
+    LegalHold,
 }
 
 impl Episode {
@@ -78,7 +81,7 @@ impl Episode {
                 Self::Undo => can_move && !storm.weather.has_wild_clocks,
                 Self::DamageTarget => can_move && !storm.with_copies(1).is_empty(),
                 Self::LargeValues => can_move && !has_trio && storm.shards > 16,
-                Self::Drill | Self::Erase => storm.kind == Kind::Pool,
+                Self::Drill | Self::Erase | Self::LegalHold => storm.kind == Kind::Pool,
                 Self::RecreateTwice => {
                     storm.kind == Kind::Bare && storm.partitions() == [0, 1] && has_trio
                 }
@@ -122,6 +125,7 @@ impl Episode {
             Self::Linger => storm.linger(),
             Self::DamageTarget => storm.damage_target(),
             Self::LargeValues => storm.move_large_values(),
+            Self::LegalHold => storm.legal_hold(),
         }
     }
 }

@@ -178,7 +178,7 @@ impl Storm {
         }
     }
 
-    fn restore_to(&mut self, moment: Option<Moment>) {
+    pub fn restore_to(&mut self, moment: Option<Moment>) {
         if moment.is_some() {
             self.pass(secs(3));
             self.await_backups();

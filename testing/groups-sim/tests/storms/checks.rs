@@ -79,7 +79,11 @@ impl Storm {
                 .last()
                 .is_none_or(|it| (it.0, it.1.tenure) != (site, deed.version))
             {
-                self.check_new_owner(tenant, (site, deed.seat()), deed.value.revived);
+                self.check_new_owner(
+                    tenant,
+                    (site, surveys[site.partition as usize].seat(deed)),
+                    deed.value.revived,
+                );
             }
         }
     }

@@ -31,7 +31,7 @@ struct Questions(Rc<RefCell<Vec<Open>>>);
 
 pub struct Consumer {
     /// The one tenant that it follows, if not all.
-    only: Option<Group>,
+    pub only: Option<Group>,
     dumps: bool,
     feed: Feed<Questions>,
     questions: Questions,

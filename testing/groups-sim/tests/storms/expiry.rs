@@ -25,7 +25,7 @@ impl Range {
             (storm.partitions[0].store.clone(), storm.surveys()[0].parts[0].clone());
         Self {
             store,
-            seat: deed.seat(),
+            seat: storm.surveys()[0].seat(&deed),
             positions: deed.value.positions,
             expirer: <_>::default(),
             storm,

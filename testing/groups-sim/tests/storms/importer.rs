@@ -76,7 +76,7 @@ impl Importer {
         let surveys = storm.surveys();
         let mut deeds = surveys.iter().flat_map(|it| it.deeds().map(|deed| (it.site, deed)));
         let (site, deed) = deeds.find(|it| it.1.value.positions.contains(self.position()))?;
-        let (index, seat) = (site.partition as usize, deed.seat());
+        let (index, seat) = (site.partition as usize, surveys[site.partition as usize].seat(deed));
         self.doubts += u64::from(seat.revived != self.home.2);
         self.home = (site.partition, seat.copy.number, seat.revived);
         Some(Owner { index, store: storm.partitions[index].store.clone(), seat })

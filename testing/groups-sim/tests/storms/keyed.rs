@@ -50,7 +50,7 @@ impl Tenant {
         let (group, surveys) = (Group::new("acme"), storm.surveys());
         let owner = surveys.iter().enumerate().find_map(|(index, survey)| {
             let deed = survey.deeds().find(|it| it.value.positions.contains(Position::of(b"acme")));
-            Some((index, deed?.seat()))
+            Some((index, survey.seat(deed?)))
         });
         let (index, seat) = owner.unwrap();
         Self { group, store: storm.partitions[index].store.clone(), seat, index }

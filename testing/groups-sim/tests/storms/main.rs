@@ -10,6 +10,7 @@ mod history;
 mod importer;
 mod interrupted;
 mod keyed;
+mod legal;
 mod limits;
 mod mail;
 mod network;
@@ -128,6 +129,25 @@ fn no_key_goes_early_or_shows_late_through_moves_crashes_restores_and_jumping_cl
         12,
         &["expired after a move", "a read waited", "a late expiry failed", "revived"],
     );
+}
+
+#[test]
+fn a_held_group_loses_no_value_to_edits_timers_rules_moves_or_restores() {
+    let storm = |seed| {
+        let (has_feeds, restores) = (seed % 4 < 2, seed % 2 == 1);
+        let mut storm = with_feeds(seed, restores);
+        storm.consumers.retain(|it| has_feeds && it.only.is_some());
+        storm.legal = Some(legal::Legal::new(seed, !has_feeds));
+        storm
+    };
+    let expected = [
+        "moved with preserved values",
+        "revived under a hold",
+        "refused as held",
+        "a timer preserved",
+        "expired by a rule",
+    ];
+    blow_on(storm, 16, &expected);
 }
 
 fn with_feeds(seed: u64, restores: bool) -> Storm {

@@ -20,7 +20,7 @@ impl Storm {
         let in_partition = self.partitions.iter().find_map(|partition| {
             let survey = partition.survey();
             let deed = survey.deeds().find(|it| it.value.positions.contains(Position::of(name)))?;
-            Some((partition.store.clone(), survey.site, deed.seat()))
+            Some((partition.store.clone(), survey.site, survey.seat(deed)))
         });
         in_partition.unwrap()
     }

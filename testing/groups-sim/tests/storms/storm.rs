@@ -17,6 +17,7 @@ use shardroot_store::{Cause, CommitError, Error};
 use crate::checks::Seen;
 use crate::consumer::Consumer;
 use crate::importer::Importer;
+use crate::legal::Legal;
 use crate::mail::Mail;
 use crate::network::Network;
 use crate::partition::Partition;
@@ -53,6 +54,7 @@ pub struct Storm {
     pub mail: Option<Mail>,
     pub importer: Option<Importer>,
     pub timers: Option<Timers>,
+    pub legal: Option<Legal>,
     pub consumers: Vec<Consumer>,
     rules: Option<rules::Rules>,
     seed: u64,
@@ -100,6 +102,7 @@ impl Storm {
             mail: None,
             importer: None,
             timers: None,
+            legal: None,
             seed,
             weather,
             rng,
@@ -138,6 +141,7 @@ impl Storm {
             self.stir_mail();
             self.stir_importer();
             self.stir_timers();
+            self.stir_legal();
             self.consumers.iter_mut().for_each(|it| it.step(&self.partitions, &self.tenants));
             let pause = Duration::from_millis(self.rng.u64(..40));
             self.pass(pause);
@@ -155,6 +159,7 @@ impl Storm {
         }
         self.end_importer();
         self.end_timers();
+        self.end_legal();
         self.end_rules();
         self.check_all();
         for mut consumer in std::mem::take(&mut self.consumers) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use shardroot_groups::fleet::Ask;
 use shardroot_groups::records::{Pace, Survey};
 use shardroot_groups::timers::{self, Agenda, Timekeeper, Timer};
 use shardroot_groups::{Position, Positions, Seat, Translator, keys};
@@ -59,8 +60,8 @@ impl Timers {
 
     fn find(&self, storm: &Storm) -> Option<Owner> {
         storm.surveys().into_iter().enumerate().find_map(|(index, survey)| {
-            let seat =
-                survey.deeds().find(|it| it.value.positions.contains(self.position()))?.seat();
+            let seat = survey
+                .seat(survey.deeds().find(|it| it.value.positions.contains(self.position()))?);
             Some(Owner { index, store: storm.partitions[index].store.clone(), survey, seat })
         })
     }
@@ -257,6 +258,16 @@ fn a_move_loses_only_its_pause_whichever_clock_is_ahead() {
         let late = run_out(&mut storm, &mut timers) - set - Duration::from_secs(60);
         assert!(late < Duration::from_millis(100), "{late:?} with {first:?}");
     }
+}
+
+/// Otherwise a partition that takes no caller's commit would take it, and no witness would note it.
+#[test]
+fn a_letter_that_only_sets_a_timer_counts_as_a_delivery() {
+    let (storm, timers) = (founded(), Timers::new(0));
+    let mut commit = Commit::new().delete_after(1, "k", Duration::from_secs(1));
+    let (group, seat) = ((&timers.group, timers.position()), timers.find(&storm).unwrap().seat);
+    Translator::default().commit(group, Some(&seat), &mut commit).unwrap();
+    assert!(Ask::Commits(vec![(commit.conditions, commit.ops)]).is_delivery());
 }
 
 #[test]

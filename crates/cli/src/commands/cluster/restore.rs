@@ -1,7 +1,7 @@
 //! `shardroot cluster restore`
 
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use shardroot_control::admin::archive::Archive;
@@ -9,9 +9,10 @@ use shardroot_control::admin::create;
 use shardroot_control::admin::fleet::Patience;
 use shardroot_control::admin::init::with_catalogue;
 use shardroot_control::admin::restore::{Restore, fit};
+use shardroot_control::map;
 
 use crate::admin::{fleet, read_topology, scratch};
-use crate::args::{BackupKey, Consent, Size, TlsArgs};
+use crate::args::{BackupKey, Consent, Remote, Size, Span, TlsArgs};
 use crate::commands::restore::{InFlightArg, parse_time};
 use crate::output::Output;
 
@@ -90,5 +91,10 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
         }
         out.line_as(&line, || text)?;
     }
-    Ok(())
+    let catalogue = map::placement(&map, map::CATALOGUE).filter(|_| !args.dry_run);
+    let Some(catalogue) = catalogue else { return Ok(()) };
+    let addr = catalogue.hosts.iter().map(|host| host.addr.clone()).collect();
+    let timeout = Some(Span(Duration::from_secs(20)));
+    let remote = Remote { addr, partition: None, timeout, follower_reads: false, tls: args.tls };
+    crate::commands::legal_hold::print_restored(&remote, out)
 }

@@ -39,15 +39,23 @@ fn a_spare_of_its_zone_replaces_a_dead_node_under_traffic() {
     rig.check(traffic);
 }
 
+/// That of one partition on the first machine, and a catalogue on the last three.
+pub fn pool_topology(rig: &Rig, shards: u32) -> String {
+    format!(
+        "cluster = 'test'\nreplicas = 1\nshards = {shards}\ncatalogue = {:?}\n[zones]\nz0 = [{:?}]\n",
+        [13, 14, 15].map(|machine| rig.addr(machine)),
+        rig.addr(0)
+    )
+}
+
 /// Of one partition, on the first of three machines.
 fn form_a_pool(rig: &mut Rig) {
     rig.start_all([0, 1, 2, 13, 14, 15]);
-    let topology = format!(
-        "cluster = 'test'\nreplicas = 1\nshards = 16\ncatalogue = {:?}\n[zones]\nz0 = [{:?}]\n",
-        [13, 14, 15].map(|machine| rig.addr(machine)),
-        rig.addr(0)
-    );
-    std::fs::write(rig.path("topology.toml"), topology).unwrap();
+    init_a_pool(rig, 16);
+}
+
+pub fn init_a_pool(rig: &Rig, shards: u32) {
+    std::fs::write(rig.path("topology.toml"), pool_topology(rig, shards)).unwrap();
     let init = crate::support::shardroot(["cluster", "init", "--groups"]);
     init.args([rig.path("topology.toml")]).run().success();
 }

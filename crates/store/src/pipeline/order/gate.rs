@@ -204,14 +204,15 @@ impl Gate {
 }
 
 /// Whether all that `commit` puts is in the deeds' shard, or among groups' own keys. Those have one
-/// `/`, and a lane's have more. But a letter, which lies under `!o`, is data, and so is a mover's put.
+/// `/`, and a lane's have more. But a letter, which lies under `!o`, is data. So are a preserved
+/// value, under `!v`, and a mover's put.
 fn puts_only_records(commit: &Encoded) -> bool {
     commit.ops().all(|(shard, op)| match op {
         _ if shard == DEEDS_SHARD => true,
         Asked::Logged(LoggedOp::Put { key, version, .. }) => {
             let kind = key.split(|it| *it == b'!').nth(1).and_then(<[u8]>::first);
             version.is_none()
-                && kind.is_some_and(|it| *it != b'o')
+                && kind.is_some_and(|it| !b"ov".contains(it))
                 && key.split(|it| *it == b'/').count() == 2
         }
         Asked::Logged(_) => true,
