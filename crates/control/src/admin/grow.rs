@@ -12,6 +12,7 @@ use shardroot_wire::pb::{ClusterMap, Description, Placement, Spare};
 
 use super::add_partition::{self, Addition};
 use super::fleet::{self, ASKING, Fleet, Patience};
+use super::judges::Judges;
 use super::topology::{Machine, Topology, check_partition};
 use super::{create, init, pool, spares};
 use crate::map::{self, CATALOGUE};
@@ -38,6 +39,8 @@ pub async fn grow(fleet: &Fleet, args: &Growth) -> Result<(ClusterMap, Vec<Spare
     let mut map = fleet.map_from(&args.catalogue, ASKING).await?;
     let name = map.cluster.clone().unwrap_or_default().name;
     ensure!(name == args.cluster, "that catalogue is of cluster \"{name}\", not {}", args.cluster);
+    // Only they are sure to have the plan of an interrupted run.
+    Judges::of_numbers(&map).hear(fleet, &mut map).await;
     let is_unfinished = |it: &&Placement| it.generation == 0 && (it.version == 0 || it.unwitnessed);
     if let Some(begun) = map::live(&map).last().filter(is_unfinished) {
         let nodes = begun.hosts.iter().map(Machine::from).collect();
