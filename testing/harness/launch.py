@@ -60,10 +60,11 @@ def free_addrs(count: int) -> list[str]:
     found: set[str] = set()
     while len(found) < count:
         port = random.randrange(12000, 32000)
-        with socket.socket() as probe, socket.socket(socket.AF_UNIX) as claim, suppress(OSError):
+        claim = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        with socket.socket() as probe, claim, suppress(OSError):
             probe.bind(("127.0.0.1", port))
-            # While this name is held, no other test takes the port of a node that is down.
-            claim.bind(f"\0shardroot-reproductions-{port}")
+            # While this name is held, no other test or `cluster up` takes the port of a node that is down.
+            claim.bind(f"\0shardroot-port-{port}")
             _claims.append(claim.dup())
             found.add(f"127.0.0.1:{port}")
     return sorted(found)

@@ -3,6 +3,8 @@
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +30,9 @@ pub struct Layout {
     pub groups: bool,
     /// Whether the stores were made. From then on an empty directory is a lost disk.
     pub created: bool,
+    /// See [`claim`].
+    #[serde(skip)]
+    _claims: Vec<UnixDatagram>,
 }
 
 /// How large a cluster is. What is not given is as before, or the default.
@@ -59,6 +64,15 @@ impl Shape {
 
 fn replicas(text: &str) -> Result<usize, &'static str> {
     text.parse().ok().filter(|count| matches!(count, 1 | 3)).ok_or("a partition has 1 or 3 copies")
+}
+
+/// The address of `port` if that is free, and a name that keeps other new clusters from choosing it
+/// before its node listens, or while that is stopped.
+fn claim(port: u16) -> Option<(String, UnixDatagram)> {
+    let name = SocketAddr::from_abstract_name(format!("shardroot-port-{port}")).ok()?;
+    let claim = UnixDatagram::bind_addr(&name).ok()?;
+    let addr = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok()?;
+    Some((addr.to_string(), claim))
 }
 
 impl Layout {
@@ -104,9 +118,8 @@ impl Layout {
         let count = copies + if shape.catalogue || shape.groups { DEFAULT_REPLICAS } else { 0 };
         let mut ports: Vec<_> = PORTS.collect();
         ports.shuffle(&mut rand::rng());
-        let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?.local_addr().ok();
-        let addrs: Vec<_> =
-            ports.into_iter().filter_map(free).take(count).map(|it| it.to_string()).collect();
+        shardroot_store::env::raise_descriptor_limit();
+        let (addrs, claims): (Vec<_>, _) = ports.into_iter().filter_map(claim).take(count).unzip();
         ensure!(addrs.len() == count, "cannot find {count} free ports on 127.0.0.1");
         let layout = Self {
             name: format!("local-{:016x}", rand::random::<u64>()),
@@ -115,6 +128,7 @@ impl Layout {
             partitions: addrs[..copies].chunks(replicas).map(<[_]>::to_vec).collect(),
             groups: shape.groups,
             created: false,
+            _claims: claims,
         };
         layout.save(dir).map(|()| layout)
     }
