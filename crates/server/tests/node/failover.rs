@@ -305,6 +305,9 @@ async fn recreate(map: &Arc<Mutex<pb::PartitionMap>>) -> Trio {
 async fn a_client_that_knows_of_a_recreation_is_never_answered_by_the_old_nodes() {
     let map = Arc::default();
     let (other, old) = (Trio::start(0, &map).await, Trio::start(1, &Arc::default()).await);
+    // With no nonce, the old nodes would be strangers to a client that has yet to fetch the map.
+    let enrol = |trio: &Trio| trio.members.iter().for_each(|it| it.0.standing.lock().cluster = 7);
+    [&other, &old].into_iter().for_each(enrol);
     let config = Config { timeout: Duration::from_millis(500), ..Config::default() };
     let connect = || Client::new([&other.proxy(0).addr, &old.proxy(0).addr], config.clone());
     map.lock().partitions.extend(old.members[0].0.map.lock().partitions.clone());
@@ -312,6 +315,7 @@ async fn a_client_that_knows_of_a_recreation_is_never_answered_by_the_old_nodes(
     attached.partition(1).commit(numbered(0)).await.unwrap();
 
     let new = recreate(&map).await;
+    enrol(&new);
     (0..3).for_each(|node| new.proxy(node).set(Flow::Frozen));
     for client in [&fresh, &attached] {
         // An old node could otherwise be the first to answer, with the old map.
