@@ -63,7 +63,7 @@ def free_addrs(count: int) -> list[str]:
         claim = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         with socket.socket() as probe, claim, suppress(OSError):
             probe.bind(("127.0.0.1", port))
-            # While this name is held, no other test or `cluster up` takes the port of a node that is down.
+            # While this name is held, no other test or `cluster up` takes this port.
             claim.bind(f"\0shardroot-port-{port}")
             _claims.append(claim.dup())
             found.add(f"127.0.0.1:{port}")
