@@ -27,8 +27,8 @@ pub struct Outline {
 /// The bands and outlines of a run's tables, as if they were one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sketch {
-    bands: Bands,
-    unbanded: Shapes,
+    pub(super) bands: Bands,
+    pub(super) unbanded: Shapes,
     untracked: Shapes,
 }
 
@@ -115,6 +115,10 @@ impl<'a> Sought<'a> {
 
     fn parts(&self, forms: Forms) -> Option<Parts> {
         if forms == self.forms { self.parts } else { Parts::of(self.key, forms) }
+    }
+
+    pub(super) fn id(&self, forms: Forms) -> Option<Id> {
+        self.parts(forms).map(|Parts(id, ..)| id)
     }
 
     pub(super) fn has_id(&self, table: &TableMeta) -> bool {

@@ -161,7 +161,7 @@ impl Tree {
         let (tables, flushed) = (state.tables.clone(), state.flushed);
         let (reader, memtable) =
             (forest.reader(self.shard, access), memtable.share(forest, self.shard));
-        Some(View { forest, reader, tables, flushed, memtable })
+        Some(View { forest, reader, tables, summary: state.summary(), flushed, memtable })
     }
 
     /// The caller holds `loading`, as for [`read_cold`](Self::read_cold).

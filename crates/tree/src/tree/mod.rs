@@ -42,8 +42,8 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 
@@ -71,7 +71,7 @@ use crate::prefetch::prefetch;
 use crate::table::{Access, Step, Stop};
 use crate::{Page, Result, Scan, Seq, ShardId, Versioned};
 use memtable::Memtable;
-use read::View;
+use read::{Summary, View};
 
 /// How far a read may go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +121,8 @@ pub struct Status {
 
 struct State {
     tables: TableSet,
+    /// Made when a read first needs it, so that an open makes none.
+    summary: OnceLock<Option<Arc<Summary>>>,
     /// The tables hold everything up to this, and the log everything after.
     flushed: Seq,
     /// The start of the log, not yet read. The memtable is not indexed until it has been.
@@ -133,6 +135,10 @@ struct State {
 }
 
 impl State {
+    fn summary(&self) -> Option<Arc<Summary>> {
+        self.summary.get_or_init(|| Summary::of(&self.tables)).clone()
+    }
+
     /// The memtable, with every entry that was appended before this call.
     fn memtable(&self, forest: &Forest, shard: ShardId) -> &Arc<RwLock<Memtable>> {
         if self.has_waiting.load(Ordering::Acquire) {
@@ -161,6 +167,7 @@ impl Tree {
     ) -> Self {
         let state = State {
             tables,
+            summary: OnceLock::new(),
             flushed: flushed_seq,
             cold: cold_log,
             memtable: Arc::default(),
@@ -264,7 +271,7 @@ impl Tree {
         });
         forest.count_tables(tables.bytes(), state.tables.bytes());
         let _old_tables = std::mem::replace(&mut state.tables, tables);
-        state.flushed = flushed;
+        (state.flushed, state.summary) = (flushed, OnceLock::new());
         drop(state);
     }
 
@@ -311,6 +318,7 @@ impl Tree {
                     forest,
                     reader: forest.reader(self.shard, access),
                     tables: state.tables.clone(),
+                    summary: state.summary(),
                     flushed: state.flushed,
                     memtable: state.memtable(forest, self.shard).clone(),
                 }));

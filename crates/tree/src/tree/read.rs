@@ -9,19 +9,39 @@ use super::memtable::{Memtable, indexed};
 use super::prefetch::prefetched_tables;
 use super::{Forest, Run, TableSet};
 use crate::prefetch::prefetch;
-use crate::table::{Moment, Reader, Sought, Step, key_hash};
+use crate::table::{Moment, Reader, Routes, Sought, Step, key_hash};
 use crate::{Seq, Versioned};
 
 /// A get prefetches for this many runs at a time.
 const TOGETHER: usize = 8;
+
+/// So many runs get a [`Summary`].
+const MANY: usize = if cfg!(test) { 2 } else { 8 };
 
 /// A tree at one instant. A flush or a merge after that changes nothing here.
 pub(super) struct View<'a> {
     pub forest: &'a Forest,
     pub reader: Reader<'a>,
     pub tables: TableSet,
+    pub summary: Option<Arc<Summary>>,
     pub flushed: Seq,
     pub memtable: Arc<RwLock<Memtable>>,
+}
+
+/// What a get would otherwise ask of each of many runs.
+pub(super) struct Summary {
+    routes: Routes,
+    /// No run's range deletes hide a version from this one on.
+    deletes_below: Seq,
+}
+
+impl Summary {
+    /// `None` if the runs are too few to need one.
+    pub fn of(tables: &TableSet) -> Option<Arc<Self>> {
+        let runs = Some(tables.runs()).filter(|runs| runs.len() >= MANY)?;
+        let routes = Routes::new(tables.forms(), &Vec::from_iter(runs.iter().map(Run::sketch)));
+        Some(Arc::new(Self { routes, deletes_below: runs.iter().map(Run::deletes_below).max()? }))
+    }
 }
 
 impl View<'_> {
@@ -52,13 +72,21 @@ impl View<'_> {
         drop(memtable);
 
         below = below.max(Moment::of(self.tables.expiry.below(key)));
-        prefetch(runs);
-        for run in runs {
+        let routes = self.summary.as_ref().map(|it| &it.routes);
+        let sought =
+            Sought::new(key, hash, routes.map_or_else(|| self.tables.forms(), |it| it.forms));
+        let routed = routes.and_then(|it| it.runs(&sought)).unwrap_or(u64::MAX);
+        let is_routed = |at: usize| at >= Routes::RUNS || routed >> at & 1 == 1;
+        debug_assert!(
+            runs.iter().enumerate().all(|(at, run)| is_routed(at) || !run.may_have(&sought))
+        );
+        let mut likely = Vec::with_capacity(runs.len());
+        likely.extend(runs.iter().enumerate().filter(|it| is_routed(it.0)).map(|it| it.1));
+        likely.iter().for_each(|&run| prefetch(run));
+        for run in &likely {
             run.sieve().map_or_else(|| run.prefetch(), |sieve| sieve.prefetch(hash));
         }
-        let sought = Sought::new(key, hash, self.tables.forms());
-        let mut likely = Vec::with_capacity(runs.len());
-        likely.extend(runs.iter().filter(|run| run.may_have(&sought)));
+        likely.retain(|run| run.may_have(&sought));
         for some in likely.chunks(TOGETHER) {
             let owner = sought.owner().filter(|_| some.iter().any(|run| run.has_stretches()));
             let tables = prefetched_tables(some.iter().copied(), key, owner);
@@ -90,6 +118,9 @@ impl View<'_> {
 
     /// Whether a range delete in a run above `run` hides that `version` of `key`.
     fn is_deleted(&self, key: &[u8], version: Seq, run: &Run) -> Step<bool> {
+        if self.summary.as_ref().is_some_and(|it| version >= it.deletes_below) {
+            return Ok(false);
+        }
         let newer = self.tables.runs().iter().take_while(|newer| newer.seq > run.seq);
         for table in newer.filter(|it| it.may_delete(key, version)).filter_map(|it| it.find(key)) {
             if self.reader.deletes(table, key, version)? {

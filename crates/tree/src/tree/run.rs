@@ -163,6 +163,11 @@ impl Run {
         self.has_ranges() && self.sieve().is_none_or(|sieve| sieve.may_delete_in(span))
     }
 
+    /// Its range deletes hide no version from this one on.
+    pub(super) fn deletes_below(&self) -> Seq {
+        self.deletes_below
+    }
+
     pub(super) fn has_stretches(&self) -> bool {
         self.has_stretches
     }
