@@ -1,4 +1,8 @@
+use std::sync::Arc;
+
 use serde_json::json;
+use shardroot_store::disk::{Files, OsDisk};
+use shardroot_store::layout::Layout;
 use tempfile::tempdir;
 
 use crate::support::{Node, Signal, eventually, shardroot};
@@ -87,4 +91,35 @@ fn a_request_waits_for_a_node_that_is_restarting() {
     let dump = node.call(["dump", "--timeout=60s"]).spawn();
     let _node = Node::from(shardroot(["serve", "--listen", &node.addr]).dir(&dir));
     assert_eq!(dump.line()["seq"], 0);
+}
+
+/// Its logs are long enough for a checkpoint to sum them, and for the open to load them meanwhile.
+#[test]
+fn a_node_that_is_killed_with_long_logs_comes_back_with_every_key() {
+    let dir = tempdir().unwrap();
+    let mut node = Node::start(&dir, &["--shards=64"]);
+    let value = |round: u32, shard: u32| format!("{round:04}{shard:04}").repeat(500);
+    let write = |node: &Node, rounds: std::ops::Range<u32>| {
+        let put = |round, shard| json!({"op": "put", "shard": shard, "key": format!("{round:04}"), "value": value(round, shard)});
+        let commit = |round| json!({"ops": Vec::from_iter((0..64).map(|shard| put(round, shard)))});
+        node.call(["apply"])
+            .input(String::from_iter(rounds.map(|it| format!("{}\n", commit(it)))))
+            .run()
+            .success();
+    };
+    write(&node, 0..150);
+    let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 16));
+    eventually("a checkpoint has summed the logs", || {
+        Layout::open(&files).ok().filter(|it| it.manifest.log_sums.len() == 64)
+    });
+    for end in [155, 160] {
+        write(&node, end - 5..end);
+        node.process.stop(Signal::KILL);
+        node = Node::start(&dir, &[]);
+        let dumped = node.call(["dump"]).run().success().lines();
+        let values = dumped.iter().filter_map(|line| line["value"].as_str());
+        assert!(
+            values.eq((0..64).flat_map(|shard| (0..end).map(move |round| value(round, shard))))
+        );
+    }
 }

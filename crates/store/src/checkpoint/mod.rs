@@ -5,6 +5,7 @@ mod aside;
 mod dirty;
 mod mend;
 mod run;
+mod sums;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

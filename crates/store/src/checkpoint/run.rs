@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::mend::{Mender, Progress};
-use super::{Checkpointer, Done, aside};
+use super::{Checkpointer, Done, aside, sums};
 use crate::catalog::Catalog;
 use crate::env::Pool;
 use crate::format::manifest::{Manifest, Unsynced, remove_twins};
@@ -186,6 +186,7 @@ impl Run {
         let (mut manifest, pages) = Manifest::of(&self.catalog, generation, shared_with, spent);
         manifest.closed = self.closed || (unchanged && base.manifest.closed);
         manifest.kept = self.checkpointer.reclaimer.kept_for(&manifest, &base.manifest);
+        manifest.log_sums = sums::of(shared, &self.catalog, base, self.lag());
         manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);
         manifest.next_table = shared.next_table.load(Ordering::SeqCst);

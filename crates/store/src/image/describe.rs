@@ -260,7 +260,7 @@ pub(super) fn log_blob(shard: ShardId, state: &ShardState) -> Option<Blob> {
     Some(Blob {
         shard,
         id: Root(blake3::hash([state.flushed_root.0, state.root.0].as_flattened()).into()),
-        len: state.logs.iter().map(|log| log.len).sum(),
+        len: state.log_bytes(),
         kind: BlobKind::Log,
         file: state.logs.first()?.extent(shard).file,
     })

@@ -30,6 +30,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 
 pub use stats::{ShardStats, StorageStats};
+pub(crate) use warm::most_loaders;
 pub use warm_up::WarmUp;
 
 use self::planner::Planner;

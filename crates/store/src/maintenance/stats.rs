@@ -120,7 +120,7 @@ impl Maintenance {
         let mut shards = Vec::new();
         for (shard, state) in catalog.written() {
             let (table_bytes, runs) = (state.tables.bytes(), state.tables.depth() as u64);
-            let log_bytes: u64 = state.logs.iter().map(|log| log.len).sum();
+            let log_bytes: u64 = state.log_bytes();
             stats.tables += state.tables.count();
             stats.table_bytes += table_bytes;
             stats.log_bytes += log_bytes;

@@ -5,17 +5,40 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use super::Maintenance;
 use crate::ShardId;
 use crate::catalog::Catalog;
-use crate::env::Pool;
+use crate::env::{Env, Pool};
 use crate::governor::Backlog;
 use crate::shared::Part;
+use crate::tree::{TOGETHER, Tree};
 
 /// A shorter log takes a read little longer than a block of a table does.
 const LEAST_BYTES: u64 = 64 << 10;
 
+/// How many threads load logs at once. More would only share the memory's bandwidth.
+pub(crate) fn most_loaders(env: &Env) -> usize {
+    env.scheduler.cores().min(8)
+}
+
 impl Maintenance {
+    /// Loads the logs of `shards` on all cores, and with no rest, since commits will wait for them.
+    pub fn load_now(self: &Arc<Self>, shards: Vec<ShardId>) {
+        let groups = Vec::from_iter(shards.chunks(TOGETHER).map(<[_]>::to_vec));
+        let (loaders, groups) =
+            (most_loaders(&self.shared.env).min(groups.len()), Arc::new(Mutex::new(groups)));
+        for groups in std::iter::repeat_n(groups, loaders) {
+            self.spawn(Pool::Wait, move |this| {
+                let (shared, next) = (&this.shared, || groups.lock().pop());
+                for some in std::iter::from_fn(next).take_while(|_| !shared.is_closing()) {
+                    Tree::load_together(&shared.forest, some.iter().map(|&it| shared.tree(it)));
+                }
+            });
+        }
+    }
+
     /// The shards of `catalog` whose logs are worth it, the longest last.
     pub(super) fn long_cold_logs(&self, catalog: &Catalog) -> Vec<ShardId> {
         let sized =

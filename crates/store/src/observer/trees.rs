@@ -80,7 +80,7 @@ impl Trees {
         let state = view.catalog.shard(shard);
         let key = Key(shard, state.flushed_seq, state.tables.clone());
         // A log over the budget is kept all the same, or each page of a scan would read it anew.
-        let weight = OVERHEAD + 2 * state.logs.iter().map(|log| log.len).sum::<u64>();
+        let weight = OVERHEAD + 2 * state.log_bytes();
         let weighed = |loaded: &Arc<Loaded>| (loaded.clone(), weight.min(self.heaviest));
         // It is entered before its log is read, so that threads which want it share that work.
         let mut cache = self.loaded.lock();

@@ -3,6 +3,7 @@
 mod create;
 mod cuts;
 mod descriptors;
+mod early_logs;
 mod listing;
 mod repair;
 mod resume;
@@ -15,6 +16,7 @@ use std::time::Duration;
 pub use descriptors::connection_limit;
 
 use self::descriptors::Descriptors;
+use self::early_logs::EarlyLogs;
 use self::listing::TableListing;
 use crate::catalog::Catalog;
 use crate::core::Core;
@@ -55,6 +57,7 @@ pub(crate) fn open(
     let writer_lock = lock(&env, &files, &options, replicated)?;
 
     let tables = TableListing::begin(&env, &files);
+    let early_logs = EarlyLogs::begin(&env, &files, options.memory);
     let mut layout = Layout::open(&files)?;
     for catalog in [&mut layout.checkpointed, &mut layout.catalog] {
         catalog.clients.fit(options.memory);
@@ -87,7 +90,7 @@ pub(crate) fn open(
         create::mark_replicated(&files, &mut layout)?;
     }
     Opening { env, options, events, descriptors, files, writer_lock, space, started }
-        .start(layout, repaired)
+        .start(layout, repaired, early_logs)
 }
 
 fn check_options(env: &Env, options: &Options) -> Result<()> {

@@ -12,7 +12,7 @@ use crate::layout::{Copies, Layout};
 use crate::log::{ShardLogs, ShardTail, batch_of};
 use crate::pipeline::Flight;
 use crate::reclaim::Relocations;
-use crate::shared::Shared;
+use crate::shared::{Published, Shared};
 use crate::tree::Tree;
 use crate::{Error, Result, ShardId};
 
@@ -50,9 +50,12 @@ impl Tail {
 
     /// Gives each written shard its tree. None reads anything until it is first used.
     pub fn plant_trees(&self, shared: &Shared) -> Relocations {
+        let Published { manifest, catalog, .. } = &*shared.published();
         let mut relocations = Relocations::new(self.copies.clone(), self.saved.position().index);
         for (shard, state) in self.saved.written() {
             let cold_log = relocations.place(shard, state.flushed_root, state.logs.clone());
+            let cold_log =
+                cold_log.map(|it| it.vouched_by(manifest.voucher(shard, catalog.shard(shard))));
             let tree = Tree::new(shard, state.tables.clone(), state.flushed_seq, cold_log);
             shared.trees[shard as usize].get_or_init(|| Box::new(tree));
         }

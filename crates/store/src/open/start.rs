@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 
 use super::Opening;
+use super::early_logs::EarlyLogs;
 use super::repair::Repaired;
 use super::resume::Tail;
 use crate::catalog::Lines;
@@ -33,7 +34,12 @@ use crate::watermark::Watermark;
 use crate::{Error, Result};
 
 impl Opening {
-    pub fn start(self, mut layout: Layout, repaired: Repaired) -> Result<Arc<Core>> {
+    pub fn start(
+        self,
+        mut layout: Layout,
+        repaired: Repaired,
+        early_logs: EarlyLogs,
+    ) -> Result<Arc<Core>> {
         let Repaired { mut recovery, tail, marks, mut orphans, next_table } = repaired;
         let segments = self.segments(&mut orphans)?;
         let first_index = first_index(&segments, &mut layout);
@@ -134,10 +140,12 @@ impl Opening {
         });
         // Before any reclaim, which would take the logs' parts for unneeded.
         core.reclaimer.survey_history(&tail.durable);
+        let begun = early_logs.end(&core.shared);
         if !core.recovery.clean {
             core.maintenance.redo_flushes(&tail.durable);
             core.maintenance.flush_unreadable(&core.recovery.damaged);
         }
+        core.maintenance.load_now(begun);
         core.maintenance.flush_if_on_trial(&tail.durable);
         core.maintenance.flush_uncopied_rules(&tail.durable);
         core.maintenance.learn_numbers(&tail.durable);

@@ -66,7 +66,12 @@ impl ShardState {
 
     /// Bytes in its tables and logs.
     pub fn bytes(&self) -> u64 {
-        self.tables.bytes() + self.logs.iter().map(|log| log.len).sum::<u64>()
+        self.tables.bytes() + self.log_bytes()
+    }
+
+    /// Bytes in its logs.
+    pub fn log_bytes(&self) -> u64 {
+        self.logs.iter().map(|log| log.len).sum()
     }
 
     /// No batch after this `seq` changed the shard.

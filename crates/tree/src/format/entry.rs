@@ -101,6 +101,7 @@ impl<'a> LoggedOp<'a> {
     }
 
     /// Takes one operation off the front of `input`, or gives `None` if there is no whole one.
+    #[inline(always)]
     pub fn decode(input: &mut &'a [u8]) -> Option<Self> {
         let tag = *input.split_off_first()?;
         let key = take_bytes(input)?;
@@ -201,6 +202,11 @@ pub fn entries(mut log: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     })
 }
 
+/// The size that the first entry of `log` says it has, if that much of it is there.
+pub fn first_size(log: &[u8]) -> Option<usize> {
+    Some(HEADER + u32::from_le_bytes(*log.get(4..)?.first_chunk()?) as usize)
+}
+
 /// The shard root that the entries in `log` lead to from `root`.
 pub fn advance(root: Root, log: &[u8]) -> Root {
     let mut roots = [root];
@@ -282,6 +288,7 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 /// Takes what [`put_bytes`] wrote off the front of `input`.
+#[inline]
 pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = usize::try_from(take_varint(input)?).ok()?;
     input.split_off(..length)

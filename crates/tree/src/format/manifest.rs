@@ -13,7 +13,7 @@ mod spent;
 mod twins;
 mod unsynced;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -26,9 +26,10 @@ pub use unsynced::{LogId, Unsynced};
 
 use super::record::Position;
 use super::{Name, VERSION, Versioned};
-use crate::catalog::{Catalog, Clients, Overview, Pages, TracePage};
+use crate::catalog::{Catalog, Clients, Overview, Pages, ShardPage, ShardState, TracePage};
 use crate::disk::{Files, Handle};
-use crate::{Result, Root, limits};
+use crate::tree::Voucher;
+use crate::{Result, Root, ShardId, limits};
 
 /// One generation of a store's checkpointed state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +61,8 @@ pub struct Manifest {
     pub(crate) trace_pages: Vec<Option<PageRef>>,
     /// For each page of shards, where its long lists of tables lie.
     pub(crate) directories: Vec<Option<lists::Directory>>,
+    /// The sums of some shards' logs. None is needed.
+    pub log_sums: BTreeMap<ShardId, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -118,6 +121,7 @@ impl Manifest {
             overview: catalog.overview.clone(),
             kept: None,
             unsynced: Unsynced::default(),
+            log_sums: BTreeMap::new(),
             shard_pages: file.add_changed(&catalog.shards, old_shards, |file, page| {
                 file.add(&*lists::without_long(page))
             }),
@@ -141,6 +145,11 @@ impl Manifest {
     pub fn synced_len(&self, catalog: &Catalog, log @ (shard, first_seq): LogId) -> u64 {
         let whole = || catalog.shard(shard).log(first_seq).map_or(0, |log| log.len);
         self.unsynced.synced_len(log).unwrap_or_else(whole)
+    }
+
+    /// What it says of the logs of `shard`, which has that `state` in its catalog.
+    pub fn voucher(&self, shard: ShardId, state: &ShardState) -> Option<Voucher> {
+        Some(Voucher::new(state, *self.log_sums.get(&shard)?))
     }
 
     /// Makes `pages` durable, and then this manifest. All that it counts as synced must be.
@@ -199,6 +208,11 @@ impl Manifest {
             read_pages(files, self.page_version, &self.trace_pages, base.map(Self::traces))?;
         catalog.drop_doubtful_loads(self.page_version);
         Ok(catalog)
+    }
+
+    /// Reads only the pages of shards, which lack their long lists of tables.
+    pub fn shards_without_long_lists(&self, files: &Files) -> Result<Pages<ShardPage>> {
+        read_pages(files, self.page_version, &self.shard_pages, None)
     }
 
     fn directory(&self, page: usize) -> Option<&lists::Directory> {

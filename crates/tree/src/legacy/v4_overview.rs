@@ -80,6 +80,7 @@ impl From<Manifest> for manifest::Manifest {
             client_pages: old.client_pages,
             trace_pages: old.trace_pages,
             directories: old.directories,
+            log_sums: Default::default(),
         }
     }
 }

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use super::Forest;
+use parking_lot::Mutex;
+
 use super::log::Log;
+use super::{Forest, LogStart, Voucher};
 use crate::format::{Extent, Name, aside, entry, sectors};
 use crate::{Error, Result, Root, Seq, ShardId};
 
@@ -12,10 +14,13 @@ use crate::{Error, Result, Root, Seq, ShardId};
 pub struct ColdLog {
     pub(super) bytes: u64,
     /// The shard's root before the first entry.
-    start: Root,
+    pub(super) start: Root,
     /// Each log file, whole, and the shard's root at its end.
-    logs: Arc<[(Extent, Root)]>,
+    pub(super) logs: Arc<[(Extent, Root)]>,
     locate: Arc<dyn Fn() -> Vec<Extent> + Send + Sync>,
+    pub(super) voucher: Option<Voucher>,
+    /// What the open has read of it, until a load takes that.
+    pub(super) begun: Option<Arc<Mutex<Option<LogStart>>>>,
 }
 
 impl ColdLog {
@@ -26,7 +31,28 @@ impl ColdLog {
         locate: impl Fn() -> Vec<Extent> + Send + Sync + 'static,
     ) -> Option<Self> {
         let bytes = logs.iter().map(|(whole, _)| whole.len).sum();
-        (bytes > 0).then(|| Self { bytes, start, logs, locate: Arc::new(locate) })
+        (bytes > 0).then(|| Self {
+            bytes,
+            start,
+            logs,
+            locate: Arc::new(locate),
+            voucher: None,
+            begun: None,
+        })
+    }
+
+    /// The same, with what a manifest says of its start.
+    pub fn vouched_by(self, voucher: Option<Voucher>) -> Self {
+        Self { voucher, ..self }
+    }
+
+    /// Its length.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub(super) fn take_start(&self) -> Option<LogStart> {
+        self.begun.as_ref()?.lock().take()
     }
 
     /// The files that begin at or before `seq`, and the others.
@@ -61,32 +87,6 @@ impl ColdLog {
             let mended = if extents == whole { Err(error) } else { read(&extents) };
             mended.or_else(|error| aside::read_again(files, shard, &extents, error, read))
         })
-    }
-
-    /// Reads several shards' logs from their files, and hashes them side by side. It gives `None`
-    /// for one that does not lead to its roots, which [`read`](Self::read) may yet mend.
-    ///
-    /// The roots cover every byte but the entries' checksums, so those are left to the scrub.
-    pub(super) fn read_all(forest: &Forest, colds: &[&Self]) -> Vec<Option<Log>> {
-        let (mut roots, mut files) = (Vec::new(), Vec::new());
-        for cold in colds {
-            let mut start = cold.start;
-            for &(whole, end) in cold.logs.iter() {
-                roots.push(std::mem::replace(&mut start, end));
-                files.push(forest.files().read(whole).unwrap_or_default());
-            }
-        }
-        entry::advance_long(&mut roots, files.iter().map(Vec::as_slice));
-        let mut files = files.into_iter().zip(roots);
-        let log_of = |cold: &&Self| {
-            let mut log = Some(Log::default());
-            for (&(_, end), (bytes, root)) in cold.logs.iter().zip(&mut files) {
-                log.take_if(|_| root != end);
-                log.iter_mut().for_each(|log| _ = log.append(&bytes, forest.is_pooled));
-            }
-            log
-        };
-        colds.iter().map(log_of).collect()
     }
 
     /// Another store's file passes the entries' checksums, and a flush would make it ours, so they

@@ -5,7 +5,7 @@ use super::deletes::Deletes;
 use super::expiry::LogFloors;
 use super::gaps::Gaps;
 use super::latest::{Hint, Latest};
-use super::log::{Log, Place};
+use super::log::{Log, Logged, Place};
 use super::order::{GROUP, Order};
 use crate::Seq;
 use crate::format::entry::LoggedOp;
@@ -53,14 +53,13 @@ pub(super) enum Need {
 }
 
 impl Index {
-    /// The index of all of `log`, with none of it in order.
-    pub fn listing(log: &Log) -> Self {
-        let mut index = Self::default();
-        while index.through < log.last_seq() {
-            index.add_ops(log, log.last_seq());
+    /// Takes in the rest of `log`, and puts none of it in order.
+    pub fn list(&mut self, log: &Log) {
+        for logged in log.ops(self.next) {
+            self.add(logged);
         }
-        index.backlog.iter_mut().for_each(|backlog| backlog.shrink_to_fit());
-        index
+        self.through = log.last_seq();
+        self.backlog.iter_mut().for_each(|backlog| backlog.shrink_to_fit());
     }
 
     pub fn memory(&self) -> usize {
@@ -112,24 +111,27 @@ impl Index {
     fn add_ops(&mut self, log: &Log, at: Seq) {
         log.prefetch_ops(self.next);
         let mut ops = log.ops(self.next).take_while(|it| it.moment.seq <= at);
-        for logged in ops.by_ref().take(GROUP - self.newest.len()) {
-            match logged.op {
-                LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => {
-                    self.newest.push((key_hash(key) as u32, logged.place));
-                }
-                LoggedOp::DeleteRange { start, end, before_seq } => {
-                    self.deletes.push(logged.moment, start, end, before_seq);
-                }
-                LoggedOp::Expire { pattern, before_seq } => {
-                    self.floors.push(pattern, before_seq, logged.moment.seq);
-                }
-                LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => {}
-            }
-            self.next = logged.next;
-        }
+        ops.by_ref().take(GROUP - self.newest.len()).for_each(|logged| self.add(logged));
         if ops.next().is_none() {
             self.through = at;
         }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, logged: Logged<'_>) {
+        match logged.op {
+            LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => {
+                self.newest.push((key_hash(key) as u32, logged.place));
+            }
+            LoggedOp::DeleteRange { start, end, before_seq } => {
+                self.deletes.push(logged.moment, start, end, before_seq);
+            }
+            LoggedOp::Expire { pattern, before_seq } => {
+                self.floors.push(pattern, before_seq, logged.moment.seq);
+            }
+            LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => {}
+        }
+        self.next = logged.next;
         if let Some(&group) = self.newest.first_chunk::<GROUP>() {
             self.newest.clear();
             group.iter().for_each(|&(hash, _)| self.latest.prefetch(hash));

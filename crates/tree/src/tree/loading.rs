@@ -5,20 +5,24 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
+use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard};
 
 use super::forest::Charge;
 use super::memtable::{Memtable, indexed};
 use super::read::View;
-use super::{ColdLog, Forest, Tree};
+use super::{ColdLog, Forest, LogStart, Tree};
 use crate::table::Access;
 use crate::{Result, Seq};
 
 /// A view with a log of its own. Only one thread at a time has any.
 pub(super) type Borrowed<'a> = (View<'a>, ReentrantMutexGuard<'a, ()>);
 
-/// So many logs are loaded together, in at most this share of the budget and these bytes.
-const TOGETHER: usize = 16;
+/// Logs of so many bytes in all take about a tenth of a second to load. Fewer get no help with that.
+pub const SLOW_LOGS: u64 = 32 << 20;
+
+/// So many logs are loaded together.
+pub const TOGETHER: usize = 16;
+/// They have at most this share of the budget, and these bytes.
 const TOGETHER_SHARE: u64 = 128;
 const TOGETHER_BYTES: u64 = 16 << 20;
 /// Fewer gain nothing, and one that hangs would hold up the others.
@@ -43,6 +47,14 @@ impl Tree {
     /// Bytes of log that have yet to be read.
     pub fn cold_bytes(&self) -> u64 {
         self.state.read().cold.as_ref().map_or(0, |cold| cold.bytes)
+    }
+
+    /// Keeps the `start` of its cold log, so that a load reads only the rest.
+    pub fn begin_with(&self, forest: &Forest, mut start: LogStart) {
+        if let Some(cold) = &mut self.state.write().cold {
+            start.charge(forest, self.shard);
+            cold.begun = Some(Mutex::new(Some(start)).into());
+        }
     }
 
     /// Reads its log into memory, unless it is there.
@@ -79,15 +91,16 @@ impl Tree {
                 }
             }
             let Some((first, ..)) = some.first() else { continue };
-            // The files' bytes, and the logs that are made of them.
+            // The logs, and their indexes.
             let mut room = Charge::default();
             room.set(forest, first.shard, 2 * total);
             if !forest.has_room_for_logs() {
                 break;
             }
             let colds = Vec::from_iter(some.iter().map(|it| &it.1));
-            for (log, (tree, ..)) in ColdLog::read_all(forest, &colds).into_iter().zip(&some) {
-                log.into_iter().for_each(|log| tree.keep(forest, Memtable::loaded(log)));
+            let logs = LogStart::read_all(forest.files(), forest.is_pooled, &colds);
+            for (log, (tree, ..)) in logs.into_iter().zip(&some) {
+                log.into_iter().for_each(|log| tree.keep(forest, log.memtable));
             }
         }
         true
@@ -182,8 +195,15 @@ impl Tree {
         let state = self.state.read();
         let (cold, after) = (state.cold.clone(), state.flushed);
         drop(state);
-        let read = cold.map(|cold| cold.read(forest, self.shard, after));
+        let finish = |cold: &ColdLog| {
+            (cold.begun.is_some() || cold.voucher.is_some()).then_some(())?;
+            LogStart::read_all(forest.files(), forest.is_pooled, &[cold]).pop()?
+        };
+        let read = cold.map(|cold| match finish(&cold) {
+            Some(whole) => Ok(whole.memtable),
+            None => cold.read(forest, self.shard, after).map(Memtable::loaded),
+        });
         // A flush may have ended meanwhile, and its files be gone.
-        Ok(read.filter(|_| self.cold_bytes() > 0).transpose()?.map(Memtable::loaded))
+        read.filter(|_| self.cold_bytes() > 0).transpose()
     }
 }

@@ -12,7 +12,9 @@ use crate::prefetch::{CACHE_LINE, prefetch, prefetch_room};
 use crate::table::{Moment, Record};
 
 /// A log grows by about an eighth at a time, within these sizes, so a small one wastes little.
-const CHUNK_BYTES: RangeInclusive<usize> = 128..=32 << 10;
+const CHUNK_BYTES: RangeInclusive<usize> = 128..=LARGEST_CHUNK;
+/// Only an entry that is larger by itself has a larger one.
+pub(super) const LARGEST_CHUNK: usize = 32 << 10;
 
 /// Up to this size the last chunk itself grows, since each new one costs a hundred bytes to keep.
 const SMALL_CHUNK: usize = 2 << 10;
@@ -101,6 +103,39 @@ pub(super) struct Logged<'a> {
     pub next: Place,
 }
 
+struct Ops<'a> {
+    log: &'a Log,
+    next: Place,
+    /// The entry of `next`, if the last operation was in it too.
+    entry: Option<Entry<'a>>,
+}
+
+impl<'a> Iterator for Ops<'a> {
+    type Item = Logged<'a>;
+
+    /// Inlined, a caller gets in registers what it would otherwise wait to read back from memory.
+    #[inline(always)]
+    fn next(&mut self) -> Option<Logged<'a>> {
+        loop {
+            let place = self.next;
+            let Some(entry) = self.entry.take().or_else(|| self.log.entry(place)) else {
+                self.log.sealed.get(place.chunk())?;
+                self.next = Place::new(place.chunk() + 1, 0);
+                continue;
+            };
+            let mut rest = &entry.ops[place.op()..];
+            self.next = Place::new(place.chunk(), place.entry() + entry.size());
+            let Some(op) = LoggedOp::decode(&mut rest) else { continue };
+            if !rest.is_empty() {
+                (self.next, self.entry) =
+                    (place.with_op(entry.ops.len() - rest.len()), Some(entry));
+            }
+            let moment = Moment { seq: entry.seq, op: place.op() as u32 };
+            return Some(Logged { op, moment, place, next: self.next });
+        }
+    }
+}
+
 impl Log {
     /// The last entry's `seq`, or 0.
     pub fn last_seq(&self) -> Seq {
@@ -145,21 +180,35 @@ impl Log {
                 self.make_room(bytes.len());
             }
             self.open.extend_from_slice(bytes);
-            self.last_seq = entry.seq;
-            for op in entry.decoded() {
-                ops += 1;
-                match op {
-                    LoggedOp::DeleteRange { .. } => self.range_deletes.push(entry.seq),
-                    LoggedOp::Put { version: Some(_), .. } => self.has_earlier_versions = true,
-                    _ => {}
-                }
-                self.numbers.take(op, entry.seq, is_pooled);
-            }
+            ops += self.note(entry, is_pooled);
             if self.open.len() >= *CHUNK_BYTES.end() {
                 self.seal();
             }
         }
         ops
+    }
+
+    /// Appends whole entries without a copy. They are one, or take [`LARGEST_CHUNK`] at most.
+    pub fn adopt(&mut self, chunk: Vec<u8>, is_pooled: bool) {
+        self.seal();
+        entry::entries(&chunk).for_each(|entry| _ = self.note(entry, is_pooled));
+        self.open = chunk;
+        self.seal();
+    }
+
+    /// Takes in what it keeps of each entry beside the bytes, and gives the number of operations.
+    #[inline]
+    fn note(&mut self, entry: Entry<'_>, is_pooled: bool) -> usize {
+        self.last_seq = entry.seq;
+        let note = |&op: &LoggedOp<'_>| {
+            match op {
+                LoggedOp::DeleteRange { .. } => self.range_deletes.push(entry.seq),
+                LoggedOp::Put { version: Some(_), .. } => self.has_earlier_versions = true,
+                _ => {}
+            }
+            self.numbers.take(op, entry.seq, is_pooled);
+        };
+        entry.decoded().inspect(note).count()
     }
 
     fn make_room(&mut self, len: usize) {
@@ -230,6 +279,12 @@ impl Log {
         self.sealed.get(at).map_or(&self.open, |chunk| chunk)
     }
 
+    /// Its chunk with that number. The last may be empty, and may grow.
+    pub fn nth_chunk(&self, at: usize) -> Option<&[u8]> {
+        (at <= self.sealed.len()).then(|| self.chunk(at))
+    }
+
+    #[inline]
     fn entry(&self, place: Place) -> Option<Entry<'_>> {
         entry::entries(&self.chunk(place.chunk())[place.entry()..]).next()
     }
@@ -246,7 +301,7 @@ impl Log {
 
     /// The operations from `place` on.
     pub fn ops(&self, place: Place) -> impl Iterator<Item = Logged<'_>> {
-        std::iter::successors(self.first_from(place), |last| self.first_from(last.next))
+        Ops { log: self, next: place, entry: None }
     }
 
     /// All its operations, for a log that is mostly not in the processor's cache.
@@ -256,32 +311,6 @@ impl Log {
             self.touch(start, *CHUNK_BYTES.end());
             self.ops(start).take_while(move |logged| logged.place.chunk() == chunk)
         })
-    }
-
-    fn first_from(&self, mut place: Place) -> Option<Logged<'_>> {
-        loop {
-            let Some(entry) = self.entry(place) else {
-                self.sealed.get(place.chunk())?;
-                place = Place::new(place.chunk() + 1, 0);
-                continue;
-            };
-            let mut rest = &entry.ops[place.op()..];
-            let after_entry = Place::new(place.chunk(), place.entry() + entry.size());
-            let Some(op) = LoggedOp::decode(&mut rest) else {
-                place = after_entry;
-                continue;
-            };
-            let next = match rest.len() {
-                0 => after_entry,
-                left => place.with_op(entry.ops.len() - left),
-            };
-            return Some(Logged {
-                op,
-                moment: Moment { seq: entry.seq, op: place.op() as u32 },
-                place,
-                next,
-            });
-        }
     }
 
     /// The key of the put or delete at `place`.
@@ -297,7 +326,7 @@ impl Log {
 
     /// The put or delete at `place`, and the moment by which deletes judge it.
     pub fn record(&self, place: Place) -> (Moment, Record<'_>) {
-        let Logged { op, moment, .. } = self.first_from(place).expect("an operation is there");
+        let Logged { op, moment, .. } = self.ops(place).next().expect("an operation is there");
         let (moment, value) = match op {
             LoggedOp::Put { value, version, .. } => {
                 (version.map_or(moment, Moment::of), Some(value))

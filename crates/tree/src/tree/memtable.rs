@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::Forest;
 use super::forest::Charge;
@@ -16,6 +16,7 @@ use super::log::Log;
 use super::numbers;
 use super::order::GROUP;
 use super::read::View;
+use super::sums::Summing;
 use crate::table::{Access, Step, Stop};
 use crate::{Seq, ShardId};
 
@@ -38,6 +39,8 @@ pub(super) struct Memtable {
     index: Option<Box<Index>>,
     /// `None` if no append has needed them.
     pub numbers: Option<Box<numbers::Logged>>,
+    /// `None` if no checkpoint has needed it.
+    pub summing: Mutex<Option<Summing>>,
     /// Operations appended since an append last had its turn to index.
     lag: usize,
     /// That turn did not reach the log's end, so the next will take a whole slice too.
@@ -76,12 +79,20 @@ impl Memtable {
 
     /// A log that was read from the disk, ready for gets.
     pub fn loaded(log: Log) -> Self {
-        Self { index: Some(Box::new(Index::listing(&log))), log, ..Self::default() }
+        let mut loaded = Self { log, ..Self::default() };
+        loaded.list();
+        loaded
+    }
+
+    /// Readies all of a log that is being loaded for gets.
+    pub fn list(&mut self) {
+        self.index.get_or_insert_default().list(&self.log);
     }
 
     /// Puts `earlier` before the first entry.
     pub fn prepend(&mut self, forest: &Forest, shard: ShardId, earlier: Memtable) {
-        (self.index, self.numbers) = (earlier.index, earlier.numbers);
+        (self.index, self.numbers, self.summing) =
+            (earlier.index, earlier.numbers, earlier.summing);
         let later = std::mem::replace(&mut self.log, earlier.log);
         self.log.extend(later);
         self.recharge(forest, shard);

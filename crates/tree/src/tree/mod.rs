@@ -14,6 +14,7 @@ mod forest;
 mod gaps;
 mod guides;
 mod index;
+mod intake;
 mod latest;
 mod loading;
 mod log;
@@ -37,6 +38,7 @@ mod sample;
 mod scan;
 mod set;
 mod sorted;
+mod sums;
 mod survey;
 mod sweep;
 #[cfg(test)]
@@ -53,6 +55,8 @@ pub use expiry::Expiry;
 pub use expiry::LogFloors;
 pub use forest::Forest;
 pub use guides::Guides;
+pub use intake::LogStart;
+pub use loading::{SLOW_LOGS, TOGETHER};
 pub use merge::Merge;
 pub(crate) use numbers::Inherited;
 pub use numbers::{Learned, Numbers};
@@ -63,6 +67,7 @@ pub use prefetch::prefetch_reads;
 pub use run::{Run, Totals};
 pub use sample::Sample;
 pub use set::TableSet;
+pub use sums::Voucher;
 pub use survey::{Survey, Unreviewed};
 
 pub use crate::table::{TableMeta, verify_table};
@@ -220,7 +225,8 @@ impl Tree {
         let _loading = self.loading.lock();
         let mut state = self.state.write();
         if state.cold.is_some() {
-            state.cold = cold_log.and_then(|cold| cold.split(state.flushed).1);
+            let voucher = state.cold.take().and_then(|cold| cold.voucher);
+            state.cold = cold_log.and_then(|cold| cold.vouched_by(voucher).split(state.flushed).1);
         }
     }
 

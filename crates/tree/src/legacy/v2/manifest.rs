@@ -60,6 +60,7 @@ impl Upgrade<manifest::Manifest> for Manifest {
             client_pages: self.client_pages.upgrade(),
             trace_pages: self.trace_pages.upgrade(),
             directories: self.directories.upgrade(),
+            log_sums: BTreeMap::new(),
         }
     }
 }

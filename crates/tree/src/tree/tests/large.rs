@@ -1,6 +1,7 @@
 //! What only a store far beyond its memory, or one with thousands of long logs, comes to use.
 
 use super::*;
+use crate::catalog::{LogFile, ShardState};
 
 /// Runs `read` on a ring, on a tree with the rig's tables and none of its log.
 fn on_ring<T: 'static>(rig: &Rig, read: impl FnOnce(&Tree, &Forest) -> T + 'static) -> T {
@@ -94,6 +95,112 @@ fn of_logs_that_are_loaded_together_only_those_that_lead_to_their_roots_are_kept
                 assert!(page.entries.iter().all(|it| it.value[..] == [1; 30]));
             }
             other => assert!(is_damaged && matches!(other, Err(Error::Damaged { .. }))),
+        }
+    }
+}
+
+#[test]
+fn a_load_goes_on_from_the_start_that_an_open_has_read_only_if_that_is_this_logs() {
+    let (rig, mut rng) = (Rig::new(1 << 30, 1 << 20), fastrand::Rng::with_seed(1));
+    let (files, file) = (rig.forest.files(), Name::Log { shard: SHARD, first_seq: 1 });
+    // Some entries fill a chunk exactly, and some are larger.
+    let lens = Vec::from_iter((0..300).map(|at| match at % 50 {
+        7 => (32 << 10) - 30 + at / 10,
+        8 => 100 << 10,
+        _ => rng.usize(..2000),
+    }));
+    let write = |count: usize, value: u8| {
+        let mut log = Vec::new();
+        for (seq, &len) in (1..).zip(&lens[..count]) {
+            let start = log.len();
+            entry::begin(&mut log, seq);
+            LoggedOp::put(&key(seq as u16), &vec![value; len]).encode(&mut log);
+            entry::finish(&mut log[start..], SHARD);
+        }
+        files.write_whole(file, &log).unwrap();
+        let whole = Extent { file, offset: 0, len: log.len() as u64 };
+        let ends = [(whole, entry::advance(Root::default(), &log))];
+        ColdLog::new(Root::default(), ends.into(), move || vec![whole]).unwrap()
+    };
+    for (begun, value) in [(1, 1), (8, 1), (59, 1), (250, 1), (300, 1), (59, 2), (250, 2)] {
+        let earlier = write(begun, value);
+        let start = LogStart::read_all(files, false, &[&earlier]).pop().unwrap().unwrap();
+        let tree = Tree::new(SHARD, TableSet::default(), 0, Some(write(250, 1)));
+        tree.begin_with(&rig.forest, start);
+        assert!(rig.forest.log_memory() >= earlier.bytes());
+        if begun <= 250 && value == 1 {
+            // That much is not read again.
+            let handle = files.open(file, crate::disk::Mode::Write).unwrap();
+            handle.write(&vec![0; earlier.bytes() as usize], 0).unwrap();
+        }
+        for (number, &len) in (1..).zip(&lens) {
+            let found = tree.get(&rig.forest, &key(number), Seq::MAX, Reach::Disk).unwrap();
+            let put = Versioned { value: vec![1; len].into(), version: number.into() };
+            assert_eq!(found, Lookup::Found((number <= 250).then_some(put)));
+        }
+        let all = Scan { max_bytes: usize::MAX, ..Scan::all(SHARD).limit(1000) };
+        let page = tree.scan(&rig.forest, &all, Seq::MAX, Reach::Disk).unwrap();
+        assert!(matches!(page, Lookup::Found(page) if page.entries.len() == 250));
+        drop(tree);
+        assert_eq!(rig.forest.log_memory(), 0);
+    }
+}
+
+#[test]
+fn a_sum_vouches_for_the_bytes_that_it_was_taken_of_and_for_no_others() {
+    let rig = Rig::new(1 << 30, 1 << 20);
+    let (files, file) = (rig.forest.files(), Name::Log { shard: SHARD, first_seq: 1 });
+    let log_of = |count: Seq, value: u8| {
+        let mut log = Vec::new();
+        for seq in 1..=count {
+            let start = log.len();
+            entry::begin(&mut log, seq);
+            LoggedOp::put(&key(seq as u16), &vec![value; seq as usize % 7 * 100]).encode(&mut log);
+            entry::finish(&mut log[start..], SHARD);
+        }
+        log
+    };
+    let state = |count, value| {
+        let log = log_of(count, value);
+        let (root, len) = (entry::advance(Root::default(), &log), log.len() as u64);
+        let logs = vec![LogFile { first_seq: 1, len, root, ..LogFile::default() }];
+        ShardState { root, logs, ..ShardState::default() }
+    };
+    let reopen = |saved: &ShardState, voucher, stored: &[u8]| {
+        files.write_whole(file, stored).unwrap();
+        let whole = saved.logs[0].extent(SHARD);
+        let cold = ColdLog::new(Root::default(), [(whole, saved.root)].into(), move || vec![whole]);
+        let tree = Tree::new(SHARD, <_>::default(), 0, cold.map(|it| it.vouched_by(Some(voucher))));
+        tree.load(&rig.forest).map(|()| tree)
+    };
+    let sum_of = |tree: &Tree, count| tree.sum_log(&rig.forest, &state(count, 1), || ());
+
+    let (writer, whole) = (Tree::new(SHARD, <_>::default(), 0, None), log_of(400, 1));
+    let mut appended = 0;
+    let sums = [(1, 1), (2, 9), (150, 150), (151, 300), (400, 400)].map(|(saved, durable)| {
+        let len = log_of(durable, 1).len();
+        writer.append(&rig.forest, &whole[std::mem::replace(&mut appended, len)..len]);
+        (saved, sum_of(&writer, saved).unwrap())
+    });
+    assert_eq!([151, 401].map(|count| sum_of(&writer, count)), [None, None]);
+    for (saved, sum) in sums {
+        let voucher = Voucher::new(&state(saved, 1), sum);
+        // No chain is followed, or this root would not pass.
+        let invented = ShardState { root: Root([9; 32]), ..state(400, 1) };
+        let copy = reopen(&state(400, 1), voucher, &whole).unwrap();
+        assert_eq!(sum_of(&copy, 400), Some(sums[4].1));
+        let unchained =
+            Voucher::new(&invented, copy.sum_log(&rig.forest, &invented, || ()).unwrap());
+        assert!(reopen(&invented, unchained, &whole).is_ok());
+
+        // Another store's file, with this store's sum or with the one that it has there.
+        let theirs = Tree::new(SHARD, <_>::default(), 0, None);
+        theirs.append(&rig.forest, &log_of(400, 2));
+        let their_sum = theirs.sum_log(&rig.forest, &state(saved, 2), || ()).unwrap();
+        for voucher in [voucher, Voucher::new(&state(saved, 1), their_sum)] {
+            let loaded = reopen(&state(saved, 1), voucher, &log_of(400, 2));
+            assert!(matches!(loaded, Err(Error::Damaged { .. })));
+            assert!(reopen(&state(400, 1), voucher, &whole).is_ok());
         }
     }
 }
