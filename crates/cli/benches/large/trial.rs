@@ -55,7 +55,7 @@ pub struct Trial {
     /// A first phase of commits alone. On 8 GiB, most shards are first flushed after some minutes
     #[arg(long, default_value = "30s")]
     warmup: Span,
-    /// Then what a get and a scan of any key cost, each at half a read a commit, beyond commits alone
+    /// Then what a recent get, and a get and a scan of any key, cost each at half a read a commit, beyond commits alone
     #[arg(long)]
     cold: bool,
     /// A last phase like the one before, a tenth into which the leader is killed and started again
@@ -104,6 +104,7 @@ impl Trial {
         let cold = |reads, scans| Phase { scans, recent: 0.0, ..self.phase(self.duration, reads) };
         let phases = [
             (ALONE, cold(0.0, 0.0)),
+            ("recent gets", Phase { recent: 1.0, ..cold(0.5, 0.0) }),
             ("cold gets", cold(0.5, 0.0)),
             ("cold scans", cold(0.5, 1.0)),
         ];
@@ -208,7 +209,7 @@ impl Trial {
             line["disk_reads_per_commit"] = json!(costs[1]);
             if name == ALONE {
                 alone = costs;
-            } else if name.starts_with("cold") {
+            } else if name.ends_with(" gets") || name.ends_with(" scans") {
                 let [us, disk_reads] = [0, 1].map(|at| (costs[at] - alone[at]) * commits / reads);
                 line["each_read"] = json!({"cpu_us": us, "disk_reads": disk_reads});
             }

@@ -188,7 +188,9 @@ fn answer_at_hand(queries: &mut Queries) -> Result<Vec<Query>, Status> {
     outgoing.begin(&queries.cleared, queries.left());
     while let Some(query) = queries.next()? {
         let (reads, outlet) = (query.reads(), &query.cleared().outlet);
-        let is_small = reads.iter().all(|read| matches!(read, Read::Get { .. }));
+        // Where few blocks are cached, the way to one would nearly always be gone twice.
+        let is_small = reads.iter().all(|read| matches!(read, Read::Get { .. }))
+            && !query.store().is_outgrown();
         if outlet.is_held_up() {
             missed.push(query.clone());
         } else if !outgoing.copy(query) {

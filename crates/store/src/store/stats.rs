@@ -27,6 +27,11 @@ impl Store {
         self.core.counters.slow()
     }
 
+    /// Whether its tables are many times what it and the kernel could cache.
+    pub fn is_outgrown(&self) -> bool {
+        self.core.forest.is_outgrown()
+    }
+
     /// The state of its tables and background work. Unlike [`stats`](Self::stats), this looks at
     /// every written shard.
     pub fn storage_stats(&self) -> StorageStats {

@@ -58,7 +58,7 @@ pub(super) enum Clue {
 pub struct OwnerScan {
     forms: Forms,
     prefix: Prefix,
-    pub(super) hash: u64,
+    pub(crate) hash: u64,
     start: Digits,
     /// `None` if it goes on to the owner's last key.
     end: Option<Digits>,

@@ -13,6 +13,9 @@ use crate::ShardId;
 use crate::prefetch::{prefetch, prefetch_counts};
 use crate::table::{TableMeta, key_hash};
 
+/// A read prefetches for this many runs at a time.
+pub(super) const TOGETHER: usize = 8;
+
 /// Prefetches the shards of `reads`, and those of their keys that were written lately. Only a get
 /// has a key. It waits for no lock.
 pub fn prefetch_reads<'a>(

@@ -6,14 +6,11 @@ use parking_lot::{RwLock, RwLockReadGuard};
 
 use super::logged::Logged;
 use super::memtable::{Memtable, indexed};
-use super::prefetch::prefetched_tables;
+use super::prefetch::{TOGETHER, prefetched_tables};
 use super::{Forest, Run, TableSet};
 use crate::prefetch::prefetch;
 use crate::table::{Moment, Reader, Routes, Sought, Step, key_hash};
 use crate::{Seq, Versioned};
-
-/// A get prefetches for this many runs at a time.
-const TOGETHER: usize = 8;
 
 /// So many runs get a [`Summary`].
 const MANY: usize = if cfg!(test) { 2 } else { 8 };

@@ -10,6 +10,7 @@ use crate::table::{
     Cursor, Direction, Edge, HighestId, Listing, OwnerScan, Reader, Span, Step, overlapping,
 };
 use crate::tree::Run;
+use crate::tree::prefetch::{TOGETHER, prefetched_tables};
 
 pub(in crate::tree) struct Waiting<'a> {
     reader: Reader<'a>,
@@ -25,6 +26,8 @@ pub(in crate::tree) struct Waiting<'a> {
     pub(super) unopened: usize,
     /// A live key that is at or above all of a reverse scan's, and its run.
     pub above: Option<(Bytes, Seq)>,
+    /// The runs from this one on have had their directories prefetched.
+    prefetched: usize,
 }
 
 impl<'a> Waiting<'a> {
@@ -51,6 +54,7 @@ impl<'a> Waiting<'a> {
             owner,
             rest,
             passed: None,
+            prefetched: list.len(),
             runs: list,
             unopened,
             above: None,
@@ -80,6 +84,7 @@ impl<'a> Waiting<'a> {
             if let Some(passed) = self.passed.take() {
                 self.skip_to(&self.direction.past(&passed));
             }
+            self.prefetch(run);
             if !run.may_have_any(self.rest.prefix()) {
                 continue;
             }
@@ -102,6 +107,16 @@ impl<'a> Waiting<'a> {
             return Ok(Some((cursor, is_latest)));
         }
         Ok(None)
+    }
+
+    /// Overlaps the ways to the directories of `next`, which was just taken, and of those that follow it.
+    fn prefetch(&mut self, next: &Run) {
+        if let Some(key) = self.rest.start.key().filter(|_| self.runs.len() < self.prefetched) {
+            self.prefetched = self.runs.len().saturating_sub(TOGETHER - 1);
+            let runs = self.runs[self.prefetched..].iter().map(|it| it.0).chain([next]);
+            let unsieved = runs.filter(|run| run.sieve().is_none());
+            prefetched_tables(unsieved, key, Some(self.owner.hash));
+        }
     }
 
     /// Whether the one table that `run` has for the scan also speaks for a key above the scan's, which
