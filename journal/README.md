@@ -46,6 +46,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [sieves](reads/sieves.md) | Warm reads after the first flushes, and huge pages |
 | [read-turns](reads/read-turns.md) | Who gets the read threads, and followers that are slow together |
 | [latest-pages](reads/latest-pages.md) | Why reads waited 75 ms, and pages that follow the log |
+| [read-heavy-loads](reads/read-heavy-loads.md) | Where the time goes under `history`, `edits` and the bursts |
 | [callers-threads](reads/callers-threads.md) | Threads for callers apart from Raft's, and followers that are swamped |
 | [beyond-memory](reads/beyond-memory.md) | Reads and commits with far more data than memory |
 | [reads-beside-commits](reads/reads-beside-commits.md) | Read threads, and which copy answers a read |
@@ -263,7 +264,6 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | [rebuild-pace.patch](patches/rebuild-pace.patch) | `81c6236` | catching-up |
 | [four-cores.patch](patches/four-cores.patch) | `b16543e7` | four-cores |
 | [huge-pages.patch](patches/huge-pages.patch) | `2c961ad2` | sieves |
-| [routes.patch](patches/routes.patch) | `ad432237` | two-terabytes |
 | [small-node-tails.patch](patches/small-node-tails.patch) | `056eb79e` | small-node-tails |
 | [slowest-hundredth.patch](patches/slowest-hundredth.patch) | `181bacc5` | slowest-hundredth |
 | [shorter-waits.patch](patches/shorter-waits.patch) | `ab1a6149` | slowest-hundredth |

@@ -19,7 +19,7 @@ One binary had a switch for each change. `large --lanes 2 --warmup 40s --duratio
 | `kill -9` with five reads a commit: exit, s | 0.82, 0.88, 0.90 | 0.21, 0.29, 0.17 |
 | The longest wait, s | 4.3, 3.9, 3.9 | **2.8, 3.0, 2.4** |
 
-An eighth of the gets are of counters, which are mostly cached. "All on" had [routes.patch](../patches/routes.patch) too, which the product lacks. Both columns had the quicker open.
+An eighth of the gets are of counters, which are mostly cached. "All on" had the routes of gets too, which came into the product only in [the second round](#a-second-round). Both columns had the quicker open.
 
 ## Each change
 
@@ -33,7 +33,7 @@ The figures are of all on but for that change. Three that touch different costs 
 | A cold block is read in its ring's buffer, and cached at its second use (`table/doorkeeper.rs`)† | A get takes 78 and 80 µs, and a scan 195 and 142. **That is within the noise,** [as before](../reads/rings.md). On a busy machine, the changes together left the process 5.2 GB after 90 s, and not 7.6 |
 | Logs are loaded sixteen at a time, with their chains in the lanes of a vector (`tree/loading.rs`)† | The longest wait is 3.1 and 2.7 s. **No gain shows here,** perhaps since the reads load most logs singly. With commits alone on a busy machine, hashing went from about 1.6 s of CPU to 1.3 |
 | The open lists tables once and on the side, and decodes their lists on four threads | Not timed alone. An open still takes 0.8 to 1.0 s |
-| One summary of all runs' bands for a get ([routes.patch](../patches/routes.patch)) | Not timed alone. It passed the benchmark's checks, but the simulations were not run on it, so it is not in the product |
+| One summary of all runs' bands for a get (`table/routes.rs`) | Not timed alone |
 
 ## Three copies
 
@@ -65,8 +65,58 @@ A conversation's last 21 messages are six bursts, and lie in flushes, open runs 
 
 The customer makes one cold scan for twenty commits, so a block fewer saves about 2 µs a commit, and one more merge costs about as much. None was built.
 
-## What is left
+## What was left
 
 - **The restart** spends about 3 s of CPU on loading 1 GiB of logs, after an open that leaves three cores idle. Reads should load them together too. A second needs loads during the open and a checksum in place of the chain, or shorter logs.
 - **A cold get** has a flat profile: cache misses in the log's index and the runs, opening the file, and the request itself. With 20,000 descriptors nearly every one opens a file.
 - **The real engine at 40 GB** was not run. `testing/storage-bench/beyond-memory.sh` is for that, and has not been run as a whole either.
+
+## A second round
+
+### Where a restart's time went
+
+One `kill -9` under commits alone, with 830 MB of logs, on three cores of a busy Intel machine, sampled 2,000 times a second. The longest wait was 1.8 s.
+
+| Phase | Wall, s | CPU, s | The limit, and how it was counted |
+|---|---|---|---|
+| The process exits | 0.17 | 0.15 | The kernel's, on one core |
+| The open | 0.45 | 0.85, and 0.5 idle | 0.1 s of CPU, to read 190,000 names and the manifest |
+| Loading the logs | 1.15 | 2.3, of which the chains took about 1.1 | 0.25 s of CPU, to copy them once into fresh pages |
+| The queue drains | 1.4 | 2.3 for cold counters and their tables' guides, partly during the loads | No commit waits longer for this, unless reads take the cores |
+
+### What was tried
+
+| Change | By itself |
+|---|---|
+| Logs are read a chunk at a time into the memory where they stay, and the open's idle cores load them as far as the checkpoint (`tree/intake.rs`, `open/early_logs.rs`) | **Little.** On that machine the longest wait was 2.2 and 1.8 s with 1,065 MB, against 1.8 with 830. Hashing still took 1.65 s of CPU, and the open had few idle cores to give |
+| A checkpoint notes a CRC-64 of each long log, so that only what came since needs its chain (`tree/sums.rs`) | Timed only with the row above: see below |
+| A get that misses the log goes straight to a read thread, if the store has outgrown its memory. It used to find its block's place twice | With the routes, 59 µs to 45 and 45 on that machine |
+| A scan prefetches the directories of eight runs at a time | 116 µs to 112 there, which is within the noise |
+
+The sum could have lain in three places.
+
+| Place | Verdict |
+|---|---|
+| Each record's parts, beside the root | It would cover the whole log, but cost every commit, and change what replicas send |
+| No sum: check the entries' checksums, and the chain only since the checkpoint | A foreign start with our end would pass. That weakens a promise |
+| **The manifest,** from the bytes in memory | Commits do nothing. A checkpoint reads what has been appended since the last, at its usual pace, and a manifest of 4,096 shards grows by 50 kB |
+
+A sum covers the roots at both ends of its log, so it is true or fails wherever it is copied to. No restore, salvage or image has to know of it.
+
+### On a quiet machine
+
+`large --lanes 2 --warmup 70s --duration 12s --reads 5 --cold --then crash,crash,crash`, with `ba75e93f` and the new build side by side, each on four cores of a 32-core AMD EPYC machine, beside a third run of three copies.
+**The stores were forged, and lay in memory.** The host withheld 11 core-seconds. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| A get of a recent key, at 12,500 a second, µs | | 39 |
+| A cold get, µs | 108 | 103 |
+| A cold scan, µs | 222 | 189 |
+| The longest wait after `kill -9`, s | 3.9, 3.8, 4.2 | 2.2, 2.8, and **over 6, with commits that failed** |
+
+Five reads a commit overloaded both lone nodes even before the kills, and after each about 1.2 million requests failed. In the third kill of the new build the commits fell behind for good too.
+On the busy machine that repeated when a third of the cores was taken away: reads that no longer wait for loads put every log in order, beside the background that does the same, and the commits' queue then drains more slowly than it fills. That is the likely cause here, and was not shown.
+
+Three copies had p99s of 15, 14 and 10 ms for commits, and 9, 9 and 7 for reads, after a first phase with 39 and 424. Their leader was killed, and **nothing was refused,** in that one run. The first second that held came 9.5 s later.
+Its rebuild copied 2 MB/s, which says nothing: the volume had been made with no room for another copy.
