@@ -22,8 +22,8 @@ for chat in Dataset().values():
 memory=$((gb * 1000 * 1000 * 1000 / 200 >> 20))
 set -- "${STORAGE_BENCH:-$here/../../target/release/shardroot-storage-bench}" --dir "$dir/store" \
     --text "$dir/text" --live "${gb}GB" --memory "${memory}MiB" --shards $((gb * 2 + 2)) \
-    --counters --by-pattern --warm-up 30s --length "${minutes}min" "$@"
+    --counters --by-pattern "$@"
 "$@" write
 # The process may take 128 MiB beyond its budget. The page cache gets as much as both.
-"$here/capped.sh" $((2 * (memory + 128))) "$@" steady
+"$here/capped.sh" $((2 * (memory + 128))) "$@" --warm-up 30s --length "${minutes}min" steady
 "$@" --length 20s --warm-up 5s turns
