@@ -176,7 +176,16 @@ impl Layout {
     /// Starts from the newest manifest, with no later record read. Under a live node, an error may
     /// only mean that a newer manifest has replaced it.
     pub fn open(files: &Arc<Files>) -> Result<Layout> {
-        let manifest = Manifest::read(files, Self::newest_generation(files)?)?;
+        Self::open_at(files, Self::newest_manifest(files)?)
+    }
+
+    /// The manifest in force.
+    pub fn newest_manifest(files: &Files) -> Result<Manifest> {
+        Manifest::read(files, Self::newest_generation(files)?)
+    }
+
+    /// As [`open`](Self::open), once that has been read.
+    pub(crate) fn open_at(files: &Arc<Files>, manifest: Manifest) -> Result<Layout> {
         let catalog = manifest.catalog(files, None)?;
         let index = catalog.position().index;
         let mut layout = Self::at(files, manifest, catalog);

@@ -6,8 +6,9 @@ use crate::ShardId;
 use crate::catalog::{Catalog, ShardState};
 use crate::governor::Backlog;
 use crate::shared::{Published, Shared};
-use crate::tree::SLOW_LOGS;
 
+/// Logs of so many bytes in all take about a tenth of a second to load. Fewer need no help.
+const SLOW_LOGS: u64 = 32 << 20;
 /// A shorter log takes longer to open than to hash.
 const LEAST_BYTES: u64 = 8 << 10;
 

@@ -12,10 +12,9 @@ use futures_channel::oneshot;
 use crate::disk::Files;
 use crate::env::{Env, Pool};
 use crate::format::manifest::Manifest;
-use crate::layout::Layout;
 use crate::maintenance::most_loaders;
 use crate::shared::Shared;
-use crate::tree::{ColdLog, LogStart, SLOW_LOGS, TOGETHER};
+use crate::tree::{ColdLog, LogStart, TOGETHER};
 use crate::{Result, ShardId};
 
 /// More than this share of the budget would be flushed again.
@@ -33,17 +32,18 @@ pub(super) struct EarlyLogs {
 type Loaded = Vec<(ShardId, Option<LogStart>)>;
 
 impl EarlyLogs {
-    pub fn begin(env: &Env, files: &Arc<Files>, memory: u64) -> Self {
+    pub fn begin(env: &Env, files: &Arc<Files>, manifest: &Manifest, memory: u64) -> Self {
         let (must_stop, loaders) = (Arc::<AtomicBool>::default(), most_loaders(env) - 1);
+        let has_long_logs = !manifest.closed && !manifest.log_sums.is_empty();
         // A simulation opens stores inside its jobs, where nothing may wait.
-        let may_help =
-            !env.scheduler.is_simulated() && loaders > 0 && memory / MOST_SHARE >= SLOW_LOGS;
+        let may_help = has_long_logs && loaders > 0 && !env.scheduler.is_simulated();
         let loaded = may_help.then(|| {
+            let (manifest, is_pooled) = (manifest.clone(), manifest.overview.info.is_pooled());
             let (own, files, must_stop) = (env.clone(), files.clone(), must_stop.clone());
             let (sender, receiver) = oneshot::channel();
             env.spawn(Pool::Wait, move || {
                 // The open meets any error itself.
-                let (logs, is_pooled) = logs_to_load(&files, memory).unwrap_or_default();
+                let logs = logs_to_load(&files, &manifest, memory).unwrap_or_default();
                 let groups = logs.len().div_ceil(TOGETHER);
                 let load = move |group| {
                     let some = logs.chunks(TOGETHER).nth(group).expect("there are so many");
@@ -79,13 +79,12 @@ impl Drop for EarlyLogs {
     }
 }
 
-/// The logs as of the manifest, and whether the store is pooled. Those of one length are neighbours,
-/// since such chains keep all the lanes busy.
-fn logs_to_load(files: &Files, memory: u64) -> Result<(Vec<(ShardId, ColdLog)>, bool)> {
-    let manifest = Manifest::read(files, Layout::newest_generation(files)?)?;
-    if manifest.closed {
-        return Ok(Default::default());
-    }
+/// The logs as of `manifest`. Those of one length are neighbours, since such chains keep all the lanes busy.
+fn logs_to_load(
+    files: &Files,
+    manifest: &Manifest,
+    memory: u64,
+) -> Result<Vec<(ShardId, ColdLog)>> {
     let pages = manifest.shards_without_long_lists(files)?;
     let mut logs = Vec::from_iter(pages.iter().flatten().flat_map(|page| page.iter()).filter_map(
         |(shard, state)| {
@@ -98,8 +97,7 @@ fn logs_to_load(files: &Files, memory: u64) -> Result<(Vec<(ShardId, ColdLog)>, 
         },
     ));
     let bytes: u64 = logs.iter().map(|it| it.1.bytes()).sum();
-    let is_worthwhile = (SLOW_LOGS..=memory / MOST_SHARE).contains(&bytes);
-    logs.retain(|it| is_worthwhile && it.1.bytes() <= LONGEST);
+    logs.retain(|it| bytes <= memory / MOST_SHARE && it.1.bytes() <= LONGEST);
     logs.sort_unstable_by_key(|it| it.1.bytes());
-    Ok((logs, manifest.overview.info.is_pooled()))
+    Ok(logs)
 }

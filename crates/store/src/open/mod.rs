@@ -57,8 +57,9 @@ pub(crate) fn open(
     let writer_lock = lock(&env, &files, &options, replicated)?;
 
     let tables = TableListing::begin(&env, &files);
-    let early_logs = EarlyLogs::begin(&env, &files, options.memory);
-    let mut layout = Layout::open(&files)?;
+    let manifest = Layout::newest_manifest(&files)?;
+    let early_logs = EarlyLogs::begin(&env, &files, &manifest, options.memory);
+    let mut layout = Layout::open_at(&files, manifest)?;
     for catalog in [&mut layout.checkpointed, &mut layout.catalog] {
         catalog.clients.fit(options.memory);
     }

@@ -17,9 +17,6 @@ use crate::{Result, Seq};
 /// A view with a log of its own. Only one thread at a time has any.
 pub(super) type Borrowed<'a> = (View<'a>, ReentrantMutexGuard<'a, ()>);
 
-/// Logs of so many bytes in all take about a tenth of a second to load. Fewer get no help with that.
-pub const SLOW_LOGS: u64 = 32 << 20;
-
 /// So many logs are loaded together.
 pub const TOGETHER: usize = 16;
 /// They have at most this share of the budget, and these bytes.

@@ -56,7 +56,7 @@ pub use expiry::LogFloors;
 pub use forest::Forest;
 pub use guides::Guides;
 pub use intake::LogStart;
-pub use loading::{SLOW_LOGS, TOGETHER};
+pub use loading::TOGETHER;
 pub use merge::Merge;
 pub(crate) use numbers::Inherited;
 pub use numbers::{Learned, Numbers};
