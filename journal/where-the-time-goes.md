@@ -52,3 +52,6 @@ The hosts' load changes from minute to minute, so a run and its floor can meet d
 
 **The questions.** Do ten partitions on two cores a node keep their load through faults and sick leaders, on machines whose hosts hold them back? And since a leader needs half as much again as a follower,
 do six cores shared by one leader and two followers serve better than two cores each? The answer picks the machines for 300 partitions. One partition cannot give it, since machines differ more than the choices do.
+
+**A second question,** from the first run: sick leaders gave way late and to the wrong follower, and slow ones took only 1,000 commits at a time. Do the cures for those work on such machines? Old and new take turns on the same ones.
+The first cure made one-core leaders flap, so the second is tried on one, two and four cores.

@@ -6,7 +6,8 @@ import shutil
 import signal
 from pathlib import Path
 
-from .plan import Fault
+from .plan import SICKNESSES, Fault
+from .records import Record
 from .server import Server
 from .site import Site
 
@@ -14,6 +15,10 @@ from .site import Site
 AGE = 2
 # A tight disk has this many bytes free.
 TIGHT = 64 << 20
+# A starved machine has this many busy loops for each core.
+LOOPS = 12
+# A node that stutters is paused for the first of these seconds, and runs for the second.
+STUTTER = (0.2, 0.3)
 
 
 async def suffer(site: Site, server: Server, fault: Fault) -> None:
@@ -26,8 +31,10 @@ async def suffer(site: Site, server: Server, fault: Fault) -> None:
         return
     await site.clock.until(fault.at)
     about = {"what": fault.kind, "partition": fault.node.partition}
-    ready = await _healthy(site, fault)
-    began = site.clock.now()
+    status = await _once_healthy(site, fault)
+    ready, began = bool(status), site.clock.now()
+    if ready and fault.kind in SICKNESSES and _leader(status) != server.node.addr:
+        return
     if ready and fault.kind == "old-disk":
         await _copy(server)
         await asyncio.sleep(AGE)
@@ -38,6 +45,10 @@ async def suffer(site: Site, server: Server, fault: Fault) -> None:
     if ready:
         if fault.kind == "tight-disk":
             await _fill(site.data / "ballast", site.plan.fault_seconds)
+        elif fault.kind == "starve":
+            await _starve(site.plan.fault_seconds)
+        elif fault.kind == "stutter":
+            await _stutter(server, site.plan.fault_seconds)
         else:
             await _strike(server, fault.kind, site.plan.fault_seconds)
         site.out.write(kind="fault", **about, due=fault.at, at=began, until=site.clock.now())
@@ -56,14 +67,19 @@ async def _copy(server: Server) -> None:
     server.process.send_signal(signal.SIGCONT)
 
 
-async def _healthy(site: Site, fault: Fault) -> bool:
-    """Wait until all of the partition's nodes serve, vote and keep up."""
+def _leader(status: Record) -> str:
+    nodes = status["partitions"][0]["nodes"]
+    return next((node["addr"] for node in nodes if node["role"] == "leader"), "")
+
+
+async def _once_healthy(site: Site, fault: Fault) -> Record:
+    """Give the partition's status once all of its nodes serve, vote and keep up, if in time."""
     while True:
         status = await site.result("cluster", "status", *site.plan.target(fault.node.partition))
         if site.clock.now() > fault.at + site.plan.fault_seconds:
-            return False
+            return {}
         if status.get("healthy"):
-            return True
+            return status
         await asyncio.sleep(0.25)
 
 
@@ -81,6 +97,20 @@ async def _strike(server: Server, kind: str, seconds: float) -> None:
     if kind == "old-disk":
         _old(server).rename(server.directory)
     await server.start()
+
+
+async def _starve(seconds: float) -> None:
+    """Crowd the cores, as another program might. The loops end by themselves, come what may."""
+    loop = ["timeout", str(seconds), "sh", "-c", "while :; do :; done"]
+    count = LOOPS * len(os.sched_getaffinity(0))
+    loops = await asyncio.gather(*(asyncio.create_subprocess_exec(*loop) for _ in range(count)))
+    await asyncio.gather(*(each.wait() for each in loops))
+
+
+async def _stutter(server: Server, seconds: float) -> None:
+    for _ in range(round(seconds / sum(STUTTER))):
+        await _strike(server, "pause", STUTTER[0])
+        await asyncio.sleep(STUTTER[1])
 
 
 def _damage(folder: Path) -> None:

@@ -30,12 +30,16 @@ def traffic() -> Counts:
 
 
 def programs() -> dict[tuple[int, str], float]:
-    """Give the CPU seconds of each process, by its id and name."""
+    """Give the CPU seconds of each process, by its id and name, with our subcommand."""
     found = {}
     for path in PROC.glob("[0-9]*/stat"):
         with suppress(OSError):  # It has ended.
-            head, _, tail = path.read_text().rpartition(")")
+            head, _, tail = path.read_text(errors="replace").rpartition(")")
             pid, _, name = head.partition(" (")
+            if name == "shardroot":
+                name += " " + "".join(
+                    path.with_name("cmdline").read_text(errors="replace").split("\0")[1:2]
+                )
             found[int(pid), name] = sum(map(int, tail.split()[11:13])) / TICKS
     return found
 

@@ -55,9 +55,10 @@ async def run(plan: Plan, host: str, binary: str, data: Path, work: Path, out: P
             *(meter.node(site, server) for server in servers.values()),
             *(_rest(site, server) for server in servers.values()),
             *(
-                faults.suffer(site, servers[f.node], f)
-                for f in plan.schedule()
-                if f.node in servers
+                faults.suffer(site, server, fault)
+                for fault in plan.schedule()
+                for server in servers.values()
+                if fault.may_strike(server.node)
             ),
         )
         for task in watching:

@@ -13,7 +13,9 @@ from dataclasses import MISSING, dataclass, field, fields
 from functools import cached_property
 from itertools import count, cycle, islice
 
-FAULT_KINDS = ("kill", "pause", "old-disk", "empty-disk", "damage", "tight-disk")
+# These strike whichever node leads, and leave it running.
+SICKNESSES = ("starve", "stutter")
+FAULT_KINDS = ("kill", "pause", "old-disk", "empty-disk", "damage", "tight-disk", *SICKNESSES)
 
 WITNESSES_START = -22
 # Nodes that get only empty commits are measured for this long, before the load and after it.
@@ -53,6 +55,12 @@ class Fault:
     kind: str
     node: Node
     at: float
+
+    def may_strike(self, node: Node) -> bool:
+        """Say whether that node must be ready for it."""
+        if self.kind in SICKNESSES:
+            return node.partition == self.node.partition
+        return node == self.node
 
 
 @dataclass(frozen=True)
@@ -179,8 +187,8 @@ class Plan:
             raise SystemExit("--catalogue is 0 or 3")
         if self.grow_at and self.replicas == 1:
             raise SystemExit("--grow-at needs three replicas")
-        if "tight-disk" in self.faults and self.nodes_per_host > 1:
-            raise SystemExit("tight-disk needs one node on each host")
+        if {"tight-disk", "starve"} & set(self.faults) and self.nodes_per_host > 1:
+            raise SystemExit("tight-disk and starve need one node on each host")
         if self.floor and not self.loaders:
             raise SystemExit("--floor needs --loaders")
         if self.lose and (not self.loaders or self.nodes_per_host > 1):

@@ -145,6 +145,17 @@ def _longest(run: Run, outage: Outage) -> int:
     return round(max((second["max_ms"] for second in _during(run, outage)), default=0.0))
 
 
+def _back(run: Run, outage: Outage) -> int:
+    """Count the seconds before three in a row have a p99 within twice the partition's usual."""
+    seconds = run.by_partition["second", outage.partition]
+    others = [o for o in run.outages if o.partition == outage.partition]
+    calm = [it for it in seconds if not any(o.at - 1 < it["second"] <= o.healed for o in others)]
+    usual = statistics.median(it["p99_ms"] for it in calm or seconds or [{"p99_ms": 0}])
+    sound = {it["second"] for it in seconds if it["commits"] and it["p99_ms"] <= 2 * usual}
+    after = range(int(outage.at), run.plan.duration)
+    return next((n for n, at in enumerate(after) if {at, at + 1, at + 2} <= sound), len(after))
+
+
 def _outage_row(run: Run, outage: Outage) -> str:
     cells = [
         outage.what,
@@ -152,6 +163,7 @@ def _outage_row(run: Run, outage: Outage) -> str:
         f"{outage.at:.0f} to {outage.until:.0f}",
         f"{outage.healed:.0f}",
         _longest(run, outage),
+        _back(run, outage),
         sum(second["errors"] for second in _during(run, outage)),
     ]
     return row(cells)
@@ -185,7 +197,8 @@ def _details(run: Run) -> list[str]:
     lines = ["", f"## {run.name}", "", f"![Rate and p99 over time]({run.name}.svg)", ""]
     lines += [_broken(partition, broken) for partition, broken in run.broken[:50]]
     if run.outages:
-        heads = ["Fault", "Partition", "Seconds", "Healthy at", "Longest wait, ms", "Errors"]
+        heads = ["Fault", "Partition", "Seconds", "Healthy at", "Longest wait, ms"]
+        heads += ["Back within twice the usual p99, s", "Errors"]
         lines += ["", row(heads), row("---" for _ in heads)]
         lines += [_outage_row(run, outage) for outage in run.outages]
     return lines

@@ -11,6 +11,7 @@ from .run import Run
 
 # What a node's threads do. Any other computes.
 THREADS = {"network": "sending", "callers": "sending", "sr-sync": "disk", "sr-checkpoint": "disk"}
+RIG = ("python", "shardroot observe", "shardroot apply")
 # A host that takes this percentage of a machine holds it back, and one so much in use is full.
 HELD_BACK = 20
 FULL = 90
@@ -148,8 +149,7 @@ def _shares(run: Run, nodes: list[Record]) -> Record:
     ran = {use: it * len(there) / len(hosts) / whole for use, it in _threads(there, "ran").items()}
     share = {state: it / sum(cores.values()) for state, it in cores.items()}
     programs = _total(it["programs"] for it in machines)
-    ours = sum(it for name, it in programs.items() if name.startswith(("shardroot", "python")))
-    beside = ours / sum(cores.values()) - sum(ran.values())
+    beside = sum(it for name, it in programs.items() if name.startswith(RIG)) / sum(cores.values())
     shares = {
         "computing": ran.get("computing", 0),
         "sending": ran.get("sending", 0),

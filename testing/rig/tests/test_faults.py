@@ -27,3 +27,20 @@ def test_a_fault_strikes_only_a_healthy_partition(tmp_path, monkeypatch, healthy
     record = site.out.write.call_args.kwargs
     assert (record["kind"], record.get("at")) == ("fault" if at else "skipped", at)
     assert server.process.send_signal.called == bool(at)
+
+
+@pytest.mark.parametrize("place", range(3))
+def test_a_sickness_strikes_only_the_leader(monkeypatch, place):
+    plan = Plan(hosts=["a", "b", "c"], fault_seconds=2)
+    nodes = [{"addr": "a:7400", "role": "follower"}, {"addr": "b:7400", "role": "leader"}]
+    status = AsyncMock(return_value={"healthy": True, "partitions": [{"nodes": nodes}]})
+    clock = SimpleNamespace(now=lambda: 2, until=AsyncMock())
+    site = SimpleNamespace(plan=plan, started=-30, clock=clock, result=status, out=Mock())
+    server = SimpleNamespace(node=plan.nodes[place], process=Mock())
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock())
+    fault = Fault("stutter", plan.nodes[0], 2)
+    assert fault.may_strike(server.node)
+    asyncio.run(faults.suffer(site, server, fault))
+
+    assert server.process.send_signal.call_count == (8 if place == 1 else 0)
+    assert site.out.write.called == (place == 1)

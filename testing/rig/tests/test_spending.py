@@ -22,7 +22,7 @@ def test_the_slowest_seconds_are_put_down_to_the_host_that_took_them(tmp_path):
         {
             **{"kind": "spent", "host": "a", "start": 0, "seconds": SECONDS, "traffic": {}},
             "cores": {"busy": SECONDS, "stolen": SECONDS / 2, "idle": SECONDS / 2},
-            **{"programs": {"shardroot": SECONDS * 0.7}, "busy": [40] * SECONDS, "stolen": stolen},
+            **{"programs": {"python3": SECONDS * 0.1}, "busy": [40] * SECONDS, "stolen": stolen},
         },
         {
             **{"kind": "stages", "host": "a", "partition": 0, "seconds": SECONDS},
