@@ -128,6 +128,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [raft-library](replication/raft-library.md) | How much of the `raft` crate to use |
 | [untrusted-start](replication/untrusted-start.md) | Surviving a disk that was emptied or rolled back |
 | [failover](replication/failover.md) | Closed connections as evidence, patience that follows the link, and warm heirs |
+| [crowded-leaders](replication/crowded-leaders.md) | Sick leaders on real machines, whose followers are never quite well |
 | [sick-leaders](replication/sick-leaders.md) | Telling a sick leader from a busy one, and where leaders belong |
 | [double-faults](replication/double-faults.md) | Which two faults heal with no person, and why the rest cannot |
 | [replication-speed](replication/replication-speed.md) | Making three copies fast |
@@ -267,6 +268,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | [small-node-tails.patch](patches/small-node-tails.patch) | `056eb79e` | small-node-tails |
 | [slowest-hundredth.patch](patches/slowest-hundredth.patch) | `181bacc5` | slowest-hundredth |
 | [shorter-waits.patch](patches/shorter-waits.patch) | `ab1a6149` | slowest-hundredth |
+| [wider-window.patch](patches/wider-window.patch) | `ba75e93f` | crowded-leaders |
 | [lulls.patch](patches/lulls.patch) | `443a7b50` | lulls |
 | [order-for-scans.patch](patches/order-for-scans.patch) | `edadb8cb` | busy-batches |
 | [waits.patch](patches/waits.patch) | `ae6f7b61` | waits |

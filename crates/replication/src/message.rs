@@ -127,6 +127,8 @@ pub(crate) enum Body {
 pub(crate) struct Findings {
     /// The total [harm](crate::probes::Harm) on its way to the other follower.
     pub harm: Duration,
+    /// The part of it that [stalls](crate::probes::STALL) did.
+    pub stalls: Duration,
     /// The same for the packets that are lost there.
     pub loss: Duration,
     /// It probes that way, and no probe is overdue.

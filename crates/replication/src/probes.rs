@@ -14,6 +14,10 @@ use crate::node::Node;
 /// A wait that is this much longer than it need be does harm.
 pub(crate) const SLOW: Duration = Duration::from_millis(10);
 
+/// A wait that is this much longer than a slow one is a stall. Crowded machines have slow waits all
+/// the time, which must not excuse a leader that stalls.
+pub(crate) const STALL: Duration = Duration::from_millis(90);
+
 /// The time between probes in an examination.
 pub(crate) const GAP: Duration = Duration::from_millis(12);
 
@@ -87,6 +91,7 @@ pub(crate) struct Way {
     /// The quickest round trip, and when that was last brought up to date.
     quickest: Option<(Duration, Duration)>,
     pub harm: Harm,
+    pub stalls: Harm,
     /// The total harm of lost packets.
     pub loss: Duration,
     /// What the peer said in its last answer.
@@ -129,6 +134,16 @@ pub(crate) fn other_voters(node: &Node) -> Option<[NodeId; 2]> {
 impl Probes {
     pub fn way(&self, id: NodeId) -> Option<&Way> {
         self.ways.get(&id)
+    }
+
+    /// How much of its cores other programs take, as `id` last said.
+    pub fn crowding_of(&self, id: NodeId) -> Option<u8> {
+        Some(self.way(id)?.findings?.crowding)
+    }
+
+    /// Whether that is less than they take of this node's, `by` so many percent.
+    pub fn has_more_room(&self, id: NodeId, by: u8) -> bool {
+        self.crowding_of(id).is_some_and(|it| self.cores.crowding.saturating_sub(it) >= by)
     }
 
     pub fn due(&self) -> Option<Duration> {
@@ -192,6 +207,7 @@ impl Probes {
         let way = fellow(node, Some(from)).and_then(|id| self.ways.get(&id));
         let findings = Findings {
             harm: way.map_or(Duration::ZERO, |way| way.harm.total),
+            stalls: way.map_or(Duration::ZERO, |way| way.stalls.total),
             loss: way.map_or(Duration::ZERO, |way| way.loss),
             is_on_time: way.filter(is_on_time).is_some(),
             crowding: self.cores.crowding,
@@ -221,8 +237,12 @@ impl Probes {
         way.quickest = Some((drifted.min(now - due), now));
         (way.answered, way.findings) = (due, Some(findings));
         let is_slow = now >= since + way.allowance();
+        let counts = is_apart || !is_excused;
         if is_slow {
-            way.harm.add(since, now, is_apart || !is_excused);
+            way.harm.add(since, now, counts);
+        }
+        if now >= since + way.allowance() + STALL {
+            way.stalls.add(since, now, counts);
         }
         is_slow
     }

@@ -13,7 +13,11 @@ pub enum Sickness {
     Pauses,
     /// Other programs take most of its cores.
     Starvation,
-    /// It is as slow as that, but through its own work.
+    /// They take half, and it waits for one some twelve times a second.
+    Crowding,
+    /// It waits as often, and nothing says why.
+    Jitter,
+    /// It is as slow as a starved one, but through its own work.
     Overload,
     /// Its disk stops for 380 ms of every second.
     Stalls,
@@ -35,10 +39,11 @@ impl Cluster {
         let end = self.world.now() + span;
         match sickness {
             Sickness::Starvation => self.nodes[node].cores = Cores { is_busy: true, crowding: 80 },
+            Sickness::Crowding => self.nodes[node].cores = Cores { is_busy: true, crowding: 50 },
             Sickness::Overload => self.nodes[node].cores = Cores { is_busy: true, crowding: 0 },
             Sickness::Loss => _ = self.network.lossy.insert(node, 5),
             Sickness::Seclusion => self.nodes[node].is_secluded = true,
-            Sickness::Pauses | Sickness::Stalls => {}
+            Sickness::Pauses | Sickness::Jitter | Sickness::Stalls => {}
         }
         self.suffer(node, sickness, end);
     }
@@ -54,6 +59,10 @@ impl Cluster {
             Sickness::Starvation | Sickness::Overload => {
                 let wait = ms(self.rng.u64(5..40));
                 self.stop_for(node, wait) + ms(5)
+            }
+            Sickness::Crowding | Sickness::Jitter => {
+                let (wait, gap) = (ms(self.rng.u64(10..30)), ms(self.rng.u64(20..100)));
+                self.stop_for(node, wait) + gap
             }
             Sickness::Stalls => self.stall_for(node, ms(380)) + ms(620),
             Sickness::Loss => end - self.world.now(),

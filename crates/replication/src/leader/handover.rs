@@ -70,7 +70,9 @@ impl Leader {
         let Some(Verdict { heir, reason, is_sick }) = verdict else { return };
         let is_fit =
             |&id: &NodeId| self.followers.can_inherit(node, id) && !self.followers.is_damaged(id);
-        if let Some(heir) = heir.or_else(|| self.followers.heir(node)).filter(is_fit) {
+        let stays = |&id: &NodeId| node.members.seat(id).is_some_and(|seat| !seat.leaving);
+        let roomier = examination.roomier(probes).filter(is_fit).filter(stays);
+        if let Some(heir) = heir.or(roomier).or_else(|| self.followers.heir(node)).filter(is_fit) {
             if is_sick {
                 examination.give_way(node.now);
             }

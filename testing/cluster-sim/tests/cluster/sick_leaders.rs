@@ -40,6 +40,33 @@ fn a_sick_leader_gives_way_within_3_s_and_once() {
 }
 
 #[test]
+fn followers_that_are_often_a_little_slow_do_not_excuse_its_pauses() {
+    (0..3).into_par_iter().for_each(|seed| {
+        let (mut cluster, [leader, followers @ ..]) = loaded(seed);
+        followers.into_iter().for_each(|node| cluster.sicken(node, Sickness::Jitter, LONG));
+        cluster.run_for(ms(2000));
+        assert_eq!(elections(&cluster), 1, "seed {seed}");
+        cluster.sicken(leader, Sickness::Pauses, LONG);
+        let took = await_heir(&mut cluster, leader);
+        assert!(took < ms(3000), "seed {seed}: {took:?}");
+    });
+}
+
+#[test]
+fn a_starved_leader_beside_a_crowded_follower_gives_way_to_the_other() {
+    let cases = [Sickness::Starvation, Sickness::Crowding].map(|it| [(it, 0), (it, 1)]).concat();
+    cases.into_par_iter().for_each(|(sickness, crowded)| {
+        let (mut cluster, [leader, followers @ ..]) = loaded(crowded as u64);
+        cluster.sicken(followers[crowded], Sickness::Crowding, LONG);
+        cluster.sicken(leader, sickness, LONG);
+        let took = await_heir(&mut cluster, leader);
+        assert!(took < ms(3000), "{sickness:?}: {took:?}");
+        cluster.run_for(ms(5000));
+        assert_eq!((cluster.leader(), elections(&cluster)), (Some(followers[1 - crowded]), 2));
+    });
+}
+
+#[test]
 fn sick_followers_and_a_sickness_of_all_three_move_nobody() {
     let cases = Sickness::CURABLE.map(|it| [(it, 1..2), (it, 1..3), (it, 0..3)]).concat();
     cases.into_par_iter().for_each(|(sickness, places)| {
@@ -57,6 +84,24 @@ fn nor_does_a_leaders_own_load() {
     let (mut cluster, [leader, ..]) = loaded(0);
     cluster.sicken(leader, Sickness::Overload, LONG);
     cluster.run_for(ms(5000));
+    assert_eq!(elections(&cluster), 1);
+}
+
+/// On one core, the network's work for a leader counts as another program's.
+#[test]
+fn nor_a_load_that_also_crowds_its_cores() {
+    let (mut cluster, [leader, follower, _]) = loaded(0);
+    cluster.sicken(leader, Sickness::Overload, LONG);
+    (cluster.nodes[leader].cores.crowding, cluster.nodes[follower].cores.crowding) = (45, 10);
+    cluster.run_for(ms(5000));
+    assert_eq!(elections(&cluster), 1);
+}
+
+#[test]
+fn nor_a_moment_of_starvation() {
+    let (mut cluster, [leader, ..]) = loaded(0);
+    cluster.sicken(leader, Sickness::Starvation, ms(400));
+    cluster.run_for(ms(3000));
     assert_eq!(elections(&cluster), 1);
 }
 

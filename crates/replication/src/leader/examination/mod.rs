@@ -9,6 +9,7 @@ mod account;
 mod callers;
 mod home;
 mod lag;
+mod starvation;
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use self::account::Account;
 use self::callers::Callers;
 use self::home::Home;
 use self::lag::Lag;
+use self::starvation::{Starvation, is_starved};
 use super::followers::Followers;
 use super::patience::Patience;
 use crate::NodeId;
@@ -27,9 +29,13 @@ use crate::probes::{GAP, Probes, SLOW, other_voters};
 /// partition counts as idle.
 const SPAN: Duration = Duration::from_secs(3);
 
-/// A busy leader is starved if other programs take this much more of its cores than of its
-/// followers', in percent.
-const STARVED: u8 = 30;
+/// A busy leader has no excuse if other programs take this much more of its cores than of both
+/// followers', in percent. Leading alone makes a difference of 30 on one core, where the network's
+/// own work counts as another program's.
+const CROWDED: u8 = 40;
+
+/// A smaller difference between two followers' cores is noise.
+const ROOMIER: u8 = 10;
 
 /// A node's record as a leader. It outlasts a term.
 #[derive(Default)]
@@ -51,10 +57,13 @@ struct Reign {
     timed: Option<(u64, Duration)>,
     /// The harm on the way to each follower, against that between them.
     ways: [Account; 2],
+    /// The same for stalls alone.
+    stalls: [Account; 2],
     /// The same for lost packets, which no noise of the cores hides.
     losses: [Account; 2],
-    /// Since when both of either pair have been overdrawn.
+    /// Since when both of any pair have been overdrawn.
     suspected: Option<Duration>,
+    starvation: Starvation,
     own_lag: Lag,
     lags: [Lag; 2],
     /// The harm of this node's disk, against that of each follower's.
@@ -116,11 +125,16 @@ impl Examination {
 
     /// Whether it waits for cores that would be as full under any leader.
     fn is_overloaded(&self, probes: &Probes) -> bool {
-        let has_more_room = |&id: &NodeId| {
-            let findings = probes.way(id).and_then(|way| way.findings);
-            findings.is_some_and(|it| probes.cores.crowding.saturating_sub(it.crowding) >= STARVED)
-        };
-        probes.cores.is_busy && !self.reign.followers.iter().all(has_more_room)
+        let followers = self.reign.followers;
+        let is_crowded = followers.iter().all(|&id| probes.has_more_room(id, CROWDED));
+        probes.cores.is_busy && !is_crowded && !is_starved(probes, followers)
+    }
+
+    /// The follower that has more of its cores to itself. A leader needs twice a follower's.
+    pub fn roomier(&self, probes: &Probes) -> Option<NodeId> {
+        let [first, second] = self.reign.followers.map(|id| Some((probes.crowding_of(id)?, id)));
+        let (least, most) = (first?.min(second?), first?.max(second?));
+        (most.0 - least.0 >= ROOMIER).then_some(least.1)
     }
 
     /// Probes and times what is due. `uses` rises with each commit and read.
@@ -209,7 +223,9 @@ impl Reign {
 
     fn diagnose(&mut self, probes: &Probes, now: Duration) -> Option<Verdict> {
         let sick = |heir, reason| Some(Verdict { heir, reason, is_sick: true });
-        if self.are_ways_at_fault(probes, now) == Some(true) {
+        if self.starvation.is_proven(probes, self.followers, now) {
+            sick(None, "other programs take its cores")
+        } else if self.are_ways_at_fault(probes, now) == Some(true) {
             sick(None, "it answers far more slowly than its followers, or loses packets")
         } else if self.disks.iter().any(Account::is_overdrawn) {
             sick(None, "its disk is far slower than its followers'")
@@ -222,14 +238,14 @@ impl Reign {
     fn are_ways_at_fault(&mut self, probes: &Probes, now: Duration) -> Option<bool> {
         let ways = [probes.way(self.followers[0])?, probes.way(self.followers[1])?];
         let findings = [ways[0].findings?, ways[1].findings?];
-        let between = (findings[0].harm + findings[1].harm) / 2;
-        let lost_between = (findings[0].loss + findings[1].loss) / 2;
+        let between = |of: fn(Findings) -> Duration| (of(findings[0]) + of(findings[1])) / 2;
         for (at, way) in ways.into_iter().enumerate() {
-            self.ways[at].enter(way.harm.total, between, now);
-            self.losses[at].enter(way.loss, lost_between, now);
+            self.ways[at].enter(way.harm.total, between(|it| it.harm), now);
+            self.stalls[at].enter(way.stalls.total, between(|it| it.stalls), now);
+            self.losses[at].enter(way.loss, between(|it| it.loss), now);
         }
-        let is_suspect =
-            [&self.ways, &self.losses].iter().any(|it| it.iter().all(Account::is_overdrawn));
+        let pairs = [&self.ways, &self.stalls, &self.losses];
+        let is_suspect = pairs.iter().any(|it| it.iter().all(Account::is_overdrawn));
         self.suspected = is_suspect.then(|| self.suspected.unwrap_or(now));
         // A pause of all three shows here before the followers have told of their part.
         let heard_from = self.suspected? + 2 * GAP;
