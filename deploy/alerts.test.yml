@@ -177,3 +177,40 @@ tests:
           - exp_labels: {job: shardroot, partition: "1", severity: ticket}
             exp_annotations:
               summary: "Partition 1 keeps changing its leader. Check its disks and network."
+
+  - name: One standby goes down and another falls behind, beside one that follows
+    interval: 1m
+    input_series:
+      - {series: 'up{job="shardroot",instance="down"}', values: "1x2 0x20"}
+      - {series: 'up{job="shardroot",instance="late"}', values: "1x22"}
+      - {series: 'up{job="shardroot",instance="well"}', values: "1x22"}
+      - {series: 'shardroot_standby{job="shardroot",instance="down",partition="0"}', values: "1x2 stale"}
+      - {series: 'shardroot_standby{job="shardroot",instance="late",partition="0"}', values: "1x22"}
+      - {series: 'shardroot_standby{job="shardroot",instance="well",partition="0"}', values: "1x22"}
+      - {series: 'shardroot_standby_lag_seconds{job="shardroot",instance="down",partition="0"}', values: "0.2x2 stale"}
+      - {series: 'shardroot_standby_lag_seconds{job="shardroot",instance="late",partition="0"}', values: "0.2x2 60+60x19"}
+      - {series: 'shardroot_standby_lag_seconds{job="shardroot",instance="well",partition="0"}', values: "0.2x22"}
+      - {series: 'shardroot_ready{job="shardroot",instance="late",partition="0"}', values: "1x2 0x20"}
+      - {series: 'shardroot_seq{job="shardroot",instance="late",partition="0"}', values: "7x22"}
+      - {series: 'shardroot_seq{job="shardroot",instance="well",partition="0"}', values: "7+1000x22"}
+      - {series: 'shardroot_can_take_over{job="shardroot",instance="leader",partition="0"}', values: "1x2 0x20"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ShardrootCannotTakeOver, exp_alerts: []}
+      - {eval_time: 20m, alertname: ShardrootNodeDown, exp_alerts: []}
+      - {eval_time: 20m, alertname: ShardrootNodeNotReady, exp_alerts: []}
+      - {eval_time: 20m, alertname: ShardrootReplicaBehind, exp_alerts: []}
+      - eval_time: 20m
+        alertname: ShardrootStandbyBehind
+        exp_alerts:
+          - exp_labels: {job: shardroot, instance: down, severity: ticket}
+            exp_annotations:
+              summary: "The standby down is down, or over 10 s behind. Check its disk, and the link between the regions."
+          - exp_labels: {job: shardroot, instance: late, severity: ticket}
+            exp_annotations:
+              summary: "The standby late is down, or over 10 s behind. Check its disk, and the link between the regions."
+      - eval_time: 20m
+        alertname: ShardrootCannotTakeOver
+        exp_alerts:
+          - exp_labels: {job: shardroot, severity: page}
+            exp_annotations:
+              summary: "The standby region could not take over. `shardroot cluster status` says what it lacks."

@@ -37,14 +37,16 @@ groups:
           summary: "{{ $labels.instance }} has under 5% of its disk free. Delete and compact, or add space."
 
       - alert: ShardrootNodeDown
-        expr: up{job=~"shardroot.*"} == 0
+        expr: up{job=~"shardroot.*"} == 0 unless on (job, instance) last_over_time(shardroot_standby[1d]) == 1
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart it, or replace it."
 
       - alert: ShardrootNodeNotReady
-        expr: shardroot_ready == 0 unless on (job, instance) (shardroot_node_info and on (job, addr) shardroot_spare == 1)
+        expr: >-
+          shardroot_ready == 0 unless on (job, instance) (shardroot_node_info and on (job, addr) shardroot_spare == 1)
+          unless on (job, instance) shardroot_standby == 1
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -52,12 +54,27 @@ groups:
 
       - alert: ShardrootReplicaBehind
         # Against the seq of a minute ago, since nodes are scraped at different moments.
-        expr: shardroot_seq < on (job, partition) group_left max by (job, partition) (shardroot_seq offset 1m)
+        expr: shardroot_seq < on (job, partition) group_left max by (job, partition) (shardroot_seq offset 1m) unless on (job, instance) shardroot_standby == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is over a minute behind its partition. Check its disk and network."
 
+      - alert: ShardrootStandbyBehind
+        # One that is down says nothing, so it is known by what it last said.
+        expr: >-
+          max by (job, instance) (last_over_time(shardroot_standby[1d])) == 1 and on (job, instance) up
+          unless on (job, instance) shardroot_standby_lag_seconds < 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The standby {{ $labels.instance }} is down, or over 10 s behind. Check its disk, and the link between the regions."
+      - alert: ShardrootCannotTakeOver
+        expr: min by (job) (shardroot_can_take_over) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The standby region could not take over. `shardroot cluster status` says what it lacks."
       - alert: ShardrootElectionsRepeat
         # The partition's term, since a node's own starts from 0 at each restart.
         expr: changes(max by (job, partition) (shardroot_term)[15m:15s]) > 5

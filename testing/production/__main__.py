@@ -6,6 +6,7 @@ Three copies each have their own cores and their own ext4 with a journal, 4 GiB 
 added to every fsync. Other cores load them over loopback, in an open loop, and check every answer.
 A setting is CORES:WORKLOAD:RATE, with cores for each copy. Loads with reads go through a pool
 with 1,000 groups unless `:plain` follows, and a last part such as `:1GiB` sets the memory.
+`:standbys` at the end adds three more copies 80 ms away, and prints their lag.
 
 Each run prints a line, and a summary comes last. Waits are in ms, and count from when a request
 was due. `reads` is their p99. `start` is the first five seconds, and `steady` the rest, whose
@@ -51,6 +52,7 @@ def parse() -> argparse.Namespace:
     add("--seconds", type=int, default=120, help="of each run [120]")
     add("--search", action="store_true", help="go on from each rate to the highest that holds")
     add("--fault", choices=trial.FAULTS, help="what goes wrong for the middle third of a run")
+    add("--switch", action="store_true", help="with standbys: that third is served from there")
     add("--copies", type=int, default=3, choices=[1, 3])
     add("--fs", default="ext4", choices=["ext4", "xfs"])
     add("--images", default="/dev/shm", help="holds the disks: 4 GB each at 25,000/s [/dev/shm]")
@@ -79,7 +81,9 @@ def parse() -> argparse.Namespace:
         parser.error(f"a run must last over {trial.START_SECONDS} seconds")
     if args.copies == 1 and (args.fault or any(it.has_groups for it in args.settings)):
         parser.error("a lone node takes only `:plain` settings, and no fault")
-    if len(args.cpus) < (needed := args.copies * max(it.cores for it in args.settings)):
+    if len(args.cpus) < (
+        needed := args.copies * max(it.cores << it.has_standbys for it in args.settings)
+    ):
         parser.error(f"the copies need {needed} cores, and there are {len(args.cpus)}")
     if os.geteuid() != 0:
         parser.error("it mounts file systems, so run it as root")

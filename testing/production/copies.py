@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 import urllib.request
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from setting import Setting
 from harness import disks, usage
 from harness.launch import Launcher, free_addrs, poll, system, three_zones, topology
 from harness.proxy import dial
+from harness.regions import World
 
 FORMATS = {
     "ext4": "-N 131072 -J size=512 -E lazy_itable_init=0,lazy_journal_init=0",
@@ -92,8 +93,11 @@ class Copy:
         return bool(re.search(r"^shardroot_leader\S* 1", self.scrape(), re.MULTILINE))
 
 
-def create(copies: list[Copy], server: Path, setting: Setting, flags: list[str]) -> list[Copy]:
-    """Starts them as one partition, and gives them with the leader first."""
+def create(
+    copies: list[Copy], server: Path, setting: Setting, flags: list[str], world: World | None
+) -> list[Copy]:
+    """Starts them as one partition, and gives them with the leader first. A `world` is given one of
+    the catalogue's nodes in each region."""
     launcher, home = copies[0].launcher, copies[0].home.parent
     role = ["--cluster", "production"] if len(copies) > 1 else ["--create"]
     for copy in copies:
@@ -101,15 +105,21 @@ def create(copies: list[Copy], server: Path, setting: Setting, flags: list[str])
         copy.command = [server, "serve", *role, *limits, "--log", "warn", *flags]
         copy.start()
     # It is idle under load, and shares the generator's cores.
-    catalogue = free_addrs(3 * setting.has_groups)
-    for addr in catalogue:
+    catalogue = free_addrs(3 * (setting.has_groups or setting.has_standbys))
+    for at, addr in enumerate(catalogue):
         where = ["--dir", home / addr, "--listen", addr, "--accept-power-loss"]
         command = [server, "serve", *role, *where, "--memory", "64MiB", "--log", "error"]
-        launcher.start(command, stdout=subprocess.DEVNULL)
+        region = world and [world.home, world.west, world.third][at]
+        with region.inside() if region else nullcontext():
+            launcher.start(command, stdout=subprocess.DEVNULL)
+        if world and region:
+            world.claim(region, [addr] + [copy.addr for copy in copies if at == 0])
     if not poll(30, lambda: all(copy.scrape() for copy in copies)):
         raise RuntimeError(f"a node did not start: {(home / 'log').read_text()}")
     if len(copies) > 1:
         zones, file = three_zones([copy.addr for copy in copies]), home / "topology.toml"
+        if world:
+            zones |= {"z0": [*zones["z0"], catalogue[0]], "w0": [catalogue[1]]}
         file.write_text(topology(zones, cluster=role[1], replicas=3, catalogue=catalogue))
         poll(30, lambda: all(map(is_listening, catalogue)))
         system(server, "cluster", "init", file, *["--groups"] * setting.has_groups)

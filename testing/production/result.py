@@ -41,6 +41,7 @@ class Result:
     costs: list[Cost]
     stolen_share: float
     shares_cores: bool
+    standbys: str = ""
 
     def wait(self, share: float, of: str = "commit_waits") -> float:
         return wait_ms([self.start, self.steady], share, of)
@@ -75,7 +76,7 @@ class Result:
             f"usual={statistics.median(seconds):.1f} "
             f"slow={sum(it > COMMITS_P99 for it in seconds)}/{len(seconds)} | {' '.join(costs)} "
             f"| late={self.steady['late_p99_ms']:.1f} stolen={self.stolen_share:.1%} "
-            f"failed={self.count('errors')} wrong={self.count('wrong')}"
+            f"failed={self.count('errors')} wrong={self.count('wrong')}{self.standbys}"
         )
 
 

@@ -18,20 +18,24 @@ class Setting:
     rate: int
     has_groups: bool
     memory: str
+    has_standbys: bool
 
     @classmethod
     def parse(cls, text: str) -> "Setting":
-        found = re.fullmatch(r"([1-9]\d*):([\w-]+):([1-9]\d*)(:plain|:groups)?(:\d+[MG]iB)?", text)
+        usual = text.removesuffix(":standbys")
+        found = re.fullmatch(r"([1-9]\d*):([\w-]+):([1-9]\d*)(:plain|:groups)?(:\d+[MG]iB)?", usual)
         if not found:
             raise argparse.ArgumentTypeError(f"{text} is not like 2:customer:25000[:plain][:1GiB]")
         cores, workload, rate, kind, memory = found.groups()
         has_groups = kind == ":groups" if kind else workload not in PLAIN_WORKLOADS
-        return cls(int(cores), workload, int(rate), has_groups, memory[1:] if memory else MEMORY)
+        memory = memory[1:] if memory else MEMORY
+        return cls(int(cores), workload, int(rate), has_groups, memory, usual != text)
 
     def __str__(self) -> str:
         kind = "groups" if self.has_groups else "plain"
         memory = "" if self.memory == MEMORY else f":{self.memory}"
-        return f"{self.cores}:{self.workload}:{self.rate}:{kind}{memory}"
+        standbys = ":standbys" if self.has_standbys else ""
+        return f"{self.cores}:{self.workload}:{self.rate}:{kind}{memory}{standbys}"
 
     def load(self) -> list[object]:
         """Its flags for `shardroot bench`."""

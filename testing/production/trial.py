@@ -11,15 +11,17 @@ import tempfile
 import time
 from argparse import Namespace
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from copies import Copy, core_seconds, create
 from result import Cost, Json, Result
 from setting import Setting
+from standbys import Standbys
 from threads import Threads
 
 from harness.launch import Launcher, poll
+from harness.regions import World
 
 # A new store's first seconds count, and are also reported apart.
 START_SECONDS = 5
@@ -40,21 +42,29 @@ FAULTS: dict[str, list[Step]] = {
 
 
 def run(args: Namespace, server: Path, setting: Setting, seed: int) -> Result:
-    taken = args.copies * setting.cores
+    taken = args.copies * setting.cores * (1 + setting.has_standbys)
     own = [args.cpus[at : at + setting.cores] for at in range(0, taken, setting.cores)]
     os.sched_setaffinity(0, args.cpus[taken:] or args.cpus)
     with Launcher() as launcher:
         home = Path(launcher.enter_context(tempfile.TemporaryDirectory(dir=args.images)))
         copies = [Copy(launcher, home / str(n), it, args.fs) for n, it in enumerate(own)]
-        copies = create(copies, server, setting, args.serve)
-        result = measure(args, copies, setting, seed)
+        world = launcher.enter_context(closing(World())) if setting.has_standbys else None
+        copies, far = create(copies[:3], server, setting, args.serve, world), copies[3:]
+        standbys = Standbys(world, server, copies[0], far) if world else None
+        steps = FAULTS.get(args.fault, [])
+        if standbys and args.switch:
+            steps = [lambda _: standbys.switch("west"), lambda _: standbys.switch("home")]
+        result = measure(args, copies, setting, seed, steps)
+        result.standbys = f" | {standbys.end()}" if standbys else ""
         if args.stages:
             print_stages(copies)
         sys.stderr.writelines((home / "log").read_text().splitlines(True)[: args.log_lines])
         return result
 
 
-def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) -> Result:
+def measure(
+    args: Namespace, copies: list[Copy], setting: Setting, seed: int, faults: list[Step]
+) -> Result:
     launcher, addrs = copies[0].launcher, ",".join(copy.addr for copy in copies)
     bench = [args.generator, "bench", "--json", "--addr", addrs, *setting.load(), *args.load]
     # One generator hands over to another, so that each part has a histogram of its own.
@@ -67,7 +77,7 @@ def measure(args: Namespace, copies: list[Copy], setting: Setting, seed: int) ->
         start_beside(launcher, args.beside, copies)
 
     before, stolen = [copy.used() for copy in copies], core_seconds(args.cpus)[1]
-    steps = {args.seconds * n // 3: it for n, it in enumerate(FAULTS.get(args.fault, []), 1)}
+    steps = {args.seconds * n // 3: it for n, it in enumerate(faults, 1)}
     watched = [Threads(copy.process.pid) for copy in copies if args.threads]
     seconds: list[Json] = []
     reports: list[Json] = []

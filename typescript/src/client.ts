@@ -48,6 +48,8 @@ export interface Settings {
   timeoutMs?: number;
   /** Spreads reads over all copies. They stay linearizable. */
   followerReads?: boolean;
+  /** Reads from the nearest copy, such as a standby, which may lack others' commits of this long. */
+  maxStaleMs?: number;
   tls?: Tls;
 }
 
@@ -89,7 +91,8 @@ export class Client {
       [this.#link, this.#core] = [addrs.#link, addrs.#core];
       return;
     }
-    const { partition, timeoutMs = 30_000, followerReads = false, tls, ...rest } = settings;
+    const { partition, timeoutMs = 30_000, followerReads = false, ...more } = settings;
+    const { maxStaleMs, tls, ...rest } = more;
     only(rest);
     if (tls !== undefined) {
       const { ca: _ca, cert: _cert, key: _key, crl: _crl, ...others } = tls;
@@ -97,8 +100,11 @@ export class Client {
     }
     if (partition !== undefined) u32(partition, "partition");
     if (!(timeoutMs > 0)) throw new RangeError(`a timeout of ${timeoutMs} ms is none`);
+    if (maxStaleMs !== undefined && !(maxStaleMs >= 0)) {
+      throw new RangeError(`a staleness of ${maxStaleMs} ms is none`);
+    }
     const seeds = (typeof addrs === "string" ? addrs.split(",") : addrs).map((it) => it.trim());
-    this.#link = new Link({ addrs: seeds, partition, timeoutMs, followerReads, tls });
+    this.#link = new Link({ addrs: seeds, partition, timeoutMs, followerReads, maxStaleMs, tls });
     this.#core = this.#link.first;
   }
 

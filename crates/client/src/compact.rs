@@ -187,7 +187,8 @@ impl Client {
     async fn compact_copy(&self, addr: &str, request: pb::CompactRequest) -> Report {
         let route = self.route();
         let request = pb::CompactRequest { header: route.header(), ..request };
-        let follows = |info: pb::NodeInfo| info.role() == pb::Role::Follower;
+        let follows =
+            |info: pb::NodeInfo| matches!(info.role(), pb::Role::Follower | pb::Role::Standby);
         let (began, mut pause) = (Instant::now(), Backoff::default());
         loop {
             let response = route.fleet.rpc(addr)?.compact(request.clone()).await;

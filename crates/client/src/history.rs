@@ -10,6 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Streaming;
 
 use crate::route::{Node, Route};
+use crate::search::Want;
 use crate::{Change, Client, Cursor, Error, Proof, Result, Selection, Seq, ShardId};
 
 /// A feed that misses two heartbeats looks for another node.
@@ -117,7 +118,7 @@ impl Watch {
             let is_narrow = !self.request.prefixes.is_empty()
                 || self.request.pool.as_ref().is_some_and(|it| it.group.is_some());
             // Such feeds are often silent, and may be thousands. Their line's pings find a dead node.
-            if is_narrow && self.route.fleet.config.follower_reads {
+            if is_narrow && self.route.reader(0) != Want::LEADER {
                 return std::future::pending().await;
             }
             self.route.rival(node, self.route.reader(0)).await

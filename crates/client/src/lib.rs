@@ -83,6 +83,11 @@ pub struct Config {
     // 65-69 to 54-55 µs a commit. Off, because each read then waits for a round trip to the leader.
     // Turn it on when reads fill the leader's cores: journal/reads/reads-beside-commits.md.
     pub follower_reads: bool,
+    /// Reads from the nearest copy, such as a standby, which may lack what others have committed in
+    /// this long. It never lacks what this client has seen or saved. Feeds come from there too.
+    // A read in the standby region then takes no trip to the active one, and needs no leader. Off,
+    // because reads are no longer linearizable. Turn it on where they need not be: journal/replication/standby-region.md.
+    pub max_stale: Option<Duration>,
     /// How many bytes of unanswered commits to hold for a partition, and separately of reads. As
     /// much again may wait for each range of groups that no partition serves.
     pub queue_bytes: usize,
@@ -95,6 +100,7 @@ impl Default for Config {
             tls: None,
             timeout: Duration::from_secs(30),
             follower_reads: false,
+            max_stale: None,
             queue_bytes: 64 << 20,
         }
     }

@@ -5,6 +5,7 @@
 //! client cost as much as the cluster is large.
 
 use std::collections::HashSet;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -101,7 +102,10 @@ impl Route {
             self.learn_members(addr, &info);
             if self.seen.origin.get().is_some_and(|(_, epoch)| *epoch == info.epoch) {
                 // It is the `since` of new commits. The store cannot judge one that is far behind.
-                self.seen.saw(info.head.as_ref().map_or(0, |head| head.seq));
+                // But stale reads wait for it too, and the standbys may never get the very last.
+                let head = info.head.as_ref().map_or(0, |head| head.seq);
+                let earlier = self.last_head.swap(head, Ordering::Relaxed);
+                self.seen.saw(if fleet.config.max_stale.is_some() { earlier } else { head });
             }
             if info.role() == pb::Role::Leader {
                 if info.head.as_ref().is_some_and(|head| head.seq < seen)

@@ -27,7 +27,7 @@ impl Readers {
         is_named: bool,
         done: impl FnOnce(Result<Reads>) + Send + 'static,
     ) {
-        let (replica, is_timed) = match self.route.fleet.config.follower_reads {
+        let (replica, is_timed) = match self.route.spreads_reads() {
             true => self.choose(query.shard),
             false => (0, false),
         };
@@ -64,7 +64,7 @@ impl Readers {
 
     fn lane(self: &Arc<Self>, replica: usize) -> &Lane<Queries> {
         self.lanes[replica].get_or_init(|| {
-            let is_one_of_several = self.route.fleet.config.follower_reads;
+            let is_one_of_several = self.route.spreads_reads();
             let queries = Queries::new(is_one_of_several.then(|| Arc::downgrade(self)), replica);
             Lane::start(&self.route, self.route.reader(replica), queries)
         })

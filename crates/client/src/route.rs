@@ -1,6 +1,6 @@
 //! What a client knows of one partition, and how a request reaches it.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -55,6 +55,8 @@ pub(crate) struct Route {
     /// The leader's place among the members, or too high for one.
     leader: AtomicUsize,
     has_copies: AtomicBool,
+    /// The `seq` that a node last gave when it was asked for the members.
+    pub last_head: AtomicU64,
     /// For each turn: the last search for its replica had to settle for another.
     absent: [AtomicBool; REPLICAS],
     /// What last went wrong, for the message of a request that runs out of time.
@@ -88,6 +90,7 @@ impl Route {
             is_loader,
             leader,
             has_copies,
+            last_head: AtomicU64::new(0),
             absent,
             trouble,
         });
@@ -109,6 +112,8 @@ impl Route {
             generation,
             relayed: false,
             group: None,
+            max_stale_micros: (self.fleet.config.max_stale)
+                .map(|most| most.as_micros().try_into().unwrap_or(u64::MAX)),
         })
     }
 
@@ -347,7 +352,16 @@ impl Route {
 
     /// Where a read that needs no leader goes.
     pub fn reader(&self, turn: usize) -> Want {
-        if self.fleet.config.follower_reads { Want::Replica { turn } } else { Want::LEADER }
+        match self.fleet.config.max_stale {
+            Some(max_stale) => Want::Nearest { max_stale },
+            None if self.spreads_reads() => Want::Replica { turn },
+            None => Want::LEADER,
+        }
+    }
+
+    /// Whether each replica has a lane of reads.
+    pub fn spreads_reads(&self) -> bool {
+        self.fleet.config.follower_reads && self.fleet.config.max_stale.is_none()
     }
 }
 

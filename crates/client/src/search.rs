@@ -44,6 +44,10 @@ pub(crate) enum Want {
     Replica {
         turn: usize,
     },
+    /// The first to answer, of those that serve reads and lag by no more than this.
+    Nearest {
+        max_stale: Duration,
+    },
     /// Any node of the partition, in any state.
     Member,
 }
@@ -64,7 +68,12 @@ impl Want {
         match self {
             Want::Leader { min_term } => info.role() == Role::Leader && info.term >= min_term,
             Want::Replica { turn } => {
-                info.members.is_empty() || info.members[turn % info.members.len()] == info.addr
+                let near = info.members.len().saturating_sub(info.standbys as usize);
+                near == 0 || info.members[turn % near] == info.addr
+            }
+            Want::Nearest { max_stale } => {
+                info.role() != Role::Standby
+                    || info.lag_ms.is_some_and(|lag| Duration::from_millis(lag) <= max_stale)
             }
             Want::Member => true,
         }
@@ -137,6 +146,9 @@ impl<'a> Search<'a> {
             let awaits_name =
                 self.unheard.iter().chain(self.waiting.front()).any(|it| !names.is_known(it));
             self.widen();
+            if let Want::Nearest { .. } = self.want {
+                self.ask_all_members();
+            }
             if let Some(doubt) = self.doubt.take_if(|_| self.unheard.is_empty() && !self.is_there) {
                 return Err(doubt);
             }
@@ -169,6 +181,17 @@ impl<'a> Search<'a> {
         if self.is_lost() {
             let everyone = self.route.fleet.everyone();
             self.waiting.extend(everyone.into_iter().find(|addr| !self.asked.contains(addr)));
+        }
+    }
+
+    /// Asks them at the same moment, so that the nearest is the first to answer.
+    fn ask_all_members(&mut self) {
+        let named = self.route.seen.addrs.lock().clone();
+        for addr in named.into_iter().chain(self.route.fleet.known.mapped(self.route.partition)) {
+            if self.asked.insert(addr.clone()) {
+                self.unheard.insert(addr.clone());
+                self.ask(addr, Duration::ZERO, None);
+            }
         }
     }
 
@@ -276,10 +299,19 @@ impl<'a> Search<'a> {
         if node.info.role() == Role::Follower && node.info.leader.is_empty() {
             self.route.note_trouble(format!("{} knows of no leader", node.addr));
         }
-        if let Want::Replica { .. } = self.want {
-            self.fallback.get_or_insert_with(|| (node.clone(), Instant::now() + PREFER_FOR));
-        }
-        Ok(self.want.prefers(&node.info))
+        let is_preferred = self.want.prefers(&node.info);
+        let wait = match self.want {
+            Want::Replica { .. } if node.info.role() != Role::Standby => PREFER_FOR,
+            // Those that it has only just named get as long as it took.
+            Want::Nearest { .. }
+                if is_preferred && !node.info.members.iter().all(|it| self.asked.contains(it)) =>
+            {
+                self.started.elapsed()
+            }
+            _ => return Ok(is_preferred),
+        };
+        self.fallback.get_or_insert_with(|| (node.clone(), Instant::now() + wait));
+        Ok(is_preferred && matches!(self.want, Want::Replica { .. }))
     }
 
     fn may_be_member(&self, addr: &String) -> bool {
@@ -297,7 +329,7 @@ impl<'a> Search<'a> {
 }
 
 pub(crate) fn serves(info: &pb::NodeInfo) -> bool {
-    matches!(info.role(), Role::Leader | Role::Follower) && info.head.is_some()
+    info.role().serves() && info.head.is_some()
 }
 
 async fn visit(

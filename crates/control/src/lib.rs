@@ -5,6 +5,7 @@
 //! | [`map`], [`generations`] | Which of two placements stands |
 //! | [`placing`] | What a node adds to the map, and when the map says that it must not serve |
 //! | [`voters`] | Which list of a partition's voters the catalogue keeps |
+//! | [`regions`] | Which order about regions stands, and whether the standby one could take over |
 //! | [`claims`] | Which command may recreate a partition |
 //! | [`backups`] | Which history of a partition has its backups |
 //! | [`copies`] | Whether a node's copy counts, so that a move's source may drop its own |
@@ -25,4 +26,5 @@ pub mod generations;
 pub mod level4;
 pub mod map;
 pub mod placing;
+pub mod regions;
 pub mod voters;

@@ -9,7 +9,7 @@ use shardroot_replication::Sides;
 use shardroot_store::Level;
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 
-use crate::{generations, level4};
+use crate::{generations, level4, regions};
 
 /// The catalogue's number among the placements. Clients never see it.
 pub use shardroot_groups::CATALOGUE;
@@ -47,6 +47,9 @@ pub fn learn(map: &mut ClusterMap, other: ClusterMap) {
     // The lowest level is left out, as release 0.5.0 does.
     if other.level() > map.level() {
         map.level = other.level().number();
+    }
+    if regions::serial(&other) > regions::serial(map) {
+        map.regions = other.regions;
     }
     merge(map, other.placements);
 }
@@ -154,6 +157,9 @@ pub fn digest(map: &ClusterMap) -> u64 {
     }
     if map.level() > Level::FOUR {
         hasher.update(&map.level.to_le_bytes());
+    }
+    if let Some(regions) = &map.regions {
+        hasher.update(&regions.serial.to_le_bytes());
     }
     u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardroot_store::{LogEntry, ShardId};
 
 use crate::promise::Pledge;
-use crate::{Listing, Member, Message, NodeId, Process, Question, Status};
+use crate::{Listing, Member, Message, NodeId, Process, Question, Regions, Status};
 
 /// Who a replica is. Its peers come from its log, or introduce themselves.
 #[derive(Clone, Debug)]
@@ -139,6 +139,13 @@ pub enum Request {
     /// Gives a partition of one member two learners, which vote once both have caught up. Done
     /// when that is recorded; the rest follows.
     Grow(Vec<Member>),
+    /// Gives a partition three members in the standby region. Done when that is recorded.
+    AddStandbys {
+        /// They.
+        new: Vec<Member>,
+        /// Refused unless this is the last that the leader [knows of](Process::note_regions).
+        order: Regions,
+    },
     /// Removes the learners of a partition in which only one node has ever voted.
     AbandonGrowth,
     /// Succeeds once a quorum has shown that this node still leads this term.

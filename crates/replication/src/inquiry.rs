@@ -84,13 +84,13 @@ impl Inquiry {
     }
 
     /// Offers the list of a relief by this node, and says whether the catalogue has it. It names every
-    /// member, since the node may try another learner next.
+    /// member but the standbys, since the node may try another learner next.
     pub fn list_relief(&mut self, node: &mut Node) -> bool {
         let catalogue = node.config.process.catalogue();
         let is_current = self.offer.as_ref().is_some_and(|offer| offer.saved == node.last());
         if !is_current || self.catalogue != catalogue {
             let mut voters =
-                Vec::from_iter(node.members.seats.iter().map(|seat| seat.member.clone()));
+                Vec::from_iter(node.members.near_seats().map(|seat| seat.member.clone()));
             voters.sort_by_key(|voter| voter.id != node.me());
             self.end();
             (self.offer, self.catalogue) =
@@ -171,7 +171,8 @@ impl Inquiry {
             let is_wanted = promotes || last.is_some_and(|last| last.names(seat.id()));
             seat.votes() || (is_wanted && !seat.leaving && health(node, seat.id()).keeps_pace())
         };
-        let voters = node.members.seats.iter().filter(may_vote).map(|seat| &seat.member);
+        let seats = node.members.seats.iter().filter(|it| !node.members.only_stands_by(it.id()));
+        let voters = seats.filter(may_vote).map(|seat| &seat.member);
         let is_current = last.is_some_and(|last| {
             last.removed.len() == node.members.removed.len()
                 && voters.clone().map(|it| it.id).eq(last.voters.iter().map(|it| it.id))

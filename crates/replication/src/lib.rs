@@ -42,6 +42,7 @@ mod reads;
 mod replica;
 mod requests;
 mod sides;
+mod standbys;
 mod standing;
 mod status;
 
@@ -58,6 +59,8 @@ pub use node::milestone::{Milestone, how_to_leave_old_disks};
 pub use probes::{Cores, PACKETS_SPELL, Packets};
 pub use process::{HomeZone, Process};
 pub use promise::CLUSTER_NAME_BYTES;
+pub use reads::Freshness;
 pub use replica::Replica;
 pub use sides::Sides;
+pub use standbys::{ENOUGH_STANDBYS, Regions};
 pub use status::{MemberStatus, Role, Status, how_to_confirm};

@@ -19,6 +19,7 @@ use shardroot_store::{Bytes, Level, Levels};
 
 use crate::log::Position;
 use crate::sides::Lineage;
+use crate::standbys::Standbys;
 use crate::{legacy, level4};
 
 /// Names a node. It is not 0, and is never given to another node.
@@ -85,6 +86,7 @@ pub(crate) struct Membership {
     pub relief: Relief,
     /// Set if the partition is [its own witness](crate::leader::witness).
     pub witness: Option<Witness>,
+    pub standbys: Option<Standbys>,
 }
 
 /// What such a partition knows of its former voters.
@@ -132,7 +134,7 @@ pub(crate) struct Reservation {
 }
 
 impl Seat {
-    fn new(member: Member, voter: bool) -> Self {
+    pub fn new(member: Member, voter: bool) -> Self {
         Self { member, voter, was_voter: voter, leaving: false, demoted_at: Position::default() }
     }
 
@@ -143,11 +145,6 @@ impl Seat {
     /// Whether it is among the old or the new voters.
     pub fn votes(&self) -> bool {
         self.voter || self.was_voter
-    }
-
-    /// Whether it is a learner that is fit to vote.
-    fn is_ready(&self, health: &impl Fn(NodeId) -> Health) -> bool {
-        !self.voter && !self.leaving && health(self.id()).keeps_pace()
     }
 
     pub fn has_voted(&self) -> bool {
@@ -264,8 +261,26 @@ impl Membership {
     /// With `new` as a learner, and `old` leaving once `new` can take its place.
     pub fn replacing(&self, old: NodeId, new: Member) -> Self {
         let mut next = self.with(|seat| seat.leaving |= seat.id() == old);
+        if let Some(standbys) = next.standbys.as_mut().filter(|it| it.nodes.contains(&old)) {
+            standbys.nodes.insert(new.id);
+        }
         next.seats.push(Seat::new(new, false));
         next
+    }
+
+    /// Takes a learner out for good.
+    pub fn remove(&mut self, gone: NodeId) {
+        debug_assert!(!self.votes(gone), "a voter is demoted first");
+        self.seats.retain(|seat| seat.id() != gone);
+        self.standbys.iter_mut().for_each(|it| _ = it.nodes.remove(&gone));
+        self.removed.insert(gone);
+        self.guards.awaits_listing = self.guards.leased;
+    }
+
+    /// The learners that are fit to vote.
+    fn ready_learners(&self, health: &impl Fn(NodeId) -> Health) -> impl Iterator<Item = NodeId> {
+        let learners = self.near_seats().filter(|seat| !seat.voter && !seat.leaving);
+        learners.map(Seat::id).filter(|&id| health(id).keeps_pace())
     }
 
     /// Whether only one node has ever voted. Voters fall to one only by force, in a new epoch.
@@ -309,10 +324,15 @@ impl Membership {
 
     /// The first step of a swap, if a replacement and all three voters keep pace.
     pub fn swap(&self, health: impl Fn(NodeId) -> Health) -> Option<Self> {
-        let fit = self.voters().filter(|&id| health(id).keeps_pace()).count();
-        (fit == VOTERS && !self.is_joint() && self.are_replacements_ready(&health)).then_some(())?;
         let old = self.seats.iter().find(|seat| seat.voter && seat.leaving)?.id();
-        let new = self.seats.iter().find(|seat| seat.is_ready(&health))?.id();
+        self.swapping(old, &health).filter(|_| self.are_replacements_ready(&health))
+    }
+
+    /// The same for the voter `old`, and any learner.
+    pub fn swapping(&self, old: NodeId, health: &impl Fn(NodeId) -> Health) -> Option<Self> {
+        let fit = self.voters().filter(|&id| health(id).keeps_pace()).count();
+        (fit == VOTERS && !self.is_joint()).then_some(())?;
+        let new = self.ready_learners(health).next()?;
         Some(self.with(|seat| {
             seat.voter |= seat.id() == new;
             if seat.id() == old {
@@ -351,17 +371,16 @@ impl Membership {
         }
         let gone = self.seats.iter().find(|seat| seat.leaving && !seat.voter)?.id();
         let mut next = self.clone();
-        next.seats.retain(|seat| seat.id() != gone);
-        next.removed.insert(gone);
-        next.guards.awaits_listing = self.guards.leased;
+        next.remove(gone);
         Some(next)
     }
 
     fn are_replacements_ready(&self, health: &impl Fn(NodeId) -> Health) -> bool {
         // Seats are in the order that they were added, so the last to stay are replacements. So is
         // any that has never voted, which a later swap may have overtaken.
-        let leaving = self.seats.iter().filter(|seat| seat.leaving).count();
-        let staying = self.seats.iter().filter(|seat| !seat.leaving);
+        let active = self.seats.iter().filter(|seat| !self.is_standby(seat.id()));
+        let leaving = active.clone().filter(|seat| seat.leaving).count();
+        let staying = active.filter(|seat| !seat.leaving);
         staying.rev().enumerate().all(|(at, seat)| match health(seat.id()) {
             Health::Away => at >= leaving && seat.has_voted(),
             health => health.keeps_pace(),
@@ -371,18 +390,19 @@ impl Membership {
     /// A voter that has long been away, or whose replacement is ready, if two healthy ones remain.
     fn to_demote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
         let replaced = self.are_replacements_ready(health);
-        let due = |seat: &&Seat| health(seat.id()) == Health::Away || (seat.leaving && replaced);
+        // A standby's replacement could not take its vote.
+        let is_replaced = |seat: &Seat| seat.leaving && replaced && !self.is_standby(seat.id());
+        let due = |seat: &&Seat| health(seat.id()) == Health::Away || is_replaced(seat);
         let voters = self.seats.iter().filter(|seat| seat.voter);
         voters.filter(due).map(Seat::id).find(|&id| self.can_spare(id, health))
     }
 
     fn to_promote(&self, health: &impl Fn(NodeId) -> Health) -> Option<NodeId> {
-        let ready = |seat: &&Seat| seat.is_ready(health);
         // Two voters stop when either does, so a sole voter waits until it can go on to three.
         let needed = if self.is_growing() { VOTERS - 1 } else { 1 };
         let has_room = self.voters().count() < VOTERS;
-        let is_due = has_room && self.seats.iter().filter(ready).count() >= needed;
-        self.seats.iter().find(ready).map(Seat::id).filter(|_| is_due)
+        let is_due = has_room && self.ready_learners(health).count() >= needed;
+        self.ready_learners(health).next().filter(|_| is_due)
     }
 
     /// Whether a voter that has restarted may have forgotten a relief.

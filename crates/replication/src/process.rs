@@ -7,9 +7,8 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use shardroot_store::{Error, Level, Result};
 
-use crate::Milestone;
-use crate::Sides;
 use crate::log::Position;
+use crate::{Milestone, Regions, Sides};
 
 /// The bits of an incarnation that all the starts in one process share.
 const NAME_BITS: u64 = !0 << 44;
@@ -45,6 +44,7 @@ pub struct Process {
     left: Arc<Mutex<Option<(u64, Position)>>>,
     milestone: Arc<Mutex<Option<Milestone>>>,
     home_zone: Arc<Mutex<Option<HomeZone>>>,
+    regions: Arc<Mutex<Regions>>,
     /// Since when every opening has met a file that it could not read.
     unreadable_since: Arc<Mutex<Option<Duration>>>,
 }
@@ -65,6 +65,7 @@ impl Process {
             left: Arc::default(),
             milestone: Arc::default(),
             home_zone: Arc::default(),
+            regions: Arc::default(),
             unreadable_since: Arc::default(),
         }
     }
@@ -139,6 +140,18 @@ impl Process {
 
     pub(crate) fn home_zone(&self) -> MutexGuard<'_, Option<HomeZone>> {
         self.home_zone.lock()
+    }
+
+    /// Tells its replica which region is to be active, unless it knows of a later `order`.
+    pub fn note_regions(&self, order: Regions) {
+        let mut known = self.regions.lock();
+        if order.serial > known.serial {
+            *known = order;
+        }
+    }
+
+    pub(crate) fn regions(&self) -> MutexGuard<'_, Regions> {
+        self.regions.lock()
     }
 
     pub(crate) fn lease(&self) -> Duration {

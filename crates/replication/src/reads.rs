@@ -8,6 +8,8 @@
 //! An ask for a read is a message of its own. One for the observers rides on the heartbeats.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use shardroot_store::Seq;
@@ -39,6 +41,22 @@ pub(crate) struct Reads {
     fresh: VecDeque<(Seq, Duration)>,
     /// A read that came before this time could be served by now, or the node had no role then.
     served_through: Duration,
+    pub freshness: Freshness,
+}
+
+/// How current the store of one opening of a replica is. Any thread may ask.
+#[derive(Clone, Debug, Default)]
+pub struct Freshness(Arc<AtomicU64>);
+
+impl Freshness {
+    /// A time on the node's monotonic clock. The store shows all that its partition had saved by then.
+    pub fn as_of(&self) -> Option<Duration> {
+        self.0.load(Ordering::Acquire).checked_sub(1).map(Duration::from_micros)
+    }
+
+    fn set(&self, time: Option<Duration>) {
+        self.0.store(time.map_or(0, |it| it.as_micros() as u64 + 1), Ordering::Release);
+    }
 }
 
 /// A request for the leader's commit index.
@@ -98,6 +116,7 @@ impl Reads {
         self.answers.clear();
         self.fresh.clear();
         self.asks.clear();
+        self.freshness.set(None);
         (self.answered, self.urgent) = (0, None);
     }
 
@@ -115,9 +134,13 @@ impl Reads {
         node.now >= self.served_through + 2 * patience(node)
     }
 
-    /// The ticket of an ask that must go to `leader` now, if a read needs one.
+    /// The ticket of an ask that must go to `leader` now, if a read needs one. A standby always does:
+    /// two more heartbeats would double the age of its freshness.
     pub fn ask_if_due(&mut self, node: &Node, leader: NodeId) -> Option<u64> {
-        let ticket = self.should_ask(node, leader).then(|| self.ask(node.now))?;
+        let is_due = node.trusted
+            && node.members.only_stands_by(node.me())
+            && self.urgent.is_none_or(|(_, sent, _)| node.now >= sent + node.heartbeat() / 2);
+        let ticket = (is_due || self.should_ask(node, leader)).then(|| self.ask(node.now))?;
         self.urgent = Some((ticket, node.now, leader));
         Some(ticket)
     }
@@ -141,6 +164,7 @@ impl Reads {
             self.answers.pop_front_if(|(answer, _)| answer.commit <= saved_index)
         {
             self.served_through = self.served_through.max(sent);
+            self.freshness.set(Some(sent));
             ages.catch_up(sent, node.now);
             if let Some(returned) = answer.returned {
                 node.log().release(returned);

@@ -37,6 +37,8 @@ impl Standing<'_> {
     pub fn status(&self) -> Status {
         Status {
             role: self.role(),
+            stands_by: self.stands_by(),
+            region: self.node.members.standbys.as_ref().map(|it| it.regions.active.clone()),
             term: self.node.raft.term,
             leader: self.leading_member(),
             trusted: self.node.trusted,
@@ -65,6 +67,7 @@ impl Standing<'_> {
         MemberStatus {
             member: seat.member.clone(),
             voter: seat.voter,
+            standby: self.node.members.is_standby(id),
             leaving: seat.leaving,
             healthy: self.leader.map(|it| it.followers().health(self.node, id) == Health::Good),
             lag: leading
@@ -78,13 +81,26 @@ impl Standing<'_> {
             == (self.role(), self.node.raft.term, self.node.trusted)
             && last.leader.as_ref().map(|leader| leader.id) == self.known_leader()
             && last.membership_index == self.node.members.index()
+            && last.stands_by == self.stands_by()
             && last.waiting == self.waiting()
             && last.stall.as_deref() == self.stall()
     }
 
-    fn role(&self) -> Role {
+    fn is_in_step(&self) -> bool {
         let in_step = |beat: Beat| matches!(beat.verdict, Verdict::Pending | Verdict::Follow);
-        let following = self.follower.beat().is_none_or(in_step) && self.node.is_in_epoch();
+        self.follower.beat().is_none_or(in_step) && self.node.is_in_epoch()
+    }
+
+    fn stands_by(&self) -> bool {
+        let node = self.node;
+        let was_current =
+            || node.trusted && !node.is_removed() && self.reads.freshness.as_of().is_some();
+        node.members.only_stands_by(node.me())
+            && (self.has_a_role() || (self.is_in_step() && was_current()))
+    }
+
+    fn role(&self) -> Role {
+        let following = self.is_in_step();
         match self.leader {
             _ if self.node.is_removed() => Role::Removed,
             Some(leader) if leader.is_serving() => Role::Leader,
@@ -275,6 +291,8 @@ impl Standing<'_> {
                 "a forced recovery has begun without this node's log, which may hold saved commits \
                  that its survivors lack. Start those; if there are none, {FORCE}"
             )
+        } else if node.members.only_stands_by(node.me()) {
+            "this standby hears no leader".into()
         } else if is_sole_no_more(node) {
             format!(
                 "this node has only the start of its partition's log. Start its peers; if they are gone for good, {FORCE}"

@@ -11,6 +11,10 @@ use crate::Member;
 pub struct Status {
     /// What it does now.
     pub role: Role,
+    /// It is a standby whose store may be read. With no leader, that store only grows staler.
+    pub stands_by: bool,
+    /// The region that is active by its log, if that has standbys.
+    pub region: Option<String>,
     /// The highest term that it has seen.
     pub term: u64,
     /// The leader, if it knows one.
@@ -77,6 +81,8 @@ pub struct MemberStatus {
     pub member: Member,
     /// Whether it counts toward quorums.
     pub voter: bool,
+    /// Whether it is in the standby region. It may still vote.
+    pub standby: bool,
     /// Whether it is being replaced.
     pub leaving: bool,
     /// Whether it is trusted, answering and caught up. Only the leader knows.

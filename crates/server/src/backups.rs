@@ -369,7 +369,14 @@ impl Schedule {
             // An old member takes over once the lease has lapsed.
             return if self.seen.1.elapsed() >= 2 * self.lapse() { Err(why) } else { Ok(()) };
         }
-        if !(was_mine || is_free) || self.stands_back(&place, covered, &snapshot)? {
+        // A standby's job would outlast a takeover, so it has the first try.
+        let head_start = if number == 0 { Duration::ZERO } else { self.lapse() }
+            + 2 * POLL.max(self.settings.period / BEATS);
+        let leaves_it = standing.standbys > 0
+            && standing.role != pb::Role::Standby
+            && recency.is_eq()
+            && self.seen.1.elapsed() < head_start;
+        if !(was_mine || (is_free && !leaves_it)) || self.stands_back(&place, covered, &snapshot)? {
             return Ok(());
         }
         let map = map.encode_to_vec();

@@ -1,6 +1,7 @@
 //! The seam between a node's service and its copy of the store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardroot_store::{Error, Store};
 use shardroot_wire::pb;
@@ -21,6 +22,16 @@ pub trait Replica: Send + Sync + 'static {
     /// Returns once the store shows everything that was saved before this call, or soon says why
     /// that cannot be known.
     async fn read_barrier(&self) -> Result<(), String>;
+
+    /// The store shows everything that was saved so long ago, if any such time is known.
+    fn staleness(&self) -> Option<Duration> {
+        None
+    }
+
+    /// If it leads, and a region stands by: whether its partition could go on without the active one.
+    async fn can_take_over(&self) -> Option<bool> {
+        None
+    }
 
     /// Returns once other partitions may be shown all that the store has now, or soon says why they
     /// may not. Nothing but a note would show that a sole voter's disk had gone back. The catalogue
@@ -125,6 +136,10 @@ pub struct Standing {
     pub leader: Option<Arc<str>>,
     /// The addresses of all of the partition's nodes.
     pub members: Arc<[String]>,
+    /// So many of those, at the end, are in the standby region.
+    pub standbys: usize,
+    /// One of those votes.
+    pub is_switching: bool,
     /// Its replica knows of only one voter among those.
     pub is_sole_voter: bool,
     /// Why the replica is recovering or waiting.
@@ -139,6 +154,12 @@ impl Standing {
     /// Whether no other node votes, so that none would notice if this one were on an old disk.
     pub(crate) fn is_lone(&self) -> bool {
         self.is_sole_voter || self.members.len() <= 1
+    }
+
+    /// What a standby of this `staleness` says of it. Other nodes say nothing.
+    pub(crate) fn lag_ms(&self, staleness: Option<Duration>) -> Option<u64> {
+        let lag = staleness.filter(|_| self.role == pb::Role::Standby)?;
+        Some(lag.as_micros().div_ceil(1000) as u64)
     }
 
     /// Makes it down if the directory of `store` is no longer whole.

@@ -124,6 +124,16 @@ impl pb::ClusterMap {
     pub fn level(&self) -> Level {
         Level::nearest(self.level)
     }
+
+    /// Its regions, if one of them stands by.
+    pub fn with_standby(&self) -> Option<&pb::Regions> {
+        self.regions.as_ref().filter(|regions| !regions.standby.is_empty())
+    }
+
+    /// Whether `zone` is in the standby region.
+    pub fn stands_by(&self, zone: &str) -> bool {
+        self.regions.as_ref().is_some_and(|regions| regions.zones.iter().any(|it| it == zone))
+    }
 }
 
 impl pb::Description {
@@ -147,11 +157,17 @@ impl pb::PartitionMap {
 }
 
 impl pb::Role {
-    /// `leader`, `follower`, `recovering` or `down`.
+    /// Whether a node in this role has a store that may be read.
+    pub fn serves(self) -> bool {
+        matches!(self, Self::Leader | Self::Follower | Self::Standby)
+    }
+
+    /// `leader`, `follower`, `standby`, `recovering` or `down`.
     pub fn name(self) -> &'static str {
         match self {
             Self::Leader => "leader",
             Self::Follower => "follower",
+            Self::Standby => "standby",
             Self::Recovering => "recovering",
             Self::Down => "down",
         }

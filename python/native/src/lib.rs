@@ -78,12 +78,14 @@ impl Core {
         partition: Option<u32>,
         timeout: f64,
         tls: Option<Files>,
+        max_stale: Option<Duration>,
         parent: Option<&Core>,
     ) -> PyResult<Self> {
         answers::classes(py)?;
         let tls = tls.map(|files| py.detach(|| without_signals(|| files.load()))?);
         let timeout = Duration::try_from_secs_f64(timeout.max(0.0)).unwrap_or(Duration::MAX);
-        let config = Config { partition, timeout, tls: tls.transpose()?, ..Config::default() };
+        let config =
+            Config { partition, timeout, tls: tls.transpose()?, max_stale, ..Config::default() };
         let start = || match parent {
             Some(parent) => parent.hosted.start_in_child(config),
             None => Hosted::start(addrs, config),

@@ -5,6 +5,7 @@ import copy
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from datetime import timedelta
 from itertools import count
 from os import PathLike
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -36,7 +37,7 @@ class Tls:
     crl: str | PathLike[str] | None = None
 
 
-Settings = tuple[list[str], int | None, float, Tls | None]
+Settings = tuple[list[str], int | None, float, Tls | None, timedelta | None]
 
 
 class Waiter(asyncio.Future[None]):
@@ -155,11 +156,15 @@ class Handle:
         partition: int | None = None,
         timeout: float = 30,
         tls: Tls | None = None,
+        max_stale: float | None = None,
     ) -> None:
+        if max_stale is not None and not 0 <= max_stale <= timedelta.max.days:
+            raise ValueError(f"max_stale is a number of seconds, and not {max_stale}")
+        staleness = None if max_stale is None else timedelta(seconds=max_stale)
         seeds = [it.strip() for it in (addrs.split(",") if isinstance(addrs, str) else addrs)]
         self._partition = None if partition is None else unsigned(partition, "partition")
         self._group: bytes | None = None
-        self._links = Links((seeds, self._partition, timeout, tls))
+        self._links = Links((seeds, self._partition, timeout, tls, staleness))
 
     def partition(self, partition: int) -> Self:
         """A client of another partition. It shares this one's connections, and closes with it."""

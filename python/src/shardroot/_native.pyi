@@ -1,3 +1,4 @@
+from datetime import timedelta
 from typing import Final, Generic, TypeVar
 
 from shardroot._link import Tls
@@ -42,6 +43,7 @@ class Core:
         partition: int | None,
         timeout: float,
         tls: Tls | None,
+        max_stale: timedelta | None,
         parent: Core | None,
     ) -> None: ...
     def partition(self, partition: int) -> Core: ...

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardroot_replication::life::Fetching;
-use shardroot_replication::{Input, MESSAGE_BYTES, Member, Refusal, Request, Role, Status, Timing};
+use shardroot_replication::{
+    Input, MESSAGE_BYTES, Member, MemberStatus, Refusal, Regions, Request, Role, Status, Timing,
+};
 use shardroot_sim::{Process, Rng, Timeline, World};
 use shardroot_store::{Info, Level, Options, Read, Scan};
 
@@ -72,6 +74,8 @@ pub struct Cluster {
     pub history: History,
     /// How far its upgrade has come.
     pub upgrade: Upgrade,
+    /// What the operator has last ordered about regions.
+    pub(crate) regions: Regions,
     /// What stores are opened with.
     pub options: Options,
     /// The level of the cluster, as a process knows it when it starts.
@@ -107,6 +111,7 @@ impl Cluster {
             last_members: vec![0, 1, 2],
             history: History::default(),
             upgrade: Upgrade::default(),
+            regions: Regions::default(),
             options: Options {
                 identity: Some(Info { id: seed.into(), epoch: 1, shards: SHARDS }),
                 memory: 256 << 10,
@@ -156,6 +161,15 @@ impl Cluster {
     pub fn add_node(&mut self) -> usize {
         self.nodes.push(Node::new(self.nodes.len(), self.world.machine()));
         self.nodes.len() - 1
+    }
+
+    /// The same, in the region of `old`.
+    pub fn add_node_beside(&mut self, old: usize) -> usize {
+        let new = self.add_node();
+        if self.network.west.contains(&old) {
+            self.network.west.insert(new);
+        }
+        new
     }
 
     pub(crate) fn count(&mut self, what: &'static str) {
@@ -228,7 +242,8 @@ impl Cluster {
         self.nodes[self.leader()?].status()
     }
 
-    /// Waits for a leader with three healthy voters and no other member, and gives it.
+    /// Waits for a leader with three healthy voters and no other member, but for any three standbys
+    /// that were ordered. Gives it.
     pub fn await_health(&mut self) -> usize {
         self.wait_for("three healthy voters", Self::is_healthy);
         self.leader().expect("there is one")
@@ -247,13 +262,19 @@ impl Cluster {
                     && it.last_index + 20 > last_index
             })
         };
-        members.len() == 3
-            && members.iter().all(|it| it.voter && it.healthy == Some(true) && serves(&it.member))
+        let is_in_place = |it: &MemberStatus| {
+            it.voter != it.standby
+                && it.voter == self.is_in_active_region(it.member.id as usize - 1)
+        };
+        members.len() == if self.regions.standby.is_some() { 6 } else { 3 }
+            && members
+                .iter()
+                .all(|it| is_in_place(it) && it.healthy == Some(true) && serves(&it.member))
     }
 
     /// Has a new machine take the place of `old`, and gives it once the partition is whole again.
     pub fn replace(&mut self, old: usize) -> usize {
-        let new = self.add_node();
+        let new = self.add_node_beside(old);
         self.start(new);
         let [id, member] = [old, new].map(|node| self.nodes[node].config.me.clone());
         let is_recorded = (0..20).any(|_| {

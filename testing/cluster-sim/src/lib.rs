@@ -14,6 +14,7 @@ mod medium;
 mod network;
 mod node;
 mod observers;
+mod regions;
 mod releases;
 mod sickness;
 mod storm;
@@ -27,7 +28,7 @@ pub use node::Node;
 pub use releases::{Release, Upgrade};
 pub use sickness::Sickness;
 pub use storm::{
-    born_storm, double_storm, growth_storm, hang_storm, member_storm, sick_storm, stop_storm,
-    storm, succession_storm, timed_storm, traced_storm, upgrade_storm,
+    born_storm, double_storm, growth_storm, hang_storm, member_storm, region_storm, sick_storm,
+    stop_storm, storm, succession_storm, timed_storm, traced_storm, upgrade_storm,
 };
 pub use trace::Trace;

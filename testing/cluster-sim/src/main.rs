@@ -1,13 +1,13 @@
 //! Runs seeded faults on a partition, on a lone node that grows into one, on one whose first
 //! machines have been replaced, on one whose disks hang, on one whose members change, on
 //! one whose nodes are drained, on one whose clock runs, on one whose nodes are sick,
-//! on one that has two faults at once, and on one that is upgraded.
+//! on one that has two faults at once, on one that is upgraded, and on one that has standbys.
 
 use std::process::ExitCode;
 
 use shardroot_cluster_sim::{
-    Arbiter, born_storm, double_storm, growth_storm, hang_storm, member_storm, sick_storm,
-    stop_storm, storm, succession_storm, timed_storm, upgrade_storm,
+    Arbiter, born_storm, double_storm, growth_storm, hang_storm, member_storm, region_storm,
+    sick_storm, stop_storm, storm, succession_storm, timed_storm, upgrade_storm,
 };
 use shardroot_sim::{Tally, storm_command};
 
@@ -39,6 +39,7 @@ fn main() -> ExitCode {
             timed_storm,
             sick_storm,
             upgrade_storm,
+            |seed, _| region_storm(seed),
         ];
         for (what, count) in others.into_iter().flat_map(|storm| storm(seed, arbiter)) {
             *counts.entry(what).or_default() += count;

@@ -6,6 +6,8 @@ use std::time::Duration;
 use shardroot_replication::{Message, Packets, Traffic};
 use shardroot_sim::Rng;
 
+const MOST_NODES: usize = 16;
+
 /// The network. Set its fields to change the weather.
 pub struct Network {
     rng: Rng,
@@ -13,6 +15,8 @@ pub struct Network {
     pub latency: Duration,
     /// What every message between nodes takes beside that.
     pub distance: Duration,
+    /// The nodes of a second region, which is 40 ms from the first.
+    pub west: BTreeSet<usize>,
     /// Messages in a hundred that are lost.
     pub lost: u8,
     /// Messages in a hundred that come twice.
@@ -54,6 +58,7 @@ impl Network {
             rng,
             latency: Duration::from_micros(500),
             distance: Duration::ZERO,
+            west: BTreeSet::new(),
             lost: 0,
             repeated: 0,
             held: 0,
@@ -75,7 +80,7 @@ impl Network {
 
     /// Cuts `node` off from all others, both ways.
     pub fn isolate(&mut self, node: usize) {
-        self.cuts.extend((0..8).flat_map(|other| [(node, other), (other, node)]));
+        self.cuts.extend((0..MOST_NODES).flat_map(|other| [(node, other), (other, node)]));
     }
 
     /// Ends every cut to or from `node`.
@@ -86,7 +91,7 @@ impl Network {
     /// Ends every fault. Messages that are held still come.
     pub fn heal(&mut self) {
         let (arrivals, tape) = (std::mem::take(&mut self.arrivals), std::mem::take(&mut self.tape));
-        *self = Self { arrivals, tape, ..Self::new(self.rng.fork()) };
+        *self = Self { arrivals, tape, west: self.west.clone(), ..Self::new(self.rng.fork()) };
     }
 
     /// A count that rises with each byte of entries that reaches `node` over a slow connection.
@@ -161,6 +166,9 @@ impl Network {
             *delay = *arrival - now;
         }
         delays.iter_mut().for_each(|delay| *delay += self.distance);
+        if self.west.contains(&from) != self.west.contains(&to) {
+            delays.iter_mut().for_each(|delay| *delay += Duration::from_millis(40));
+        }
         let late = self.late.contains(&from).then_some(Duration::from_secs(1));
         if let (Traffic::Acks, Some(lag)) = (traffic, late.or(self.lags.get(&from).copied())) {
             delays.iter_mut().for_each(|delay| *delay += lag);

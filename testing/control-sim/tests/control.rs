@@ -29,6 +29,11 @@ fn a_pool_comes_back_from_its_backups() {
 }
 
 #[test]
+fn a_pool_is_switched_between_regions() {
+    storms("--seeds=7..8 --kind=pool --copies=3 --only=regions");
+}
+
+#[test]
 fn a_group_is_erased() {
     storms("--seeds=5..6 --kind=pool --copies=1,1 --only=erase");
 }

@@ -38,6 +38,7 @@ pub struct Settings {
     pub partition: Option<u32>,
     pub timeout_ms: f64,
     pub follower_reads: bool,
+    pub max_stale_ms: Option<f64>,
     pub tls: Option<Files>,
 }
 
@@ -64,14 +65,16 @@ pub struct Feed(Option<hosted::Feed>);
 impl Core {
     #[napi(constructor)]
     pub fn new(settings: Settings, bell: Bell) -> Result<Self> {
-        let Settings { addrs, partition, timeout_ms, follower_reads, tls } = settings;
+        let Settings { addrs, partition, timeout_ms, follower_reads, max_stale_ms, tls } = settings;
         let tls = tls.map(|Files { ca, cert, key, crl }| {
             let files = TlsFiles { ca: ca.into(), cert: cert.into(), key: key.into() };
             Tls::load_with_crl(files, crl.map(Into::into))
         });
-        let timeout = Duration::try_from_secs_f64(timeout_ms / 1e3).unwrap_or(Duration::MAX);
+        let span = |ms: f64| Duration::try_from_secs_f64(ms / 1e3).unwrap_or(Duration::MAX);
+        let (timeout, max_stale) = (span(timeout_ms), max_stale_ms.map(span));
         let tls = tls.transpose()?;
-        let config = Config { partition, timeout, follower_reads, tls, ..Config::default() };
+        let config =
+            Config { partition, timeout, follower_reads, max_stale, tls, ..Config::default() };
         let hosted =
             Hosted::start(addrs, config).map_err(|it| Error::from_reason(it.to_string()))?;
         let mailbox = Mailbox { letters: Mutex::default(), pending: Mutex::default(), bell };

@@ -12,7 +12,7 @@ use futures_util::future::BoxFuture;
 use indicatif::ProgressBar;
 use shardroot_control::admin::desk::{Bar, Counts, Desk, Folder, Surveys};
 use shardroot_control::admin::fleet::{ASKING, Fleet};
-use shardroot_control::admin::topology::Topology;
+use shardroot_control::admin::topology::{Mistake, Topology};
 use shardroot_wire::pb::ClusterMap;
 use shardroot_wire::{Line, Names, Tls};
 use tonic::transport::Channel;
@@ -50,8 +50,13 @@ pub fn fleet(tls: &TlsArgs) -> Result<Fleet> {
 
 /// Reads a topology file, and places its nodes.
 pub fn read_topology(path: &Path) -> Result<Topology> {
+    read_with(path, Topology::parse)
+}
+
+/// Reads a file, and names the line of any mistake in it.
+pub fn read_with<T>(path: &Path, parse: fn(&str) -> Result<T, Mistake>) -> Result<T> {
     let text = crate::config::read_text(path)?;
-    Topology::parse(&text).map_err(|(line, why)| anyhow!("{} line {line}: {why}", path.display()))
+    parse(&text).map_err(|(line, why)| anyhow!("{} line {line}: {why}", path.display()))
 }
 
 /// A [`Scratch`](shardroot_control::admin::desk::Scratch).

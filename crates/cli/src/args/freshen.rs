@@ -33,7 +33,8 @@ impl Freshen {
     /// See [`Remote::freshen`].
     pub fn run(&self, dir: &Path) -> Result<()> {
         let Self { addr, timeout, tls } = self.clone();
-        Remote { addr, timeout, tls, partition: None, follower_reads: false }.freshen(dir)
+        Remote { addr, timeout, tls, partition: None, follower_reads: false, max_stale: None }
+            .freshen(dir)
     }
 }
 

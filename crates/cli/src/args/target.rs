@@ -22,7 +22,7 @@ const RETRY: Duration = Duration::from_millis(50);
 pub struct Target {
     /// A store's directory. A command that only reads it takes --addr too, and first sends that an empty
     /// commit, so that a quiet directory is not stale
-    #[arg(long, conflicts_with_all = ["partition", "follower_reads"])]
+    #[arg(long, conflicts_with_all = ["partition", "follower_reads", "max_stale"])]
     pub dir: Option<PathBuf>,
     /// The cluster, when there is no `dir`.
     #[command(flatten)]
@@ -45,6 +45,10 @@ pub struct Remote {
     // See `Config::follower_reads` for its gain, and journal/reads/reads-beside-commits.md.
     #[arg(long)]
     pub follower_reads: bool,
+    /// Read from the nearest copy, such as a standby, which may lack the commits of this long
+    // See `Config::max_stale` for its gain, and journal/replication/standby-region.md.
+    #[arg(long, value_name = "DURATION", conflicts_with = "follower_reads")]
+    pub max_stale: Option<Span>,
     /// Certificates.
     #[command(flatten)]
     pub tls: TlsArgs,
@@ -102,6 +106,7 @@ impl Remote {
             tls: self.tls.load()?,
             timeout: self.timeout.map_or(usual.timeout, |span| span.0),
             follower_reads: self.follower_reads,
+            max_stale: self.max_stale.map(|span| span.0),
             ..usual
         };
         let (started, patience) =

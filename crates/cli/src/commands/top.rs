@@ -17,6 +17,7 @@ use crate::runtime;
 #[derive(clap::Args)]
 #[command(mut_arg("addr", |addr| addr.required(true)))]
 #[command(mut_arg("follower_reads", |flag| flag.hide(true)))]
+#[command(mut_arg("max_stale", |flag| flag.hide(true)))]
 pub struct Args {
     /// How long to count, up to a minute
     #[arg(long = "for", value_name = "DURATION", default_value = "2s")]

@@ -94,9 +94,16 @@ impl Client {
 
     /// What this client's partition holds of the pool, with sizes if asked.
     pub async fn ranges(&self, sizes: bool) -> Result<pb::RangeList> {
+        self.list_ranges(sizes, false).await
+    }
+
+    /// A list that only finds a way `may_be_stale`, since each request's partition checks its tenure.
+    async fn list_ranges(&self, sizes: bool, may_be_stale: bool) -> Result<pb::RangeList> {
         let route = self.route();
         let call = |node: Node| async move {
-            let request = pb::RangesRequest { header: route.header(), sizes };
+            let mut header = route.header().unwrap_or_default();
+            header.max_stale_micros.take_if(|_| !may_be_stale);
+            let request = pb::RangesRequest { header: Some(header), sizes };
             let list = rpc(&node).ranges(request).await?.into_inner();
             // So no leader that has yet to see these tenures judges a commit under them.
             route.seen.saw(list.seq);

@@ -130,7 +130,8 @@ fn question(client: Client, source: Source, lost: &[Range<u64>]) -> BoxFuture<'s
         }
         Source::Map => async move { Heard::Map(client.map().await) }.boxed(),
         Source::Partition(it) => {
-            async move { Heard::Ranges(it, client.partition(it).ranges(false).await) }.boxed()
+            async move { Heard::Ranges(it, client.partition(it).list_ranges(false, true).await) }
+                .boxed()
         }
     }
 }

@@ -14,6 +14,9 @@ use crate::search::Want;
 /// An idle stream is closed after this long, and one to a second-choice replica is moved.
 const LEASE: Duration = Duration::from_secs(5);
 
+/// After this long it looks for the nearest copy again, which may have been away.
+const NEAREST_LEASE: Duration = Duration::from_secs(60);
+
 pub(super) struct Watch<'a> {
     route: &'a Arc<Route>,
     node: &'a Node,
@@ -46,7 +49,10 @@ impl<'a> Watch<'a> {
         tokio::select! {
             Some(found) = OptionFuture::from(self.rival.as_mut()) => Alarm::Rival(found.map(Box::new)),
             () = &mut self.tick => {
-                let misplaced = self.opened.elapsed() >= LEASE && !self.want.prefers(&self.node.info);
+                let misplaced = match self.want {
+                    Want::Nearest { .. } => self.opened.elapsed() >= NEAREST_LEASE,
+                    want => self.opened.elapsed() >= LEASE && !want.prefers(&self.node.info),
+                };
                 if self.idle || misplaced { Alarm::LeaseEnded } else { Alarm::Tick }
             }
         }

@@ -9,7 +9,7 @@ use super::judges::Judges;
 use super::off::Off;
 use super::seeding::{self, Overrides};
 use super::topology::Machine;
-use super::{census, letters, pool, succession};
+use super::{census, letters, pool, regions, succession};
 use crate::map;
 
 pub struct Addition {
@@ -23,7 +23,13 @@ pub struct Addition {
     pub patience: Patience,
 }
 
-pub async fn add(fleet: &Fleet, map: ClusterMap, args: &Addition) -> Result<Placement> {
+/// With `standbys`, if the cluster has a region for them.
+pub async fn add(
+    fleet: &Fleet,
+    map: ClusterMap,
+    args: &Addition,
+    standbys: Vec<Machine>,
+) -> Result<Placement> {
     let add = async |judges: &Judges| add_before(judges, fleet, map.clone(), args).await;
     if args.groups {
         pool::check_catalogue(&map)?;
@@ -32,6 +38,7 @@ pub async fn add(fleet: &Fleet, map: ClusterMap, args: &Addition) -> Result<Plac
         Some(number) => Judges::while_recreating(fleet, &map, (number, &args.nodes), add).await,
         None => add(&Judges::of_numbers(&map)).await,
     }?;
+    let placement = regions::equip(fleet, &map, placement, standbys, args.patience).await?;
     if args.groups && args.recreate.is_none() {
         let mut map = map.clone();
         map::merge(&mut map, [placement.clone()]);

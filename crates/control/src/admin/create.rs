@@ -70,9 +70,9 @@ impl Recreation {
     }
 }
 
-/// Whether `placement` is on exactly `machines`.
+/// Whether `placement` is on exactly `machines`, but for the three that a standby region adds.
 pub fn is_on(placement: &Placement, machines: &[Machine]) -> bool {
-    placement.hosts.len() == machines.len()
+    (placement.hosts.len() == machines.len() || (placement.hosts.len(), machines.len()) == (6, 3))
         && machines.iter().all(|it| placement.hosts.iter().any(|host| host.addr == it.addr))
 }
 
@@ -218,6 +218,22 @@ pub async fn recruit(fleet: &Fleet, map: &ClusterMap, machines: &[Machine]) -> R
         ensure!(is_blank, "{} holds a store: start it on an empty directory", node.addr);
     }
     Ok(plan(fleet, 0, machines).hosts)
+}
+
+/// `machine` with its id, if an earlier run has had it seated in `placement`. A leader does that before
+/// its entry is saved, and the next leader may lack that entry.
+pub async fn seated_early(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    placement: &Placement,
+    machine: &Machine,
+) -> Option<Host> {
+    let Description { seat, members, .. } = fleet.describe(&machine.addr, ASKING).await.ok()?;
+    let Seat { cluster, partition, generation, id, .. } = seat?;
+    let votes = members.iter().any(|it| it.voter && it.host.as_ref().is_some_and(|it| it.id == id));
+    let is_its = (&cluster, partition, generation)
+        == (&map.cluster, placement.partition, placement.generation);
+    (is_its && !votes).then(|| Host { id, addr: machine.addr.clone(), zone: machine.zone.clone() })
 }
 
 fn check_not_restoring(node: &Description) -> Result<()> {

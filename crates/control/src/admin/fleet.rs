@@ -387,9 +387,9 @@ impl Report {
         self.answer.as_ref().map_or(Role::Down, Description::role)
     }
 
-    /// Whether it leads or follows.
+    /// Whether it leads, follows or stands by.
     pub fn serves(&self) -> bool {
-        matches!(self.role(), Role::Leader | Role::Follower)
+        self.role().serves()
     }
 
     /// Whether it runs, and cannot say how much its store holds.

@@ -68,6 +68,10 @@ pub async fn grow(fleet: &Fleet, args: &Growth) -> Result<(ClusterMap, Vec<Spare
     while let number = map::partitions(&map).len()
         && number < args.partitions
     {
+        ensure!(
+            map.with_standby().is_none(),
+            "a partition needs nodes in both regions: add it with `cluster add-partition`"
+        );
         let nodes = choose(&mut free, number)?;
         let taken = nodes.iter().map(|it| it.addr.clone()).filter(|addr| is_enrolled(addr));
         spares::change(fleet, &map, (Vec::new(), taken.collect()), patience).await?;
@@ -130,7 +134,7 @@ async fn add(
         off: <_>::default(),
         patience: args.patience,
     };
-    let placement = add_partition::add(fleet, map.clone(), &addition).await?;
+    let placement = add_partition::add(fleet, map.clone(), &addition, Vec::new()).await?;
     map::merge(map, [placement]);
     Ok(())
 }

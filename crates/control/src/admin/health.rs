@@ -110,7 +110,10 @@ fn doubt(member: &HostStatus) -> Option<&'static str> {
     match member {
         HostStatus { leaving: true, .. } => Some("is being replaced"),
         HostStatus { healthy: Some(false), .. } => Some("does not keep up with its leader"),
-        HostStatus { voter: false, .. } => Some("does not vote yet"),
+        HostStatus { voter: true, standby: true, .. } => {
+            Some("is in the standby region, and votes until a node of the active one can")
+        }
+        HostStatus { voter: false, standby: false, .. } => Some("does not vote yet"),
         _ => None,
     }
 }

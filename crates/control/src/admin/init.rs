@@ -115,6 +115,7 @@ pub async fn init_as(
 pub fn plan(fleet: &Fleet, topology: &Topology) -> ClusterMap {
     let numbered = (0..).zip(&topology.partitions);
     ClusterMap {
+        regions: None,
         cluster: Some(ClusterId { name: topology.cluster.clone(), nonce: fleet.draw() }),
         placements: numbered
             .map(|(number, machines)| create::plan(fleet, number, machines))

@@ -24,6 +24,7 @@ pub mod moves;
 pub mod number;
 pub mod off;
 pub mod pool;
+pub mod regions;
 pub mod replace;
 pub mod restore;
 pub mod retire;

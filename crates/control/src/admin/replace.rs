@@ -1,12 +1,12 @@
 //! Swaps one machine for another.
 
 use anyhow::{Result, anyhow, bail, ensure};
-use shardroot_wire::pb::{ClusterMap, Description, Host, Placement, ReplaceRequest};
+use shardroot_wire::pb::{ClusterMap, Host, Placement, ReplaceRequest};
 
 use super::desk::Counts;
 use super::fleet::{self, ACTING, ASKING, Fleet, Patience, Report};
 use super::topology::{Machine, check_partition};
-use super::{create, health};
+use super::{create, health, regions};
 use crate::map;
 
 pub struct Replacement {
@@ -29,7 +29,8 @@ pub async fn replace(fleet: &Fleet, mut map: ClusterMap, args: &Replacement) -> 
         placement.partition
     );
     let reports = fleet.survey(&placement, ASKING).await;
-    let hosts = Vec::from_iter(reports.iter().map(|it| it.host.clone()));
+    let mut hosts = Vec::from_iter(reports.iter().map(|it| it.host.clone()));
+    regions::keep_to_one(&map, placement.partition, &mut hosts, args)?;
     let at = |addr: &str| hosts.iter().find(|host| host.addr == addr).cloned();
     match (at(&args.old), at(&args.new)) {
         (Some(old), Some(new)) if hosts.len() > 3 => {
@@ -60,11 +61,10 @@ pub async fn replace(fleet: &Fleet, mut map: ClusterMap, args: &Replacement) -> 
     let done = |reports: &[Report]| {
         let new = reports.iter().find(|report| report.host.addr == args.new);
         spinner.say(new.map(Report::to_string).unwrap_or_default());
-        let votes = fleet::leader(reports)
-            .iter()
-            .flat_map(|(_, it)| &it.members)
-            .any(|it| it.voter && it.host.as_ref() == new.map(|report| &report.host));
-        votes
+        let is_in_place = fleet::leader(reports).iter().flat_map(|(_, it)| &it.members).any(|it| {
+            (it.voter || it.standby) && it.host.as_ref() == new.map(|report| &report.host)
+        });
+        is_in_place
             && new.is_some_and(Report::serves)
             && reports.iter().all(|it| it.host.addr != args.old)
     };
@@ -100,14 +100,8 @@ async fn admit(
     if let [one, other] = hosts.iter().filter(|host| *host != old).collect::<Vec<_>>()[..] {
         check_partition(&[one.into(), other.into(), new.clone()], 3).map_err(|why| anyhow!(why))?;
     }
-    // A leader seats the node before its entry is saved, and the next leader may lack that entry.
-    if let Ok(Description { seat: Some(seat), members, .. }) =
-        fleet.describe(&args.new, ASKING).await
-        && (&seat.cluster, seat.partition, seat.generation)
-            == (&map.cluster, placement.partition, placement.generation)
-        && !members.iter().any(|it| it.voter && it.host.as_ref().is_some_and(|it| it.id == seat.id))
-    {
-        return Ok((Host { id: seat.id, addr: new.addr, zone: new.zone }, true));
+    if let Some(host) = create::seated_early(fleet, map, placement, &new).await {
+        return Ok((host, true));
     }
     Ok((create::recruit(fleet, map, &[new]).await?.remove(0), false))
 }

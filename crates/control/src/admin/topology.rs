@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use shardroot_store::limits;
 use shardroot_wire::pb::Host;
 use toml::Spanned;
@@ -38,7 +39,7 @@ struct File {
     replicas: Option<Spanned<usize>>,
     shards: Option<Spanned<u32>>,
     catalogue: Option<Spanned<Vec<Spanned<String>>>>,
-    zones: Spanned<BTreeMap<String, Vec<Spanned<String>>>>,
+    zones: Spanned<Zones>,
     #[serde(default)]
     partition: Vec<Listed>,
 }
@@ -49,15 +50,22 @@ struct Listed {
     nodes: Spanned<Vec<Spanned<String>>>,
 }
 
+/// The file of `cluster region add`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RegionFile {
+    zones: Spanned<Zones>,
+}
+
+type Zones = BTreeMap<String, Vec<Spanned<String>>>;
+
 /// What is wrong, and on which line.
 pub type Mistake = (usize, String);
 
 impl Topology {
     /// Places the nodes of a topology file. The same file always gives the same placement.
     pub fn parse(text: &str) -> Result<Self, Mistake> {
-        let line = |at: std::ops::Range<usize>| 1 + text[..at.start].matches('\n').count();
-        let file: File = toml::from_str(text)
-            .map_err(|error| (error.span().map_or(1, line), error.message().to_owned()))?;
+        let (file, line) = (read::<File>(text)?, |at| line_of(text, at));
         if file.cluster.get_ref().is_empty() {
             return Err((line(file.cluster.span()), "the cluster needs a name".into()));
         }
@@ -73,16 +81,7 @@ impl Topology {
             return Err((line(bad.span()), format!("shards must be 1 to {}", limits::SHARDS)));
         }
 
-        let mut free = Vec::new();
-        for (zone, addrs) in file.zones.get_ref() {
-            free.extend(addrs.iter().map(|addr| Machine {
-                addr: addr.get_ref().clone(),
-                zone: zone.clone(),
-                line: Some(line(addr.span())),
-            }));
-        }
-        free.sort_by_key(|machine| machine.line);
-        check_addresses(&free)?;
+        let mut free = machines_in(text, file.zones.get_ref())?;
 
         let mut catalogue = Vec::new();
         if let Some(addrs) = &file.catalogue {
@@ -114,6 +113,38 @@ impl Topology {
         let (cluster, shards) = (file.cluster.into_inner(), file.shards.map(Spanned::into_inner));
         Ok(Self { cluster, shards, partitions, listed, catalogue, groups: false })
     }
+}
+
+/// Places a region's nodes in threes. The same file always gives the same ones.
+pub fn parse_region(text: &str) -> Result<Vec<Vec<Machine>>, Mistake> {
+    let RegionFile { zones } = read(text)?;
+    let at_zones = |why: String| (line_of(text, zones.span()), why);
+    let trios = place(machines_in(text, zones.get_ref())?, 3).map_err(at_zones)?;
+    if trios.is_empty() { Err(at_zones("the zones have no nodes".into())) } else { Ok(trios) }
+}
+
+fn line_of(text: &str, at: std::ops::Range<usize>) -> usize {
+    1 + text[..at.start].matches('\n').count()
+}
+
+fn read<T: DeserializeOwned>(text: &str) -> Result<T, Mistake> {
+    toml::from_str(text).map_err(|error| {
+        (error.span().map_or(1, |at| line_of(text, at)), error.message().to_owned())
+    })
+}
+
+/// The nodes of `zones`, in the order of `text`.
+fn machines_in(text: &str, zones: &Zones) -> Result<Vec<Machine>, Mistake> {
+    let mut machines = Vec::new();
+    for (zone, addrs) in zones {
+        machines.extend(addrs.iter().map(|addr| Machine {
+            addr: addr.get_ref().clone(),
+            zone: zone.clone(),
+            line: Some(line_of(text, addr.span())),
+        }));
+    }
+    machines.sort_by_key(|machine| machine.line);
+    check_addresses(&machines).map(|()| machines)
 }
 
 impl From<&Host> for Machine {

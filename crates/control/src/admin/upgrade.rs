@@ -129,7 +129,7 @@ mod tests {
     fn an_old_node_is_a_warning_until_its_partition_refuses_it() {
         let severities = |level, crews: [&str; 2]| {
             let placements = [0, 1].map(|partition| Placement { partition, ..<_>::default() });
-            let map = ClusterMap { placements: placements.into(), level, cluster: None };
+            let map = ClusterMap { placements: placements.into(), level, ..<_>::default() };
             Vec::from_iter(problems(&map, &crews.map(crew)).iter().map(|it| it.severity))
         };
         assert_eq!(severities(0, ["ooo", "oo-"]), []);

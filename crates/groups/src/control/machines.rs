@@ -15,6 +15,11 @@ pub trait Machines: Fleet {
     /// The nodes of each partition and of the catalogue, by a map that may be out of date.
     fn placements(&self) -> BTreeMap<u32, Vec<Node>>;
 
+    /// The zones of the standby region, by the same map.
+    fn standby_zones(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Whether an upgrade has yet to reach every node.
     fn is_mixed(&self) -> bool;
 
@@ -85,8 +90,10 @@ impl Crew {
     }
 
     /// Whether it has a leader, and no node that has to catch up. One may be missing.
-    pub fn is_steady(&self) -> bool {
-        let sound = self.members.iter().filter(|it| it.votes && it.is_healthy).count();
+    /// Nor is it being switched to another region, which would show as votes in the standby one.
+    pub fn is_steady(&self, is_standby: impl Fn(&Node) -> bool) -> bool {
+        let is_in_place = |it: &&Member| it.votes != is_standby(&it.node) && it.is_healthy;
+        let sound = self.members.iter().filter(is_in_place).count();
         self.leader.is_some() && sound + self.missing.len() == self.members.len()
     }
 

@@ -39,13 +39,15 @@ const LONGEST_STEP: Duration = Duration::from_secs(20);
 pub struct Controller {
     crews: BTreeMap<u32, Crew>,
     spares: BTreeMap<String, Found>,
+    standby_zones: Vec<String>,
     balancer: Balancer,
     /// The moves that it began and has not seen end, each with its id.
     begun: Vec<(Order, u64)>,
     /// The positions that no partition served at the last look.
     unserved: Positions,
     looked: Option<Duration>,
-    was_braked: bool,
+    /// In the active region, and in the standby one.
+    were_braked: [bool; 2],
     pause: Duration,
 }
 
@@ -88,7 +90,7 @@ impl Controller {
         let settings = view.roster.settings;
         self.look(&pool.0, passed, &mut view).await;
 
-        let look = Look { crews: &self.crews, spares: &self.spares };
+        let look = self.last_look();
         let replaces = settings.replaces && !view.is_braked;
         look.review(&mut view.roster);
         if replaces {
@@ -125,10 +127,15 @@ impl Controller {
         Ok(Overview { pause: self.pause.min(PAUSE[1]), ..view })
     }
 
+    fn last_look(&self) -> Look<'_> {
+        Look { crews: &self.crews, spares: &self.spares, standby_zones: &self.standby_zones }
+    }
+
     async fn look(&mut self, fleet: &impl Machines, passed: Duration, view: &mut Overview) {
         let (placements, unseen) = (fleet.placements(), Crew::default());
-        let (numbers, nodes) =
-            (Vec::from_iter(placements.keys().copied()), placements.values().map(Vec::len).sum());
+        let numbers = Vec::from_iter(placements.keys().copied());
+        let nodes = Vec::from_iter(placements.values().flatten().cloned());
+        self.standby_zones = fleet.standby_zones();
         let crews = placements
             .into_iter()
             .map(|it| self.crews.get(&it.0).unwrap_or(&unseen).next(fleet, it, passed));
@@ -136,11 +143,17 @@ impl Controller {
         let (crews, answers) = join(join_all(crews), join_all(spares)).await;
         self.crews = numbers.into_iter().zip(crews).collect();
 
-        view.is_braked = Look { crews: &self.crews, spares: &self.spares }.calls_for_brakes(nodes);
+        let are_braked = [false, true].map(|it| self.last_look().calls_for_brakes(&nodes, it));
+        view.is_braked = are_braked[0];
         // The brakes may have held for all but the end of the time that has passed.
-        let is_excused = std::mem::replace(&mut self.was_braked, view.is_braked) || view.is_braked;
+        let were_braked = std::mem::replace(&mut self.were_braked, are_braked);
+        let is_excused = |zone: &String| {
+            let regions = ..=usize::from(self.standby_zones.contains(zone));
+            [were_braked, are_braked].iter().any(|brakes| brakes[regions].contains(&true))
+        };
         let found = |((addr, spare), answer): ((&String, &Spare), Option<Probed>)| {
-            let counts = spare.duty.is_some() && view.roster.settings.replaces && !is_excused;
+            let counts =
+                spare.duty.is_some() && view.roster.settings.replaces && !is_excused(&spare.zone);
             let before = self.spares.remove(addr).unwrap_or_default();
             (addr.clone(), before.next(answer, counts.then_some(passed)))
         };
@@ -148,7 +161,7 @@ impl Controller {
         for (&partition, crew) in &mut self.crews {
             for (node, time) in &mut crew.missing {
                 // Or the last nodes of a zone that returns would be replaced at once.
-                if is_excused {
+                if is_excused(&node.zone) {
                     *time = Duration::ZERO;
                 }
                 view.missing.push((partition, node.clone(), *time));
@@ -209,9 +222,15 @@ impl Controller {
         view: &mut Overview,
     ) {
         self.review_moves(pool, stores, view).await;
-        let fit = stores.iter().filter(|(at, store)| !store.is_held && self.crews[at].is_steady());
+        let is_standby = |node: &Node| self.standby_zones.contains(&node.zone);
+        let fit =
+            stores.iter().filter(|it| !it.1.is_held && self.crews[it.0].is_steady(is_standby));
         let sources = BTreeSet::from_iter(fit.map(|(partition, _)| *partition));
-        let targets = sources.iter().copied().filter(|it| self.crews[it].missing.is_empty());
+        let targets = sources.iter().copied().filter(|it| {
+            let Crew { members, missing, .. } = &self.crews[it];
+            missing.is_empty()
+                && (self.standby_zones.is_empty() || members.iter().any(|it| is_standby(&it.node)))
+        });
         let (targets, settings) = (targets.collect(), view.roster.settings);
         let scale = (pool.0.now(), M::SHARD_BYTES);
         let orders = self.balancer.plan(stores, (sources, targets), &settings, scale);

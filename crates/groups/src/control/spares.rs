@@ -35,13 +35,21 @@ pub(super) struct Look<'a> {
     pub crews: &'a BTreeMap<u32, Crew>,
     /// By address. It has each of the roster's.
     pub spares: &'a BTreeMap<String, Found>,
+    pub standby_zones: &'a [String],
 }
 
 impl Look<'_> {
-    /// Whether so many nodes are missing that the cause is likely one, and will pass.
-    pub fn calls_for_brakes(&self, nodes: usize) -> bool {
-        let missing: usize = self.crews.values().map(|crew| crew.missing.len()).sum();
-        missing > 2 && 20 * missing > nodes
+    pub fn is_standby(&self, node: &Node) -> bool {
+        self.standby_zones.contains(&node.zone)
+    }
+
+    /// Whether so many `nodes` are missing that the cause is likely one, and will pass. Each region has
+    /// its own brakes, or a lost standby one would hold up the repairs of the other.
+    pub fn calls_for_brakes(&self, nodes: &[Node], in_standby: bool) -> bool {
+        let is_there = |node: &&Node| self.is_standby(node) == in_standby;
+        let missing = self.crews.values().flat_map(|crew| &crew.missing).map(|it| &it.0);
+        let missing = missing.filter(is_there).count();
+        missing > 2 && 20 * missing > nodes.iter().filter(is_there).count()
     }
 
     /// Whether a spare runs an earlier release. It could copy no upgraded node, and the last old
@@ -74,7 +82,8 @@ impl Look<'_> {
             let is_stuck = *stalled >= patience && !is_unasked;
             // A sole voter may promote nobody until two are ready, and the other may need a spare too.
             let voters = crew.iter().flat_map(|it| &it.members).filter(|it| it.votes).count();
-            let is_done = new.is_some_and(|it| it.votes || (it.is_healthy && voters == 1));
+            let may_not_vote = voters == 1 || self.is_standby(old);
+            let is_done = new.is_some_and(|it| it.votes || (it.is_healthy && may_not_vote));
             if is_stuck || is_done || seat.is_some_and(|it| it.1 != *id) {
                 return false;
             }
@@ -103,7 +112,9 @@ impl Look<'_> {
         due.sort_by_key(|it| (it.0, it.1));
         let most = (self.crews.len() * REBUILT_PERCENT / 100).max(1);
         for (_, partition, old, wanted) in due {
-            let duties = || roster.spares.values().filter_map(|spare| spare.duty.as_ref());
+            let is_near = |duty: &&Duty| self.is_standby(&duty.old) == self.is_standby(old);
+            let duties =
+                || roster.spares.values().filter_map(|it| it.duty.as_ref()).filter(is_near);
             if duties().count() >= most || duties().any(|duty| duty.partition == partition) {
                 continue;
             }
@@ -113,7 +124,10 @@ impl Look<'_> {
             };
             // A node that was given no zone has its address for one.
             let near = free.filter(|(_, spare)| match old.zone == old.addr {
-                true => others().all(|it| it.node.zone != spare.zone),
+                true => {
+                    others().all(|it| it.node.zone != spare.zone)
+                        && !self.standby_zones.contains(&spare.zone)
+                }
                 false => spare.zone == old.zone,
             });
             let ready = near.filter_map(|(addr, spare)| Some((self.ready(addr)?, spare)));
@@ -164,7 +178,7 @@ mod tests {
                 spares.insert(addr.clone(), Found { answer, ..Found::default() });
                 roster.spares.insert(addr, Spare { zone, duty });
             }
-            let look = Look { crews: &[(0, crew)].into(), spares: &spares };
+            let look = Look { crews: &[(0, crew)].into(), spares: &spares, standby_zones: &[] };
             look.review(&mut roster);
             look.assign(&mut roster, || 5);
             roster.spares["5"].duty.is_some()

@@ -94,7 +94,9 @@ pub(crate) fn forced(
         check_leases(node, inquiry)?;
     }
     // A node with entries that this log lacks would vote, and never take an entry. So might a stand-in.
-    let members = node.members.seats.iter().filter_map(|seat| node.reachable(seat.id()));
+    let mut seats = Vec::from_iter(node.members.seats.iter().map(Seat::id));
+    seats.sort_by_key(|&id| node.members.is_standby(id));
+    let members = seats.into_iter().filter_map(|id| node.reachable(id));
     let members = members.filter(|it| it.report.store.id == node.store.info().id);
     let others = members.filter(|it| !node.lacks(it.report.last)).map(|it| it.member.id);
     let survivors: BTreeSet<NodeId> = [node.me()].into_iter().chain(others).take(VOTERS).collect();

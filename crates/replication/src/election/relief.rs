@@ -26,7 +26,7 @@ fn other_voter(node: &Node) -> Option<NodeId> {
 
 /// The learner that answers, and has the most of the log.
 fn best_learner(node: &Node) -> Option<&Peer> {
-    let learners = node.members.seats.iter().filter(|seat| !seat.votes() && !seat.leaving);
+    let learners = node.members.near_seats().filter(|seat| !seat.votes() && !seat.leaving);
     let answering = learners.filter_map(|seat| node.reachable(seat.id()));
     // One from before a forced recovery may have entries that this log lacks, and would take none.
     let is_fit =

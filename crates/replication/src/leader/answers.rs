@@ -33,7 +33,7 @@ impl Leader {
         if self.followers.is_uncompared(ask.node) || node.members.seat(ask.node).is_none() {
             return;
         }
-        self.uses += u64::from(ask.urgent);
+        self.uses += u64::from(ask.urgent && !node.members.only_stands_by(ask.node));
         // Both were in this term after the read began, and they often make a quorum by themselves.
         let present = |id| id == node.me() || (id == ask.node && self.followers.counts(node, id));
         if self.may_answer(node) && node.members.is_quorum(present) {

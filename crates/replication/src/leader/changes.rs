@@ -80,11 +80,15 @@ impl Changes {
         let position = node.position(node.members.index()).unwrap_or(node.last());
         let (members, health) = (&node.members, |id| followers.health(node, id));
         let next = members.seal(node.committed()).or_else(|| members.swap(health));
+        let obey = || members.obeying(&node.config.process.regions(), health);
+        let next = next.or_else(|| members.standbys.is_some().then(obey)?);
+        let next = next.or_else(|| members.swap_standby(node.me(), health));
         let next = next.or_else(|| witness::vet(node, followers, members.next(position, health)?));
         let Some(next) = next else {
             self.drop_trial_if_passed(node, followers);
             self.end_reservation_if_due(node, followers);
-            return Next::Nothing;
+            let is_misplaced = members.is_led_from_afar(node.me()) && !self.is_proposing;
+            return if is_misplaced { Next::Handover } else { Next::Nothing };
         };
         if !next.seat(node.me()).is_some_and(|seat| seat.voter) {
             return Next::Handover;
@@ -131,7 +135,7 @@ impl Changes {
     /// not ended while a learner is still writing its entry, since the next would go the same way.
     fn drop_trial_if_passed(&mut self, node: &Node, followers: &Followers) {
         let is_at_work = |id| followers.is_following(node, id) && !followers.is_stuck(node, id);
-        let staying = node.members.seats.iter().filter(|seat| !seat.leaving);
+        let staying = node.members.near_seats().filter(|seat| !seat.leaving);
         let tried = staying.filter(|seat| seat.voter || is_at_work(seat.id()));
         let least = tried.map(|seat| node.matched(seat.id())).min();
         self.trial.take_if(|mark| least > Some(*mark));

@@ -340,7 +340,11 @@ impl Leader {
             }
             Next::Handover => {
                 if let Some(heir) = self.followers.heir(node) {
-                    self.hand_over(node, heir, LAST_ANSWERS, "this node is being replaced");
+                    let reason = match node.members.is_standby(node.me()) {
+                        true => "this node is in the standby region",
+                        false => "this node is being replaced",
+                    };
+                    self.hand_over(node, heir, LAST_ANSWERS, reason);
                 }
                 None
             }

@@ -4,13 +4,15 @@
 //! health. The first therefore reserves the partition. That is part of the membership, since a
 //! drain of the leader ends with another node leading.
 
+use shardroot_store::Level;
+
 use super::Leader;
 use super::handover::LAST_ANSWERS;
 use super::witness;
 use crate::membership::{Seat, VOTERS};
 use crate::node::Node;
 use crate::requests::{Errand, Progress, done_if};
-use crate::{Member, NodeId, Refusal};
+use crate::{ENOUGH_STANDBYS, Member, NodeId, Refusal, Regions};
 
 fn must_be_member(node: &Node, id: NodeId) -> Result<(), Refusal> {
     let stranger = || Refusal::Invalid(format!("node {id} is not a member of this partition"));
@@ -76,6 +78,11 @@ impl Leader {
                 "commits would stop without node {id}: {}",
                 self.followers.unhealthy(node, id)
             ));
+        }
+        let others = node.members.standby_seats().map(Seat::id).filter(|&it| it != id);
+        let following = others.filter(|&it| self.followers.health(node, it).keeps_pace());
+        if node.members.only_stands_by(id) && following.count() < ENOUGH_STANDBYS {
+            return Some(format!("without node {id}, too few standbys would follow to take over"));
         }
         // Such a voter keeps up only until its logs are full.
         let is_bad = |it| {
@@ -192,6 +199,21 @@ impl Leader {
         let grown = node.members.growing(new).map_err(Refusal::Invalid)?;
         if self.can_change_members(node) {
             self.changes.propose(node, &grown);
+        }
+        done_if(false)
+    }
+
+    pub fn add_standbys(&mut self, node: &Node, new: &[Member], order: &Regions) -> Progress {
+        let members = &node.members;
+        if members.levels.level < Level::FIVE || !members.guards.leased {
+            let why = "standbys need a catalogue, and a cluster whose upgrade has ended";
+            return Err(Refusal::Unavailable(why.into()));
+        } else if order.standby.is_none() || *order != *node.config.process.regions() {
+            return Err(Refusal::Invalid("another command has changed the regions".into()));
+        }
+        let next = members.with_standbys(new, order).map_err(Refusal::Invalid)?;
+        if self.can_change_members(node) && !members.is_joint() {
+            self.changes.propose(node, &next);
         }
         done_if(false)
     }

@@ -26,7 +26,7 @@ use crate::message::Body;
 use crate::node::{Inbox, Node, Opened, open_store};
 use crate::probes::Probes;
 use crate::promise::{Claim, Promise};
-use crate::reads::{Ask, Reads};
+use crate::reads::{Ask, Freshness, Reads};
 use crate::requests::Requests;
 use crate::standing::Standing;
 use crate::{
@@ -118,6 +118,11 @@ impl Replica {
     /// must then be shown to nobody.
     pub fn is_stand_in(&self) -> bool {
         self.node.damage.stand_in.is_some()
+    }
+
+    /// How current that store is, from now on.
+    pub fn freshness(&self) -> Freshness {
+        self.reads.freshness.clone()
     }
 
     /// How it stands, as of the last input or poll.

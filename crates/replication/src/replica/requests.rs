@@ -60,6 +60,12 @@ impl Replica {
             Request::Grow(new) if !new.is_empty() && new.iter().all(is_seated) => {
                 done_if(self.node.are_members_settled())
             }
+            Request::AddStandbys { new, .. } if !new.is_empty() && new.iter().all(is_seated) => {
+                done_if(self.node.are_members_committed())
+            }
+            Request::AddStandbys { new, order } => {
+                self.ask_leader(|it, node| it.add_standbys(node, new, order))
+            }
             Request::Replace { old, new } => {
                 self.ask_leader(|it, node| it.replace(node, *old, new))
             }

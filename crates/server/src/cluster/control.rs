@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardroot_control::regions;
 use shardroot_groups::letters_gone;
 use shardroot_replication::{self as replication, MemberStatus, Refusal};
 use shardroot_store::{DiskHealth, Level, Options, Store};
@@ -158,6 +159,14 @@ impl Cluster for Service {
         to_its_end(lone::grow(self.0.clone(), request.into_inner())).await
     }
 
+    async fn add_standbys(&self, request: Request<pb::StandbysRequest>) -> Answer {
+        Who::log_polled(&request);
+        let pb::StandbysRequest { regions, new } = request.into_inner();
+        let order = regions::for_replicas(&regions.ok_or(Malformed("standbys need a region"))?);
+        let new = new.into_iter().map(member).collect();
+        self.request(replication::Request::AddStandbys { new, order }).await
+    }
+
     async fn abandon_growth(&self, _: Request<pb::AbandonGrowthRequest>) -> Answer {
         to_its_end(lone::abandon_growth(self.0.clone())).await
     }
@@ -256,6 +265,7 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         .or_else(|| lone_listing::unlisted(shared))
         .unwrap_or_default();
     let awaited_off = status.as_ref().map(|it| it.awaited_off.clone()).unwrap_or_default();
+    let region = status.as_ref().and_then(|it| it.region.clone()).unwrap_or_default();
     let kept_in_era = status.as_ref().map_or(0, |it| it.kept_in_era);
     let is_replaced = status.as_ref().is_some_and(|it| it.is_replaced);
     let (last_index, last_term, members, changing) =
@@ -299,6 +309,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
         is_replaced,
         zone: shared.settings.zone.clone().unwrap_or_default(),
         is_off_duty: shared.is_off_duty(),
+        region,
+        lag_ms: standing.lag_ms(shared.staleness()),
         sides: shared.process.sides().encode(),
         restoring,
         fetched_bytes: standing.fetched_bytes,
@@ -309,8 +321,8 @@ async fn describe(shared: &Arc<Shared>) -> Description {
     }
 }
 
-fn host_status(
-    MemberStatus { member, voter, leaving, healthy, .. }: MemberStatus,
+pub(super) fn host_status(
+    MemberStatus { member, voter, leaving, healthy, standby, .. }: MemberStatus,
 ) -> pb::HostStatus {
-    pb::HostStatus { host: Some(host(member)), voter, leaving, healthy }
+    pb::HostStatus { host: Some(host(member)), voter, leaving, healthy, standby }
 }

@@ -250,15 +250,20 @@ impl Driver {
     }
 
     fn show(&mut self, status: Status) {
-        let Status { role, term, leader, waiting, stall, members, awaits_copy, levels, .. } =
+        let stands_by = status.stands_by;
+        let Status { role, term, leader, waiting, stall, mut members, awaits_copy, levels, .. } =
             status;
         let leader = leader.map(|leader| leader.address);
         tracing::info!(%role, term, leader, members = members.len(), waiting, stall);
         let is_sole_voter = members.iter().filter(|member| member.voter).count() == 1;
         self.leads_alone = is_sole_voter && role == Role::Leader;
+        members.sort_by_key(|member| member.standby);
+        let standbys = members.iter().filter(|member| member.standby).count();
+        let is_switching = members.iter().any(|member| member.standby && member.voter);
         let hosts: Vec<_> = members.into_iter().map(|it| host(it.member)).collect();
         let mut standing = Standing {
             role: match role {
+                _ if stands_by => pb::Role::Standby,
                 Role::Leader => pb::Role::Leader,
                 Role::Follower => pb::Role::Follower,
                 Role::Recovering => pb::Role::Recovering,
@@ -269,6 +274,8 @@ impl Driver {
             detail: waiting.map(Into::into),
             stall: stall.map(Into::into),
             is_sole_voter,
+            standbys,
+            is_switching,
             ..self.standing_by.clone()
         };
         if !hosts.is_empty() {
@@ -281,6 +288,7 @@ impl Driver {
             awaits_copy,
             levels,
             store: (!self.replica.is_stand_in()).then(|| self.replica.store().clone()),
+            freshness: self.replica.freshness(),
             inbox: Some(self.inbox.clone()),
         });
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shardroot_control::placing::{self, bear_witness, check_generation, correction};
-use shardroot_control::{generations, level4};
+use shardroot_control::{generations, level4, regions};
 use shardroot_replication::era;
 
 use shardroot_wire::pb::peer_client::PeerClient;
@@ -289,10 +289,16 @@ async fn call(
     digest: u64,
     news: ClusterMap,
 ) -> Result<Option<ClusterMap>, Status> {
-    let (level, placements) = (news.level().number(), news.placements);
+    let (level, placements, regions) = (news.level().number(), news.placements, news.regions);
     let cluster = seat.cluster.clone();
-    let request =
-        pb::GossipRequest { version: PROTOCOL_VERSION, cluster, digest, placements, level };
+    let request = pb::GossipRequest {
+        version: PROTOCOL_VERSION,
+        cluster,
+        digest,
+        placements,
+        level,
+        regions,
+    };
     let call = |channel| async { PeerClient::new(channel).gossip(request).await };
     Ok(shared.peers.call(addr, CALL_TIMEOUT, call).await?.map)
 }
@@ -300,13 +306,13 @@ async fn call(
 /// The other side of [`exchange`].
 pub async fn answer(
     shared: &Arc<Shared>,
-    pb::GossipRequest { version, cluster, digest, placements, level }: pb::GossipRequest,
+    pb::GossipRequest { version, cluster, digest, placements, level, regions }: pb::GossipRequest,
 ) -> Result<pb::GossipResponse, Status> {
     check_version(version)?;
     seat::check_cluster(shared.seat()?, cluster.as_ref())?;
     if !placements.is_empty() {
         super::releases::check_news(level, shared.map.load().level())?;
-        shared.absorb_map(ClusterMap { cluster, placements, level }).await?;
+        shared.absorb_map(ClusterMap { cluster, placements, level, regions }).await?;
     }
     let differs = *shared.map.digest.borrow() != digest;
     Ok(pb::GossipResponse { map: differs.then(|| ClusterMap::clone(&shared.map.load())) })
@@ -336,6 +342,9 @@ impl Shared {
         }
         if let Some(catalogue) = catalogue::find(&map, seat) {
             self.process.note_catalogue(catalogue.generation);
+        }
+        if let Some(order) = &map.regions {
+            self.process.note_regions(regions::for_replicas(order));
         }
         let lead_in = self.settings.lead_in.as_deref();
         self.process.note_home_zone(super::zones::home(&map, seat.partition, lead_in));
@@ -472,7 +481,10 @@ mod tests {
         let hosts = vec![pb::Host { addr: other.addr().to_string(), ..<_>::default() }];
         let own = Placement { generation: 5, version: 1, succeeds: vec![0], ..<_>::default() };
         let placements = vec![Placement { generation: 9, hosts, ..own.clone() }, own];
-        shared.absorb_map(ClusterMap { cluster, placements, level: 5 }).await.unwrap();
+        shared
+            .absorb_map(ClusterMap { cluster, placements, level: 5, regions: None })
+            .await
+            .unwrap();
 
         assert!(publish(&shared, &seat).await.contains("created again"));
         assert_eq!(

@@ -203,7 +203,7 @@ async fn found_cluster(shared: &Arc<Shared>, seat: Seat) -> Result<(), Status> {
     seat::check_sound(&seat)?;
     let placement = Placement { version: 1, hosts: vec![host_of(&seat)], ..Placement::default() };
     let (cluster, level) = (seat.cluster.clone(), Level::HIGHEST.number());
-    let map = ClusterMap { cluster, placements: vec![placement], level };
+    let map = ClusterMap { cluster, placements: vec![placement], level, regions: None };
     shared.absorb_map(map).await?;
     shared.record_seat(seat).await
 }

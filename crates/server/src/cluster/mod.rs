@@ -55,7 +55,8 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use shardroot_control::claims::Claims;
-use shardroot_replication::{Input, Process};
+use shardroot_control::regions;
+use shardroot_replication::{Freshness, Input, Process};
 use shardroot_store::disk::Files;
 use shardroot_store::env::Env;
 use shardroot_store::{Error, Head, Level, Levels, Options, Result, ShardId, Store, watermark};
@@ -153,6 +154,8 @@ struct View {
     store: Option<Store>,
     /// `None` then too, and while the store is a lone one.
     inbox: Option<Inbox>,
+    /// How current that store is.
+    freshness: Freshness,
     /// The partition's nodes, while this one leads them.
     leads: Option<Vec<pb::Host>>,
     /// See [`shardroot_replication::Status::awaits_copy`].
@@ -282,6 +285,18 @@ impl Replica for Member {
         inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
     }
 
+    fn staleness(&self) -> Option<Duration> {
+        self.0.staleness().filter(|_| self.0.dispute().is_none())
+    }
+
+    async fn can_take_over(&self) -> Option<bool> {
+        let (map, partition) = (self.cluster_map(), self.0.seat.get()?.partition);
+        map.with_standby().filter(|_| self.0.view.borrow().leads.is_some())?;
+        let members = self.0.inbox().ok()?.status().await?.members;
+        let members = Vec::from_iter(members.into_iter().map(control::host_status));
+        Some(regions::can_take_over(&map, partition, &members))
+    }
+
     async fn await_note(&self, also_at: Option<u32>) -> Result<(), String> {
         notes::await_note(&self.0, also_at).await
     }
@@ -367,15 +382,20 @@ impl View {
         self.store.is_some() && self.inbox.is_none()
     }
 
-    /// The store, if this node leads or follows.
+    /// The store, if this node leads, follows or stands by.
     fn serving(&self) -> Option<&Store> {
-        self.store.as_ref().filter(|_| matches!(self.standing.role, Role::Leader | Role::Follower))
+        self.store.as_ref().filter(|_| self.standing.role.serves())
     }
 }
 
 impl Shared {
     fn dispute(&self) -> Option<&'static str> {
         self.map.dispute(self.seat.get()?.partition)
+    }
+
+    fn staleness(&self) -> Option<Duration> {
+        let as_of = self.view.borrow().freshness.as_of()?;
+        Some(self.env.clock.monotonic().saturating_sub(as_of))
     }
 
     fn bar_to_commits(&self) -> Option<&'static str> {

@@ -18,7 +18,8 @@ const TO_EVEN: Duration = Duration::from_secs(120);
 /// in turn, by their numbers, so that one which comes or goes moves no other's leader.
 pub fn home(map: &ClusterMap, partition: u32, preferred: Option<&str>) -> Option<HomeZone> {
     let hosts = map::placement(map, partition)?.hosts.iter();
-    let zones: BTreeSet<&str> = hosts.map(|it| &*it.zone).filter(|it| !it.is_empty()).collect();
+    let is_fit = |zone: &&str| !zone.is_empty() && !map.stands_by(zone);
+    let zones: BTreeSet<&str> = hosts.map(|it| &*it.zone).filter(is_fit).collect();
     if let Some(zone) = preferred.filter(|zone| zones.contains(zone)) {
         return Some(HomeZone { zone: zone.into(), after: TO_PREFERRED });
     }

@@ -13,6 +13,7 @@ use shardroot_wire::pb::{self, Role};
 use tokio::time::timeout;
 
 use super::Stages;
+use crate::cluster::map;
 use crate::service::READ_STAGES;
 use crate::service::{Service, commit_clock};
 use crate::{Tls, backups};
@@ -189,6 +190,7 @@ pub(super) async fn render(service: &Arc<Service>) -> String {
         ("term", "Changes with each election", (info.term % (1 << 48)) as f64),
         ("queue_ratio", "How full the queue of commits is", service.queue_ratio()),
     ];
+    gauges.extend(region_gauges(service, &info).await);
     gauges.extend(info.head.map(|head| ("seq", "The last saved commit", head.seq as f64)));
     let level = service.replica.store().map(|store| store.levels().level.number().into());
     gauges.extend(level.map(|it| ("level", "The cluster's, as its partition has saved it", it)));
@@ -250,6 +252,28 @@ fn is_held_up(service: &Service) -> bool {
     replica.standing().stall.is_some()
         || replica.bar_to_commits().is_some()
         || replica.store().is_some_and(|store| store.disk_health().hangs())
+}
+
+/// None, unless a region stands by.
+async fn region_gauges(service: &Service, info: &pb::NodeInfo) -> Vec<Reading> {
+    let map = service.replica.cluster_map();
+    let hosts = map::live(&map).flat_map(|placement| &placement.hosts);
+    let is_standby = hosts.filter(|it| it.addr == info.addr).any(|it| map.stands_by(&it.zone));
+    let can_take_over = timeout(READY_WAIT, service.replica.can_take_over()).await.ok().flatten();
+    let readings = [
+        (
+            "standby",
+            "1 if it is a standby",
+            map.regions.is_some().then(|| u8::from(is_standby).into()),
+        ),
+        ("standby_lag_seconds", "It has all that is older", info.lag_ms.map(|ms| ms as f64 / 1e3)),
+        (
+            "can_take_over",
+            "1 if the standby region could",
+            can_take_over.map(|it| u8::from(it).into()),
+        ),
+    ];
+    readings.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))).collect()
 }
 
 type Reading = (&'static str, &'static str, f64);

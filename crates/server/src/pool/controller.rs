@@ -85,6 +85,24 @@ impl Service {
             .then_some(standing.term)
     }
 
+    /// Refuses a move `to` a partition that is being switched, or that has no standbys though a region
+    /// stands by. A source drops its copy once all of the target's members have theirs, so the standby
+    /// region would be left with none.
+    pub(super) fn check_standbys(&self, to: u32) -> Result<(), Status> {
+        let map = self.replica.cluster_map();
+        let Some(pb::Regions { standby, .. }) = map.with_standby() else { return Ok(()) };
+        let mut hosts = map::placement(&map, to).into_iter().flat_map(|it| &it.hosts);
+        if !hosts.any(|host| map.stands_by(&host.zone)) {
+            return Err(Status::failed_precondition(format!(
+                "partition {to} has no standbys, so a takeover would lose the range: first run \
+                 `cluster region add {standby}`"
+            )));
+        } else if self.standing().is_switching {
+            return Err(Status::unavailable("no move begins during a switch of regions"));
+        }
+        Ok(())
+    }
+
     /// Each spare's address, and whether it could be used now, if the controller runs here.
     pub(crate) fn spares(&self) -> Vec<(String, bool)> {
         let Some((_, view)) = &*self.pooling.desk.overview.borrow() else { return vec![] };
@@ -138,6 +156,10 @@ impl Machines for Links {
         let all = self.0.replica.cluster_map().placements.clone().into_iter();
         let live = all.filter(|placement| placement.version > 0 && placement.retired.is_none());
         live.map(|it| (it.partition, it.hosts.into_iter().map(node).collect())).collect()
+    }
+
+    fn standby_zones(&self) -> Vec<String> {
+        self.0.replica.cluster_map().regions.clone().unwrap_or_default().zones
     }
 
     fn is_mixed(&self) -> bool {

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{CATALOGUE, Courier, Host, Letters, Outbox, Pool, ROUND_BYTES};
 use shardroot_store::{Bytes, Commit};
+use shardroot_wire::pb::Role;
 use tokio::sync::Notify;
 use tokio::time::{Instant, interval, sleep};
 
@@ -245,7 +246,7 @@ async fn round(
     outbox: &Outbox,
 ) -> Option<bool> {
     let Some(view) = led(service).await else {
-        let is_deposed = service.standing().role == shardroot_wire::pb::Role::Follower;
+        let is_deposed = matches!(service.standing().role, Role::Follower | Role::Standby);
         return is_deposed.then_some(false);
     };
     let Some((seat, _)) = view.seat_at(outbox.position()) else { return Some(false) };

@@ -87,7 +87,7 @@ impl Service {
     }
 
     pub(super) async fn ranges(&self, request: pb::RangesRequest) -> Result<pb::RangeList, Status> {
-        let store = self.for_reads(&request.header.unwrap_or_default()).await?;
+        let store = self.for_stale_reads(&request.header.unwrap_or_default()).await?;
         let Some(view) = self.deeds.last(&store) else {
             return Ok(pb::RangeList { plain: true, ..<_>::default() });
         };

@@ -151,6 +151,7 @@ impl Groups for Rpc {
                 pool.cancel(&positions, to, "an operator cancelled it").await.map_err(status)?
             }
             (None, false) => {
+                self.0.check_standbys(to)?;
                 let usual = pool.settings().await.map_err(status)?.pace;
                 let linger = linger_micros.map_or(usual.linger, Duration::from_micros);
                 let pace = Pace { rate: NonZeroU64::new(rate).unwrap_or(usual.rate), linger };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use shardroot_store::{Info, Store};
 use shardroot_wire::pb::{self, Role};
 use shardroot_wire::{check_version, trailers};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
 
@@ -17,6 +17,9 @@ use crate::hang;
 
 /// How long one read barrier vouches for the node.
 const KEPT_UP_FOR: Duration = Duration::from_secs(1);
+/// How often a read that may be stale looks whether the store has become current enough.
+const STALE_POLL: Duration = Duration::from_millis(2);
+
 /// A stalled node still serves the reads that return within this.
 const LONG_READ: Duration = Duration::from_secs(2);
 /// A compaction loads the disk itself, so its caller sits out a stall of this long.
@@ -36,7 +39,16 @@ impl Service {
 
     /// The store, if this node can answer requests, and if it is the one that the caller means.
     pub fn serving(&self, header: &pb::Header) -> Result<Store, Status> {
-        self.admit(header, &[Role::Leader, Role::Follower])
+        self.admit(header, &[Role::Leader, Role::Follower, Role::Standby])
+    }
+
+    /// The same for a stream, which a standby takes only from a caller that has asked for one. Any other
+    /// would stay for good where each answer has to cross between the regions.
+    pub(crate) fn streaming(&self, header: &pb::Header) -> Result<Store, Status> {
+        match header.max_stale_micros.is_some() || header.relayed {
+            true => self.serving(header),
+            false => self.admit(header, &[Role::Leader, Role::Follower]),
+        }
     }
 
     /// Fails unless this node has lately shown that it can answer reads. A role does not show that:
@@ -130,6 +142,34 @@ impl Service {
         self.with_deeds(store).await
     }
 
+    /// As [`for_reads`](Self::for_reads), but with no barrier if the store is as current as the caller
+    /// asks. So only a barrier ever finds that the store lacks what the caller has seen.
+    pub(crate) async fn for_stale_reads(&self, header: &pb::Header) -> Result<Store, Status> {
+        let most = header.max_stale_micros.map(Duration::from_micros);
+        let Some(most) = most.filter(|_| self.replica.standing().partition != CATALOGUE) else {
+            return self.for_reads(header).await;
+        };
+        let is_current = async {
+            loop {
+                // In this order: a store that has been replaced meanwhile is closed, and answers nothing.
+                let (store, staleness) = (self.serving(header)?, self.replica.staleness());
+                if staleness.is_some_and(|it| it <= most) && has_all_seen(&store, header) {
+                    return self.with_deeds(store).await;
+                }
+                sleep(STALE_POLL).await;
+            }
+        };
+        // What the caller has seen is mostly on its way here, and comes sooner than a barrier would end.
+        let first = async {
+            tokio::select! {
+                biased;
+                store = is_current => store,
+                store = self.for_reads(header) => store,
+            }
+        };
+        Box::pin(first).await
+    }
+
     /// The store, if this node takes commits.
     pub(crate) async fn for_commits(&self, header: &pb::Header) -> Result<Store, Status> {
         let store = self.admit(header, &[Role::Leader])?;
@@ -219,6 +259,7 @@ pub(super) fn id_text(info: &Info) -> String {
 fn excuse(standing: &Standing) -> String {
     match (standing.role, &standing.leader, &standing.detail) {
         (Role::Follower, Some(leader), _) => format!("this node is a follower: send to {leader}"),
+        (Role::Standby, Some(leader), _) => format!("this node is a standby: send to {leader}"),
         (role, _, Some(detail)) => format!("this node is {}: {detail}", role.name()),
         _ => "this node is not ready: try again, or try another".into(),
     }

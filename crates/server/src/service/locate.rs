@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_wire::pb::{self, Role};
+use shardroot_wire::pb;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -40,7 +40,7 @@ impl Service {
     async fn await_news(self: &Arc<Self>, known: pb::NodeInfo) {
         let mut mirror = self.follow_self();
         mirror.wait_for(|now| *now != known).await.ok();
-        let serves = |now: &pb::NodeInfo| matches!(now.role(), Role::Leader | Role::Follower);
+        let serves = |now: &pb::NodeInfo| now.role().serves();
         timeout(INTERREGNUM, mirror.wait_for(serves)).await.ok();
     }
 
@@ -69,5 +69,12 @@ impl Service {
 
 /// Leaves out what changes all the time, and does not decide where a request goes.
 fn gist(info: pb::NodeInfo) -> pb::NodeInfo {
-    pb::NodeInfo { head: None, detail: String::new(), poll_ms: 0, map_digest: 0, ..info }
+    pb::NodeInfo {
+        head: None,
+        detail: String::new(),
+        poll_ms: 0,
+        map_digest: 0,
+        lag_ms: None,
+        ..info
+    }
 }

@@ -72,7 +72,10 @@ impl Service {
             let Some((header, batch)) = self.next_batch(&mut inlet).await? else { return Ok(None) };
             let (began, is_near) = (batch.asked, inlet.is_near.clone());
             let barrier = async move {
-                let store = self.for_reads(&header).await?;
+                if header.max_stale_micros.is_none() && self.replica.standing().standbys > 0 {
+                    self.streaming(&header)?;
+                }
+                let store = self.for_stale_reads(&header).await?;
                 is_near.fetch_or(began.elapsed() < TICK, Relaxed);
                 Ok((store, batch))
             };

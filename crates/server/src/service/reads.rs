@@ -71,7 +71,7 @@ impl Service {
             (Instant::now(), header.unwrap_or_default(), Vec::new());
         let group = header.group.take().map(Into::into);
         parse(asked, &mut reads)?;
-        let store = self.for_reads(&header).await?;
+        let store = self.for_stale_reads(&header).await?;
         let mut aimer = self.deeds.aimer(&store);
         let store =
             aimer.aim(group, &mut reads)?.map(|at| aimer.handles.swap_remove(at)).unwrap_or(store);

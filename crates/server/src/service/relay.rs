@@ -160,6 +160,7 @@ impl Service {
     fn relayed_header(&self, store: &Store) -> pb::Header {
         let (standing, info) = (self.replica.standing(), store.info());
         pb::Header {
+            max_stale_micros: None,
             version: PROTOCOL_VERSION,
             partition: Some(standing.partition),
             store_id: id_text(&info),

@@ -62,7 +62,7 @@ impl Service {
         group: Option<Group>,
         scan: Scan,
     ) -> Result<(pb::ScanResponse, Scanning)> {
-        let (mut store, mut reads) = (self.for_reads(header).await?, [Read::Scan(scan)]);
+        let (mut store, mut reads) = (self.for_stale_reads(header).await?, [Read::Scan(scan)]);
         match &group {
             Some(group) => {
                 let copy;

@@ -19,6 +19,8 @@ impl Service {
             partition: standing.partition,
             generation: standing.generation,
             role: standing.role.into(),
+            standbys: standing.standbys as u32,
+            lag_ms: standing.lag_ms(self.replica.staleness()),
             term: standing.term,
             addr: standing.addr.to_string(),
             leader: standing.leader.unwrap_or_default().to_string(),

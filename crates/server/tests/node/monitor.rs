@@ -82,7 +82,12 @@ async fn every_metric_in_the_alert_rules_exists() {
     ControllerClient::new(channel).change_spares(enrolment).await.unwrap();
     let has_looked = async || fetch(&catalogue, "/metrics").await.contains("shardroot_spare{");
     eventually("the controller has looked", has_looked).await;
-    let metrics = fetch(&node, "/metrics").await + &fetch(&catalogue, "/metrics").await;
+    let far = tempfile::tempdir().unwrap();
+    let standby = serve(monitored(), Standby(open_store(&far))).await;
+    let mut metrics = String::new();
+    for node in [&node, &catalogue, &standby] {
+        metrics += &fetch(node, "/metrics").await;
+    }
 
     let rules = include_str!("../../../../deploy/alerts.yml");
     let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
@@ -118,6 +123,40 @@ impl Replica for Catalogue {
     fn cluster_map(&self) -> Arc<pb::ClusterMap> {
         pb::ClusterMap { cluster: None, placements: vec![Default::default()], ..<_>::default() }
             .into()
+    }
+}
+
+/// It has every metric about regions, though no real node has both a lag and a leader's word.
+struct Standby(Store);
+
+#[tonic::async_trait]
+impl Replica for Standby {
+    fn store(&self) -> Option<Store> {
+        Some(self.0.clone())
+    }
+
+    fn standing(&self) -> Standing {
+        Standing { role: pb::Role::Standby, ..Standing::default() }
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn staleness(&self) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+
+    async fn can_take_over(&self) -> Option<bool> {
+        Some(true)
+    }
+
+    fn map(&self) -> pb::PartitionMap {
+        pb::PartitionMap::default()
+    }
+
+    fn cluster_map(&self) -> Arc<pb::ClusterMap> {
+        pb::ClusterMap { regions: Some(Default::default()), ..<_>::default() }.into()
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use shardroot_cluster_sim::{
-    Arbiter, double_storm, growth_storm, hang_storm, member_storm, sick_storm, stop_storm, storm,
-    succession_storm, traced_storm, upgrade_storm,
+    Arbiter, double_storm, growth_storm, hang_storm, member_storm, region_storm, sick_storm,
+    stop_storm, storm, succession_storm, traced_storm, upgrade_storm,
 };
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -103,6 +103,16 @@ fn every_promise_holds_while_nodes_are_sick() {
     for what in ["sick leaders that gave way", "changes of the leaders' zone"] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 3, "too few {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_in_two_regions() {
+    let runs = run_seeds(|seed, _| region_storm(seed), 60);
+    for what in ["blows in the middle of a switch", "regions cut off", "regions removed and added"]
+    {
+        let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
+        assert!(count > 10, "too few {what}");
     }
 }
 

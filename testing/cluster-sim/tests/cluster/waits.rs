@@ -186,6 +186,8 @@ impl Host for Counting {
 
     async fn connect(&self, _: &Member, opening: Opening) -> Result<(Connection, Bytes), String> {
         let status = Status {
+            stands_by: false,
+            region: None,
             awaited_off: Vec::new(),
             levels: Default::default(),
             awaits_copy: false,

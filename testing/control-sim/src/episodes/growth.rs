@@ -140,6 +140,10 @@ impl Storm {
 
     pub fn add_partition(&mut self) {
         let machines = self.fleet.add_some(pick(&[1, 3]));
+        self.add_partition_on(machines);
+    }
+
+    pub fn add_partition_on(&mut self, machines: Vec<Machine>) {
         let groups = if self.kind == Kind::Pool { "--groups" } else { "" };
         let line =
             format!("cluster add-partition {} {groups} --addr ANY", self.fleet.placed(&machines));

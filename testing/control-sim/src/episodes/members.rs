@@ -10,9 +10,16 @@ use crate::story::{chance, pick, some_time};
 impl Storm {
     /// Unless `old` is lost, the operator can start it again.
     pub fn replace(&mut self, partition: u32, old: Machine, is_lost: bool) {
-        let new = self.fleet.add(self.fleet.nodes[&old].zone);
+        self.replace_in(self.fleet.nodes[&old].zone, partition, old, is_lost);
+    }
+
+    /// The same, with a machine in `zone`.
+    pub fn replace_in(&mut self, zone: &'static str, partition: u32, old: Machine, is_lost: bool) {
+        let new = self.fleet.add(zone);
         self.fleet.node(old).may_exit = true;
-        let line = format!("cluster replace {} {} --timeout 20s --addr ANY", addr(old), addr(new));
+        let mut line =
+            format!("cluster replace {} {} --timeout 20s --addr ANY", addr(old), addr(new));
+        line.extend((zone != self.fleet.nodes[&old].zone).then(|| format!(" --zone {zone}")));
         self.insist(Job {
             fresh: &[new],
             absent: Some(old).filter(|_| !is_lost),

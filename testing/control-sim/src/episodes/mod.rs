@@ -7,6 +7,7 @@ mod growth;
 mod legal;
 mod members;
 mod recoveries;
+mod regions;
 mod restores;
 
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,8 @@ pub enum Episode {
     LargeValues,
     /// A group is edited, moved and restored under a legal hold
     LegalHold,
+    /// A standby region is added, switched to, cut off and removed
+    Regions,
 }
 
 impl Episode {
@@ -88,6 +91,7 @@ impl Episode {
                 Self::AddPartition => count < 3,
                 Self::Grow => !storm.with_copies(1).is_empty(),
                 Self::Replace | Self::LoseDisk | Self::ForceRecover => has_trio || is_listed,
+                Self::Regions => is_listed && storm.with_copies(1).is_empty(),
                 Self::Spare => has_trio && is_listed,
                 Self::OldDisks | Self::LoseCatalogue => is_listed,
                 Self::TwoHistories => has_trio,
@@ -124,6 +128,7 @@ impl Episode {
             Self::Erase => storm.erase(),
             Self::Linger => storm.linger(),
             Self::DamageTarget => storm.damage_target(),
+            Self::Regions => storm.regions(),
             Self::LargeValues => storm.move_large_values(),
             Self::LegalHold => storm.legal_hold(),
         }

@@ -5,6 +5,7 @@ use shardroot_control::admin::add_partition::{Addition, add};
 use shardroot_control::admin::create::{self, Noting};
 use shardroot_control::admin::fleet::Patience;
 use shardroot_control::admin::off::Off;
+use shardroot_control::admin::regions;
 use shardroot_control::admin::seeding::Overrides;
 use shardroot_control::admin::topology::{Machine, check_partition, parse_machine};
 use shardroot_control::map;
@@ -17,7 +18,7 @@ use crate::runtime::block_on;
 #[derive(clap::Args)]
 pub struct Args {
     /// Three blank nodes in three zones, or one lone node. One may hold a store to start from, such
-    /// as a restored backup
+    /// as a restored backup. With a standby region, give three more in its zones
     #[arg(value_name = "ZONE=HOST:PORT", required = true, value_parser = parse_machine)]
     nodes: Vec<Machine>,
     /// Shards in the new store [default: the first node's --shards, or as the other partitions have]
@@ -44,17 +45,28 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let replicas = if args.nodes.len() == 1 { 1 } else { 3 };
-    check_partition(&args.nodes, replicas).map_err(|why| anyhow!(why))?;
+    let check = |nodes: &[Machine]| {
+        check_partition(nodes, if nodes.len() == 1 { 1 } else { 3 }).map_err(|why| anyhow!(why))
+    };
+    // Only the map tells which three of six are standbys.
+    if args.nodes.len() != 6 {
+        check(&args.nodes)?;
+    }
     let placement = {
         let Args { nodes, shards, recreate, groups, overrides, noting, off, patience, seeds } =
             args;
         block_on(async {
             let (fleet, map) = seeds.connect().await?;
+            let (nodes, standbys) = regions::part(&map, nodes, recreate.is_some())?;
+            [&nodes, &standbys]
+                .into_iter()
+                .filter(|it| !it.is_empty())
+                .try_for_each(|it| check(it))?;
             add(
                 &fleet,
                 map,
                 &Addition { nodes, shards, recreate, groups, overrides, noting, off, patience },
+                standbys,
             )
             .await
         })?

@@ -11,6 +11,7 @@ mod grow;
 mod init;
 mod move_range;
 mod reconcile;
+mod region;
 mod replace;
 mod restore;
 mod retire;
@@ -55,6 +56,9 @@ pub enum Command {
     AddReplicas(add_replicas::Args),
     /// Give the cluster a catalogue, which replaces machines and balances the pool
     AddCatalogue(add_catalogue::Args),
+    /// Add, switch to or remove a standby region
+    #[command(subcommand)]
+    Region(region::Command),
     /// Let a doubtful election go on, where there is no catalogue to ask
     Confirm(confirm::Args),
     /// Make a waiting partition go on without its missing nodes
@@ -78,6 +82,7 @@ pub fn run(command: Command, out: Output) -> Result<()> {
         Command::Reconcile(args) => reconcile::run(args, out),
         Command::AddReplicas(args) => add_replicas::run(args, out),
         Command::AddCatalogue(args) => add_catalogue::run(args, out),
+        Command::Region(command) => region::run(command, out),
         Command::Confirm(args) => confirm::run(args, out),
         Command::ForceRecover(args) => force_recover::run(args, out),
     }

@@ -95,6 +95,13 @@ pub fn run(mut args: Args, out: Output) -> Result<()> {
     let Some(catalogue) = catalogue else { return Ok(()) };
     let addr = catalogue.hosts.iter().map(|host| host.addr.clone()).collect();
     let timeout = Some(Span(Duration::from_secs(20)));
-    let remote = Remote { addr, partition: None, timeout, follower_reads: false, tls: args.tls };
+    let remote = Remote {
+        addr,
+        partition: None,
+        timeout,
+        follower_reads: false,
+        max_stale: None,
+        tls: args.tls,
+    };
     crate::commands::legal_hold::print_restored(&remote, out)
 }

@@ -5,7 +5,7 @@ use serde::Serialize;
 use shardroot_control::admin::fleet::Report;
 use shardroot_control::admin::health::{self, Problem, Severity};
 use shardroot_control::admin::number;
-use shardroot_control::admin::{census, controller, upgrade};
+use shardroot_control::admin::{census, controller, regions, upgrade};
 use shardroot_control::map::{self, CATALOGUE};
 use shardroot_wire::pb::{MoveSummary, Overview, Retiring, Spare};
 
@@ -44,6 +44,16 @@ struct Status {
     catalogue: Vec<Node>,
     /// `None` if no leader of a catalogue answers.
     auto: Option<Auto>,
+    /// Left out unless a region stands by.
+    #[serde(flatten)]
+    regions: Option<Regions>,
+}
+
+#[derive(Serialize)]
+struct Regions {
+    active_region: String,
+    standby_region: String,
+    can_take_over: bool,
 }
 
 #[derive(Serialize)]
@@ -78,6 +88,9 @@ struct Node {
     /// The cluster's level, as its partition has saved it.
     level: Option<u32>,
     release: Option<String>,
+    /// A standby has every commit that was saved so long ago.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lag_ms: Option<u64>,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -91,6 +104,7 @@ async fn gather(args: &Args) -> Result<Status> {
     let fleet = fleet(&args.seeds.tls)?;
     let mut map = fleet.map_from(&args.seeds.addr, census::PATIENCE).await?;
     map.placements.retain(|placement| placement.retired.is_none());
+    let whole = map.clone();
     if let Some(only) = args.partition {
         map.placements.retain(|placement| placement.partition == only);
         ensure!(
@@ -105,7 +119,11 @@ async fn gather(args: &Args) -> Result<Status> {
         (Vec::from_iter(overview.iter().flat_map(controller::problems)), Vec::new());
     let surveys = surveys?;
     problems.extend(upgrade::problems(&map, &surveys));
+    let mut can_take_over = true;
     for (placement, reports) in map.placements.iter().zip(surveys) {
+        problems.extend(
+            regions::problem(&whole, placement, &reports).inspect(|_| can_take_over = false),
+        );
         problems.extend(health::problems(placement, &reports));
         problems
             .extend(health::lack_of_backups(placement, &reports).filter(|_| !args.backups_by_hand));
@@ -116,7 +134,13 @@ async fn gather(args: &Args) -> Result<Status> {
     let cluster = map.cluster.unwrap_or_default().name;
     let healthy = problems.iter().all(|problem| problem.severity == Severity::Warning);
     let catalogue = partitions.pop_if(|it| it.partition == CATALOGUE).map_or(vec![], |it| it.nodes);
-    Ok(Status { cluster, healthy, problems, partitions, catalogue, auto: overview.map(Auto::from) })
+    let regions = whole.with_standby().map(|regions| Regions {
+        active_region: regions.active.clone(),
+        standby_region: regions.standby.clone(),
+        can_take_over,
+    });
+    let auto = overview.map(Auto::from);
+    Ok(Status { cluster, healthy, problems, partitions, catalogue, auto, regions })
 }
 
 impl From<Overview> for Auto {
@@ -141,6 +165,7 @@ impl From<Report> for Node {
             root: head.map(|head| head.root.to_string()),
             disk_free_bytes: answer.as_ref().map(|it| it.disk_free_bytes),
             level: head.and(answer.as_ref()).map(|it| it.levels().level.number()),
+            lag_ms: answer.as_ref().and_then(|it| it.lag_ms),
             release: answer.map(|it| it.release),
         }
     }
@@ -169,6 +194,12 @@ impl Status {
             nodes.len(),
             self.problems.len()
         ));
+        if let Some(Regions { active_region, standby_region, can_take_over }) = &self.regions {
+            let can = if *can_take_over { "can" } else { "cannot" };
+            let lag = nodes.iter().filter_map(|(_, node)| node.lag_ms).max();
+            let lag = lag.map(|ms| format!(", longest lag {ms} ms")).unwrap_or_default();
+            lines.push(format!("{active_region} is active, {standby_region} {can} take over{lag}"));
+        }
         let auto = self.auto.as_ref().map_or(&[][..], |auto| &auto.lines);
         let (shown, rest) = auto.split_at(if all { auto.len() } else { auto.len().min(SCREENFUL) });
         lines.extend_from_slice(shown);
@@ -226,6 +257,7 @@ mod tests {
             partitions,
             catalogue: vec![],
             auto: None,
+            regions: None,
         };
         assert!(status.text(true).ends_with("9.8.7"));
     }

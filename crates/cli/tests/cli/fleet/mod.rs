@@ -10,6 +10,7 @@ mod grow;
 mod growth;
 mod membership;
 mod recreation;
+mod regions;
 mod reruns;
 mod rig;
 mod seats;

@@ -29,6 +29,10 @@ const BYTES_IN_FLIGHT: usize = 8 << 20;
 /// How long history may be unreadable before a follower is sent for an image, which ends its own.
 const READ_PATIENCE: Duration = Duration::from_secs(10);
 
+/// A standby is sent entries no more often than this. Each message costs its leader about the same,
+/// however many it has.
+const LUMP_GAP: Duration = Duration::from_millis(20);
+
 /// Roughly what a commit adds to its entry.
 const USUAL_COMMIT_BYTES: u64 = 512;
 
@@ -53,6 +57,8 @@ pub(super) struct Feed {
     ration: Option<Allowance>,
     /// The last index and the size of each message that is in flight.
     in_flight: VecDeque<(u64, usize)>,
+    /// A standby is sent no recent entry before this.
+    next_lump: Duration,
 }
 
 /// What holds a feed back for another's sake.
@@ -225,11 +231,18 @@ impl Feed {
         self.in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>() < BYTES_IN_FLIGHT
     }
 
+    /// The last entry that it may have. A standby's region may go on from its log, and an entry that
+    /// was never saved, such as the take of a move, could then outrank what was.
+    fn end(&self, node: &Node) -> u64 {
+        let log = &node.raft.raft_log;
+        if node.members.only_stands_by(self.id) { log.committed } else { log.last_index() }
+    }
+
     /// The next entry, if there is one and it may be sent now.
     fn next_to_send(&mut self, node: &Node, Limit { is_stopped, rate }: Limit) -> Option<u64> {
         let progress = node.raft.prs().get(self.id).filter(|progress| !progress.is_paused())?;
         let (matched, next) = (progress.matched, progress.next_idx);
-        let is_due = next <= node.raft.raft_log.last_index() && !is_stopped;
+        let is_due = next <= self.end(node) && !is_stopped;
         self.ration.take_if(|_| rate.is_none());
         let is_earned =
             rate.is_none_or(|rate| self.ration.get_or_insert_default().is_left(node.now, 0, rate));
@@ -237,8 +250,10 @@ impl Feed {
     }
 
     /// Sends the next `entries`, as one message.
-    fn send_entries(&mut self, node: &mut Node, entries: Vec<Entry>) {
+    fn send_entries(&mut self, node: &mut Node, mut entries: Vec<Entry>) {
         debug_assert!(self.is_open(), "no entry goes to a log that has not been compared");
+        let end = self.end(node);
+        entries.truncate(entries.partition_point(|entry| entry.index <= end));
         let last = entries.last().map_or(0, |entry| entry.index);
         let bytes = entries.iter().map(log::weight).sum();
         self.in_flight.push_back((last, bytes));
@@ -250,9 +265,14 @@ impl Feed {
 
     /// Sends all that may go now, or has a job read it at the pace of `gear`.
     pub fn advance(&mut self, node: &mut Node, limit: Limit, gear: u32) {
+        if node.now < self.next_lump {
+            return;
+        }
         while let Some(next) = self.next_to_send(node, limit) {
             if node.raft.store().is_old(next) {
                 return self.read_history(node, next, gear);
+            } else if node.members.only_stands_by(self.id) {
+                self.next_lump = node.now + LUMP_GAP;
             }
             self.send_entries(node, node.raft.store().recent(next, node.config.message_bytes));
         }
@@ -261,7 +281,7 @@ impl Feed {
     /// When the follower may have earned more entries.
     pub fn due(&self, now: Duration) -> Option<Duration> {
         let allowances = self.ration.iter().chain([&self.allowance]);
-        allowances.filter_map(Allowance::due).filter(|&due| due > now).min()
+        allowances.filter_map(Allowance::due).chain([self.next_lump]).filter(|&due| due > now).min()
     }
 
     fn read_history(&mut self, node: &mut Node, next: u64, gear: u32) {

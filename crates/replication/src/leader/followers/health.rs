@@ -9,6 +9,9 @@ use crate::membership::{Health, VOTERS};
 use crate::message::Fitness;
 use crate::node::Node;
 
+/// A standby is caught up if it has what was committed this many heartbeats ago.
+const STANDBY_BEATS: usize = 10;
+
 impl Followers {
     /// What came with the last echo of a follower.
     pub(super) fn fitness_of(&self, id: NodeId) -> Option<&Fitness> {
@@ -29,10 +32,13 @@ impl Followers {
         let timing = &node.config.timing;
         let is_following = self.is_following(node, id);
         let [_, recent, .., old] = self.marks;
+        let recent =
+            if node.members.only_stands_by(id) { self.marks[STANDBY_BEATS] } else { recent };
         // One that only lacks the memory for entries still votes, confirms reads and vouches. To
         // demote it would gain nothing, unless another node waits for its place.
         let is_of_use = tracked.flow.fitness().is_some_and(|it| it.lacks_only_memory)
-            && node.members.seats.len() <= VOTERS;
+            && node.members.near_seats().count() <= VOTERS
+            && !node.members.only_stands_by(id);
         if node.now >= tracked.useful + timing.demotion || (self.is_stuck(node, id) && !is_of_use) {
             Health::Away
         } else if is_following && node.matched(id) >= recent {
@@ -50,7 +56,7 @@ impl Followers {
 
     /// Names the members other than `except` that are not healthy voters.
     pub fn unhealthy(&self, node: &Node, except: NodeId) -> String {
-        let seats = node.members.seats.iter().filter(|seat| seat.id() != except);
+        let seats = node.members.near_seats().filter(|seat| seat.id() != except);
         let faults: Vec<String> = seats
             .filter(|seat| !seat.voter || self.health(node, seat.id()) != Health::Good)
             .map(|seat| match seat.id() == node.me() || node.reachable(seat.id()).is_some() {
@@ -120,7 +126,8 @@ impl Followers {
     /// The follower that is best placed to lead.
     pub fn heir(&self, node: &Node) -> Option<NodeId> {
         let fitness = |&id: &NodeId| {
-            let staying = node.members.seat(id).is_some_and(|seat| !seat.leaving);
+            let staying = node.members.seat(id).is_some_and(|seat| !seat.leaving)
+                && !node.members.is_standby(id);
             (!self.is_damaged(id), staying, self.has_warmed_up(node, id), node.matched(id))
         };
         node.members.voters().filter(|&id| self.can_inherit(node, id)).max_by_key(fitness)

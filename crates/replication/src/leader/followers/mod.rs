@@ -227,7 +227,8 @@ impl Followers {
     pub fn send_round(&mut self, node: &mut Node, round: u64, is_regular: bool) {
         for id in self.tracked.keys().copied().collect::<Vec<_>>() {
             // A silent node gets only the regular rounds, so that nothing piles up for it.
-            if is_regular || node.peers.heard_within(id, 2 * node.heartbeat(), node.now).is_some() {
+            let is_heard = || node.peers.heard_within(id, 2 * node.heartbeat(), node.now).is_some();
+            if is_regular || (!node.members.only_stands_by(id) && is_heard()) {
                 self.send_beat(node, id, round);
             }
         }

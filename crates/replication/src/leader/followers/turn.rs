@@ -47,6 +47,8 @@ pub(super) struct Gauge {
     received: Option<u64>,
     /// It was seconds behind, and has not caught up since.
     is_behind: bool,
+    /// It is a standby, whose link is another one. It neither gets a turn nor gives one.
+    is_apart: bool,
 }
 
 impl Gauge {
@@ -61,7 +63,7 @@ impl Gauge {
 
 /// The rate for a turn, if the watch that took `span` calls for one.
 fn judge(followers: &BTreeMap<NodeId, Tracked>, span: Duration) -> Option<u64> {
-    let following = followers.values().filter(|it| it.feed.is_open());
+    let following = followers.values().filter(|it| it.feed.is_open() && !it.gauge.is_apart);
     let intakes = following.filter(|it| it.gauge.queued.is_some()).filter_map(|it| {
         Some((&it.gauge, it.flow.fitness()?.received.checked_sub(it.gauge.received?)?))
     });
@@ -76,7 +78,7 @@ fn judge(followers: &BTreeMap<NodeId, Tracked>, span: Duration) -> Option<u64> {
 impl Turn {
     /// The most bytes a second for the follower that `gauge` is of, if it must leave room for another.
     pub fn rate_for(&self, gauge: &Gauge) -> Option<u64> {
-        self.rate.filter(|_| !gauge.is_behind)
+        self.rate.filter(|_| !gauge.is_behind && !gauge.is_apart)
     }
 
     /// Runs as the heartbeat of `round` is sent.
@@ -92,7 +94,8 @@ impl Turn {
             let Some(progress) = node.raft.prs().get(id) else { continue };
             let gauge = &mut tracked.gauge;
             gauge.unanswered.drain(..gauge.unanswered.len().saturating_sub(MOST_UNANSWERED));
-            is_awaited |= gauge.is_behind && tracked.feed.is_open();
+            gauge.is_apart = node.members.only_stands_by(id);
+            is_awaited |= gauge.is_behind && !gauge.is_apart && tracked.feed.is_open();
             gauge
                 .unanswered
                 .push_back((round, std::mem::replace(&mut gauge.sent, progress.next_idx - 1)));

@@ -48,7 +48,7 @@ impl Service {
         let mut from = shardroot_wire::parse_cursor(&request.cursor)?;
         from.line = from.line.max(request.line);
         let header = request.header.clone().unwrap_or_default();
-        let (form, sieve) = Form::of(&request, &self.serving(&header)?)?;
+        let (form, sieve) = Form::of(&request, &self.streaming(&header)?)?;
         let opened = async {
             let (view, head) = self.view(&header).await?;
             from.check_reached(head).map_err(status_of)?;
@@ -135,7 +135,7 @@ impl Service {
         header: &pb::Header,
     ) -> Result<(Memory, Seq), Status> {
         self.keeps_up().await?;
-        let store = self.serving(header)?;
+        let store = self.streaming(header)?;
         if !view.is_of(&store) {
             return Err(Status::unavailable("the leader has changed: resume from the cursor"));
         }
