@@ -5,6 +5,7 @@ python3 testing/pool crowd --partitions 300 --clients 1000 --groups-each 40
 python3 testing/pool balance
 python3 testing/pool move --gigabytes 2
 python3 testing/pool restore --partitions 100
+python3 testing/pool takeover --partitions 30
 
 Each prints its figures as JSON lines, and fails if a target is missed.
 """
@@ -23,13 +24,14 @@ import crowd
 import fleet
 import move
 import restore
+import takeover
 from cluster import Cluster
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("--binary", default="target/release/shardroot", type=Path)
 parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
 trials = parser.add_subparsers(required=True)
-for trial in (fleet, crowd, balance, move, restore):
+for trial in (fleet, crowd, balance, move, restore, takeover):
     own = trials.add_parser(trial.__name__, help=trial.__doc__)
     own.set_defaults(run=trial.run)
     for flag, default in trial.FLAGS.items():

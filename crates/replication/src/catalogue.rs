@@ -11,6 +11,7 @@ use shardroot_store::Bytes;
 use crate::driver::News;
 use crate::log::Position;
 use crate::membership::Membership;
+use crate::node::lease::Leases;
 use crate::sides::{Lineage, Side};
 use crate::{Input, Internal, Member, NodeId, era};
 
@@ -27,6 +28,9 @@ pub struct VoterList {
     /// That of its leader's log. If there is one, it is encoded after the rest.
     #[serde(skip)]
     pub(crate) lineage: Option<Lineage>,
+    /// It is encoded with that.
+    #[serde(skip)]
+    pub(crate) leases: Leases,
 }
 
 /// What the catalogue says of a partition.
@@ -59,7 +63,7 @@ impl VoterList {
     /// That need not be saved. It ranks above every leader's list of the same term.
     pub(crate) fn of_relief(last: Position, voters: Vec<Member>, members: &Membership) -> Self {
         let (removed, lineage) = (members.removed.clone(), members.lineage.clone());
-        Self { saved: last, serial: u64::MAX, voters, removed, lineage }
+        Self { saved: last, serial: u64::MAX, voters, removed, lineage, leases: Leases::MayBeLong }
     }
 
     pub(crate) fn is_relief(&self) -> bool {
@@ -75,7 +79,10 @@ impl VoterList {
         // Either voter may try a relief, and only the first may go on.
         let is_rival =
             self.is_relief() && other.is_relief() && self.voters.first() != other.voters.first();
+        let is_too_hasty =
+            (self.leases, other.leases) == (Leases::TakenForShort, Leases::MayBeLong);
         rank(self) > rank(other)
+            && !is_too_hasty
             && !is_rival
             && (era(self.term()) == era(other.term()) || self.side().ends(&other.side()))
     }
@@ -111,16 +118,18 @@ impl VoterList {
 
     /// Its bytes, on the network and in the catalogue's store.
     pub fn encode(&self) -> Bytes {
-        let append = |bytes, lineage| postcard::to_extend(lineage, bytes);
-        let bytes =
-            postcard::to_stdvec(self).and_then(|it| self.lineage.iter().try_fold(it, append));
+        let rest =
+            Some((&self.lineage, self.leases)).filter(|it| *it != (&None, Leases::MayBeLong));
+        let append = |bytes, rest| postcard::to_extend(rest, bytes);
+        let bytes = postcard::to_stdvec(self).and_then(|it| rest.iter().try_fold(it, append));
         bytes.expect("a list always serializes").into()
     }
 
     /// The other way.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (list, rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Self { lineage: postcard::from_bytes(rest).ok(), ..list })
+        let (lineage, leases) = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { lineage, leases, ..list })
     }
 }
 
@@ -129,5 +138,22 @@ impl Question {
     pub fn answer(self, listing: Listing) -> Input {
         let Self { incarnation, ticket, .. } = self;
         Input::Internal(Internal { incarnation, news: News::Listing { ticket, listing } })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovery_that_counts_on_short_leases_replaces_no_list_that_allows_long_ones() {
+        let list = |term, leases| {
+            let list = VoterList { saved: Position { term, index: 1 }, leases, ..<_>::default() };
+            VoterList::decode(&list.encode()).unwrap()
+        };
+        let all = [Leases::MayBeLong, Leases::Short, Leases::TakenForShort];
+        let replaces = |leases| all.map(|old| list(1 << 40, leases).outranks(&list(1, old)));
+        assert_eq!(replaces(Leases::TakenForShort), [false, true, true]);
+        assert_eq!(replaces(Leases::MayBeLong), [true; 3]);
     }
 }

@@ -161,6 +161,9 @@ pub enum Request {
         /// It goes on from this node's history, though a node of another answers.
         keeps_its_side: bool,
     },
+    /// The same, among two or more nodes of the region that was last ordered to be active. It removes
+    /// those of the other, and always waits for their leases.
+    TakeOver,
     /// Lets a doubtful election go on: no voter of this node's log has been replaced, or put back on an
     /// old disk. If one has, saved commits may be lost. Done when there is a leader.
     Confirm,

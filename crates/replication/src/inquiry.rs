@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::membership::{Health, Membership, Seat};
 use crate::node::Node;
+use crate::node::lease::Leases;
 use crate::{Listing, NodeId, Output, Question, VoterList};
 
 /// How long after an answer a node asks again, while it waits for something.
@@ -12,6 +13,9 @@ const RETRY: Duration = Duration::from_millis(500);
 
 /// How often a leader repeats a list that was taken. A catalogue that is recovered has none.
 const REFRESH: Duration = Duration::from_secs(10);
+
+/// The same, under short leases.
+const SHORT_REFRESH: Duration = Duration::from_secs(2);
 
 /// One question, asked again and again.
 #[derive(Default)]
@@ -63,6 +67,11 @@ impl Inquiry {
     /// On a leader: whether the catalogue knows of every removal.
     pub fn are_removals_listed(&self, node: &Node) -> bool {
         self.is_listed(node) && self.list().is_some_and(|it| it.removed == node.members.removed)
+    }
+
+    /// Whether the catalogue's last answer was that no lease is long.
+    pub fn are_leases_short(&self) -> bool {
+        self.list().is_some_and(|list| list.leases != Leases::MayBeLong)
     }
 
     /// On a leader: the list that the catalogue holds in place of its own.
@@ -117,7 +126,8 @@ impl Inquiry {
         }
         let is_news = self.answer.as_ref() != Some(&listing);
         (self.answer, self.is_open) = (Some(listing), false);
-        self.due = node.now + if self.is_listed(node) { REFRESH } else { RETRY };
+        let refresh = if node.members.takes_short_leases() { SHORT_REFRESH } else { REFRESH };
+        self.due = node.now + if self.is_listed(node) { refresh } else { RETRY };
         if self.is_listed(node) {
             node.renew_lease(self.asked);
             if node.members.guards.leased {
@@ -173,16 +183,17 @@ impl Inquiry {
         };
         let seats = node.members.seats.iter().filter(|it| !node.members.only_stands_by(it.id()));
         let voters = seats.filter(may_vote).map(|seat| &seat.member);
-        let is_current = last.is_some_and(|last| {
-            last.removed.len() == node.members.removed.len()
-                && voters.clone().map(|it| it.id).eq(last.voters.iter().map(|it| it.id))
+        let leases = node.members.leases();
+        let comparable = last.filter(|last| {
+            last.removed.len() == node.members.removed.len() && last.leases == leases
+        });
+        let is_current = comparable.is_some_and(|last| {
+            voters.clone().map(|it| it.id).eq(last.voters.iter().map(|it| it.id))
         });
         let catalogue = node.config.process.catalogue();
         // A member stays listed while the catalogue is down, so that it can vote again without that.
-        let only_shrinks = last.is_some_and(|last| {
-            last.removed.len() == node.members.removed.len()
-                && voters.clone().all(|it| last.names(it.id))
-        });
+        let only_shrinks =
+            comparable.is_some_and(|last| voters.clone().all(|it| last.names(it.id)));
         self.shrinking = (only_shrinks && !is_current).then(|| self.shrinking.unwrap_or(node.now));
         let is_put_off = self
             .shrinking
@@ -197,6 +208,7 @@ impl Inquiry {
                 voters: voters.cloned().collect(),
                 removed: node.members.removed.clone(),
                 lineage: node.members.lineage.clone(),
+                leases,
             };
             assert_eq!(offer.saved.term, node.raft.term, "its first entry is saved");
             let mut listed = std::mem::take(&mut self.listed);

@@ -87,6 +87,8 @@ pub(crate) struct Membership {
     /// Set if the partition is [its own witness](crate::leader::witness).
     pub witness: Option<Witness>,
     pub standbys: Option<Standbys>,
+    /// No [lease](crate::node::lease) is longer than a short one, and the catalogue may have been told so.
+    pub short_leases: bool,
 }
 
 /// What such a partition knows of its former voters.

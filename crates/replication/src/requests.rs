@@ -86,7 +86,9 @@ impl Requests {
     }
 
     pub fn is_asked_to_force(&self) -> bool {
-        self.0.iter().any(|pending| matches!(pending.request, Request::ForceRecover { .. }))
+        self.0.iter().any(|pending| {
+            matches!(pending.request, Request::ForceRecover { .. } | Request::TakeOver)
+        })
     }
 
     pub fn refuse_all(&mut self, refusal: &Refusal) {

@@ -5,6 +5,7 @@
 //! 3. One that votes is swapped out, as soon as a node of the active region can take its place.
 //!
 //! So a switch of regions is one entry that turns every member's flag over. The third rule does the rest.
+//! A takeover is a forced recovery whose entry also removes the other region's nodes.
 
 use std::collections::BTreeSet;
 
@@ -71,7 +72,9 @@ impl Membership {
             Err("a partition takes three standbys, none of which has been a member".into())
         } else {
             let nodes = new.iter().map(|member| member.id).collect();
-            Ok(Self { standbys: Some(Standbys { regions: order.clone(), nodes }), ..next })
+            let standbys = Some(Standbys { regions: order.clone(), nodes });
+            // An earlier leader may have begun to take long leases, under an entry that was lost.
+            Ok(Self { standbys, short_leases: false, ..next })
         }
     }
 
@@ -91,6 +94,15 @@ impl Membership {
         }
     }
 
+    /// The same seats, with those outside the active region of `order` as the standbys.
+    pub fn as_ordered(&self, order: &Regions) -> Option<Self> {
+        let own = &self.standbys.as_ref()?.regions;
+        match own.standby.as_ref() == Some(&order.active) {
+            true => Some(self.turned_over(order.serial)),
+            false => (own.active == order.active).then(|| self.clone()),
+        }
+    }
+
     fn turned_over(&self, serial: u64) -> Self {
         let standbys = self.standbys.clone().map(|Standbys { regions, nodes }| Standbys {
             regions: Regions {
@@ -103,7 +115,7 @@ impl Membership {
         Self { standbys, ..self.clone() }
     }
 
-    fn without_standbys(&self) -> Self {
+    pub fn without_standbys(&self) -> Self {
         let mut next = self.clone();
         self.standby_seats().for_each(|seat| next.remove(seat.id()));
         Self { standbys: None, ..next }

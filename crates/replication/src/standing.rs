@@ -13,8 +13,8 @@ use crate::node::epoch::era;
 use crate::peers::Peer;
 use crate::reads::Reads;
 use crate::{
-    FIRST_GEAR, LEASE_WAIT, Member, MemberStatus, NodeId, Refusal, Role, Status, TOP_GEAR,
-    how_to_confirm, how_to_leave_old_disks,
+    FIRST_GEAR, Member, MemberStatus, NodeId, Refusal, Role, Status, TOP_GEAR, how_to_confirm,
+    how_to_leave_old_disks,
 };
 
 const FORCE: &str = "`cluster force-recover` goes on without them, and may lose saved commits";
@@ -208,8 +208,9 @@ impl Standing<'_> {
         } else if node.members.guards.awaits_leases {
             let unlisted = self.inquiry.unlisted(node).map(|why| format!(", but {why}"));
             return format!(
-                "after a forced recovery it lists its voters, and waits {LEASE_WAIT:?} for the \
+                "after a forced recovery it lists its voters, and waits {:?} for the \
                  missing nodes to stop{}. If they are off, `cluster force-recover --off` ends that",
+                node.members.lease_wait(),
                 unlisted.unwrap_or_default()
             );
         } else if !node.has_lease() && self.inquiry.answer().is_some() {

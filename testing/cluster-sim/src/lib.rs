@@ -29,6 +29,6 @@ pub use releases::{Release, Upgrade};
 pub use sickness::Sickness;
 pub use storm::{
     born_storm, double_storm, growth_storm, hang_storm, member_storm, region_storm, sick_storm,
-    stop_storm, storm, succession_storm, timed_storm, traced_storm, upgrade_storm,
+    stop_storm, storm, succession_storm, takeover_storm, timed_storm, traced_storm, upgrade_storm,
 };
 pub use trace::Trace;

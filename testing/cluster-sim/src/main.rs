@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use shardroot_cluster_sim::{
     Arbiter, born_storm, double_storm, growth_storm, hang_storm, member_storm, region_storm,
-    sick_storm, stop_storm, storm, succession_storm, timed_storm, upgrade_storm,
+    sick_storm, stop_storm, storm, succession_storm, takeover_storm, timed_storm, upgrade_storm,
 };
 use shardroot_sim::{Tally, storm_command};
 
@@ -40,6 +40,7 @@ fn main() -> ExitCode {
             sick_storm,
             upgrade_storm,
             |seed, _| region_storm(seed),
+            |seed, _| takeover_storm(seed),
         ];
         for (what, count) in others.into_iter().flat_map(|storm| storm(seed, arbiter)) {
             *counts.entry(what).or_default() += count;

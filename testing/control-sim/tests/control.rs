@@ -34,6 +34,11 @@ fn a_pool_is_switched_between_regions() {
 }
 
 #[test]
+fn a_standby_region_takes_over() {
+    storms("--seeds=8..9 --kind=pool --copies=3 --only=takeover");
+}
+
+#[test]
 fn a_group_is_erased() {
     storms("--seeds=5..6 --kind=pool --copies=1,1 --only=erase");
 }

@@ -128,10 +128,15 @@ pub async fn recover(
     // The map may show them an earlier recovery, which this one must name.
     join_all(holders.iter().map(|node| fleet.share(&node.addr, &map))).await;
     let (one_copy, keeps_its_side) = (args.one_copy, is_parted || args.keep.is_some());
-    force(fleet, holders, ForceRecoverRequest { others_are_off, one_copy, keeps_its_side }).await?;
+    let request =
+        ForceRecoverRequest { others_are_off, one_copy, keeps_its_side, takes_over: false };
+    force(fleet, holders, request).await?;
     let mut patience = args.patience;
     if !others_are_off {
-        tracing::warn!("waiting {LEASE_WAIT:?} for the missing nodes to stop, in case they run");
+        let most = if map.regions.is_some() { "up to " } else { "" };
+        tracing::warn!(
+            "waiting {most}{LEASE_WAIT:?} for the missing nodes to stop, in case they run"
+        );
         patience.timeout.0 = patience.timeout.0.saturating_add(LEASE_WAIT);
     }
     // The leader's own log names its members, whatever the map says.

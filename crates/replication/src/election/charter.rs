@@ -12,7 +12,17 @@ use crate::membership::{self, Guards, Membership, Relief, Seat, VOTERS};
 use crate::node::epoch::era;
 use crate::node::{Charter, Node};
 use crate::peers::Peer;
-use crate::{Member, NodeId, Refusal, VoterList};
+use crate::{ENOUGH_STANDBYS, Member, NodeId, Refusal, VoterList};
+
+/// What an operator asks of a recovery.
+#[derive(Clone, Copy)]
+pub(crate) struct Plan {
+    pub guards: Guards,
+    /// It goes on from this node's history, though a node of another answers.
+    pub keeps_its_side: bool,
+    /// It goes on without the region that is no longer to be active.
+    pub takes_over: bool,
+}
 
 /// Refuses `members` if this node could never create a partition of them.
 pub(crate) fn check_founders(node: &Node, members: &[Member]) -> Result<(), Refusal> {
@@ -50,9 +60,9 @@ pub(crate) fn founding(node: &Node, members: &[Member]) -> Result<Charter, Refus
 pub(crate) fn forced(
     node: &Node,
     inquiry: &Inquiry,
-    guards: Guards,
-    keeps_its_side: bool,
+    plan: Plan,
 ) -> Result<Option<Charter>, Refusal> {
+    let Plan { guards, keeps_its_side, takes_over } = plan;
     if node.is_removed_by_its_side() || node.members.is_empty() {
         let advice = "run this on a member that holds it, or restore a backup";
         return Err(Refusal::Invalid(format!("this node does not hold the partition: {advice}")));
@@ -61,6 +71,11 @@ pub(crate) fn forced(
     {
         // Its peers, or the catalogue, have not had the time to answer.
         return Ok(None);
+    }
+    let ordered = ordered(node, plan);
+    if takes_over && (ordered.standbys.is_none() || ordered.is_standby(node.me())) {
+        let why = "its log has no second region, or this node's is not the one to be active";
+        return Err(Refusal::Invalid(why.into()));
     }
     let answering = || node.peers.iter().filter_map(|peer| node.reachable(peer.member.id));
     let (own, sides) = (era(node.last().term), node.config.process.sides());
@@ -79,8 +94,9 @@ pub(crate) fn forced(
     let fellows = answering().filter(|peer| era_of(peer) == own && !node.has_outgrown(peer));
     let best = fellows.max_by_key(|peer| peer.report.last);
     if let Some(Peer { member, .. }) = best.filter(|peer| peer.report.last > node.last()) {
+        let remedy = if takes_over { "run `cluster force-recover`" } else { "run this there" };
         return Err(Refusal::Invalid(format!(
-            "{member} holds more of the log: run this there, or stop that node to go on without it"
+            "{member} holds more of the log: {remedy}, or stop that node to go on without it"
         )));
     }
     if let Some(rival) = node.rivals().find_map(|rival| node.reachable(rival.member.id)) {
@@ -95,12 +111,23 @@ pub(crate) fn forced(
     }
     // A node with entries that this log lacks would vote, and never take an entry. So might a stand-in.
     let mut seats = Vec::from_iter(node.members.seats.iter().map(Seat::id));
+    seats.retain(|&id| !takes_over || !ordered.is_standby(id));
     seats.sort_by_key(|&id| node.members.is_standby(id));
     let members = seats.into_iter().filter_map(|id| node.reachable(id));
     let members = members.filter(|it| it.report.store.id == node.store.info().id);
     let others = members.filter(|it| !node.lacks(it.report.last)).map(|it| it.member.id);
     let survivors: BTreeSet<NodeId> = [node.me()].into_iter().chain(others).take(VOTERS).collect();
-    Ok(Some(recovery(node, inquiry, &survivors, guards)))
+    if takes_over && survivors.len() < ENOUGH_STANDBYS {
+        return Err(Refusal::Invalid("no other node of its region can go on with it".into()));
+    }
+    Ok(Some(recovery(node, inquiry, &survivors, plan)))
+}
+
+/// The membership that a recovery starts from. In a takeover, its standbys are those who must go.
+fn ordered(node: &Node, plan: Plan) -> Membership {
+    let members = with_own_seat(node);
+    let order = node.config.process.regions();
+    members.as_ordered(&order).filter(|_| plan.takes_over).unwrap_or(members)
 }
 
 /// Refuses unless the others need a lease, and can renew it only through this node or the catalogue.
@@ -127,24 +154,26 @@ pub(crate) fn without_unwritten(
     node: &Node,
     inquiry: &Inquiry,
     ballot: &Ballot,
-    guards: Guards,
+    plan: Plan,
 ) -> Option<Charter> {
     let voters = node.members.charter()?.membership.voters();
     let (dropped, survivors): (BTreeSet<_>, _) =
         voters.partition(|&id| ballot.has_an_unwritten_vote_of(node, id));
-    (!dropped.is_empty()).then(|| recovery(node, inquiry, &survivors, guards))
+    (!dropped.is_empty()).then(|| recovery(node, inquiry, &survivors, plan))
 }
 
-fn recovery(
-    node: &Node,
-    inquiry: &Inquiry,
-    survivors: &BTreeSet<NodeId>,
-    mut guards: Guards,
-) -> Charter {
+fn recovery(node: &Node, inquiry: &Inquiry, survivors: &BTreeSet<NodeId>, plan: Plan) -> Charter {
     tracing::warn!(?survivors, "forcing a recovery; commits that only others held are lost");
     // The catalogue may know of a recovery that no survivor does, and takes no list from before it.
     let (epoch, first, lineage) = node.draw_recovery(inquiry.list().map_or(0, VoterList::term));
-    let forced = with_own_seat(node).forced(survivors, first);
+    let forced = ordered(node, plan).forced(survivors, first);
+    // The order may have changed since the survivors were chosen.
+    let is_apart = plan.takes_over && survivors.iter().all(|&id| !forced.is_standby(id));
+    let forced = if is_apart { forced.without_standbys() } else { forced };
+    let mut guards = plan.guards;
+    guards.awaits_listing |= forced.guards.awaits_listing;
+    let forced =
+        Membership { short_leases: guards.awaits_leases && inquiry.are_leases_short(), ..forced };
     guards.awaits_copy &= survivors.len() == 1 && forced.seats.len() > 1;
     let forced = if lineage.is_some() { forced.raised(Levels::at(Level::FIVE)) } else { forced };
     let membership =

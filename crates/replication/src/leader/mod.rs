@@ -53,6 +53,8 @@ pub(crate) struct Leader {
     renewal: (u64, Duration),
     /// By then the leases of any earlier era are over.
     leases_end: Option<Duration>,
+    /// By then those from before the partition had standbys are.
+    long_leases_end: Option<Duration>,
     is_one_copy_enough: bool,
     /// Rises with each batch of commits, and each round of reads.
     uses: u64,
@@ -82,6 +84,7 @@ impl Leader {
             handover: None,
             renewal: (1, node.now),
             leases_end: None,
+            long_leases_end: None,
             is_one_copy_enough: false,
             uses: 0,
         }
@@ -249,7 +252,7 @@ impl Leader {
             inquiry.list_voters(node, None, |node, id| self.followers.health(node, id));
         }
         if inquiry.is_listed(node) {
-            self.leases_end.get_or_insert(node.now + LEASE_WAIT);
+            self.leases_end.get_or_insert(node.now + node.members.lease_wait());
         }
         // Once it has formed, the lack of a list would no longer show that the partition is new.
         if (forming && catalogued && !inquiry.is_listed(node))
@@ -306,6 +309,19 @@ impl Leader {
         self.serving && self.handover.is_none() && self.changes.is_idle(node)
     }
 
+    /// What [`Membership::short_leases`] is due to be.
+    fn are_leases_short(&mut self, node: &Node, inquiry: &Inquiry) -> bool {
+        let is_listed = inquiry.is_listed(node);
+        if node.members.standbys.is_none() {
+            self.long_leases_end = None;
+            return node.members.short_leases && (!is_listed || inquiry.are_leases_short());
+        } else if is_listed {
+            // No earlier leader gets another, and this one takes none.
+            self.long_leases_end.get_or_insert(node.now + LEASE_WAIT);
+        }
+        node.members.short_leases || self.long_leases_end.is_some_and(|end| node.now >= end)
+    }
+
     fn change_members(&mut self, node: &mut Node, inquiry: &mut Inquiry) {
         if !self.can_change_members(node) {
             return;
@@ -316,10 +332,12 @@ impl Leader {
         let awaits_listing = guards.awaits_listing && !inquiry.are_removals_listed(node);
         let awaits_copy = guards.awaits_copy && !self.is_one_copy_enough;
         let guards = Guards { leased, awaits_listing, awaits_copy, ..guards };
-        let is_news = (node.has_catalogue() && !catalogued) || guards != node.members.guards;
+        let short_leases = self.are_leases_short(node, inquiry);
+        let is_news = (node.has_catalogue() && !catalogued)
+            || (guards, short_leases) != (node.members.guards, node.members.short_leases);
         if is_news && !node.members.is_joint() {
             let catalogued = node.has_catalogue();
-            let news = Membership { catalogued, guards, ..node.members.clone() };
+            let news = Membership { catalogued, guards, short_leases, ..node.members.clone() };
             return self.changes.propose(node, &news);
         }
         let levels = levels::due(node, &self.followers);

@@ -6,6 +6,10 @@
 //!
 //! That is true of the partition and not of one node, so peers pass it on. Each gives it as a time on
 //! the receiver's own clock, counted from a reading that it got earlier, so no delay can lengthen it.
+//!
+//! A partition with standbys takes short leases, so that a takeover is quick. The catalogue's list says
+//! whether a recovery may rely on that. It does so only once the long ones are over, and none is long
+//! again until the catalogue has a list that says otherwise.
 
 use std::time::Duration;
 
@@ -14,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use super::epoch::era;
 use crate::NodeId;
+use crate::membership::Membership;
 use crate::message::Envelope;
 
 /// A minute more than the time between two lists that a leader gives the catalogue.
@@ -22,6 +27,44 @@ const LEASE: Duration = Duration::from_secs(70);
 /// How long a forced recovery waits for the leases of the nodes that it goes on without. Clocks may
 /// differ in rate by a tenth.
 pub const LEASE_WAIT: Duration = Duration::from_secs(77);
+
+/// The same two, with standbys.
+const SHORT_LEASE: Duration = Duration::from_secs(10);
+const SHORT_WAIT: Duration = Duration::from_secs(11);
+
+/// What a leader's list says of the leases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Leases {
+    #[default]
+    MayBeLong,
+    Short,
+    /// Its recovery counts on that of the list which it replaces, too.
+    TakenForShort,
+}
+
+impl Membership {
+    /// Whether a lease that is taken now is a short one.
+    pub fn takes_short_leases(&self) -> bool {
+        self.standbys.is_some() || self.short_leases
+    }
+
+    pub fn leases(&self) -> Leases {
+        match self.short_leases {
+            true if self.guards.awaits_leases => Leases::TakenForShort,
+            true if self.standbys.is_some() => Leases::Short,
+            _ => Leases::MayBeLong,
+        }
+    }
+
+    /// How long its recovery waits, once the catalogue has its list.
+    pub fn lease_wait(&self) -> Duration {
+        if self.short_leases { SHORT_WAIT } else { LEASE_WAIT }
+    }
+
+    fn lease(&self) -> Duration {
+        if self.takes_short_leases() { SHORT_LEASE } else { LEASE }
+    }
+}
 
 /// What a node says of the lease.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -42,12 +85,12 @@ impl Node {
     /// Whether it needs its lease, and over half of that has gone.
     pub fn is_lease_ending(&self) -> bool {
         let left = self.config.process.lease().checked_sub(self.now);
-        self.members.guards.leased && left.is_some_and(|left| left < LEASE / 2)
+        self.members.guards.leased && left.is_some_and(|left| left < self.members.lease() / 2)
     }
 
     /// No recovery had begun its wait at the time `asked`.
     pub fn renew_lease(&self, asked: Duration) {
-        self.config.process.extend_lease(asked + LEASE);
+        self.config.process.extend_lease(asked + self.members.lease());
     }
 
     pub(super) fn tidings_for(&self, to: NodeId) -> Tidings {

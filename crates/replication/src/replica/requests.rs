@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use super::Replica;
-use crate::election::charter;
+use crate::election::charter::{self, Plan};
 use crate::election::doubt::{Objection, has_a_suspect_voter, is_seen_blank};
 use crate::leader::Leader;
 use crate::membership::Guards;
@@ -42,7 +42,11 @@ impl Replica {
             &Request::ForceRecover { others_are_off, one_copy, keeps_its_side } => {
                 let (awaits_leases, awaits_copy) = (!others_are_off, !one_copy);
                 let guards = Guards { awaits_leases, awaits_copy, ..members.guards };
-                self.force(guards, keeps_its_side, errand)
+                self.force(Plan { guards, keeps_its_side, takes_over: false }, errand)
+            }
+            Request::TakeOver => {
+                let guards = Guards { awaits_leases: true, awaits_copy: true, ..members.guards };
+                self.force(Plan { guards, keeps_its_side: false, takes_over: true }, errand)
             }
             Request::Confirm => self.confirm(errand, false),
             Request::ConfirmDisks => self.confirm(errand, true),
@@ -128,8 +132,8 @@ impl Replica {
         done_if(false)
     }
 
-    fn force(&mut self, guards: Guards, keeps_its_side: bool, errand: &mut Errand) -> Progress {
-        let (node, inquiry) = (&self.node, &self.inquiry);
+    fn force(&mut self, plan: Plan, errand: &mut Errand) -> Progress {
+        let (node, inquiry, guards) = (&self.node, &self.inquiry, plan.guards);
         let is_waived = node.members.guards.awaits_copy && !guards.awaits_copy;
         if let Some(leader) = self.leader.as_mut().filter(|_| is_waived) {
             leader.accept_one_copy();
@@ -150,7 +154,7 @@ impl Replica {
                 node.renew_lease(errand.asked);
             }
             if let Some(charter) =
-                charter::without_unwritten(node, inquiry, self.election.ballot(), guards)
+                charter::without_unwritten(node, inquiry, self.election.ballot(), plan)
             {
                 self.adopt_charter(charter);
             }
@@ -161,7 +165,7 @@ impl Replica {
             return Err(Refusal::Invalid(format!(
                 "nothing to force: {leader} leads the partition"
             )));
-        } else if let Some(charter) = charter::forced(node, inquiry, guards, keeps_its_side)? {
+        } else if let Some(charter) = charter::forced(node, inquiry, plan)? {
             self.adopt_charter(charter);
             errand.begun = true;
         }

@@ -175,8 +175,11 @@ impl Cluster for Service {
         if self.0.old_disk.accept() {
             return Ok(Response::new(Done {}));
         }
-        let pb::ForceRecoverRequest { others_are_off, one_copy, keeps_its_side } =
+        let pb::ForceRecoverRequest { others_are_off, one_copy, keeps_its_side, takes_over } =
             *request.get_ref();
+        if takes_over {
+            return self.request(replication::Request::TakeOver).await;
+        }
         self.request(replication::Request::ForceRecover {
             others_are_off,
             one_copy,

@@ -119,8 +119,13 @@ impl Fleet for Links {
             caller,
         };
 
-        let mut rest = Vec::from_iter(placement.hosts.iter().map(|host| host.addr.as_str()));
-        let (mut likeliest, mut why) = (leaders.lock().get(&partition).cloned(), String::new());
+        // The standby region may be one that was lost, and each of its nodes would cost a timeout.
+        let (far, near): (Vec<_>, Vec<_>) =
+            placement.hosts.iter().partition(|host| map.stands_by(&host.zone));
+        let mut rest = Vec::from_iter(near.iter().chain(&far).map(|host| host.addr.as_str()));
+        let last = leaders.lock().get(&partition).cloned();
+        let mut likeliest = last.filter(|addr| far.iter().all(|host| host.addr != *addr));
+        let mut why = String::new();
         while !rest.is_empty() {
             let addr = rest
                 .remove(rest.iter().position(|it| Some(*it) == likeliest.as_deref()).unwrap_or(0));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use shardroot_cluster_sim::{
     Arbiter, double_storm, growth_storm, hang_storm, member_storm, region_storm, sick_storm,
-    stop_storm, storm, succession_storm, traced_storm, upgrade_storm,
+    stop_storm, storm, succession_storm, takeover_storm, traced_storm, upgrade_storm,
 };
 
 type Counts = BTreeMap<&'static str, u64>;
@@ -103,6 +103,19 @@ fn every_promise_holds_while_nodes_are_sick() {
     for what in ["sick leaders that gave way", "changes of the leaders' zone"] {
         let count = runs.iter().filter(|counts| counts.contains_key(what)).count();
         assert!(count > 3, "too few {what}");
+    }
+}
+
+#[test]
+fn a_takeover_fences_the_old_region_and_keeps_what_its_survivor_had() {
+    let runs = run_seeds(|seed, _| takeover_storm(seed), 200);
+    for what in [
+        "quick takeovers",
+        "takeovers under long leases",
+        "takeovers in the middle of a switch",
+        "commits that were lost",
+    ] {
+        assert!(runs.iter().any(|counts| counts.contains_key(what)), "no storm had {what}");
     }
 }
 

@@ -66,6 +66,8 @@ pub enum Episode {
     LegalHold,
     /// A standby region is added, switched to, cut off and removed
     Regions,
+    /// The active region is lost, and the other takes over
+    Takeover,
 }
 
 impl Episode {
@@ -91,7 +93,7 @@ impl Episode {
                 Self::AddPartition => count < 3,
                 Self::Grow => !storm.with_copies(1).is_empty(),
                 Self::Replace | Self::LoseDisk | Self::ForceRecover => has_trio || is_listed,
-                Self::Regions => is_listed && storm.with_copies(1).is_empty(),
+                Self::Regions | Self::Takeover => is_listed && storm.with_copies(1).is_empty(),
                 Self::Spare => has_trio && is_listed,
                 Self::OldDisks | Self::LoseCatalogue => is_listed,
                 Self::TwoHistories => has_trio,
@@ -129,6 +131,7 @@ impl Episode {
             Self::Linger => storm.linger(),
             Self::DamageTarget => storm.damage_target(),
             Self::Regions => storm.regions(),
+            Self::Takeover => storm.takeover(),
             Self::LargeValues => storm.move_large_values(),
             Self::LegalHold => storm.legal_hold(),
         }

@@ -1,8 +1,9 @@
-//! A standby region: it is added, switched to, cut off and removed.
+//! A standby region: it is added, switched to, cut off, taken over by and removed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use serde_json::Value;
 use shardroot_world::stage::{Machine, Step};
 
 use crate::care::text;
@@ -52,6 +53,62 @@ impl Storm {
         }
         self.remove_region(!is_west);
         // Other episodes know only the first region's zones.
+        self.is_over = true;
+    }
+
+    /// Home is lost, and then comes back as the standby region, on new machines.
+    pub fn takeover(&mut self) {
+        self.spread_catalogue();
+        self.add_region(true);
+        self.pass(pick(&[secs(5), secs(80), secs(80), secs(80)]));
+        if self.kind == Kind::Pool && self.partitions().len() > 1 && chance(0.7) {
+            self.aside();
+            self.pass(some_time(3.0));
+        }
+        self.calm();
+        self.pass(secs(3));
+        if chance(0.4) {
+            let running = self.launch_on(DESK, "cluster region switch --to west --addr ANY");
+            self.pass(some_time(2.0));
+            running.process.kill();
+        }
+        let home = self.in_region(false);
+        let lost =
+            Vec::from_iter(home.iter().copied().filter(|it| !self.roster[&CATALOGUE].contains(it)));
+        lost.iter().for_each(|it| self.fleet.node(*it).may_exit = true);
+        let others = self.fleet.nodes.keys().copied().filter(|it| !home.contains(it));
+        self.split([&home[..], &[CLIENTS[1]]].concat(), others.chain([DESK, CLIENTS[0]]).collect());
+        if chance(0.5) {
+            self.power(&home, false);
+        }
+        tell!("home is lost");
+        self.has_recovered = true;
+        self.pass(some_time(8.0));
+
+        let line = "cluster region switch --to west --addr ANY";
+        let lines = self.insist(Job::new(line).losing()).last.lines;
+        demand!(lines.len() == self.partitions().len(), "it printed {lines:?}");
+        for line in lines.iter().filter(|line| line["how"] == "forced") {
+            let partition = line["partition"].as_u64().expect("a number");
+            let kept = line["seq"].as_u64().unwrap_or(0);
+            self.give_up(Some(partition as u32), kept, Duration::ZERO, false);
+            let mut heirs = self.roster[&(partition as u32)].clone();
+            heirs.retain(|it| !home.contains(it));
+            self.seat(partition as u32, heirs);
+        }
+        // Its nodes and its clients are back, and the ledger gives up nothing that they save now.
+        self.pass(some_time(10.0));
+        self.power(&home, true);
+        self.split(Vec::new(), Vec::new());
+        self.has_ghosts = true;
+        self.pass(secs(10) + some_time(20.0));
+        self.power(&lost, false);
+        self.remove_region(false);
+        if chance(0.5) {
+            self.add_region(false);
+            self.switch(false);
+            self.remove_region(true);
+        }
         self.is_over = true;
     }
 
@@ -115,13 +172,27 @@ impl Storm {
                 self.pass(some_time(1.0));
                 self.cut_region(chance(0.5));
                 if chance(0.3) {
-                    self.insist(Job::new(line(!is_west)));
+                    self.try_switch(&line(!is_west));
                 }
             }
         }
-        let lines = self.insist(Job::new(line(is_west))).last.lines;
+        let lines = self.try_switch(&line(is_west));
         let are_swapped = lines.iter().all(|line| line["how"] == "swapped");
         demand!(are_swapped && lines.len() == self.partitions().len(), "it printed {lines:?}");
+    }
+
+    /// Runs a switch. If that offers a takeover, the operator waits for the faults to pass.
+    fn try_switch(&mut self, line: &str) -> Vec<Value> {
+        for wait in 1..6 {
+            let last = self.insist(Job::new(line).ending_on(&["A takeover LOSES"])).last;
+            if last.is_ok {
+                return last.lines;
+            }
+            self.calm();
+            self.pass(secs(wait * wait));
+            self.confirm_where_asked();
+        }
+        fail!("`{line}` asks to lose commits");
     }
 
     /// For a while, with half of the clients.

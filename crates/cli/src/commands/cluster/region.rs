@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use shardroot_control::admin::consent::Consent;
 use shardroot_control::admin::create;
 use shardroot_control::admin::fleet::Patience;
 use shardroot_control::admin::regions::{self, Switch};
@@ -34,11 +35,13 @@ The file has three blank nodes for each partition that has no standbys:
         #[command(flatten)]
         cluster: Cluster,
     },
-    /// Make the standby region the active one, while commits go on
+    /// Make the standby region the active one, while commits go on, or after the other is lost
     Switch {
         /// The region that is to take commits
         #[arg(long, value_name = "NAME")]
         to: String,
+        #[command(flatten)]
+        consent: Consent,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -71,10 +74,11 @@ pub fn run(command: Command, out: Output) -> Result<()> {
                 let (fleet, map) = seeds.connect().await?;
                 print(regions::add(&fleet, map, &name, trios, patience).await?)
             }
-            Command::Switch { to, cluster: Cluster { patience, seeds } } => {
+            Command::Switch { to, consent, cluster: Cluster { patience, seeds } } => {
                 let (fleet, map) = seeds.connect().await?;
-                let switched = regions::switch(&fleet, map, &Switch { to, patience }).await?;
-                switched.iter().try_for_each(|line| out.line(line))
+                let args = Switch { to, consent, patience };
+                let (switched, rest) = regions::switch(&fleet, map, &args).await?;
+                switched.iter().try_for_each(|line| out.line(line)).and(rest)
             }
             Command::Remove { name, cluster: Cluster { patience, seeds } } => {
                 let (fleet, map) = seeds.connect().await?;

@@ -183,7 +183,41 @@ fn a_standby_with_no_leader_answers_only_reads_that_may_be_as_stale_as_it_is() {
 }
 
 #[test]
-fn receipts_cursors_letters_timers_and_rules_outlast_a_switch() {
+fn a_takeover_keeps_what_it_prints_and_is_not_undone() {
+    let mut rig = in_two_regions(2, true, &[]);
+    let seq = run(&rig, "put --group=acme k v").success().last()["seq"].clone();
+    let partition = run(&rig, "locate --group=acme").success().last()["partition"].clone();
+    let number = partition.as_u64().unwrap() as usize;
+    rig.status_when("the standbys have it", |status| {
+        let nodes = status["partitions"][number]["nodes"].as_array().unwrap();
+        nodes.iter().all(|node| node["seq"].as_u64() >= seq.as_u64())
+    });
+    (0..WEST).chain([CATALOGUE[0]]).for_each(|machine| rig.kill(machine));
+    let switch = |rig: &Rig, flags: &[&str]| {
+        rig.call_at(WEST, &[&["cluster", "region", "switch"], flags].concat()).run()
+    };
+    switch(&rig, &["--to=west"]).fails_with("A takeover LOSES");
+
+    let lines = eventually("the takeover", || {
+        let ran = switch(&rig, &["--to=west", "--accept-data-loss"]);
+        (!ran.stderr.contains("nothing was changed")).then(|| ran.success().lines())
+    });
+    assert!(lines.len() == 2 && lines.iter().all(|it| it["how"] == "forced"), "{lines:?}");
+    let line = &lines[number];
+    assert!(line["seq"].as_u64() >= seq.as_u64() && line["complete_until"].is_string(), "{line}");
+    let get = rig.call_at(WEST, &["get", "--group=acme", "k", "--timeout=90s"]);
+    assert_eq!(get.run().success().last()["version"], seq);
+    rig.call_at(WEST, &["put", "--group=acme", "k", "w", "--timeout=90s"]).run().success();
+    let again = eventually("a rerun", || {
+        Some(switch(&rig, &["--to=west"])).filter(|ran| ran.status.success())
+    });
+    let line = &again.lines()[number];
+    assert_eq!((&line["how"], &line["seq"]), (&json!("forced"), &Value::Null));
+    switch(&rig, &["--to=home", "--accept-data-loss"]).fails_with("nothing was changed");
+}
+
+#[test]
+fn receipts_cursors_letters_timers_rules_and_holds_outlast_a_switch() {
     let rig = in_two_regions(1, true, &[]);
     let watcher = call(&rig, "watch --group=acme --snapshot --timeout=90s").spawn();
     let next_commit = |feed: &Running| {
@@ -201,11 +235,16 @@ fn receipts_cursors_letters_timers_and_rules_outlast_a_switch() {
     let located = run(&rig, "locate --group=acme").success().last();
     run(&rig, "put --group=brief --expire-after=3s k v").success();
     run(&rig, "put --group=aged k v").success();
+    run(&rig, "put --group=held k first").success();
+    run(&rig, "legal-hold set --group=held --name=case").success();
     run(&rig, "retention set --group=aged --keys=k --after=3s").success();
 
     switch(&rig, "west");
     assert_eq!(apply(&rig, commit(1))["seq"], first["seq"]);
     assert_eq!(run(&rig, "locate --group=acme").success().last()["tenure"], located["tenure"]);
+    run(&rig, "put --group=held k second").success();
+    let preserved = run(&rig, "dump --group=held --preserved").success();
+    assert!(preserved.stdout.contains("first"), "{preserved:?}");
     let second = apply(&rig, commit(2));
     assert_eq!(next_commit(&watcher)["seq"], second["seq"]);
     for flags in ["", " --max-stale=1s"] {
@@ -325,7 +364,7 @@ fn the_manual_s_drill_runs_as_it_is_written() {
     let bash = crate::support::program("bash").args(["-ec", &script]);
     let lines = bash.env("TMPDIR", rig.path("")).run().success().lines();
     let hows = Vec::from_iter(lines.iter().filter_map(|line| line["how"].as_str()));
-    assert_eq!(hows, ["swapped", "swapped"]);
+    assert_eq!(hows, ["swapped", "swapped", "forced"]);
     let values = Vec::from_iter(lines.iter().filter_map(|line| line["value"].as_str()));
-    assert_eq!(values, ["hello", "hello"]);
+    assert_eq!(values, ["hello", "hello", "hello"]);
 }

@@ -5,6 +5,7 @@
 
 mod add;
 mod switch;
+mod takeover;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -142,7 +143,7 @@ pub fn problem(map: &ClusterMap, placement: &Placement, reports: &[Report]) -> O
         }
         Some(_) => "under two of its standbys keep up".into(),
         None if partition == CATALOGUE => "it has no leader".into(),
-        None if switch::holders(map, reports).len() >= 2 => return None,
+        None if takeover::holders(reports, |zone| map.stands_by(zone)).len() >= 2 => return None,
         None => "under two of its standbys answer".into(),
     };
     let message = format!("{standby} cannot take over: {why}");

@@ -1,11 +1,16 @@
 //! Makes the standby region the active one.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::join;
 use serde::Serialize;
+use shardroot_replication::era;
+use shardroot_wire::parse_root;
 use shardroot_wire::pb::{ClusterMap, Description, Placement, Regions};
 
-use super::{announce, created, for_all, remind};
+use super::takeover::{self, Kept};
+use super::{created, for_all, remind};
 use crate::admin::census;
+use crate::admin::consent::Consent;
 use crate::admin::desk::Counts;
 use crate::admin::fleet::{self, Fleet, Patience, Report};
 use crate::admin::succession::seq_of;
@@ -13,6 +18,7 @@ use crate::{map, regions};
 
 pub struct Switch {
     pub to: String,
+    pub consent: Consent,
     pub patience: Patience,
 }
 
@@ -21,11 +27,26 @@ pub struct Switch {
 pub struct Switched {
     pub partition: u32,
     pub how: &'static str,
-    pub seq: u64,
+    /// Of a partition that an earlier run has forced, nothing is known.
+    pub seq: Option<u64>,
+    #[serde(flatten)]
+    forced: Option<Forced>,
 }
 
-/// Gives the order, and waits until every partition has carried it out.
-pub async fn switch(fleet: &Fleet, mut map: ClusterMap, args: &Switch) -> Result<Vec<Switched>> {
+/// What more is known of a takeover.
+#[derive(Serialize)]
+struct Forced {
+    root: Option<String>,
+    complete_until: Option<String>,
+}
+
+/// Gives the order, and waits until every partition has carried it out. It gives those that have, and
+/// the failure of any others: what a takeover has kept must be told in any case.
+pub async fn switch(
+    fleet: &Fleet,
+    mut map: ClusterMap,
+    args: &Switch,
+) -> Result<(Vec<Switched>, Result<()>)> {
     let surveys = look(fleet, &mut map).await?;
     let known = map.with_standby().context("the cluster has no standby region")?.clone();
     let Regions { active, standby, .. } = &known;
@@ -37,20 +58,81 @@ pub async fn switch(fleet: &Fleet, mut map: ClusterMap, args: &Switch) -> Result
             Regions { active: known.standby, standby: known.active, zones, ..known }
         }
     };
-    let objections = surveys.iter().filter_map(|(placement, reports)| {
-        let why = objection(&map, &args.to, reports)?;
-        Some(format!("{}: {why}", map::name(placement.partition)))
-    });
-    let objections = Vec::from_iter(objections);
-    ensure!(objections.is_empty(), "nothing was changed:{}", fleet::list(&objections));
-
-    announce(fleet, &mut map, order).await;
-    let bar = fleet.bar("switching", Counts::Items(surveys.len() as u64));
-    let swap = async |(placement, _): &(Placement, _)| {
-        await_swaps(fleet, &map, placement, args).await.inspect(|_| bar.add(1, 0))
+    let mut ordered = map.clone();
+    regions::give(&mut ordered, order, fleet.random());
+    let leaderless = |(_, reports): &&(Placement, Vec<Report>)| fleet::leader(reports).is_none();
+    let is_forcible = |it: &&(_, Vec<_>)| takeover::objection(&ordered, &args.to, &it.1).is_none();
+    let orphans = Vec::from_iter(surveys.iter().filter(leaderless).filter(is_forcible));
+    let objection = |(_, reports): &(Placement, Vec<Report>)| match fleet::leader(reports) {
+        // A takeover is no time to be choosy.
+        Some((_, leader)) => objection(&map, &args.to, leader, orphans.is_empty()),
+        None => takeover::objection(&ordered, &args.to, reports),
     };
-    let switched = for_all(&surveys, swap).await;
-    switched.context("the switch goes on by itself: run this again to wait, or switch back")
+    let named = |placement: &Placement, why| format!("{}: {why}", map::name(placement.partition));
+    if orphans.is_empty() {
+        let objections = surveys.iter().filter_map(|it| Some(named(&it.0, objection(it)?)));
+        let objections = Vec::from_iter(objections);
+        ensure!(objections.is_empty(), "nothing was changed:{}", fleet::list(&objections));
+    } else {
+        takeover::check(fleet, &ordered, &orphans, args).await?;
+    }
+
+    let bar = fleet.bar("switching", Counts::Items(surveys.len() as u64));
+    let carry_out = async |survey: &(Placement, Vec<Report>)| {
+        if let Some(why) = objection(survey) {
+            bail!(named(&survey.0, why));
+        }
+        let (placement, kept) = match leaderless(&survey) {
+            true => takeover::revive(fleet, &ordered, survey, args.patience)
+                .await
+                .with_context(|| map::name(survey.0.partition))?,
+            false => (survey.0.clone(), None),
+        };
+        let switched = match kept {
+            Some(kept) => Switched::forced(placement.partition, kept),
+            None => await_swaps(fleet, &ordered, &placement, args).await?,
+        };
+        bar.add(1, 0);
+        Ok((placement, switched))
+    };
+    // Nodes that are gone must not hold the others up.
+    let carry_out_all = for_all(&surveys, async |survey| Ok(carry_out(survey).await));
+    let (ends, ()) = join(carry_out_all, fleet.spread(&ordered)).await;
+    let (mut switched, mut failures, mut map) = (Vec::new(), Vec::new(), ordered.clone());
+    for end in ends? {
+        match end {
+            Ok((placement, line)) => {
+                map::merge(&mut map, [placement]);
+                switched.push(line);
+            }
+            Err(why) => failures.push(format!("{why:#}")),
+        }
+    }
+    if !orphans.is_empty() {
+        fleet::before(fleet.silence(census::PATIENCE), fleet.spread(&map)).await;
+    }
+    let rest = match failures.is_empty() {
+        true => Ok(()),
+        false => Err(anyhow!(
+            "the order stands, so run this again once these are mended:{}",
+            fleet::list(&failures)
+        )),
+    };
+    Ok((switched, rest))
+}
+
+impl Switched {
+    fn forced(partition: u32, Kept { head, complete_until }: Kept) -> Self {
+        let root = parse_root(&head.root).ok().map(|root| root.to_string());
+        let complete_until =
+            complete_until.map(|it| humantime::format_rfc3339_millis(it).to_string());
+        Self {
+            partition,
+            how: "forced",
+            seq: Some(head.seq),
+            forced: Some(Forced { root, complete_until }),
+        }
+    }
 }
 
 /// Surveys every partition, once `map` has what some of their nodes know.
@@ -66,21 +148,9 @@ async fn look(fleet: &Fleet, map: &mut ClusterMap) -> Result<Vec<(Placement, Vec
     Ok(placements.into_iter().zip(surveys).collect())
 }
 
-/// The nodes in the standby region that have a log of their partition, the most complete first.
-pub(super) fn holders<'a>(map: &ClusterMap, reports: &'a [Report]) -> Vec<&'a Description> {
-    let there = reports.iter().filter(|report| map.stands_by(&report.host.zone));
-    let holds = |node: &&Description| !node.members.is_empty() && !node.is_replaced;
-    let mut holders = Vec::from_iter(there.flat_map(|report| &report.answer).filter(holds));
-    holders.sort_by_key(|node| std::cmp::Reverse((node.last_term, node.last_index)));
-    holders
-}
-
-/// Why a partition cannot be swapped `to` a region.
-fn objection(map: &ClusterMap, to: &str, reports: &[Report]) -> Option<String> {
+/// Why the partition of `leader` cannot be swapped `to` a region. If it `needs_all`, one late standby is why.
+fn objection(map: &ClusterMap, to: &str, leader: &Description, needs_all: bool) -> Option<String> {
     let is_ordered = map.regions.as_ref().is_some_and(|regions| regions.active == to);
-    let Some((_, leader)) = fleet::leader(reports) else {
-        return (!is_ordered).then(|| "it has no leader".into());
-    };
     if leader.region == to || (leader.region.is_empty() && is_ordered) {
         return None;
     }
@@ -90,7 +160,8 @@ fn objection(map: &ClusterMap, to: &str, reports: &[Report]) -> Option<String> {
     }
     let late = standbys.iter().find(|member| !member.healthy() && !member.voter)?;
     let addr = &late.host.as_ref()?.addr;
-    (!is_ordered).then(|| format!("{addr} does not keep up: bring it back, or replace it"))
+    (needs_all && !is_ordered)
+        .then(|| format!("{addr} does not keep up: bring it back, or replace it"))
 }
 
 async fn await_swaps(
@@ -113,7 +184,13 @@ async fn await_swaps(
             remind(fleet, map, leader).await?;
             return Ok(Err(format!("not all of its nodes in {} vote", args.to)));
         }
-        Ok(Ok(Switched { partition: placement.partition, how: "swapped", seq: seq_of(node) }))
+        let partition = placement.partition;
+        // Its present `seq` lies above those of the commits that were lost.
+        if node.region.is_empty() && era(node.term) > 0 {
+            let forced = Some(Forced { root: None, complete_until: None });
+            return Ok(Ok(Switched { partition, how: "forced", seq: None, forced }));
+        }
+        Ok(Ok(Switched { partition, how: "swapped", seq: Some(seq_of(node)), forced: None }))
     };
     fleet.until(placement, args.patience, check).await
 }

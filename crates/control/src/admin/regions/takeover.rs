@@ -1,0 +1,192 @@
+//! Forces the partitions that have no leader to go on in the new region.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use shardroot_replication::{ENOUGH_STANDBYS, LEASE_WAIT, era};
+use shardroot_wire::pb::{ClusterMap, Description, ForceRecoverRequest, Head, Placement};
+use tonic::Code;
+
+use super::switch::Switch;
+use crate::admin::fleet::{self, ACTING, Fleet, Patience, Report};
+use crate::admin::span::Span;
+use crate::admin::succession::seq_of;
+use crate::admin::{census, create};
+use crate::map::{self, CATALOGUE};
+
+/// How long voters that answer have to elect a leader, which loses nothing.
+const ELECTING: Duration = Duration::from_secs(5);
+/// How long a partition's nodes may refuse. At first they may still count on their leader.
+const REFUSING: Duration = Duration::from_secs(20);
+
+/// The last commit of the log that a partition goes on from.
+#[derive(Clone)]
+pub(super) struct Kept {
+    pub head: Head,
+    /// That log has every commit that was returned before this time.
+    pub complete_until: Option<SystemTime>,
+}
+
+/// The nodes that have a log of their partition and are `there`, the most complete first.
+pub(super) fn holders(reports: &[Report], there: impl Fn(&str) -> bool) -> Vec<&Description> {
+    let there = reports.iter().filter(|report| there(&report.host.zone));
+    let holds = |node: &&Description| !node.members.is_empty() && !node.is_replaced;
+    let mut holders = Vec::from_iter(there.flat_map(|report| &report.answer).filter(holds));
+    holders.sort_by_key(|node| std::cmp::Reverse((node.last_term, node.last_index)));
+    holders
+}
+
+/// Those in the region that is active in `map`.
+fn heirs<'a>(map: &ClusterMap, reports: &'a [Report]) -> Vec<&'a Description> {
+    holders(reports, |zone| !map.stands_by(zone))
+}
+
+/// Whether enough of the voters answer to elect a leader.
+fn may_elect(reports: &[Report]) -> bool {
+    let voters = holders(reports, |_| true).into_iter().take(1).flat_map(|it| &it.members);
+    let answers = |host| reports.iter().any(|it| Some(&it.host) == host && it.answer.is_ok());
+    voters.filter(|it| it.voter && answers(it.host.as_ref())).count() >= ENOUGH_STANDBYS
+}
+
+/// Why a partition with no leader cannot go on in the region that is active in `map`.
+pub(super) fn objection(map: &ClusterMap, to: &str, reports: &[Report]) -> Option<String> {
+    (heirs(map, reports).len() < ENOUGH_STANDBYS).then(|| {
+        format!(
+            "it has no leader, and under two nodes in {to} hold it. It needs `cluster force-recover` \
+             or a restore"
+        )
+    })
+}
+
+/// Refuses, unless the operator accepts what the `orphans` may lose, and the catalogue can fence them.
+pub(super) async fn check(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    orphans: &[&(Placement, Vec<Report>)],
+    args: &Switch,
+) -> Result<()> {
+    let (mut facts, mut lines) = (Vec::new(), Vec::new());
+    for (placement, reports) in orphans {
+        let (name, best) = (map::name(placement.partition), heirs(map, reports)[0]);
+        // An earlier run has forced it.
+        if best.region.is_empty() {
+            continue;
+        }
+        let age = best.lag_ms.map(|lag| Span(Duration::from_secs(lag.div_ceil(1000))));
+        let age = age.map(|age| format!(", and has every commit that is over {age} old"));
+        let most = holders(reports, |_| true)[0];
+        let more = (seq_of(most) > seq_of(best))
+            .then(|| format!(". But {} runs, and is at seq {}", most.addr, seq_of(most)));
+        facts.push(format!("{name} {:?} {}", best.last_head, more.is_some()));
+        let hope = may_elect(reports).then(|| ". Its voters answer, and may yet elect one".into());
+        let notes = String::from_iter([age, more, hope].into_iter().flatten());
+        lines.push(format!("{name}: {} is at seq {}{notes}", best.addr, seq_of(best)));
+    }
+    if let Some(flag) = args.consent.lacking(&facts).filter(|_| !facts.is_empty()) {
+        bail!(
+            "nothing was changed, since these have no leader:{}\nA takeover LOSES their later commits, \
+             and clients may have been told of those. If the other region will be back soon, wait \
+             for it. Otherwise run this again with {flag}",
+            fleet::list(&lines)
+        );
+    }
+    let catalogue = map::placement(map, CATALOGUE).context("a takeover needs a catalogue")?;
+    let began = fleet.stopwatch();
+    while fleet::leader(&fleet.survey(catalogue, census::PATIENCE / 2).await).is_none() {
+        ensure!(
+            began.elapsed() < 2 * ELECTING,
+            "nothing was changed, since no leader of the catalogue answers, and only that can stop the \
+             other region. If it leads from there, stop that node. If two of its nodes are gone, \
+             recover it first"
+        );
+        fleet.sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
+/// Waits until a partition that had no leader has one, and gives its nodes. It forces that if it must.
+pub(super) async fn revive(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    (placement, first): &(Placement, Vec<Report>),
+    patience: Patience,
+) -> Result<(Placement, Option<Kept>)> {
+    // Each survey would wait for the others.
+    let hosts = first.iter().filter(|it| it.answer.is_ok()).map(|it| it.host.clone()).collect();
+    let live = Placement { hosts, ..placement.clone() };
+    let (began, mut asked, mut kept) = (fleet.stopwatch(), fleet.wall(), None::<Kept>);
+    let mut watch = async || loop {
+        let reports = fleet.survey(&live, 2 * census::PATIENCE).await;
+        let heirs = heirs(map, &reports);
+        let is_forced = heirs.first().is_some_and(|best| best.region.is_empty());
+        if fleet::leader(&reports).is_some() || is_forced {
+            return Ok(());
+        }
+        if !may_elect(&reports) || began.elapsed() > ELECTING {
+            let refusals = force(fleet, map, &heirs, asked, &mut kept).await;
+            match refusals {
+                Err(why) if began.elapsed() > REFUSING => bail!("no node could take over:{why}"),
+                Err(_) => {}
+                Ok(()) => return Ok(()),
+            }
+        }
+        fleet.sleep(Duration::from_millis(200)).await;
+        asked = fleet.wall();
+    };
+    watch().await?;
+
+    // `Fleet::until` would ask the old nodes too, if it began while a standby still named them.
+    let waited = fleet.stopwatch();
+    while waited.elapsed() < LEASE_WAIT
+        && fleet::leader(&fleet.survey(&live, 2 * census::PATIENCE).await).is_none()
+    {
+        fleet.sleep(Duration::from_millis(200)).await;
+    }
+    let placement = create::settled(fleet, &live, patience, |_| true).await?;
+    let before = first.iter().flat_map(|it| &it.answer).map(|it| era(it.last_term)).max();
+    let look = async |reports: &[Report]| {
+        let is_later = fleet::leader(reports).map(|(_, it)| Some(era(it.term)) > before);
+        Ok(is_later.ok_or_else(|| "it has no leader".to_owned()))
+    };
+    let is_forced = fleet.until(&placement, patience, look).await?;
+    Ok((placement, kept.filter(|_| is_forced)))
+}
+
+/// Asks each of `heirs` in turn, as they were at the time `asked` or later. It notes what is `kept` by
+/// one that has agreed, or may have.
+async fn force(
+    fleet: &Fleet,
+    map: &ClusterMap,
+    heirs: &[&Description],
+    asked: SystemTime,
+    kept: &mut Option<Kept>,
+) -> Result<(), String> {
+    let request = ForceRecoverRequest { takes_over: true, ..<_>::default() };
+    let mut refusals = Vec::new();
+    // The operator has accepted no greater loss.
+    for heir in heirs.iter().filter(|it| it.last_head == heirs[0].last_head) {
+        fleet.share(&heir.addr, map).await.ok();
+        let answer = fleet
+            .call(&heir.addr, ACTING, |mut node| async move { node.force_recover(request).await })
+            .await;
+        if let Err(status) = &answer {
+            refusals.push(format!("{}: {}", heir.addr, status.message()));
+            if status.code() != Code::Unavailable {
+                continue;
+            }
+        }
+        let twins = heirs.iter().filter(|it| it.last_head == heir.last_head);
+        let lag = twins.filter_map(|it| it.lag_ms).min();
+        // The lag is rounded down.
+        let complete_until = lag.and_then(|it| asked.checked_sub(Duration::from_millis(it + 1)));
+        *kept = Some(Kept { head: heir.last_head.clone().unwrap_or_default(), complete_until });
+        if answer.is_ok() {
+            // A later run could not tell, if this one is interrupted.
+            let name = map::name(heir.seat.as_ref().map_or(0, |seat| seat.partition));
+            tracing::warn!("{name} goes on from seq {}, once the old leases end", seq_of(heir));
+            return Ok(());
+        }
+        break;
+    }
+    Err(fleet::list(&refusals))
+}

@@ -1,0 +1,104 @@
+//! The short lease, and the takeover that counts on it.
+
+use shardroot_cluster_sim::{Catalogue, Cluster, ms};
+use shardroot_replication::{Input, LEASE_WAIT, Request, Role};
+
+/// An idle partition that has had its standbys for long enough, its leader, and those.
+fn settled(seed: u64) -> (Cluster, usize, [usize; 3]) {
+    let mut cluster = Cluster::created(seed);
+    let west = cluster.add_standbys();
+    cluster.run_for(LEASE_WAIT + ms(3000));
+    let leader = cluster.await_health();
+    (cluster, leader, west)
+}
+
+fn any_leads(cluster: &Cluster, nodes: [usize; 3]) -> bool {
+    nodes.iter().any(|&node| cluster.nodes[node].status().is_some_and(|it| it.role == Role::Leader))
+}
+
+fn lose_home(cluster: &mut Cluster) {
+    cluster.cut_region(0);
+    cluster.order(true, true);
+    cluster.run_for(ms(2000));
+}
+
+#[test]
+fn a_takeover_serves_within_seconds_and_only_once_home_has_stopped() {
+    let (mut cluster, _, west) = settled(1);
+    lose_home(&mut cluster);
+    assert_eq!(cluster.request(west[0], Request::TakeOver), Ok(()));
+    assert!(any_leads(&cluster, [0, 1, 2]), "its lease has not ended yet");
+    assert!(cluster.run_until(ms(13_000), |it| any_leads(it, west)));
+    assert!(!any_leads(&cluster, [0, 1, 2]));
+    cluster.network.heal();
+    cluster.run_for(ms(5000));
+    assert_eq!(cluster.member_nodes(), west);
+    assert!((0..3).all(|node| cluster.ask(node, Input::Read).is_err()));
+}
+
+#[test]
+fn a_takeover_outwaits_the_leases_from_before_the_standbys() {
+    let mut cluster = Cluster::created(2);
+    let west = cluster.add_standbys();
+    cluster.run_for(ms(5000));
+    lose_home(&mut cluster);
+    assert_eq!(cluster.request(west[0], Request::TakeOver), Ok(()));
+    cluster.run_for(ms(20_000));
+    assert!(any_leads(&cluster, [0, 1, 2]) && !any_leads(&cluster, west));
+    assert!(cluster.run_until(LEASE_WAIT, |it| any_leads(it, west)));
+    assert!(!any_leads(&cluster, [0, 1, 2]));
+}
+
+#[test]
+fn a_takeover_needs_the_order_the_catalogue_and_two_nodes() {
+    let (mut cluster, _, [one, two, three]) = settled(3);
+    cluster.cut_region(0);
+    let refusal = |cluster: &mut Cluster| {
+        cluster.run_for(ms(3000));
+        cluster.request(one, Request::TakeOver).unwrap_err().to_string()
+    };
+    assert!(refusal(&mut cluster).contains("not the one to be active"));
+    cluster.order(true, true);
+    cluster.catalogue.as_mut().unwrap().is_down = true;
+    assert!(refusal(&mut cluster).contains("nothing would stop the missing nodes"));
+    cluster.catalogue.as_mut().unwrap().is_down = false;
+    [two, three].into_iter().for_each(|node| cluster.kill(node));
+    assert!(refusal(&mut cluster).contains("no other node of its region"));
+    cluster.start(two);
+    cluster.run_for(ms(3000));
+    assert_eq!(cluster.request(one, Request::TakeOver), Ok(()));
+}
+
+#[test]
+fn standbys_that_were_dropped_unawares_cannot_take_over() {
+    let (mut cluster, leader, west) = settled(4);
+    cluster.cut_region(leader);
+    cluster.network.cuts.retain(|cut| cut.1 != Catalogue::PLACE);
+    cluster.order(false, false);
+    cluster.await_health();
+    cluster.run_for(ms(3000));
+    lose_home(&mut cluster);
+    assert!(cluster.request(west[0], Request::TakeOver).is_err());
+}
+
+#[test]
+fn the_lease_is_short_only_while_there_are_standbys() {
+    let (mut cluster, leader, [standby, ..]) = settled(5);
+    let outlasts = |cluster: &mut Cluster, away, span| {
+        cluster.catalogue.as_mut().unwrap().is_down = true;
+        cluster.kill(away);
+        cluster.run_for(span);
+        let serves = cluster.leader().is_some();
+        cluster.catalogue.as_mut().unwrap().is_down = false;
+        cluster.start(away);
+        cluster.await_health();
+        cluster.run_for(ms(3000));
+        serves
+    };
+    assert!(outlasts(&mut cluster, standby, ms(9000)));
+    assert!(!outlasts(&mut cluster, standby, ms(10_500)));
+    cluster.order(false, false);
+    cluster.await_health();
+    cluster.run_for(ms(3000));
+    assert!(outlasts(&mut cluster, leader, ms(60_000)));
+}
