@@ -27,6 +27,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [production-setting](commits/production-setting.md) | One setting for every headline, and what its slowest commits wait for. The prototypes are [tail-study.patch](patches/tail-study.patch) and [cpu-study.patch](patches/cpu-study.patch) |
 | [slow-log](commits/slow-log.md) | Stamps on each batch, so that a slow request says what it waited for |
 | [busy-batches](commits/busy-batches.md) | Fewer batches on a busy machine, a quicker decoder, and a trial of ordering keys only for scans |
+| [production-rows](commits/production-rows.md) | Where a commit's time goes on one machine, requests that were decoded twice, sixteen switches that gained little, and the spikes |
 | [lulls](commits/lulls.md) | Why background work does not wait for idle time, and no thread is in the idle class |
 | [roads-not-taken](commits/roads-not-taken.md) | Three gains that would bend a rule: lazy shard logs, logs made ahead, and a late sync of the mark |
 | [append](commits/append.md) | Appending after keys that were put |
@@ -265,6 +266,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | [second-use.patch](patches/second-use.patch) | `8cb2edb` | rings |
 | [read-threads.patch](patches/read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](patches/rebuild-pace.patch) | `81c6236` | catching-up |
+| [flips.patch](patches/flips.patch) | `79ac05ee` | production-rows |
 | [four-cores.patch](patches/four-cores.patch) | `b16543e7` | four-cores |
 | [huge-pages.patch](patches/huge-pages.patch) | `2c961ad2` | sieves |
 | [small-node-tails.patch](patches/small-node-tails.patch) | `056eb79e` | small-node-tails |

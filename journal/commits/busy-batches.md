@@ -25,7 +25,7 @@ So on two cores no gain is shown, and the rule was not timed by itself. One run 
 
 ## Keys in order only for scans
 
-**Not taken yet.** In [order-for-scans.patch](../patches/order-for-scans.patch) a log's index always has its keys by hash, and keeps them in order only while the store is being scanned. The runs in the table above had it.
+**[Taken later](production-rows.md).** In [order-for-scans.patch](../patches/order-for-scans.patch) a log's index always has its keys by hash, and keeps them in order only while the store is being scanned. The runs in the table above had it.
 
 A leader's commits read keys and scan none, but each read has appends order every log. That takes 3.7 µs a commit in profiles of `customer`, of the 24 of the commit thread.
 
