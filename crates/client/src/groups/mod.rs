@@ -6,6 +6,7 @@ mod keyed;
 mod legal;
 mod listing;
 mod mirror;
+mod pacing;
 mod restraint;
 mod router;
 mod routes;

@@ -11,6 +11,7 @@ use shardroot_wire::Right;
 use tokio::time::Instant;
 
 use super::Location;
+use super::pacing::{End, Pacing};
 use super::restraint::{OVER_SHARE, Restraint};
 use super::routes::{Fate, Out, Routes};
 use super::seeker::{self, Knowledge};
@@ -52,6 +53,7 @@ pub(super) struct State {
     pub knowledge: Knowledge,
     pub is_seeking: bool,
     restraint: Restraint,
+    pacing: Pacing<Request>,
     /// By partition. Whoever has taken them is sending, and the others leave that to it.
     clients: Option<HashMap<u32, Client>>,
 }
@@ -59,8 +61,8 @@ pub(super) struct State {
 impl Router {
     pub fn new(client: Client, is_loader: Arc<AtomicBool>) -> Arc<Self> {
         let (knowledge, is_seeking, restraint) = Default::default();
-        let (routes, clients) = (Routes::new(), Some(HashMap::new()));
-        let state = Mutex::new(State { routes, knowledge, is_seeking, restraint, clients });
+        let (routes, pacing, clients) = (Routes::new(), Pacing::new(), Some(HashMap::new()));
+        let state = Mutex::new(State { routes, knowledge, is_seeking, restraint, pacing, clients });
         Arc::new(Self { client, is_loader, state })
     }
 
@@ -125,7 +127,10 @@ impl Router {
         | Job::Read { query: Query { cost: bytes, .. }, .. }) = job;
         let (is_commit, submitted) = (matches!(job, Job::Commit { .. }), Instant::now());
         let mut state = self.state.lock();
-        if state.routes.bytes_waiting_at(position) > self.client.route().fleet.config.queue_bytes {
+        let held = if is_commit { state.pacing.bytes_held_at(position) } else { 0 };
+        if state.routes.bytes_waiting_at(position) + held
+            > self.client.route().fleet.config.queue_bytes
+        {
             drop(state);
             return job.fail(Cause::Overloaded, Error::too_fast());
         }
@@ -134,9 +139,52 @@ impl Router {
             drop(state);
             return job.fail(Cause::Overloaded, Error::Overloaded(OVER_SHARE.into()));
         }
-        let (request, bytes) = (Request { job, submitted }, bytes + OVERHEAD);
-        state.routes.submit(Ticket { request, position, name, is_commit, bytes, order: 0 });
+        let (State { routes, pacing, .. }, bytes) = (&mut *state, bytes + OVERHEAD);
+        // A caller's own name keeps its order across groups, and a loader has no light groups to spare.
+        let is_urgent = name.is_some() || self.is_loader.load(Relaxed);
+        let ticket = |job| Ticket {
+            request: Request { job, submitted },
+            position,
+            name,
+            is_commit,
+            bytes,
+            order: 0,
+        };
+        match job {
+            Job::Commit { commit, caller, done } if pacing.weigh(position, bytes, submitted) => {
+                let done = self.paced(done, (position, bytes), submitted);
+                let job = Job::Commit { commit, caller, done };
+                let ticket = Ticket { order: routes.next_order(), ..ticket(job) };
+                pacing.submit(ticket, (submitted, is_urgent), |it| routes.submit(it));
+            }
+            job => routes.submit(ticket(job)),
+        }
         self.flush(state);
+    }
+
+    /// Has the end of a heavy group's commit make room for its next ones.
+    fn paced(
+        self: &Arc<Self>,
+        done: Committed,
+        weight: (Position, usize),
+        began: Instant,
+    ) -> Committed {
+        let router = self.clone();
+        Box::new(move |outcome, partition| {
+            use CommitError::{Refused, Unknown};
+            let end = match outcome.as_ref().map_err(|it| &it.error) {
+                Ok(_) => End::Saved(began.elapsed()),
+                Err(Refused(Cause::Unreachable | Cause::Closed, _) | Unknown(..)) => {
+                    End::Unanswered
+                }
+                Err(_) => End::Unsaved,
+            };
+            done(outcome, partition);
+            let (mut state, now) = (router.state.lock(), Instant::now());
+            let State { routes, pacing, .. } = &mut *state;
+            pacing.ended(weight, (now, end), |it| routes.submit(it));
+            router.flush(state);
+        })
     }
 
     /// A receipt follows its group only within `home`'s cluster, so no other can refuse the commit.

@@ -74,9 +74,16 @@ impl<T> Routes<T> {
         Self { ranges, ways, retired, waiting: Waiting::new(), out, count }
     }
 
-    pub fn submit(&mut self, mut ticket: Ticket<T>) {
+    /// For a request that is submitted later, and must not run out of time behind younger ones.
+    pub fn next_order(&mut self) -> u64 {
         self.count += 1;
-        ticket.order = self.count;
+        self.count
+    }
+
+    pub fn submit(&mut self, mut ticket: Ticket<T>) {
+        if ticket.order == 0 {
+            ticket.order = self.next_order();
+        }
         let range = self.range_of(ticket.position);
         match self.waiting.oldest_in(range).is_none() && self.may_leave(&ticket, range) {
             true => self.send(ticket, range),

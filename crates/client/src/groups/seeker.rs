@@ -371,3 +371,34 @@ impl Knowledge {
         ways
     }
 }
+
+/// What a client spends on learning a whole pool, with no network. See journal/clients/large-pools.md.
+#[test]
+#[ignore = "it only gives figures"]
+fn learning_a_large_pool() {
+    for count in [300, 3000] {
+        let (shared, mut known) = (Known::default(), Knowledge::default());
+        let addrs =
+            |id: u32| (1..=3).map(move |it| format!("10.{it}.{}.{}:7400", id >> 8, id % 256));
+        let member = |addr| pb::Member { addr, zone: "east".into() };
+        let partition =
+            |id| pb::Partition { id, members: addrs(id).map(member).collect(), ..<_>::default() };
+        let partitions = (0..count).map(partition).collect();
+        shared.merge(pb::PartitionMap { partitions, ..<_>::default() });
+        let began = Instant::now();
+        for partition in 0..count {
+            let (members, head) = (addrs(partition).collect(), Some(<_>::default()));
+            let info = pb::NodeInfo { partition, cluster: 1, members, head, ..<_>::default() };
+            shared.seen(partition);
+            shared.meet(&pb::NodeInfo { role: pb::Role::Leader.into(), ..info });
+        }
+        let nodes = began.elapsed();
+        for (partition, share) in (0..).zip(Positions::all().split(count)) {
+            let (positions, state) = (share.to_string(), RangeState::Owned.into());
+            let ranges = vec![pb::Range { positions, state, tenure: 1, ..<_>::default() }];
+            let ways = known.learn(&shared, partition, pb::RangeList { ranges, ..<_>::default() });
+            assert_eq!(ways.len(), 1);
+        }
+        println!("{count} partitions: {nodes:?} on nodes, {:?} on ranges", began.elapsed() - nodes);
+    }
+}
