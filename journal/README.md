@@ -184,6 +184,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [born-in-groups](clients/born-in-groups.md) | Where an identity is judged, and when it needs `born` |
 | [bare-identities](clients/bare-identities.md) | What an answer may say of an identity that was first sent with no `born` |
 | [proof-of-no-effect](clients/proof-of-no-effect.md) | When a commit that applied nothing may be called refused |
+| [large-pools](clients/large-pools.md) | What idle and waiting clients cost, and the first limit at 3,000 partitions |
 | [conveniences](clients/conveniences.md) | Transactions, conflicts' fields, listings and a feed that keeps a copy |
 | [gateway](clients/gateway.md) | HTTP for any language, within a bound on memory |
 | [idempotency-keys](clients/idempotency-keys.md) | Retries through any gateway, and why a conflict is saved |

@@ -37,4 +37,9 @@ At 1,000 commits/s, with three copies and the generator on one core, the medians
 ## Memory
 
 With `--memory 256MiB`, its peak was 211 MiB through 150 uploads of 7 MiB at once, 150 requests of 40,000 operations, and 100 scans of 16 MiB.
-Then 150 unread feeds of 4 MiB commits took it to 330 MiB. Counting the commits behind a slow feed's lines too did not lower that: 329 MiB. The likely cause is that all of them receive a batch before it can be counted, which the manual says. It was not traced.
+Then 150 unread feeds of 4 MiB commits took it to 330 MiB. Counting the commits behind a slow feed's lines too did not lower that: 329 MiB. The likely cause is that all of them receive a batch before it can be counted, which the manual says. That is [bug 1520](../bugs/1520-feeds-pass-the-gateways-memory.md).
+
+## On a quiet machine
+
+`cargo bench -p shardroot --bench gateway -- straight,gateway,keyed --seconds 10` ran once at 20,000 commits/s. Straight had a median of 4.6 ms. The gateway took 50 µs a commit, and 52 with a key, which is all of its one core.
+So it fell behind, with medians of 854 and 665 ms, though nothing failed. **Both targets are missed:** 20,000 is just its ceiling, and what it adds at a lower rate was not measured.

@@ -39,3 +39,20 @@ That is 72 and 86% of `apply`, which makes no read and checks no condition. A ch
 
 Rust made two `Buffer`s and an object for each entry. It now gives a page as one, and TypeScript cuts that up. So a page's entries share their memory. In one run each of `typescript/bench.js`, a scan of 20 went from 302 µs of the client's CPU to 147, and from 3,800 a second to 6,700.
 A get took 84 and 93 µs in those runs, at a sixth of its usual rate. **So the target of 25,000 a second is not shown.** `entries()` and feeds still make each entry in Rust.
+
+## Without tonic, and without reads
+
+`testing/stress/interfaces.py` times both. These are the leader's µs a call, from two runs in turn with three copies and `h2load` on four shared cores.
+
+| Build | Commit | Get |
+|---|---|---|
+| Before | 39.8, 40.5 | 29.6, 30.7 |
+| Single commits and reads skip tonic | 33.5, 32.5 | 23.7, 23.7 |
+| They also run on their connection's task (chosen) | 25.6, 28.3 | 19.2, 21.4 |
+
+On a quiet machine, with six cores for the copies, one run of the last had 33.3 and 28.8, so **a commit misses 30 there.** No earlier build ran beside it. The profile is flat, and the kernel has a fifth of the callers' thread.
+
+`load` now reads a chunk only if the last one found a key, or one of its own conditions fails. On four shared cores it went from 154,000 to 224,000 keys a second to 268,000 to 306,000, beside 339,000 to 473,000 for `apply`.
+On the quiet machine it had 460,000 to 535,000 and `apply` 844,000 to 936,000, so **it is at 49 to 63%.** It parses and sorts its first 64 MiB before it sends anything, which is a sixth of this input, and each key has a condition.
+
+TypeScript's scans were not changed. On the quiet machine they ran at 6,800 a second and 144 µs each, so the busy machine was not why they miss 25,000.

@@ -104,3 +104,20 @@ The figures above are from before the window's least size was [raised to 2 MiB](
 
 A stream with its caller's own identities is never refused, since the store ends a stream at the first other name behind a refusal. Reads are not shared by cost. A message is never split, so one of 100,000 small commits holds others up as a large value does.
 A caller that commits less often than every 2 s can meet a queue of 100 ms. Bug 198 is unchanged, since streams are still pushed back.
+
+## Neighbours on one client
+
+A node cannot let a commit pass what is ahead of it in one stream, and it refuses only a flood of small commits. So the client now holds a flooding group's commits back while other groups commit, with 2 MiB under way or one larger commit.
+A stream for each heavy group would need the group to drain first, and an *unknown* commit to be shut out across streams. 256 KiB was weighed too, but by arithmetic one busy channel at 25,000 commits/s has more than that under way.
+
+`cargo bench -p shardroot --bench neighbours` has 100 polite groups send 1,000 commits/s. These are their p99s in ms, from one run of 6 s each. Before, the copies had three shared cores. After, they had six on a quiet machine. So compare the two columns of one build.
+
+| Flood | Before: another process | The same client | After: another process | The same client |
+|---|---|---|---|---|
+| None | 9 | 7 | 9 | 8 |
+| Values of 250 bytes | 26 | 200 | 9 | 39 |
+| Of 64 KiB | 223 | 229 | 124 | 152 |
+| 50,000 keys | 52 | 162 | 18 | 42 |
+| 32 MB | 215 | 1,004 | 153 | 201 |
+
+**Only two of the eight meet 30 ms.** A commit of 32 MB holds the one log for over 100 ms, so only a design that sends its values ahead of their place in the order could meet it. Beside 64 KiB the median is 14 to 18 ms, and the tail was not traced.
