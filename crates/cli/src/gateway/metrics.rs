@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/building/gateway.md` lists them.
+//! Prometheus metrics. `docs/reference/metrics.md` lists them.
 
 use std::time::Instant;
 

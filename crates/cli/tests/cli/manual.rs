@@ -8,7 +8,7 @@ use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
 use crate::support::program;
 
-fn in_repository(path: &str) -> PathBuf {
+pub fn in_repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path).canonicalize().unwrap()
 }
 
@@ -86,13 +86,15 @@ fn the_indexes_list_every_page_and_journal_entry() {
 
 #[test]
 fn the_readmes_example_and_an_import_run_as_they_are_written() {
-    let block = |page: &str, words: &str| {
-        let text = fs::read_to_string(in_repository(page)).unwrap();
+    let block = |page: PathBuf, words: &str| {
+        let text = fs::read_to_string(page).unwrap();
         let mut blocks = text.split("```").filter_map(|it| it.strip_prefix("sh\n"));
-        blocks.find(|it| it.contains(words)).unwrap().to_owned()
+        blocks.find(|it| it.contains(words)).map(str::to_owned)
     };
-    let example = block("README.md", "cargo install");
-    let import = block("docs/operating/guides.md", "shardroot load").replace("ANY", "$addr");
+    let example = block(in_repository("README.md"), "cargo install").unwrap();
+    let mut pages = in_repository("docs/operating").read_dir().unwrap();
+    let import = pages.find_map(|it| block(it.unwrap().path(), "load --addr ANY --group acme <<"));
+    let import = import.unwrap().replace("ANY", "$addr");
     let steps = example
         .split_once('\n')
         .unwrap()

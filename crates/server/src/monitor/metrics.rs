@@ -1,4 +1,4 @@
-//! Prometheus metrics. None has a label per shard. `docs/operating/monitoring.md` lists them.
+//! Prometheus metrics. None has a label per shard. `docs/reference/metrics.md` lists them.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -37,15 +37,20 @@ pub fn metrics_addr(rig: &Rig, machine: usize) -> String {
     rig.addr(machine + 8)
 }
 
+pub fn scrape(rig: &Rig, machine: usize) -> Option<String> {
+    let (mut socket, mut text) =
+        (TcpStream::connect(metrics_addr(rig, machine)).ok()?, String::new());
+    socket.write_all(b"GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n").ok()?;
+    socket.read_to_string(&mut text).ok()?;
+    Some(text)
+}
+
 pub fn metric(rig: &Rig, machine: usize, name: &str) -> Option<f64> {
     metric_of(rig, machine, &format!("backup_{name}"))
 }
 
 fn metric_of(rig: &Rig, machine: usize, name: &str) -> Option<f64> {
-    let (mut socket, mut text) =
-        (TcpStream::connect(metrics_addr(rig, machine)).ok()?, String::new());
-    socket.write_all(b"GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n").ok()?;
-    socket.read_to_string(&mut text).ok()?;
+    let text = scrape(rig, machine)?;
     let line = text.lines().find(|it| it.starts_with(&format!("shardroot_{name}{{")))?;
     line.rsplit(' ').next()?.parse().ok()
 }

@@ -8,6 +8,7 @@ mod damage;
 mod faults;
 mod grow;
 mod growth;
+mod manual;
 mod membership;
 mod recreation;
 mod regions;
