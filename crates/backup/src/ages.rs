@@ -17,9 +17,11 @@ use shardroot_store::catalog::Stopwatch;
 use shardroot_store::format::{seal, unseal};
 use shardroot_store::observer::Snapshot;
 
-use crate::lease::if_whole;
-use crate::line::{self, Owner};
-use crate::record::{self, Numbers, Record};
+use crate::encoding::{serialized, short_hash};
+use crate::error::if_whole;
+use crate::line;
+use crate::owner::Owner;
+use crate::record::{Numbers, Record};
 use crate::{Place, Result};
 
 const NOTE: &str = "leases/ages";
@@ -60,7 +62,7 @@ pub(crate) fn note(
     takes_over: bool,
 ) -> Result<()> {
     let Owner { directory, .. } = Owner::of(snapshot)?;
-    let copy = line::short_hash(&record::serialized(&(line::copy_of(snapshot), directory)));
+    let copy = short_hash(&serialized(&(line::copy_of(snapshot), directory)));
     let mut counts = read(place)?;
     // Only now, so that all which was read is from before.
     let now = snapshot.commit_ages().stopwatch();

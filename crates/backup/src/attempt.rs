@@ -7,19 +7,21 @@ use shardroot_store::image::{BlobKind, Image, Source};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{self as store, Seq};
 
-use crate::backup::{newest_readable, unless_damaged, unless_refused};
 use crate::copier::Copier;
+use crate::error::unless_damaged;
 use crate::fork::Dispute;
 use crate::hardware::Hardware;
 use crate::held::{Held, Unfinished};
 use crate::latest::Latest;
-use crate::line::{self, Owner};
-use crate::pack::{self, Needs, PackId, Packer, Stock};
-use crate::record::{self, Contents, History, Numbers, Record, Trailer};
+use crate::layout::LEASES;
+use crate::line;
+use crate::owner::Owner;
+use crate::pack::{self, Needs, PackId, Packer, Stock, unless_refused};
+use crate::record::{self, Contents, History, Numbers, Record, Trailer, newest_readable};
 use crate::work::Meter;
 use crate::{
     Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, ages, descent, history,
-    inherit, level4, made,
+    inherit, level4, newest,
 };
 
 /// One in so many backups uses no shared pack that has anything dead, so that deleted values go with
@@ -147,8 +149,8 @@ impl Attempt<'_> {
             // it made a later backup.
             if let Some(last) = &scene.last {
                 self.note_current(last, Covered::known_for(place, last)?);
-                if Covered::leased_after(place, &place.list(crate::lease::DIR)?, last)?.is_some() {
-                    made::note_missing(place, last.number + 1)?;
+                if Covered::leased_after(place, &place.list(LEASES)?, last)?.is_some() {
+                    newest::note_missing(place, last.number + 1)?;
                 }
             }
             Lease::cede(place, scene.owner, scene.snapshot.info().epoch)?;
@@ -246,13 +248,13 @@ impl Attempt<'_> {
             return Ok(None);
         }
         // A later record has gone missing, and only a new backup makes up for that.
-        let noted = made::newest(self.place)?;
+        let noted = newest::noted(self.place)?;
         if noted > same.number {
             return Ok(None);
         }
         self.place.sync_records()?;
         if noted < same.number {
-            made::note(self.place, same.number);
+            newest::note(self.place, same.number);
         }
         self.note_current(same, self.latest.current_at);
         self.note_ages(scene, same);
@@ -465,6 +467,13 @@ fn publish(place: &Place, record: &Record) -> Result<Option<u64>> {
     if !place.put_new(&record::name(record.number), bytes)? {
         return Ok(None);
     }
-    made::note(place, record.number);
+    newest::note(place, record.number);
     Ok(Some(len))
+}
+
+impl Made {
+    fn of(record: &Record, numbers: &Numbers, bytes_copied: u64) -> Self {
+        let from_seq = record.first_seq(&numbers.kept);
+        Self { number: record.number, head: record.head, bytes_copied, from_seq }
+    }
 }

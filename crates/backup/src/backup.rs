@@ -1,55 +1,22 @@
 //! Makes a backup, over as many pins as that takes.
 
 use shardroot_store::observer::{Observer, Snapshot};
-use shardroot_store::{self as store, Head};
+use shardroot_store::{self as store};
 
 use crate::attempt::{Attempt, Ended, Progress};
 use crate::check::damage_to_avoid;
 use crate::fork::{self, Dispute, Forks};
 use crate::latest::{Latest, Look};
-use crate::line::Owner;
-use crate::pack::{PackId, Stock};
-use crate::record::{Numbers, Record};
+use crate::owner::Owner;
+use crate::pack::Stock;
+use crate::record::{Numbers, newest_readable};
 use crate::{Damage, Error, Lease, Place, Restart, Result, Work};
+use crate::{Made, Scope};
 
 /// A backup gives up after this many pins in a row that left it no nearer its end.
 const PATIENCE: u32 = 3;
 /// A full backup gives up once others have finished first this many times.
 const OVERTAKINGS: u32 = 20;
-
-/// What a backup copies.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Scope {
-    /// Copies everything anew, and relies on no earlier backup.
-    // Gains a backup that shares no pack, and so no damage, with an earlier one. Off, because it
-    // copies the whole store: 1.9-2.1 s against 0.07-0.11 s after one put
-    // (journal/figures/figures-0.1.0.md). Turn it on when `check` has found damage:
-    // journal/backups/backups.md.
-    pub full: bool,
-    /// Leaves out the commits since the last backup, so only the backup's own root can be restored.
-    // A first backup took 1.9-2.1 s with it, and 5.6-5.8 s without
-    // (journal/figures/figures-0.1.0.md). Off, because no root between two backups can then be
-    // restored. Turn it on if the backups' own roots are enough: journal/backups/backups.md.
-    pub skip_history: bool,
-    /// Goes on though the place's backups are of another copy of the store, or of another history.
-    /// From then on a restore gives this one, and the other is refused.
-    // It gains no speed. Off, because a stray copy would displace the real store's backups. Turn it
-    // on once, after restoring or moving a lone store: journal/backups/backups.md.
-    pub take_over: bool,
-}
-
-/// A backup that is complete and durable.
-#[derive(Clone, Copy, Debug)]
-pub struct Made {
-    /// Its number in the place.
-    pub number: u64,
-    /// Its root.
-    pub head: Head,
-    /// Bytes written to the place. 0 if the newest backup was of this root already.
-    pub bytes_copied: u64,
-    /// Every root from here to `head` can be restored.
-    pub from_seq: u64,
-}
 
 /// Backs up the root of `snapshot`. If the node ends that pin first, it goes on with a later root.
 /// If it is interrupted, the next one reuses what it copied.
@@ -248,38 +215,6 @@ fn finished_first(place: &Place) -> Error {
     Error::Invalid(format!("another backup to {place} finished first: run this one again"))
 }
 
-impl Made {
-    pub(crate) fn of(record: &Record, numbers: &Numbers, bytes_copied: u64) -> Self {
-        let from_seq = record.first_seq(&numbers.kept);
-        Self { number: record.number, head: record.head, bytes_copied, from_seq }
-    }
-}
-
-pub(crate) fn newest_readable(place: &Place, numbers: &Numbers) -> Result<Option<Record>> {
-    let mut records = numbers.kept.iter().rev().map(|&number| Record::read(place, number));
-    records.find_map(|record| unless_damaged(record).transpose()).transpose()
-}
-
-/// Damage in the place only means that less can be reused.
-pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
-    if let Err(Error::Damaged { object, detail }) = &result {
-        tracing::warn!("{object} is damaged ({detail}), so this backup does not rely on it");
-        return Ok(None);
-    }
-    result.map(Some)
-}
-
-/// So does a pack that is refused. To wait for it would leave new commits in no backup at all.
-pub(crate) fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(Error::Refused { object, detail }) if PackId::parse(&object).is_some() => {
-            tracing::warn!("{object} is refused ({detail}), so this backup copies its data again");
-            Ok(None)
-        }
-        result => result.map(Some),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs::File;
@@ -288,7 +223,8 @@ mod tests {
     use shardroot_store::{Commit, Options, Store};
 
     use super::*;
-    use crate::{pack, record};
+    use crate::pack::{self, PackId};
+    use crate::record::{self, Record};
 
     fn back_up_in_full(folder: &str, work: &Work) {
         let dir = tempfile::tempdir().unwrap();

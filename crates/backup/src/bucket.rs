@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
 use crate::answers::Connector;
-use crate::{fault, record, settings};
+use crate::layout::RECORDS;
+use crate::{fault, settings};
 
 /// The object that is written twice, to see the second write refused.
 const PROBE: &str = "probe";
@@ -110,7 +111,7 @@ impl Bucket {
 
     /// Fails in seconds for a wrong endpoint. One that has answered is worth waiting for.
     pub async fn greet(&self) -> Result<()> {
-        let mut records = self.objects.list(Some(&record::DIR.into()));
+        let mut records = self.objects.list(Some(&RECORDS.into()));
         within(FIRST_ANSWER, records.try_next()).await.map(drop)
     }
 

@@ -9,11 +9,12 @@ use rayon::prelude::*;
 use shardroot_store::format::Label;
 use shardroot_store::{Head, Seq};
 
-use crate::backup::newest_readable;
+use crate::encoding::micros;
+use crate::layout::LEASES;
 use crate::pack::{Chunk, PackId, Stock};
-use crate::record::{self, History, Numbers, Record, between_prunes};
+use crate::record::{History, Numbers, Record, between_prunes, newest_readable};
 use crate::work::Meter;
-use crate::{Covered, Error, Place, Result, Work, lease};
+use crate::{Covered, Error, Place, Result, Work};
 
 /// A check gives up once prunes have this often removed every backup that it set out to read.
 const STARTS: u32 = 2;
@@ -163,7 +164,7 @@ pub fn read_back(
     let Some(newest) = newest_readable(place, &Numbers::list(place)?)? else {
         return Ok(Vec::new());
     };
-    let (from, to) = (record::micros(during.start), record::micros(during.end));
+    let (from, to) = (micros(during.start), micros(during.end));
     let cycle = u64::try_from(cycle.as_micros()).unwrap_or(u64::MAX).max(1);
     let has_turn = |pack: &&PackId| {
         let (turn, start) = (pack.random % cycle, from % cycle);
@@ -213,7 +214,7 @@ fn check_once(
         }
     }
     if let Some(newest) = newest_readable(place, numbers)?
-        && let Err(error) = Covered::expect_none_after(place, &place.list(lease::DIR)?, &newest)
+        && let Err(error) = Covered::expect_none_after(place, &place.list(LEASES)?, &newest)
     {
         found.push(Damage::of(error, [newest.number + 1])?);
     }

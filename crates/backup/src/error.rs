@@ -1,5 +1,7 @@
 //! Errors, sorted by what the operator should do next.
 
+use std::path::Path;
+
 /// The result of anything done with backups.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -55,4 +57,25 @@ impl Error {
     pub(crate) fn damaged(object: impl ToString, detail: impl ToString) -> Self {
         Error::Damaged { object: object.to_string(), detail: detail.to_string() }
     }
+}
+
+/// `None` for an object that is missing or wrong.
+pub(crate) fn if_whole<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged { .. }) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+/// Damage in the place only means that less can be reused.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    if let Err(Error::Damaged { object, detail }) = &result {
+        tracing::warn!("{object} is damaged ({detail}), so this backup does not rely on it");
+        return Ok(None);
+    }
+    result.map(Some)
+}
+
+pub(crate) fn failed(dir: &Path) -> impl FnOnce(std::io::Error) -> shardroot_store::Error {
+    |source| shardroot_store::Error::Io { file: dir.into(), source: source.into() }
 }

@@ -20,8 +20,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::error::if_whole;
+use crate::layout::{KEYS, LEASES, PACKS, RECORDS};
 use crate::record::{Numbers, Record};
-use crate::{Error, Place, Result, lease, pack, record};
+use crate::{Error, Place, Result};
 
 const CLAIMED: &str = "claimed";
 
@@ -72,14 +74,14 @@ pub fn note(place: &Place, is_proven: bool) -> Result<u64> {
     let fork = forks.open().unwrap_or(forks.0.keys().last().map_or(1, |last| last + 1));
     if forks.0.get(&fork).is_none_or(|noted| is_proven && !noted.is_proven) {
         let kind = if is_proven { "fork" } else { "doubt" };
-        place.put(&format!("{}/{kind}-{fork}", lease::DIR), Bytes::new())?;
+        place.put(&format!("{}/{kind}-{fork}", LEASES), Bytes::new())?;
     }
     Ok(fork)
 }
 
 /// Notes that `backup` has taken the place over.
 pub fn settle(place: &Place, fork: u64, backup: u64) -> Result<()> {
-    place.put(&format!("{}/settled-{fork}-{backup}", lease::DIR), Bytes::new())
+    place.put(&format!("{}/settled-{fork}-{backup}", LEASES), Bytes::new())
 }
 
 /// The branch's name in the place.
@@ -103,12 +105,12 @@ pub fn prune(place: &Place, oldest: u64) -> Result<()> {
 pub fn claim(place: &Place) -> Result<()> {
     match is_claimed(place, "")? {
         true => Ok(()),
-        false => place.put(&format!("{}/{CLAIMED}", lease::DIR), Bytes::new()),
+        false => place.put(&format!("{}/{CLAIMED}", LEASES), Bytes::new()),
     }
 }
 
 fn is_claimed(place: &Place, prefix: &str) -> Result<bool> {
-    Ok(place.list(&format!("{prefix}{}", lease::DIR))?.iter().any(|it| it.0.ends_with(CLAIMED)))
+    Ok(place.list(&format!("{prefix}{}", LEASES))?.iter().any(|it| it.0.ends_with(CLAIMED)))
 }
 
 fn remove(place: &Place, prefix: &str) -> Result<()> {
@@ -119,7 +121,7 @@ fn remove(place: &Place, prefix: &str) -> Result<()> {
     for inner in Forks::list_under(place, prefix)?.0.into_keys() {
         remove(place, &format!("{prefix}{}/", branch(inner)))?;
     }
-    [record::DIR, pack::DIR, crate::key::DIR].into_iter().try_for_each(|dir| {
+    [RECORDS, PACKS, KEYS].into_iter().try_for_each(|dir| {
         let objects = place.list(&format!("{prefix}{dir}"))?;
         place.remove(objects.into_iter().map(|(name, _)| name).collect())
     })
@@ -131,10 +133,10 @@ impl Forks {
     }
 
     fn list_under(place: &Place, prefix: &str) -> Result<Self> {
-        Ok(Self::of(&place.list(&format!("{prefix}{}", lease::DIR))?))
+        Ok(Self::of(&place.list(&format!("{prefix}{}", LEASES))?))
     }
 
-    /// `listed` is what [`lease::DIR`] holds.
+    /// `listed` is what [`LEASES`] holds.
     pub fn of(listed: &[(String, u64)]) -> Self {
         let parse =
             |(object, _): &(String, u64)| match object.rsplit_once('/')?.1.split_once('-')? {
@@ -174,16 +176,12 @@ impl Forks {
     pub fn may_have_displaced(&self, place: &Place, found: &Record, first: u64) -> Result<bool> {
         for (&fork, it) in self.0.iter().filter(|(_, it)| it.settled >= Some(first)) {
             let name = branch(fork);
-            if it.settled == Some(first)
-                || place.list(&format!("{name}/{}", record::DIR))?.is_empty()
-            {
+            if it.settled == Some(first) || place.list(&format!("{name}/{}", RECORDS))?.is_empty() {
                 return Ok(true);
             }
             let branch = place.inside(&name)?;
             let Some(&oldest) = Numbers::list(&branch)?.kept.first() else { return Ok(true) };
-            if lease::if_whole(Record::read(&branch, oldest))?
-                .is_none_or(|it| it.info == found.info)
-            {
+            if if_whole(Record::read(&branch, oldest))?.is_none_or(|it| it.info == found.info) {
                 return Ok(true);
             }
         }

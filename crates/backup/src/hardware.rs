@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::line::{failed, short_hash};
-use crate::{mounts, record};
+use crate::encoding::{serialized, short_hash};
+use crate::error::failed;
+use crate::mounts;
 
 /// What a directory lies on. Each field is a hash.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,9 +38,9 @@ impl Hardware {
         let boot = name_in("/proc/sys/kernel/random/boot_id".as_ref());
         let attachment = (boot, number, BTreeSet::from_iter(turns));
         Ok(Self {
-            attachment: short_hash(&record::serialized(&attachment)),
+            attachment: short_hash(&serialized(&attachment)),
             machine: name_in("/sys/class/dmi/id/product_uuid".as_ref()),
-            disks: (!disks.is_empty()).then(|| short_hash(&record::serialized(&disks))),
+            disks: (!disks.is_empty()).then(|| short_hash(&serialized(&disks))),
         })
     }
 

@@ -6,8 +6,8 @@ use rayon::prelude::*;
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Root, ShardId};
 
-use crate::backup::{unless_damaged, unless_refused};
-use crate::pack::{self, Chunk, List, PackId, Stock};
+use crate::error::unless_damaged;
+use crate::pack::{self, Chunk, List, PackId, Stock, unless_refused};
 use crate::record::{Contents, Record, Stored};
 use crate::{Place, Result};
 

@@ -8,7 +8,7 @@ use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Bytes, Seq};
 
-use crate::backup::unless_damaged;
+use crate::error::unless_damaged;
 use crate::history::{self, read_run};
 use crate::pack::{Class, Packer, Stock};
 use crate::record::{History, Numbers, Record};

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant, SystemTime};
 use shardroot_store::Seq;
 use shardroot_store::observer::{Observer, Snapshot};
 
-use crate::{Result, record};
+use crate::Result;
+use crate::encoding::micros;
 
 /// How long a backup that has lost its pin waits for a node that is restarting or cut off.
 const STALE_WAIT: Duration = Duration::from_secs(60);
@@ -29,7 +30,7 @@ pub type Look<'a> = &'a dyn Fn() -> Result<Option<Latest>>;
 impl Latest {
     /// `snapshot` has every commit that was saved before `time`, as after a read barrier.
     pub fn saved_by(snapshot: Snapshot, time: SystemTime) -> Self {
-        Self { snapshot, current_at: record::micros(time), votes_alone: false }
+        Self { snapshot, current_at: micros(time), votes_alone: false }
     }
 
     /// Says whether its node is its partition's only voter.

@@ -17,13 +17,15 @@ use shardroot_store::format::{Versioned, is_readable, seal, unseal};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info};
 
-use crate::backup::newest_readable;
+use crate::encoding::{micros, serialized};
+use crate::error::if_whole;
 use crate::latest::OBSERVER_LAG;
-use crate::line::{self, Owner};
-use crate::record::{self, Numbers, Record};
-use crate::{Error, Place, Result, history, made};
+use crate::layout::LEASES;
+use crate::line;
+use crate::owner::Owner;
+use crate::record::{self, Numbers, Record, newest_readable};
+use crate::{Error, Place, Result, history, newest};
 
-pub(crate) const DIR: &str = "leases";
 /// Where a backup that found the store unchanged says so.
 const CURRENT: &str = "leases/current";
 const MAGIC: &str = "shardroot lease";
@@ -96,7 +98,7 @@ impl Holder {
 impl Covered {
     /// The backup of `head` has all that the store of `info` had saved by `until`.
     pub fn new(info: Info, head: Head, until: SystemTime) -> Self {
-        Self { info, head, until: record::micros(until) }
+        Self { info, head, until: micros(until) }
     }
 
     /// That time, if this speaks of the store and epoch of `info`.
@@ -134,20 +136,20 @@ impl Covered {
         let leased = (Lease::newest_whole(place)?.and_then(|lease| lease.covered))
             .map(|it| Self { until: it.until.saturating_sub(OBSERVER_LAG), ..it });
         // A time that has not come is from a clock that was ahead.
-        let now = record::micros(SystemTime::now());
+        let now = micros(SystemTime::now());
         let fits = |it: &Self| (it.info, it.head) == (record.info, record.head) && it.until <= now;
         Ok(noted.into_iter().chain(leased).filter(fits).map(|it| it.until).max().unwrap_or(0))
     }
 
     /// Fails if a note or the lease knows of a later backup than `newest`, the last that `place` has.
-    /// `listed` is what [`DIR`] holds.
+    /// `listed` is what [`LEASES`] holds.
     pub(crate) fn expect_none_after(
         place: &Place,
         listed: &[(String, u64)],
         newest: &Record,
     ) -> Result<()> {
-        let has_note = listed.iter().any(|(name, _)| name == made::NOTE);
-        let noted = if has_note { made::newest(place)? } else { 0 };
+        let has_note = listed.iter().any(|(name, _)| name == newest::NOTE);
+        let noted = if has_note { newest::noted(place)? } else { 0 };
         let later = match Self::leased_after(place, listed, newest)? {
             Some(later) => format!("a backup of seq {}", later.head.seq),
             None if noted > newest.number => format!("backup {noted}"),
@@ -189,7 +191,7 @@ impl Covered {
 impl Lease {
     /// The number that counts, or 0 if there is none, and its lease if that can be read.
     pub fn read(place: &Place) -> Result<(u64, Option<Self>)> {
-        let Some(number) = numbers(&place.list(DIR)?).into_iter().max() else {
+        let Some(number) = numbers(&place.list(LEASES)?).into_iter().max() else {
             return Ok((0, None));
         };
         Ok((number, Self::numbered(place, number)?))
@@ -197,7 +199,7 @@ impl Lease {
 
     /// The latest lease that can be read. Each says much the same as the one before it.
     pub fn newest_whole(place: &Place) -> Result<Option<Self>> {
-        Self::newest_whole_of(place, &place.list(DIR)?)
+        Self::newest_whole_of(place, &place.list(LEASES)?)
     }
 
     fn newest_whole_of(place: &Place, listed: &[(String, u64)]) -> Result<Option<Self>> {
@@ -233,12 +235,12 @@ impl Lease {
 
     /// Makes this the lease that follows number `last`. False if another came first.
     pub fn succeed(&self, place: &Place, last: u64) -> Result<bool> {
-        let sealed = seal(&(MAGIC, VERSION, record::serialized(self)));
+        let sealed = seal(&(MAGIC, VERSION, serialized(self)));
         if !place.put_new(&name(last + 1), sealed.into())? {
             return Ok(false);
         }
         // A number is free again once it is removed, so to have written it is not enough.
-        let numbers = numbers(&place.list(DIR)?);
+        let numbers = numbers(&place.list(LEASES)?);
         // The last one stays for a reader that has just listed it.
         let old = numbers.iter().copied().filter(|&it| it < last).map(name);
         if let Err(error) = place.remove(old.collect()) {
@@ -248,20 +250,13 @@ impl Lease {
     }
 }
 
-pub(crate) fn if_whole<T>(read: Result<T>) -> Result<Option<T>> {
-    match read {
-        Err(Error::Damaged { .. }) => Ok(None),
-        read => read.map(Some),
-    }
-}
-
 fn name(number: u64) -> String {
-    format!("{DIR}/{number:010}.lease")
+    format!("{LEASES}/{number:010}.lease")
 }
 
 fn numbers(listed: &[(String, u64)]) -> Vec<u64> {
     let number = |(object, _): &(String, u64)| {
-        object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".lease")?.parse().ok()
+        object.strip_prefix(LEASES)?.strip_prefix('/')?.strip_suffix(".lease")?.parse().ok()
     };
     // The next one must have a number too.
     listed.iter().filter_map(number).filter(|&it: &u64| it < u64::MAX).collect()

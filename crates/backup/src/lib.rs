@@ -26,59 +26,93 @@
 //! does not free a number while a backup could still be trying for it. A full backup, which may take
 //! many tries, names its packs for a number far ahead. Those are kept until a full one is complete.
 
-mod ages;
-mod answers;
-mod attempt;
-mod backup;
-mod bucket;
-mod check;
-mod copier;
-mod descent;
-mod destination;
-mod error;
-mod extract;
-mod fault;
-mod folder;
-mod fork;
-mod hardware;
-mod held;
-mod history;
-mod inherit;
-mod key;
-mod latest;
-mod lease;
-mod legacy;
-mod level4;
-mod line;
+// The modules, from the bottom layer up. Each uses only those in the paragraphs before its own, and
+// `testing/layers` holds them to that.
+
+// 1. Plain values, and what the machine says of itself.
+mod encoding;
+mod layout;
 mod made;
-mod moment;
 mod mounts;
-mod pack;
-mod place;
-mod prune;
-mod record;
-mod restart;
-mod restore;
-mod settings;
+
+mod error;
+
+mod hardware;
+mod latest;
+mod ring;
 mod site;
-mod stamps;
 mod work;
 
+mod owner;
+
+// 2. Objects: a folder or a bucket of named bytes, which may be encrypted.
+mod answers;
+mod folder;
+mod settings;
+
+mod fault;
+
+mod bucket;
+
+mod place;
+
+mod key;
+
+// 3. Records: what a backup consists of.
+mod newest;
+mod pack;
+
+mod record;
+
+mod held;
+mod history;
+
+// 4. Ownership: who may add a backup, and which backups a restore may believe.
+mod descent;
+mod destination;
+mod fork;
+
+mod line;
+mod rekey;
+
+mod ages;
+mod lease;
+
+mod legacy;
+mod level4;
+
+// 5. Operations: reading and pruning backups, and then making one.
+mod check;
+mod copier;
+mod inherit;
+mod prune;
+mod restore;
+mod stamps;
+
+mod attempt;
+mod extract;
+mod moment;
+mod restart;
+
+mod backup;
+
 pub use ages::age_backups;
-pub use backup::{Made, Scope, backup, backup_checked, backup_latest, backup_rival};
+pub use backup::{backup, backup_checked, backup_latest, backup_rival};
 pub use check::{Checked, Damage, Listed, State, check, label, list, read_back};
 pub use error::{Error, Result};
 pub use extract::{Extracted, extract};
 pub use fork::expect_no_fork;
-pub use key::{Keys, rekey};
 pub use latest::{Latest, Look};
 pub use lease::{Covered, Holder, Lease};
 pub use level4::expect_readable_by_peers;
-pub use line::{is_origin, origin_of};
+pub use made::{Made, Scope};
 pub use moment::{InFlight, Moment};
+pub use owner::{is_origin, origin_of};
 pub use place::{Place, is_url};
 pub use prune::{Keep, Pruned, prune};
+pub use rekey::rekey;
 pub use restart::Restart;
 pub use restore::{Found, Restored, Target, restore};
+pub use ring::Keys;
 pub use site::CHOSEN;
 pub use work::Work;

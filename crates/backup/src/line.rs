@@ -6,26 +6,23 @@
 //! and only one that continues the last, unless the operator has another take the place over. An
 //! owner that does not continue it shows a [fork](crate::fork).
 //!
-//! A partition inherits the place of the directory that it was founded on: see [`origin_of`].
+//! A partition inherits the place of the directory that it was founded on: see [`origin_of`](crate::origin_of).
 
 use std::cmp::Ordering;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::time::SystemTime;
 
-use serde::{Deserialize, Serialize};
 use shardroot_store::Info;
 use shardroot_store::catalog::Lineage;
 use shardroot_store::disk::Files;
-use shardroot_store::format::{Founder, Label, purge_mark};
+use shardroot_store::format::{Label, purge_mark};
 use shardroot_store::image::Image;
 use shardroot_store::observer::Snapshot;
 
+use crate::encoding::short_hash;
 use crate::fork::Dispute;
-use crate::hardware::{Hardware, device_folder, disk_name};
-use crate::record::{self, Record, Start};
-use crate::{Error, Place, Result, descent, history, mounts};
+use crate::hardware::Hardware;
+use crate::owner::{Owner, Volume};
+use crate::record::{Record, Start};
+use crate::{Error, Place, Result, descent, history};
 
 const ANOTHER_COPY: &str = "holds the backups of another copy of this store";
 const UNKNOWN_FOUNDER: &str = "holds the backups of another copy of this store, which may be the one \
@@ -33,147 +30,7 @@ const UNKNOWN_FOUNDER: &str = "holds the backups of another copy of this store, 
 /// The epoch of a store that was never restored or recovered.
 const FIRST_EPOCH: u64 = 1;
 
-/// Where a backup was taken.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Owner {
-    pub label: Option<Label>,
-    /// The directory is a node's of that partition, and not a copy or a restore of one.
-    pub seated: bool,
-    pub replicated: bool,
-    pub directory: Directory,
-    /// It changes while the owner stays the same.
-    pub volume: Option<Volume>,
-}
-
-/// Where a directory is mounted. A reboot may change its device, and a rename its path. A block-level
-/// copy keeps the inode and the time of birth, but it is on another disk, and beside its original it
-/// has both another device and another path.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Volume {
-    pub device: u64,
-    /// A hash.
-    pub path: u64,
-    /// A hash of the disk's own name, if it has one.
-    pub disk: Option<u64>,
-}
-
-/// A directory's inode and time of birth. A rename keeps them, and a copy does not.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Directory(pub u64, pub Option<SystemTime>);
-
-/// The [`Label::origin`] of a partition that is founded on the store in `dir`, which is in `epoch`.
-///
-/// All the partition's nodes carry it, so they can go on with that directory's backups even once it
-/// is lost. A partition that is founded on a copy of the directory has another origin.
-pub fn origin_of(dir: &Path, epoch: u64) -> shardroot_store::Result<Founder> {
-    Ok(Directory::of(dir)?.origin_on(Volume::of(dir)?, epoch))
-}
-
-/// Whether [`origin_of`] gave `origin` for this very directory, which may have been renamed since.
-pub fn is_origin(origin: Founder, dir: &Path, epoch: u64) -> shardroot_store::Result<bool> {
-    Ok(Directory::of(dir)?.is_origin(origin, epoch, Some(Volume::of(dir)?)))
-}
-
-impl Directory {
-    fn of(dir: &Path) -> shardroot_store::Result<Self> {
-        let metadata = dir.metadata().map_err(failed(dir))?;
-        Ok(Self(metadata.ino(), metadata.created().ok()))
-    }
-
-    /// The epoch tells the founder's store from one that is restored into its directory later.
-    fn hash(self, epoch: u64) -> u64 {
-        short_hash(&record::serialized(&(self, epoch)))
-    }
-
-    fn origin_on(self, Volume { device, path, disk }: Volume, epoch: u64) -> Founder {
-        Founder { directory: self.hash(epoch), device, path, disk }
-    }
-
-    fn is_origin(self, origin: Founder, epoch: u64, volume: Option<Volume>) -> bool {
-        origin.directory == self.hash(epoch)
-            && !volume.is_some_and(|it| it.is_other_than(origin.into()))
-    }
-}
-
-impl From<Founder> for Volume {
-    fn from(Founder { device, path, disk, .. }: Founder) -> Self {
-        Self { device, path, disk }
-    }
-}
-
-impl Volume {
-    fn of(dir: &Path) -> shardroot_store::Result<Self> {
-        let device = dir.metadata().map_err(failed(dir))?.dev();
-        let path = dir.canonicalize().map_err(failed(dir))?;
-        // The disks of a btrfs of several change while it stays the same.
-        let disk = match mounts::btrfs_devices(&path).as_deref() {
-            Some([only]) => disk_name(only),
-            _ => disk_name(&device_folder(device)),
-        };
-        Ok(Self { device, path: short_hash(path.as_os_str().as_bytes()), disk })
-    }
-
-    fn is_other_than(self, other: Self) -> bool {
-        self.disk.zip(other.disk).is_some_and(|(ours, theirs)| ours != theirs)
-            || (self.device != other.device && self.path != other.path)
-    }
-}
-
-pub fn short_hash(bytes: &[u8]) -> u64 {
-    u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
-}
-
-pub fn failed(dir: &Path) -> impl FnOnce(std::io::Error) -> shardroot_store::Error {
-    |source| shardroot_store::Error::Io { file: dir.into(), source: source.into() }
-}
-
 impl Owner {
-    pub fn of(snapshot: &Snapshot) -> Result<Self> {
-        let disk = &snapshot.env().disk;
-        let dir = disk.location();
-        let replicated = snapshot.catalog().overview.replicated;
-        let label = match Label::read(&Files::new(disk.clone(), 0)) {
-            // Nothing mends a lone store's, and its data needs a backup all the more.
-            Err(error @ shardroot_store::Error::Damaged { .. }) if !replicated => {
-                tracing::warn!(%error, "the backup will name no partition");
-                None
-            }
-            label => label?,
-        };
-        Ok(Self {
-            label,
-            seated: dir.join("member").try_exists().map_err(failed(dir))?,
-            replicated,
-            directory: Directory::of(dir)?,
-            volume: Some(Volume::of(dir)?),
-        })
-    }
-
-    pub fn on(self, volume: Option<Volume>) -> Self {
-        Self { volume, ..self }
-    }
-
-    /// How its generation stands to that of `other`, if both are nodes of one partition.
-    pub fn generation_against(&self, other: &Owner) -> Option<Ordering> {
-        let (ours, theirs) = self.seat().zip(other.seat())?;
-        let is_same = (ours.cluster, ours.partition) == (theirs.cluster, theirs.partition);
-        is_same.then(|| ours.generation.cmp(&theirs.generation))
-    }
-
-    fn has_directory_of(&self, other: &Owner) -> bool {
-        let is_elsewhere =
-            self.volume.zip(other.volume).is_some_and(|(ours, theirs)| ours.is_other_than(theirs));
-        self.directory == other.directory && !is_elsewhere
-    }
-
-    fn is_origin(&self, origin: Option<Founder>, epoch: u64) -> bool {
-        origin.is_some_and(|origin| self.directory.is_origin(origin, epoch, self.volume))
-    }
-
-    fn seat(&self) -> Option<Label> {
-        self.label.filter(|_| self.seated)
-    }
-
     /// Whether the partition that made `last` was founded on what seems to be this directory, or on
     /// what this one's own partition was. One of the two founders is then a clone of the other.
     fn is_founder_s_twin(&self, epoch: u64, last: &Record) -> bool {
@@ -339,20 +196,4 @@ fn refusal(place: &Place, why: &str) -> Error {
          this directory is the one that restores should give from now on, run `backup` with \
          --take-over once"
     ))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_clone_on_another_disk_founds_a_partition_that_inherits_the_place() {
-        let (directory, original) =
-            (Directory(2, None), Volume { device: 1, path: 1, disk: Some(0) });
-        for disk in 1..100_000 {
-            let origin = directory.origin_on(Volume { disk: Some(disk), ..original }, FIRST_EPOCH);
-            let inherits = directory.is_origin(origin, FIRST_EPOCH, Some(original));
-            assert!(!inherits, "disk {disk} passes for the original");
-        }
-    }
 }

@@ -5,9 +5,10 @@ use std::time::SystemTime;
 
 use shardroot_store::Seq;
 
+use crate::encoding::micros;
 use crate::fork::Forks;
 use crate::pack::{Needs, Stock};
-use crate::record::{self, Numbers, Record};
+use crate::record::{Numbers, Record};
 use crate::stamps::{Saved, Stamps};
 use crate::{Covered, Error, Place, Result, Target, descent};
 
@@ -48,7 +49,7 @@ impl Target {
     /// As [`at`](Self::at), but `None` if that is before the store's first commit and backup.
     pub fn at_if_begun(place: &Place, moment: impl Into<Moment>) -> Result<Option<Self>> {
         let Moment { time, in_flight } = moment.into();
-        let (numbers, time) = (Numbers::list(place)?, record::micros(time));
+        let (numbers, time) = (Numbers::list(place)?, micros(time));
         numbers.expect_some(place)?;
         let forks = Forks::list(place)?;
         forks.expect_settled(place)?;
@@ -82,7 +83,7 @@ impl Target {
 
     /// The last backup of a line, if `time` is between that and the start of the next line.
     pub fn last_of_ended_line(place: &Place, time: SystemTime) -> Result<Option<Self>> {
-        let (forks, time) = (Forks::list(place)?, record::micros(time));
+        let (forks, time) = (Forks::list(place)?, micros(time));
         forks.expect_settled(place)?;
         let records = from_before(place, &Numbers::list(place)?, time)?;
         let [.., next, last] = &records[..] else { return Ok(None) };
@@ -188,7 +189,7 @@ impl Search<'_> {
         in_flight: InFlight,
     ) -> Result<Option<Target>> {
         let Self { place, time, .. } = *self;
-        let (newest, now) = (records[0].info, record::micros(SystemTime::now()));
+        let (newest, now) = (records[0].info, micros(SystemTime::now()));
         // A backup's root may be hours older than its record, so its image decides.
         let (mut before, mut after) = (None::<Record>, None);
         while let Some(record) = records.pop() {

@@ -20,9 +20,9 @@ use shardroot_store::Root;
 use shardroot_store::format::{seal, unseal};
 use shardroot_store::observer::Snapshot;
 
+use crate::layout::PACKS;
 use crate::{Error, Place, Result};
 
-pub const DIR: &str = "packs";
 /// A shared pack is closed at this size.
 const SHARED_BYTES: usize = 8 << 20;
 /// A chunk of this size gets its own pack.
@@ -99,7 +99,7 @@ pub fn hash(bytes: &[u8]) -> Root {
 
 impl PackId {
     pub fn parse(object: &str) -> Option<Self> {
-        let name = object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".pack")?;
+        let name = object.strip_prefix(PACKS)?.strip_prefix('/')?.strip_suffix(".pack")?;
         let (backup, random) = name.split_once('-')?;
         let id =
             Self { backup: backup.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? };
@@ -144,7 +144,7 @@ impl PackId {
 
 impl fmt::Display for PackId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{DIR}/{:010}-{:016x}.pack", self.backup, self.random)
+        write!(formatter, "{PACKS}/{:010}-{:016x}.pack", self.backup, self.random)
     }
 }
 
@@ -209,7 +209,7 @@ impl Stock {
 
     /// Only the packs that are `wanted`. Most of a place's serve only its earlier backups.
     pub fn list_some(place: &Place, wanted: impl Fn(PackId) -> bool) -> Result<Self> {
-        let objects = place.list_some(DIR, |name| PackId::parse(name).is_some_and(&wanted))?;
+        let objects = place.list_some(PACKS, |name| PackId::parse(name).is_some_and(&wanted))?;
         let objects = objects.into_iter();
         Ok(Self(objects.filter_map(|(name, len)| Some((PackId::parse(&name)?, len))).collect()))
     }
@@ -334,5 +334,17 @@ impl Draft {
         let chunk = Chunk { hash, len, pack: self.id, offset, stored };
         self.list.chunks.push(chunk);
         Ok(chunk)
+    }
+}
+
+/// A pack that is refused only means that less can be reused. To wait for it would leave new commits
+/// in no backup at all.
+pub fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Refused { object, detail }) if PackId::parse(&object).is_some() => {
+            tracing::warn!("{object} is refused ({detail}), so this backup copies its data again");
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }

@@ -21,8 +21,9 @@ use tokio::runtime::Runtime;
 use crate::bucket::Bucket;
 use crate::fault::{self, Fault};
 use crate::folder::{Folder, is_full};
-use crate::key::Ring;
-use crate::{Error, Result, lease, mounts, pack, record};
+use crate::layout::{LEASES, PACKS, RECORDS};
+use crate::ring::Ring;
+use crate::{Error, Result, mounts};
 
 /// What the name of a partition's place begins with.
 const PARTITION: &str = "partition-";
@@ -84,9 +85,8 @@ impl Place {
     /// Why the backups of the store in `dir` may not be meant to go to `text`, as when its volume is
     /// not mounted. `None` for a bucket, and for a place or a destination that is in use.
     pub fn doubt(text: &str, dir: &Path) -> Option<String> {
-        let is_ours = |it: &str| {
-            [record::DIR, pack::DIR, lease::DIR].contains(&it) || it.starts_with(PARTITION)
-        };
+        let is_ours =
+            |it: &str| [RECORDS, PACKS, LEASES].contains(&it) || it.starts_with(PARTITION);
         let mut entries = fs::read_dir(text).into_iter().flatten().flatten();
         let is_in_use = entries.any(|it| it.file_name().to_str().is_some_and(is_ours));
         (!is_url(text) && !is_in_use).then(|| mounts::doubt(text.as_ref(), dir)).flatten()
@@ -224,7 +224,7 @@ impl Place {
     fn probe_partitions(&self) -> Result<Vec<u32>> {
         let (mut found, mut number) = (Vec::new(), 0);
         while number < found.last().unwrap_or(&0) + PROBED_GAP {
-            if !self.list(&format!("{PARTITION}{number}/{}", lease::DIR))?.is_empty() {
+            if !self.list(&format!("{PARTITION}{number}/{}", LEASES))?.is_empty() {
                 found.push(number);
             }
             number += 1;
@@ -367,13 +367,13 @@ impl Place {
 
     /// Makes every pack durable, also those of a backup that was killed.
     pub(crate) fn sync_packs(&self) -> Result<()> {
-        self.folder.iter().try_for_each(|it| it.sync(pack::DIR)).map_err(failure(&self.name))
+        self.folder.iter().try_for_each(|it| it.sync(PACKS)).map_err(failure(&self.name))
     }
 
     /// Makes every record durable. One that is listed may be only in the cache, if the command that
     /// wrote it was killed before its sync.
     pub(crate) fn sync_records(&self) -> Result<()> {
-        self.folder.iter().try_for_each(|it| it.sync(record::DIR)).map_err(failure(&self.name))
+        self.folder.iter().try_for_each(|it| it.sync(RECORDS)).map_err(failure(&self.name))
     }
 
     /// As [`put`](Self::put), but false if the name holds other bytes already.

@@ -5,7 +5,8 @@ use std::num::NonZeroU64;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::ages::Ages;
-use crate::pack::{self, PackId, Stock};
+use crate::layout::{PACKS, RECORDS};
+use crate::pack::{PackId, Stock};
 use crate::record::{self, Numbers, PRUNED, Record, between_prunes};
 use crate::{Error, Place, Result, fork};
 
@@ -80,11 +81,8 @@ fn prune_once(place: &Place, numbers: &Numbers, keep: Keep, dry_run: bool) -> Re
         fork::prune(place, *kept.first().expect("the newest is kept"))?;
         let long_gone = numbers.pruned.range(..newest.saturating_sub(NUMBERS_HELD));
         place.remove(long_gone.copied().map(record::name).collect())?;
-        place
-            .remove_drafts(pack::DIR, |name| PackId::parse(name).is_some_and(|id| unneeded(&id)))?;
-        place.remove_drafts(record::DIR, |name| {
-            record::number_of(name).is_some_and(|n| n < newest)
-        })?;
+        place.remove_drafts(PACKS, |name| PackId::parse(name).is_some_and(|id| unneeded(&id)))?;
+        place.remove_drafts(RECORDS, |name| record::number_of(name).is_some_and(|n| n < newest))?;
     }
     Ok(Pruned { removed, kept: kept.into_iter().collect(), bytes_freed: sizes.iter().sum() })
 }

@@ -7,7 +7,6 @@
 //! In an [encrypted](crate::key) place, the last field is a zero byte and then the same, encrypted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,12 +15,14 @@ use shardroot_store::format::{Label, Versioned, is_readable, seal, unseal};
 use shardroot_store::image::{Blob, BlobKind, Image};
 use shardroot_store::{Head, Info, Root, Seq, ShardId};
 
+use crate::encoding::serialized;
+use crate::error::unless_damaged;
 use crate::hardware::Hardware;
-use crate::line::Owner;
+use crate::layout::RECORDS;
+use crate::owner::Owner;
 use crate::pack::{self, Chunk, Class, Needs, Packer, Stock};
 use crate::{Error, Place, Result};
 
-pub const DIR: &str = "backups";
 const MAGIC: &str = "shardroot backup";
 /// No plain record begins with this, since none has the number 0.
 const ENCRYPTED: &[u8] = &[0];
@@ -125,25 +126,21 @@ pub struct Numbers {
 }
 
 pub fn name(number: u64) -> String {
-    format!("{DIR}/{number:010}.backup")
+    format!("{RECORDS}/{number:010}.backup")
 }
 
 fn site(number: u64, version: u32) -> String {
     format!("{}@{version}", name(number))
 }
 
-pub fn micros(time: SystemTime) -> u64 {
-    time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
-}
-
 pub fn number_of(object: &str) -> Option<u64> {
-    let number = object.strip_prefix(DIR)?.strip_prefix('/')?.strip_suffix(".backup")?;
+    let number = object.strip_prefix(RECORDS)?.strip_prefix('/')?.strip_suffix(".backup")?;
     number.parse().ok().filter(|&number| number < pack::FULL && name(number) == object)
 }
 
 impl Numbers {
     pub fn list(place: &Place) -> Result<Self> {
-        let listed = place.list(DIR)?.into_iter();
+        let listed = place.list(RECORDS)?.into_iter();
         let sizes: BTreeMap<u64, u64> =
             listed.filter_map(|(name, size)| Some((number_of(&name)?, size))).collect();
         let mut numbers = Self::default();
@@ -353,6 +350,7 @@ pub fn store_index(packer: &Packer, blobs: &[Stored]) -> Result<Vec<Chunk>> {
     pages.map(|page| packer.add(Class::Recent, &serialized(page))).collect()
 }
 
-pub fn serialized(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("these types always serialize")
+pub fn newest_readable(place: &Place, numbers: &Numbers) -> Result<Option<Record>> {
+    let mut records = numbers.kept.iter().rev().map(|&number| Record::read(place, number));
+    records.find_map(|record| unless_damaged(record).transpose()).transpose()
 }

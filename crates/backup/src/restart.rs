@@ -11,9 +11,10 @@ use bytes::Bytes;
 use shardroot_store::Head;
 use shardroot_store::format::Label;
 
-use crate::backup::newest_readable;
-use crate::record::{self, Numbers};
-use crate::{Found, Place, Result, lease, line};
+use crate::encoding::{serialized, short_hash};
+use crate::layout::LEASES;
+use crate::record::{Numbers, newest_readable};
+use crate::{Found, Place, Result};
 
 const KIND: &str = "restarted";
 
@@ -31,7 +32,7 @@ impl Restart {
     /// That of a partition of `cluster`, from `head` or else from nothing.
     pub fn new(cluster: u64, generation: u64, head: Option<Head>) -> Self {
         let head = head.filter(|head| head.seq > 0);
-        Self { cluster, generation, root: line::short_hash(&record::serialized(&head)) }
+        Self { cluster, generation, root: short_hash(&serialized(&head)) }
     }
 
     /// Notes it durably, if `place` has backups of its cluster. A place that takes no note is an
@@ -52,7 +53,7 @@ impl Restart {
 
     /// All that `place` has of `cluster`, but for those that a take-over has ended.
     pub fn all(place: &Place, cluster: u64) -> Result<Vec<Self>> {
-        let standing = place.list(lease::DIR)?.into_iter().filter(|(_, size)| *size == 0);
+        let standing = place.list(LEASES)?.into_iter().filter(|(_, size)| *size == 0);
         let all = standing.filter_map(|(name, _)| Self::parse(&name));
         Ok(all.filter(|it| it.cluster == cluster).collect())
     }
@@ -76,7 +77,7 @@ impl Restart {
 
     fn name(self) -> String {
         let Self { cluster, generation, root } = self;
-        format!("{}/{KIND}-{cluster:x}-{generation:x}-{root:x}", lease::DIR)
+        format!("{}/{KIND}-{cluster:x}-{generation:x}-{root:x}", LEASES)
     }
 
     fn parse(object: &str) -> Option<Self> {

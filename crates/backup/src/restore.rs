@@ -11,13 +11,13 @@ use shardroot_store::image::{self, Image, Piece, Staging};
 use shardroot_store::observer::Snapshot;
 use shardroot_store::{Head, Info, Options, Seq, Store};
 
-use crate::backup::newest_readable;
 use crate::fork::Forks;
+use crate::layout::LEASES;
 use crate::pack::{self, Chunk, PackId, Stock};
-use crate::record::{self, Contents, History, Numbers, Record};
+use crate::record::{self, Contents, History, Numbers, Record, newest_readable};
 use crate::site::Site;
 use crate::work::Meter;
-use crate::{Covered, Error, Place, Result, Work, lease};
+use crate::{Covered, Error, Place, Result, Work};
 
 /// Which root to restore. By default, the newest backup's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -181,7 +181,7 @@ impl Route {
 
     /// A record that cannot be read is an error: to pass over it could give another epoch's root.
     pub fn find(place: &Place, numbers: &Numbers, stock: &Stock, target: Target) -> Result<Route> {
-        let notes = if target.backup.is_none() { place.list(lease::DIR)? } else { Vec::new() };
+        let notes = if target.backup.is_none() { place.list(LEASES)? } else { Vec::new() };
         Forks::of(&notes).expect_settled(place)?;
         let candidates = numbers.kept.iter().rev();
         let (mut covered, mut newest) = (Vec::new(), None);

@@ -9,9 +9,10 @@ use shardroot_store::catalog::Stalls;
 use shardroot_store::format::batch::Summary;
 use shardroot_store::image::Image;
 
+use crate::error::if_whole;
 use crate::history::read_run;
 use crate::record::{History, Numbers, Record};
-use crate::{Place, Result, lease};
+use crate::{Place, Result};
 
 /// Reads the stamps in a place for one time.
 pub struct Stamps<'a> {
@@ -57,7 +58,7 @@ impl Stamps<'_> {
         let (mut last, mut line, mut is_same_run) = (made, line, true);
         for batch in [record].into_iter().chain(onward).flat_map(|it| self.summaries(it, made + 1))
         {
-            let Some(batch) = lease::if_whole(batch)?.filter(|it| it.base_seq() == last) else {
+            let Some(batch) = if_whole(batch)?.filter(|it| it.base_seq() == last) else {
                 break;
             };
             // A run numbers its later lines in turn, and the next run draws its own.

@@ -10,7 +10,7 @@ use shardroot_store::{Head, Info, Seq};
 use super::v1;
 use crate::lease::{self, Covered};
 use crate::pack::{Chunk, Needs};
-use crate::{line, record};
+use crate::{owner, record};
 
 /// Reads a field that release 0.2.0 ends before. The bytes are sealed, so none was cut off.
 fn if_present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
@@ -54,7 +54,7 @@ impl Upgrade<record::Record> for Record {
     fn upgrade(self) -> record::Record {
         let volume = self.trailer.and_then(|trailer| trailer.volume);
         let volume =
-            volume.map(|(device, path)| line::Volume { device, path, disk: self.disk.flatten() });
+            volume.map(|(device, path)| owner::Volume { device, path, disk: self.disk.flatten() });
         record::Record {
             version: 2,
             number: self.number,
@@ -125,13 +125,13 @@ pub struct Owner {
     born: Option<SystemTime>,
 }
 
-impl Upgrade<line::Owner> for Owner {
-    fn upgrade(self) -> line::Owner {
-        line::Owner {
+impl Upgrade<owner::Owner> for Owner {
+    fn upgrade(self) -> owner::Owner {
+        owner::Owner {
             label: self.label.upgrade(),
             seated: self.seated,
             replicated: self.replicated,
-            directory: line::Directory(self.inode, self.born),
+            directory: owner::Directory(self.inode, self.born),
             volume: None,
         }
     }
