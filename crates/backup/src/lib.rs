@@ -27,7 +27,7 @@
 //! many tries, names its packs for a number far ahead. Those are kept until a full one is complete.
 
 // The modules, from the bottom layer up. Each uses only those in the paragraphs before its own, and
-// `testing/layers` holds them to that.
+// the command's test `layers` holds them to that.
 
 // 1. Plain values, and what the machine says of itself.
 mod encoding;

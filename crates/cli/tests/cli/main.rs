@@ -9,6 +9,7 @@ mod certs;
 mod erasure;
 mod fleet;
 mod groups;
+mod layers;
 mod local_cluster;
 mod logs;
 mod manual;
