@@ -60,12 +60,12 @@ pub(crate) struct Ledger {
     pub log_bytes: u64,
     /// How recent commits that saved nothing ended. They are not on disk, so the fence stands in
     /// for them after a restart.
-    verdicts: HashMap<(Bytes, u64), Verdict>,
+    verdicts: HashMap<(Bytes, u64), Remembered>,
     /// Each with the last saved `seq` at the time.
     verdict_order: VecDeque<((Bytes, u64), Seq)>,
 }
 
-struct Verdict {
+struct Remembered {
     outcome: Outcome,
     digest: Digest,
     was_handed_over: bool,
@@ -363,7 +363,7 @@ impl Ledger {
         let earlier = || self.verdicts.get(&key).and_then(|it| it.last_tenure).unwrap_or(0);
         let is_moved = matches!(outcome, Err(CommitError::Refused(Cause::Moved, _)));
         let (outcome, last_tenure) = (outcome.clone(), is_moved.then(|| tenure.max(earlier())));
-        self.keep(key, Verdict { outcome, digest, was_handed_over: false, last_tenure });
+        self.keep(key, Remembered { outcome, digest, was_handed_over: false, last_tenure });
     }
 
     /// Those of `copy`'s clients that were decided at `seq` `from` or later, with that `seq`, in order.
@@ -372,7 +372,7 @@ impl Ledger {
             self.verdict_order.range(self.verdict_order.partition_point(|it| it.1 < from)..);
         let own = recent.filter(|((name, _), _)| Scope::split(name).0 == Some(copy));
         let unsaved = |(key, seq): &((Bytes, u64), Seq)| {
-            let Verdict { outcome, digest, .. } = self.verdicts.get(key)?;
+            let Remembered { outcome, digest, .. } = self.verdicts.get(key)?;
             let name = key.0.slice_ref(Scope::split(&key.0).1);
             // That the group has left is true only of this store.
             let is_local = matches!(outcome, Err(CommitError::Refused(Cause::Moved, _)));
@@ -384,11 +384,14 @@ impl Ledger {
     pub fn adopt_verdicts(&mut self, copy: u32, verdicts: Vec<Unsaved>) {
         for (name, number, outcome, digest) in verdicts {
             let key = (Scope::name(copy, &name), number);
-            self.keep(key, Verdict { outcome, digest, was_handed_over: true, last_tenure: None });
+            self.keep(
+                key,
+                Remembered { outcome, digest, was_handed_over: true, last_tenure: None },
+            );
         }
     }
 
-    fn keep(&mut self, key: (Bytes, u64), verdict: Verdict) {
+    fn keep(&mut self, key: (Bytes, u64), verdict: Remembered) {
         if self.verdicts.insert(key.clone(), verdict).is_some_and(|old| old.was_handed_over) {
             return;
         }

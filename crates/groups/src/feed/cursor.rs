@@ -35,9 +35,9 @@ pub(super) enum Leg {
     New,
     /// What has been given leads nowhere. A reset is due.
     Lost,
-    At(Place),
+    At(FeedPlace),
     Sealed {
-        seal: Place,
+        seal: FeedPlace,
         id: u64,
         target: Site,
     },
@@ -45,7 +45,7 @@ pub(super) enum Leg {
 
 /// The positions were `site`'s at `seq`, and their commits up to that have been given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Place {
+pub(super) struct FeedPlace {
     pub site: Site,
     pub seq: Seq,
     /// It is 0 in the pool's feed, so that a store's ranges share a leg.
@@ -148,7 +148,7 @@ impl PoolCursor {
         self.add(leg, positions);
     }
 
-    pub(super) fn take_at(&mut self, site: Site) -> Vec<(Place, Positions)> {
+    pub(super) fn take_at(&mut self, site: Site) -> Vec<(FeedPlace, Positions)> {
         self.take(|leg, own| match leg {
             Leg::At(place) if place.site == site => Some((place, std::mem::take(own))),
             _ => None,
@@ -156,7 +156,7 @@ impl PoolCursor {
     }
 
     /// Each with its seal and its target.
-    pub(super) fn take_sealed(&mut self, by: u64) -> Vec<(Place, Site, Positions)> {
+    pub(super) fn take_sealed(&mut self, by: u64) -> Vec<(FeedPlace, Site, Positions)> {
         self.take(|leg, own| match leg {
             Leg::Sealed { seal, id, target } if id == by => {
                 Some((seal, target, std::mem::take(own)))
@@ -216,7 +216,8 @@ mod tests {
         let site = Site { partition: 0, origin: Origin { id: 1, epoch: 1 } };
         for (had, asks) in [(false, false), (false, true), (true, false), (true, true)] {
             let mut cursor = PoolCursor::new(None, None, had).unwrap();
-            cursor.place(Leg::At(Place { site, seq: 7, copy: 0, revived: 0 }), Positions::all());
+            cursor
+                .place(Leg::At(FeedPlace { site, seq: 7, copy: 0, revived: 0 }), Positions::all());
             let resumed = PoolCursor::new(None, Some(cursor), asks).unwrap();
             assert_eq!(resumed.of(Leg::Lost) == Positions::all(), asks && !had);
         }

@@ -21,7 +21,7 @@ pub use shardroot_types::ALL_LANES;
 use shardroot_types::{Change, Group, Item, Seq};
 
 pub use self::cursor::PoolCursor;
-use self::cursor::{Leg, Place};
+use self::cursor::{FeedPlace, Leg};
 pub use self::notes::{Scope, entries_of};
 pub use self::passed::{Passed, Waypoint};
 use self::search::Search;
@@ -256,16 +256,14 @@ impl<S: Source> Feed<S> {
             Task::Partitions => true,
             Task::Find(partition) => self.search.is_asking(partition),
             Task::Follow { site, read, copy } => {
-                let serves = |first: &Place| first.seq >= read && first.copy == copy;
+                let serves = |first: &FeedPlace| first.seq >= read && first.copy == copy;
                 streams.get(&key(site)).is_some_and(serves) && streams.remove(&key(site)).is_some()
             }
             Task::Outcome(id) => moves.remove(&id).is_some(),
         });
-        let streams = streams.into_values().map(|Place { site, seq, copy, .. }| Question::Follow {
-            site,
-            after: seq,
-            copy,
-        });
+        let streams = streams
+            .into_values()
+            .map(|FeedPlace { site, seq, copy, .. }| Question::Follow { site, after: seq, copy });
         let moves = moves.into_iter().map(|(id, site)| Question::Outcome { site, id });
         for question in streams.chain(moves).chain(searches) {
             let task = match question {
@@ -302,7 +300,7 @@ impl<S: Source> Feed<S> {
                 for (seal, site, positions) in self.cursor.take_sealed(*id) {
                     let leg = match outcome {
                         Answer::Taken { tenure, copy } => {
-                            Leg::At(Place { site, seq: tenure, copy, ..seal })
+                            Leg::At(FeedPlace { site, seq: tenure, copy, ..seal })
                         }
                         Answer::Cancelled => Leg::At(seal),
                         _ => Leg::Lost,
@@ -321,9 +319,9 @@ impl<S: Source> Feed<S> {
         for note in notes {
             let seq = note.seq();
             let mut due = legs.iter_mut().filter(|(place, _)| place.seq < seq);
-            let mut divert = |positions: &Positions, to: &dyn Fn(Place) -> Option<Leg>| {
+            let mut divert = |positions: &Positions, to: &dyn Fn(FeedPlace) -> Option<Leg>| {
                 for (place, own) in &mut due {
-                    if let Some(leg) = to(Place { seq, ..*place }) {
+                    if let Some(leg) = to(FeedPlace { seq, ..*place }) {
                         self.cursor.add(leg, own.common(positions));
                         *own = own.without(positions);
                     }
@@ -351,7 +349,7 @@ impl<S: Source> Feed<S> {
             }
         }
         for (place, positions) in legs {
-            self.cursor.add(Leg::At(Place { seq: place.seq.max(reached), ..place }), positions);
+            self.cursor.add(Leg::At(FeedPlace { seq: place.seq.max(reached), ..place }), positions);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::cursor::{Leg, Place, PoolCursor};
+use super::cursor::{FeedPlace, Leg, PoolCursor};
 use super::{Answer, Deed, Event, Question};
 use crate::{Position, Positions};
 
@@ -22,7 +22,7 @@ struct Find {
     /// What it asked for, less what another has found since. Its answer could be older than that.
     wanted: Positions,
     /// What it is dumping.
-    found: Vec<(Place, Positions)>,
+    found: Vec<(FeedPlace, Positions)>,
 }
 
 impl Search {
@@ -79,13 +79,14 @@ impl Search {
                 let (lost, mut all) = (cursor.of(Leg::Lost), Positions::default());
                 for Deed { positions, tenure, copy, revived } in deeds {
                     let (place, own) =
-                        (Place { site, seq, copy, revived }, positions.common(&wanted));
+                        (FeedPlace { site, seq, copy, revived }, positions.common(&wanted));
                     all.add(&own);
                     if cursor.dumps {
                         found.extend((!own.is_empty()).then_some((place, own)));
                     } else {
                         cursor.place(Leg::At(place), own.without(&lost));
-                        cursor.place(Leg::At(Place { seq: tenure, ..place }), own.common(&lost));
+                        cursor
+                            .place(Leg::At(FeedPlace { seq: tenure, ..place }), own.common(&lost));
                     }
                 }
                 events.extend(all.overlaps(&lost).then(|| Event::Reset(all.common(&lost))));

@@ -17,7 +17,7 @@ pub(super) struct Line {
     callers: HashMap<Id, Caller>,
     /// How many of them each origin has.
     origins: HashMap<u64, u64>,
-    waiters: BTreeMap<Place, Waiter>,
+    waiters: BTreeMap<PlaceInLine, Waiter>,
     /// The cost that each would have been served by now, had it always been waiting.
     clock: u64,
     tickets: u64,
@@ -34,14 +34,14 @@ pub(super) struct Id {
 }
 
 /// The clock at which a message is due, and its number.
-type Place = (u64, u64);
+type PlaceInLine = (u64, u64);
 
 #[derive(Default)]
 struct Caller {
     waiting: u64,
     in_store: u64,
     /// Of those that wait.
-    places: BTreeSet<Place>,
+    places: BTreeSet<PlaceInLine>,
     /// How long the last one waited.
     waited: Duration,
 }
@@ -57,7 +57,7 @@ pub(super) struct Ticket {
     pub cost: u64,
     caller: Id,
     /// `None` if it was within its caller's part.
-    place: Option<Place>,
+    place: Option<PlaceInLine>,
 }
 
 impl Line {
@@ -191,7 +191,7 @@ impl Line {
         }
     }
 
-    fn call(&mut self, place: Place, now: Instant) {
+    fn call(&mut self, place: PlaceInLine, now: Instant) {
         let Waiter { ticket, since, call } = self.waiters.remove(&place).expect("it waits");
         let caller = self.callers.get_mut(&ticket.caller).expect("it has a ticket");
         caller.places.remove(&place);

@@ -11,7 +11,7 @@ use super::compact::{Compaction, Progress};
 use super::flushes::Flushes;
 use super::merges::Merges;
 use super::policy::Budget;
-use super::reviews::{self, Findings, Reviews, Tolerance, Verdict};
+use super::reviews::{self, Findings, Remedy, Reviews, Tolerance};
 use super::stats::Tally;
 use crate::governor::{Behind, ramp};
 use crate::shared::Shared;
@@ -419,14 +419,14 @@ impl Planner {
             return self.merges.request_sweep(shard, runs, now);
         }
         match verdict {
-            Verdict::Leave => {}
-            Verdict::Flush => {
+            Remedy::Leave => {}
+            Remedy::Flush => {
                 self.reviews.suspect(shard);
                 self.flushes.request(shard);
             }
             // That merge may have begun before the deletes, but starting over could go on for ever.
-            Verdict::Merge if self.merges.is_merging_whole(shard) => self.reviews.suspect(shard),
-            Verdict::Merge => self.merges.request(shard, 0, now),
+            Remedy::Merge if self.merges.is_merging_whole(shard) => self.reviews.suspect(shard),
+            Remedy::Merge => self.merges.request(shard, 0, now),
         }
     }
 }

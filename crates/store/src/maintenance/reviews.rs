@@ -107,7 +107,7 @@ struct Shard {
 }
 
 /// What a review calls for.
-pub(super) enum Verdict {
+pub(super) enum Remedy {
     Leave,
     /// Flush the log, then review again: that alone may free the garbage.
     Flush,
@@ -223,7 +223,7 @@ impl Reviews {
         shard: ShardId,
         Findings { survey, spare_files, tolerance, least }: Findings,
         is_idle: bool,
-    ) -> Verdict {
+    ) -> Remedy {
         let state = self.shards.entry(shard).or_default();
         let was_suspect = std::mem::take(&mut state.is_suspect);
         let share = if is_idle { GARBAGE_WHEN_IDLE } else { GARBAGE_UNDER_LOAD };
@@ -236,13 +236,13 @@ impl Reviews {
         let is_worth_it =
             |survey: &Survey| survey.garbage > least.max((share * survey.bytes as f64) as u64);
         match survey.filter(is_worth_it) {
-            None if spare_files > tolerance.files => Verdict::Merge,
-            None => Verdict::Leave,
+            None if spare_files > tolerance.files => Remedy::Merge,
+            None => Remedy::Leave,
             Some(survey) if survey.has_log && !was_suspect => {
                 (state.awaits_flush, state.tolerated) = (true, Some(tolerance.bytes));
-                Verdict::Flush
+                Remedy::Flush
             }
-            Some(_) => Verdict::Merge,
+            Some(_) => Remedy::Merge,
         }
     }
 }
@@ -256,9 +256,9 @@ mod tests {
         let (mut reviews, tolerance) = (Reviews::default(), Tolerance { bytes: 1.0, files: 1.0 });
         let survey = Some(Survey { bytes: 100, garbage: 90, has_log: true });
         let findings = Findings { survey, spare_files: 0.0, tolerance, least: 0 };
-        assert!(matches!(reviews.judge(1, findings, true), Verdict::Flush));
+        assert!(matches!(reviews.judge(1, findings, true), Remedy::Flush));
         reviews.suspect(1);
-        assert!(matches!(reviews.judge(1, findings, true), Verdict::Merge));
+        assert!(matches!(reviews.judge(1, findings, true), Remedy::Merge));
         reviews.flush_ended(1);
         assert!(reviews.next(Duration::ZERO, false).is_some_and(|(_, flushed)| flushed.has_ranges));
     }
@@ -272,10 +272,10 @@ mod tests {
             tolerance: Tolerance { bytes, files: 1.0 },
             least: 0,
         };
-        assert!(matches!(reviews.judge(1, findings(0.05, true), true), Verdict::Flush));
+        assert!(matches!(reviews.judge(1, findings(0.05, true), true), Remedy::Flush));
         reviews.flush_ended(1);
-        assert!(matches!(reviews.judge(1, findings(0.15, false), true), Verdict::Merge));
-        assert!(matches!(reviews.judge(1, findings(0.15, false), true), Verdict::Leave));
+        assert!(matches!(reviews.judge(1, findings(0.15, false), true), Remedy::Merge));
+        assert!(matches!(reviews.judge(1, findings(0.15, false), true), Remedy::Leave));
     }
 
     #[test]

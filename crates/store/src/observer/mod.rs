@@ -80,9 +80,9 @@ impl Default for ObserverOptions {
 
 /// A store's directory, opened strictly read-only. Clones share their place and their caches.
 #[derive(Clone)]
-pub struct Observer(Arc<Shared>);
+pub struct Observer(Arc<Vantage>);
 
-struct Shared {
+struct Vantage {
     context: Context,
     info: Info,
     /// Made by the first read. Locked before `follower`.
@@ -129,7 +129,7 @@ impl Observer {
             }
             error => error,
         })?;
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(Vantage {
             context,
             info,
             view: Mutex::default(),
