@@ -204,6 +204,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [fault-tests](testing/fault-tests.md) | How the fault tests know the right answer, and what they found |
 | [forged-store](testing/forged-store.md) | Loading a node of 2 TB on a disk of a few gigabytes |
 | [independent-check](testing/independent-check.md) | Checking the promises through the binary alone |
+| [manual-and-layers](testing/manual-and-layers.md) | A manual for one set-up, its peer in the README, and layers for the backups, the client and the server |
 | [review](testing/review.md) | Reading for the bugs that a simulation cannot see |
 | [load-generator](testing/load-generator.md) | Checking every answer in bounded memory |
 | [limits](testing/limits.md) | What no fix can prevent, and why |

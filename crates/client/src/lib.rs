@@ -13,35 +13,47 @@
 //! # }
 //! ```
 
-mod client;
-mod commits;
-mod compact;
-mod complaint;
+// The modules, from the bottom layer up. Each uses only those in the paragraphs before its own, and
+// the command's test `layers` holds them to that.
+
+mod spread;
+
+// 1. Reaching one partition's nodes. These are a knot: they use one another, through `Route`.
 mod connections;
 mod crowd;
-mod entries;
-mod erase;
 mod error;
 mod feed_lines;
 mod fleet;
-mod groups;
-mod history;
-pub mod hosted;
-mod identity;
-mod inspect;
 mod known;
 mod lane;
 mod members;
-mod readers;
-mod reads;
 mod route;
-mod scan;
 mod search;
-mod spread;
 mod succession;
-mod transact;
 mod unnamed;
 mod window;
+
+// 2. Reading from them. `readers` and `reads` are a knot.
+mod complaint;
+mod readers;
+mod reads;
+mod scan;
+
+// 3. The client, its commits, its feeds and its groups. These are a knot, through `Client`.
+mod client;
+mod commits;
+mod entries;
+mod groups;
+mod history;
+mod identity;
+
+// 4. What is made of the client's calls, and then the core of the other languages' clients.
+mod compact;
+mod erase;
+mod inspect;
+mod transact;
+
+pub mod hosted;
 
 use std::time::Duration;
 

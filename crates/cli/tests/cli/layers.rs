@@ -106,5 +106,5 @@ fn paths_and_paragraphs_are_read_rightly() {
 
 #[test]
 fn modules_depend_one_way() {
-    assert_eq!(["store", "backup", "server"].map(upward_uses).concat(), [""; 0]);
+    assert_eq!(["store", "backup", "client", "server"].map(upward_uses).concat(), [""; 0]);
 }
