@@ -47,8 +47,9 @@ pub fn furnish(programs: &[(&str, &Path)]) -> io::Result<()> {
         mount_bind(format!("/proc/self/fd/{}", file.as_raw_fd()), target)?;
     }
     fs::create_dir(Path::new(ROOT).join("boots"))?;
-    // It tells of the real machine's other work.
+    // They tell of the real machine's other work.
     mount_bind("/dev/null", "/proc/vmstat")?;
+    mount_bind("/dev/null", "/proc/stat")?;
     interrupt_often();
     Ok(())
 }
