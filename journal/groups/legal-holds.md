@@ -33,3 +33,12 @@ The node adds one condition, `Expect::Preserving`, which travels with a letter's
 
 - A letter that only set a timer did not count as a delivery, so a partition that takes no caller's commits took it, and no second witness noted it. It counts now.
 - A timer in a damaged shard, by reading only: its delete reads nothing, so it is saved unless that shard's log is damaged and has used up its memory, or the group is held. Then the group's timers stall, and its reads are *unavailable* in all lanes until the repair. No answer is wrong.
+
+## What the first version got wrong
+
+A tester found three faults within minutes, none of which the storms had met, and reading the code for one showed a fourth.
+
+- Appended keys were spared their read by prefix. A put whose key has a blank could so replace a held value unpreserved. Writes are now counted.
+- The feed of all groups took `expired` from a commit's last operation, which had become a preserved put.
+- 400 small deletes of 1 MiB values made one batch, and took each copy to 1.1 GiB. A held commit now begins a new batch behind 1 MiB.
+- Feeds took the last hold's removal for a drop, since it orders a compaction, and were not told of its tenure.

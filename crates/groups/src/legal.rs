@@ -20,6 +20,8 @@ use crate::records::{self, DROPPED, HOLD, Part, Saved, Survey};
 use crate::{Fault, Position, Positions, Result};
 
 const LEGAL: &str = "s/legal/";
+/// Ends the key that has a copy's first shard compacted, once preserved values are deleted. It drops no part.
+pub(crate) const RELEASED: &str = "/preserved";
 /// Every survey has them all.
 const MOST_IN_A_PARTITION: usize = 4096;
 const NAME_BYTES: usize = 128;
@@ -144,7 +146,7 @@ impl Survey {
         let (shard, shelf) = held.shelf(copy);
         let Scan { start, end, .. } = Scan::prefix(shard, shelf);
         // So that every replica compacts them away.
-        let dropped = format!("{DROPPED}{:x}/preserved", copy.number);
+        let dropped = format!("{DROPPED}{:x}{RELEASED}", copy.number);
         let commit = commit.record(dropped, &Copy { shards: 1, ..copy });
         Ok(commit.op(Op::DeleteRange { shard, start, end, before_seq: None }))
     }

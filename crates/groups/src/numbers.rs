@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use shardroot_types::commit::Number;
 use shardroot_types::numbers::PrefixId;
-use shardroot_types::{Op, Seq, ShardId};
+use shardroot_types::{Op, Seq};
 
 use crate::keys::Copy;
 use crate::records::{Part, Survey};
@@ -85,7 +85,10 @@ impl<F: Fleet> Pool<F> {
 
 /// See [`Ask::Ahead`](crate::fleet::Ask::Ahead). A damaged shard must not keep the others from their revival.
 #[cfg(feature = "host")]
-pub(crate) fn shards_ahead(store: &shardroot_store::Store, copy: Copy) -> Result<Vec<ShardId>> {
+pub(crate) fn shards_ahead(
+    store: &shardroot_store::Store,
+    copy: Copy,
+) -> Result<Vec<shardroot_types::ShardId>> {
     let (mut shards, damaged) = (Vec::new(), crate::Host::damaged(store));
     for shard in copy.all_shards().filter(|it| !damaged.contains(it)) {
         match store.has_numbers_ahead(shard) {

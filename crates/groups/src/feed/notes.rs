@@ -50,11 +50,18 @@ impl Scope {
         if ops.iter().filter_map(keys::of_op).any(is_step) {
             // A drop saves what is left of its part again, though those positions may be back by now.
             let is_verdict = ops.iter().filter_map(keys::of_op).any(|it| it.1 == HOLD);
-            let is_drop = !is_verdict && !records_in::<Copy>(&ops, DROPPED).is_empty();
+            let drops_keys = |(_, key): (_, &Bytes)| {
+                key.starts_with(DROPPED.as_bytes())
+                    && !key.ends_with(crate::legal::RELEASED.as_bytes())
+            };
+            let records = ops.iter().filter(|op| matches!(op, Op::Put { shard: DEEDS_SHARD, .. }));
+            let is_drop = !is_verdict && records.filter_map(keys::of_op).any(drops_keys);
             return if is_drop { Vec::new() } else { steps(seq, records_in(&ops, PARTS)) };
         }
         let ruled = Positions::from_iter(&records_in::<Positions>(&ops, EXPIRED));
-        let expired = ops.last().is_some_and(timers::has_run_out);
+        // What a legal hold preserves is put last.
+        let expired =
+            ops.iter().rfind(|op| !matches!(op, Op::Put { .. })).is_some_and(timers::has_run_out);
         let mut owners: Vec<(Owner, Group, Vec<Op>)> = Vec::new();
         for (mut owner, lane, mut op) in ops.into_iter().filter_map(unplace) {
             owner.take_if(|_| matches!(self, Self::Group(_)));

@@ -59,6 +59,11 @@ impl Draft {
         self.base_seq + self.skipped + self.commits.len() as u64
     }
 
+    /// The bytes of its entries.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
     pub fn is_empty(&self) -> bool {
         self.commits.is_empty()
     }

@@ -3,7 +3,7 @@
 //!
 //! Only what was saved counts as a value, so each key is read once, as earlier commits leave it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardroot_types::preserved::{self, REST, Record};
 use shardroot_types::stored::group_len;
@@ -13,6 +13,10 @@ use super::resolve::{Earlier, Need, Stop};
 use crate::commit::split_number;
 use crate::format::entry::LoggedOp;
 use crate::{Cause, CommitError, Condition, Seq, ShardId, limits};
+
+/// A held group's commit begins a new batch behind so many bytes. What it preserves had no weight in
+/// the queue, so one batch of small deletes could otherwise take any memory.
+pub(super) const BATCH_BYTES: usize = 1 << 20;
 
 /// Refuses what would end values without naming their keys.
 pub(super) fn check(asked: &Encoded) -> Result<(), Stop> {
@@ -57,25 +61,30 @@ pub(super) fn preserve(
     Ok(logged.with_puts(*shard, &puts))
 }
 
-/// The keys in lanes of `group` that `logged` writes, but for counters and appended ones, which are new.
+/// The keys in lanes of `group` that `logged` writes, but for those that only `add`s or an `append` do.
+/// That is told by counting, since a put's key may have blanks.
 fn ended<'a>(asked: &Encoded, logged: &'a Encoded, group: &[u8]) -> BTreeSet<(ShardId, &'a [u8])> {
-    let [mut named, mut counters, mut prefixes] = [(); 3].map(|()| BTreeSet::new());
+    let is_in_lane = |key: &[u8]| key.strip_prefix(group).is_some_and(|it| it.starts_with(b"/"));
+    let written = logged.ops().filter_map(|(shard, op)| Some((shard, op.key_written()?)));
+    let written = Vec::from_iter(written.filter(|it| is_in_lane(it.1)));
+    // By key and by prefix, how many writes those do not explain.
+    let [mut counters, mut prefixes] = [(); 2].map(|()| BTreeMap::<&[u8], isize>::new());
     for (_, op) in asked.ops() {
         match op {
-            Asked::Add { key, .. } => counters.insert(key),
-            Asked::Append { prefix, .. } => prefixes.insert(prefix),
-            Asked::PutWith { key, .. } => named.insert(key),
-            Asked::Logged(_) => op.key_written().is_some_and(|key| named.insert(key)),
-        };
+            // `skip_unchanged` may have dropped one of 0.
+            Asked::Add { key, by } if by != 0 => *counters.entry(key).or_default() -= 1,
+            Asked::Append { prefix, .. } => *prefixes.entry(prefix).or_default() -= 1,
+            _ => {}
+        }
+    }
+    for (_, key) in &written {
+        counters.get_mut(key).into_iter().for_each(|it| *it += 1);
+        split_number(key).and_then(|it| prefixes.get_mut(it.0)).into_iter().for_each(|it| *it += 1);
     }
     let is_exempt = |key: &[u8]| {
-        counters.contains(key) || split_number(key).is_some_and(|it| prefixes.contains(it.0))
+        counters.get(key).or(split_number(key).and_then(|it| prefixes.get(it.0))) == Some(&0)
     };
-    let written = logged.ops().filter_map(|(shard, op)| Some((shard, op.key_written()?)));
-    written
-        .filter(|(_, key)| key.strip_prefix(group).is_some_and(|it| it.starts_with(b"/")))
-        .filter(|(_, key)| named.contains(key) || !is_exempt(key))
-        .collect()
+    written.iter().copied().filter(|it| !is_exempt(it.1)).collect()
 }
 
 fn held(rule: &str) -> Stop {

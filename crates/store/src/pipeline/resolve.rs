@@ -73,7 +73,7 @@ pub(super) enum Stop {
     Early,
     /// It waits for room on a disk, and so do all behind it.
     Crowded,
-    /// It skips `seq`s, which only the first commit of a batch can.
+    /// It must begin a batch: it skips `seq`s, or may preserve much behind much else.
     Skips,
     Failed(CommitError),
 }

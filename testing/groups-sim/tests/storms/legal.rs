@@ -3,6 +3,7 @@
 //! Requests, timers' commits and expiries are all saved late too, under seats from before a hold.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -12,7 +13,8 @@ use shardroot_groups::records::{Pace, Part, Saved, Site, Stage, State, Survey, d
 use shardroot_groups::timers::Timekeeper;
 use shardroot_groups::{Expirer, Host, Position, Positions, Seat, Translator, keys};
 use shardroot_store::{
-    Bytes, Cause, Commit, CommitError, Expect, Group, Op, Outcome, Scan, Seq, Store, limits,
+    Blank, Bytes, Cause, Commit, CommitError, Expect, Fill, Group, Op, Outcome, Scan, Seq, Store,
+    limits,
 };
 
 use crate::races::founded;
@@ -389,6 +391,37 @@ fn neither_a_counter_nor_an_unchanged_value_is_preserved() {
     assert_eq!(legal.last.preserved.len(), 0);
     legal.must(&mut storm, Commit::new().add(1, COUNTER, 1).delete(1, COUNTER));
     assert_eq!(Legal::values(&legal.last.preserved), ["2"]);
+}
+
+#[test]
+fn a_put_whose_key_has_a_blank_preserves_beside_an_append_or_an_add() {
+    for beside in
+        [Commit::new().append(1, "m/", ""), Commit::new().add(1, format!("m/{:020}", 9001), 1)]
+    {
+        let (mut storm, mut legal) = held();
+        let imported = Commit::new().put(1, format!("x/{:020}", 9000), "");
+        legal.must(&mut storm, imported.put(1, format!("m/{:020}", 9001), "7"));
+        let blanks = [Blank::of_key(2, Fill::Number(0))].into();
+        let mut commit = Commit::new().append(1, "x/", "");
+        commit.ops.push(Op::PutWith { shard: 1, key: "m/".into(), value: "1".into(), blanks });
+        commit.ops.extend(beside.ops);
+        legal.must(&mut storm, commit);
+        assert_eq!(Legal::values(&legal.last.preserved), ["7"]);
+    }
+}
+
+#[test]
+fn small_deletes_of_large_values_share_no_batch() {
+    let (mut storm, mut legal) = held();
+    let keys = || (0..8).map(|it: u8| it.to_string());
+    keys().for_each(|key| _ = legal.must(&mut storm, Commit::new().put(1, key, vec![1; 1 << 20])));
+    let (owner, roots) = (legal.find(&storm).unwrap(), Arc::new(Mutex::new(Vec::new())));
+    for key in keys() {
+        let (commit, roots) = (legal.placed(&owner, Commit::new().delete(1, key)), roots.clone());
+        owner.store.submit(commit, move |it| roots.lock().unwrap().push(it.unwrap().root_seq));
+    }
+    storm.world.run_for(10 * SECOND);
+    assert_eq!(BTreeSet::from_iter(roots.lock().unwrap().clone()).len(), 8);
 }
 
 #[test]

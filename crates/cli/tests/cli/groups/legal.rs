@@ -19,8 +19,14 @@ impl Pool {
 fn users_and_feeds_notice_no_hold_and_no_value_is_lost_until_the_last_is_removed() {
     let pool = Pool::start(3);
     let first = pool.last("put --group=g --lane=c/9 k first")["seq"].clone();
-    let feed = pool.call("watch --group=g --timeout=90s").spawn();
-    feed.line();
+    let feeds = ["--group=g", "--groups"].map(|which| {
+        let feed = pool.call(&format!("watch {which} --timeout=90s")).spawn();
+        feed.line();
+        feed
+    });
+    let next_ops = |at: usize| {
+        std::iter::repeat_with(|| feeds[at].line()).find(|it| it.get("ops").is_some()).unwrap()
+    };
     let set = pool.last(&format!("legal-hold set {HOLD}"));
     assert_eq!(set, json!({"group": "g", "name": "case-114", "seq": set["seq"]}));
     assert_eq!(pool.last(&format!("legal-hold set {HOLD} --no-wait")), set);
@@ -40,10 +46,15 @@ fn users_and_feeds_notice_no_hold_and_no_value_is_lost_until_the_last_is_removed
         assert_eq!(refused["error"], "refused");
         assert!(refused["message"].as_str().unwrap().starts_with("held: "), "{refused}");
     }
-    let changes = std::iter::repeat_with(|| feed.line()).filter(|it| it.get("ops").is_some());
-    let ops = Vec::from_iter(changes.take(4).map(|it| it["ops"].clone()));
-    let kinds = ops.iter().flat_map(|it| it.as_array().unwrap()).map(|it| &it["op"]);
-    assert_eq!(Vec::from_iter(kinds), ["put", "delete", "put", "delete"]);
+    for at in 0..2 {
+        let changes = [(); 4].map(|()| next_ops(at));
+        let kinds = changes.iter().flat_map(|it| it["ops"].as_array().unwrap()).map(|it| &it["op"]);
+        assert_eq!(Vec::from_iter(kinds), ["put", "delete", "put", "delete"]);
+        assert_eq!(
+            changes.map(|it| it.to_string().contains("expired")),
+            [false, false, false, true]
+        );
+    }
     assert_eq!(pool.call("dump --group=g").run().success().lines().len(), 1);
     assert_eq!(
         pool.call("dump --group=g --lane=c/9 --preserved").run().success().lines()[0],
@@ -66,6 +77,8 @@ fn users_and_feeds_notice_no_hold_and_no_value_is_lost_until_the_last_is_removed
 
     assert_eq!(pool.last(&format!("legal-hold remove {HOLD}")), set);
     pool.call("dump --group=g --preserved").run().fails_with("has no legal hold");
+    let after = pool.last("put --group=g after v");
+    assert!((0..2).all(|at| next_ops(at)["seq"] == after["seq"]));
     pool.last(&format!("legal-hold set {HOLD} --no-wait"));
     assert_eq!(pool.preserved("g").len(), 0);
     pool.call("legal-hold set --group=g --name=").run().fails_with("1 to 128 bytes");

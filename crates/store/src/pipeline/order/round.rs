@@ -19,7 +19,7 @@ use crate::pipeline::encoded::{Asked, Encoded};
 use crate::pipeline::finish::Verdict;
 use crate::pipeline::resolve::{Request, Stop};
 use crate::pipeline::show::PREFETCHED;
-use crate::pipeline::{Pipeline, outcome};
+use crate::pipeline::{Pipeline, outcome, preserve};
 use crate::tree::{Reach, prefetch_reads};
 use crate::{Cause, CommitError, DEEDS_SHARD, Identity, Result, ShardId, ledger};
 
@@ -360,6 +360,9 @@ impl<'a> Round<'a> {
         let (pipeline, sequencer) = (self.pipeline, &mut *self.sequencer);
         let Some(request) = request else { return refuse(Cause::Overloaded, OVERLOADED) };
         let seq = sequencer.draft.seq_for(&request.ops).ok_or(Stop::Skips)?;
+        if request.is_held && sequencer.draft.size() >= preserve::BATCH_BYTES {
+            return Err(Stop::Skips);
+        }
         if reply.expiry.as_ref().is_some_and(|basis| sequencer.rules.have_changed(basis)) {
             return refuse(Cause::Superseded, "a retention rule has changed");
         }
