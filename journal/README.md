@@ -151,6 +151,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [cluster](control/cluster.md) | A map that no one node holds |
 | [kubernetes](control/kubernetes.md) | One StatefulSet, a drain before each stop, and a command that grows a pool |
 | [cluster-status](control/cluster-status.md) | Asking a thousand nodes in two seconds |
+| [one-reconcile](control/one-reconcile.md) | One leader decides what serves after a whole pool is restored |
 | [catalogue](control/catalogue.md) | Elections that an old disk could win, and whom they ask |
 | [notes](control/notes.md) | Noting each partition's position, so that an old disk shows |
 | [controller](control/controller.md) | Spares, brakes and retirement, on up to 900 nodes |

@@ -23,6 +23,19 @@ The node adds one condition, `Expect::Preserving`, which travels with a letter's
 - 256 timers could pass that limit and stall their group for ever. To halve a turn after any failure would have split one commit's keys after a mere election, so the timekeeper of a held group reads the sizes first.
 - The pool's rules reach a whole copy by one pattern. They go group by group if *any* part of the copy has a held group, also one that has moved away, since a revival may bring that part back.
 
+## Cost
+
+Release builds of the commit that added holds and of its parent, in turn: a lone pooled node on one core of a busy machine, with `bench --groups 1000 --rate 20000` for 10 s, and no hold.
+
+| Build | The node's µs for a commit |
+|---|---|
+| Before | 40.7, 35.7, 35.2, 30.1 |
+| After | 37.5, 35.1, 31.2, 29.1 |
+
+So no cost showed, though the machine's drift would hide some percent. The later mends add one test of a flag, and were not timed.
+
+On a debug build with three copies, one run each: `set` and `remove` took 30 to 40 ms with no backups. 1,000 commits that each replace 200 values of 250 bytes took 5.0 s in a held group, and 0.9 s in another. `dump --preserved` gave those 200,000 in 0.9 s.
+
 ## Erasure with no purge
 
 `erase` needs no second command: a test finds no value in any copy's files once history has passed, after a hold and a move, while another group's feed misses nothing. That test has no backups and no letters.
