@@ -22,3 +22,9 @@ A model of the fences, moves and letters visited 624,286 states first, and a pro
 | What `lag_ms` is | The age of the last time at which the standby is known to have had every saved commit. It rests on no shared clock, so it counts a whole round trip and the wait for a heartbeat. The newest entry there is younger |
 | Stale reads by default | No. They are not linearizable. In the far region one takes no round trip, where any other takes one or two |
 | Who swaps last | The leader, so that leadership crosses once |
+
+## Two targets that it misses
+
+Home's p99 at 25,000 commits/s was 12.9, 9.2 and 10.0 ms without standbys, and 24.3, 11.3 and 11.7 with. The leader's CPU for a commit rose from 51 to 55 µs. A relay that crosses the link once was not tried.
+
+In a switch at that rate, the client's queue filled. The cause is not traced. That client was 80 ms from its leader for a third of the run, so its window may be the limit, and not the switch.

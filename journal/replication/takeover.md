@@ -19,6 +19,12 @@ One flag in the list would not do. A catalogue that has gone back to an old list
 | Voters that answer, and have no leader | They get 5 s to elect one, which loses nothing |
 | Clients | They fail, as after any recovery. A setting that lets them go on is not built |
 
+## Its speed
+
+`testing/pool takeover --partitions 2`, with a debug build on a crowded machine, had leaders 13 s after the cut, and every range after 28 and 29 s. The target is 20 s for 30 partitions.
+Calls between partitions began with the lost region's nodes, at 5 s each, and the command's own surveys waited for them. Both were changed, and not timed again.
+With 30 partitions, 183 nodes behind the proxies of one Python process, `region add` failed. That is not traced.
+
 ## A fault of the simulator, not traced
 
 At 4bb7e543, `control-sim --replay 8 --kind=pool --copies=3 --only=takeover --episodes=1` panics each time in `testing/world`: a call of a blank node "is gone", while that node starts its runtime. That is before it has a seat, or any takeover has begun. So the short test has the next seed.
