@@ -1,5 +1,106 @@
 # Where the time goes
 
+The main job ran on one partition, then ten, then 153. The largest comes first. [The rig](../testing/rig/README.md#where-the-time-goes) says how each row is measured. All of it took 327 core-hours.
+
+## The fleet
+
+**The question.** Ten partitions on two cores a node refused nothing. Where does the time go in a fleet of the customer's size on such machines, and does anything grow with it? Ten cannot show
+the slowest machines of hundreds, nor a founding and a map of that size on a real network. The layout that would fit all 300 partitions into the cores to be had shed load, so this is the most that fit on two cores a node.
+
+**This is half of the customer's size:** 153 partitions of three and not 300, since no more than 500 machines could be had. They are 459 of two cores, and 39 of four for the load.
+The build is `fda9df07` with the change of `0479c47b`. It is one run of the standard load for 180 s, with 35 faults, and [scale](../docs/scale.md#method) has the command and the machines. It took 248 core-hours, of which 110 went to starting them.
+
+| | Ours | The limit |
+|---|---|---|
+| Commits saved | 688,283,402, with 226,409 requests refused | All that were due, about 688.5 million |
+| Time taken | 180.98 s | 180 s, when the last was due |
+| A commit's p50, p99 and p99.9 | 14.3, 326, 1,360 ms | 5.6, 37, 112 ms |
+| Three machines' CPU for a commit | 147 µs | 67 µs at most |
+
+The load is an open loop, so the limit that matters is a commit's wait. It is the floor's, run at the same rate on the same machines straight afterwards, for 20 s and with no fault.
+By arithmetic it is two round trips of 2.6 ms and a sync of 1. The floor sends more and smaller packets than we do, so its CPU is no least.
+
+| Phase | Half | 90% | The last |
+|---|---|---|---|
+| Founding the cluster, which is one command | | | 14.6 s |
+| From the load's end to a partition's last answer | 16 ms | 41 ms | 980 ms |
+| From a fault's end to full health, seen every 5 s | 12 s | 36 s | 46 s |
+| A partition's p50 | 14 ms | 27 ms | 128 ms |
+| A partition's p99 | 95 ms | 449 ms | Refused |
+| The floor's p99 | 22 ms | 50 ms | 367 ms |
+| A generator's lateness at its p99 | 3.4 ms | 9.1 ms | 12 ms |
+
+The next two tables leave out the slowest tenth of the partitions.
+
+| A commit's stage, ms | Typical | The slowest 1% inside a leader |
+|---|---|---|
+| Its turn, and the queue | 1.4 | 19 |
+| Ordering | 0.4 | 8 |
+| Writing the shards and the record | 2.2 | 26 |
+| The leader's sync | 2.3 | 8 |
+| Then a follower | 3.4 | 23 |
+| The client, and its round trip | 4.3 | Not measured. A backlog waits there |
+
+| A machine's time | Leaders | Followers |
+|---|---|---|
+| Computing | 24% | 21% |
+| Sending: the node's threads | 14% | 8% |
+| … the tunnel, and the kernel's threads | 23% | 15% |
+| On disk: syncing, and waiting for it | 7%, 2% | 8%, 3% |
+| The observer and the rig | 5% | 5% |
+| Waiting for the host | 4% | 5% |
+| Waiting for work | 22% | 35% |
+| The node's threads that wait for a core, on average | 2.8 | 1.6 |
+| Its threads' turns, and the packets sent, each second | 13,700; 3,100 | 9,500; 1,300 |
+
+| Why a partition's second was slow | Of the slowest tenth | Of the quickest half | The median p99 then, ms |
+|---|---|---|---|
+| A fault | 10% | 3% | 49 |
+| The host took a fifth of the leader's machine | 7% | 0% | 115 |
+| **The leader's cores were full** | **49%** | 1% | 73 |
+| The generator's host | 9% | 10% | 41 |
+| None of those | 24% | 86% | 31 |
+
+**The machines were busy, so each needs less to do.** The typical commit takes 2.5 times the limit, and the median partition's p99 four times. Only 17 of the 119 partitions with no fault were within 1.5 times their floor.
+
+- **The last were slower machines.** Two partitions with no fault shed 151,000 requests. Each leader was about 85% busy at 18,000 to 24,000 commits a second, beside a follower at 30 to 50%.
+  Its waits counted as its own load, so it did not hand over in time. The third had two machines whose hosts took half of them, and was two seconds behind before its fault began.
+- **Leaders moved often.** Partitions with no fault had 59 handovers for slowness, and 26 back to their zone. Around them the median second's p99 went from 56 ms to 36, by way of 133. Some of that would have passed by itself.
+- **The median second's p99 swings from 28 to 46 ms,** with a period of 15 s. That is the checkpoints' period. It was not traced further.
+- **Nothing was seen to grow with the fleet.** A commit's CPU was 147 µs against 143 in ten partitions, and a second in which another partition was hit had the same p99 as any other.
+- **The verdict fails.** Leadership went back to its zone at second 222.0, and the old leader wrote 56 KiB in the rest that began at 223. The rig excuses an election's writes only if a look at second 222 shows it pending, as it did for the other two nodes.
+
+**What stands in the way** is a leader's 36 µs a commit, on machines that take as much again for their network and their host. In order of the gain that we expect: hand over to a quicker processor, by the CPU that each copy takes for the same entries;
+fewer turns of threads; and fewer messages, since probes and heartbeats for reads are probably over half of a leader's writes to its peers. None of those was built.
+
+## Ten partitions
+
+**The questions.** Do ten partitions on two cores a node keep their load through faults and sick leaders, on machines whose hosts hold them back? And since a leader needs half as much again as a follower,
+do six cores shared by one leader and two followers serve better than two cores each? The answer picks the machines for 300 partitions. One partition cannot give it, since machines differ more than the choices do.
+
+**A second question,** from the first run: sick leaders gave way late and to the wrong follower, and slow ones took only 1,000 commits at a time. Do the cures for those work on such machines? Old and new take turns on the same ones.
+The first cure made one-core leaders flap, so the second is tried on one, two and four cores.
+
+**A third question:** with those cures, which machines carry ten partitions through every fault of the rig's: two cores a node, four, or six for three nodes?
+
+**The answer.** Two cores and four both carried the load, and six for three did not. [Crowded leaders](replication/crowded-leaders.md) has the cures. These runs took 71 core-hours. The last three columns ran at once, on the fleet's build.
+
+| | 2 cores, `79ac05ee` | 2 cores | 4 cores | 6 for three nodes, 15 partitions |
+|---|---|---|---|---|
+| Faults | 24 | 6, and 4 skipped | 10 | 3, and 2 skipped |
+| Requests refused | 50,331 | 0 | 0 | 341,481 |
+| p50 and p99, ms | 13, 877 | 22, 424 | 14, 255 | 21, 979 |
+| p99 with no fault, and the floor's | 54, 22 | 301, 42 | 72, 68 | 1,204, 145 |
+| Cores that a host took: the median and the most | 0.07, 0.36 | 0.15, 0.88 | 0.51, 2.55 | 0.6, 3.17 |
+| A leader's machine waited for work | 26% | 20% | 37% | 23% |
+| The chief cause of the slowest seconds | A fault | A fault, or full cores | A fault | The leader's host |
+
+The aim was a p99 within 1.5 times the floor's with no fault, and at most twice that with them. Four cores met the first and missed the second. Two cores missed the first.
+
+- **Wrong guess: sharing a machine evens out a leader and two followers.** It may, but a crowded host then holds back three partitions at once, and an heir's machine already has a leader. An earlier run of twelve such partitions shed 0.2%.
+- **Skipped faults.** Three of the four were one partition's, whose follower had both cores full and fell behind for the whole run. The others were not traced.
+- **The runs that timed the cures left no time to rest** in their first round, so they fail the rig's check of idle writes.
+
 ## Three machines and a generator
 
 **The question.** What does a real network add to a commit, and how much of that is ours? Thirty machines had a p99 of 27 to 94 ms where one machine has 7, and nothing said what those machines could do at best.
@@ -8,7 +109,7 @@ One machine cannot say: its packets cost little, and a round trip takes microsec
 **The answer.** The leader's cores, and the hosts that withhold them. The disk is 1 to 4% of a leader's time. On four cores our p99 was within 1.5 times the floor's in two runs of five, and on two cores in none. One core does not carry the load.
 
 The build is `79ac05ee` with thin LTO, under the standard load at 25,000 commits/s for 45 s, with an observer and a recording client beside each node and 1 ms added to each sync. The machines are virtual, with AMD EPYC cores
-that differ up to twofold, on crowded hosts. Their network runs through tunnels on those cores. [The rig](../testing/rig/README.md#where-the-time-goes) says how each row is measured. These runs took 8 core-hours.
+that differ up to twofold, on crowded hosts. Their network runs through tunnels on those cores. These runs took 8 core-hours.
 
 **The limit** is the floor, in `testing/floor`, run on the same machines straight afterwards: it passes the same bytes on, syncs them on two copies and answers, and does nothing else.
 By arithmetic it is two round trips and a sync, 6 ms. With one partition each phase has one end, so there is no half and no 90% yet.
@@ -47,11 +148,3 @@ The hosts' load changes from minute to minute, so a run and its floor can meet d
 - **Wrong guess: the hosts are slow to wake a halted core.** A loop at idle priority keeps every core awake. The hosts still took 8 to 18%, and the floor got no better.
 - **A fuller probe,** which also keeps the shards' logs and roots, had p99s of 41, 276 and 25 ms in one run of each size. Its leader took 11 to 17 µs a commit, where ours takes 36 on two cores.
 - **On two cores the leader's threads take turns 11,000 times a second, for 300 batches.** Checkpoints have 1,750 of those. It writes to its peers 1,420 times, where the batches need 600.
-
-## Ten partitions
-
-**The questions.** Do ten partitions on two cores a node keep their load through faults and sick leaders, on machines whose hosts hold them back? And since a leader needs half as much again as a follower,
-do six cores shared by one leader and two followers serve better than two cores each? The answer picks the machines for 300 partitions. One partition cannot give it, since machines differ more than the choices do.
-
-**A second question,** from the first run: sick leaders gave way late and to the wrong follower, and slow ones took only 1,000 commits at a time. Do the cures for those work on such machines? Old and new take turns on the same ones.
-The first cure made one-core leaders flap, so the second is tried on one, two and four cores.

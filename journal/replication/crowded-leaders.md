@@ -22,6 +22,7 @@ The rig starved or paused the leaders of ten partitions at 25,000 commits/s, on 
 
 **Why one core flapped.** Leading makes a machine look crowded. The network's tunnel is another program, and a host takes more from a core that never rests: 16 to 20%, against 2 from a follower.
 Those make a gap of about 30, which was also where a leader's excuse ended. That is now 40.
+At 30, three such partitions had 10 handovers in 90 s under the old build and 19 under the new. At 40, on other machines, they had one.
 
 ## Figures
 
@@ -50,4 +51,4 @@ That is too little for what it costs a light caller. The leader is short of CPU 
 ## What it does not catch
 
 - A crowded leader while a follower is dead, since an examination needs all three. One that won an election with half of its machine withheld shed 73,000 requests.
-- A slower processor. They differ twofold, and nothing measures that.
+- A slower processor. They differ twofold, and nothing measures that. It was [why the last of 153 partitions were last](../where-the-time-goes.md#the-fleet).
