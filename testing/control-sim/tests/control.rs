@@ -35,7 +35,7 @@ fn a_pool_is_switched_between_regions() {
 
 #[test]
 fn a_standby_region_takes_over() {
-    storms("--seeds=9..10 --kind=pool --copies=3 --only=takeover");
+    storms("--seeds=8..10 --kind=pool --copies=3 --only=takeover");
 }
 
 #[test]

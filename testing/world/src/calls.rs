@@ -90,8 +90,13 @@ impl World {
             Request::Start(program) => return Some(Answer::Value(self.start(&program).into())),
             Request::Kill(Process(pid)) => self.end(pid, None),
             Request::Terminate(Process(pid)) if self.processes.contains_key(&pid) => {
-                self.guest(pid).signal(pid, SIGTERM);
-                self.interrupt(pid, Answer::error(EINTR));
+                if self.guest(pid).catches(SIGTERM) {
+                    self.guest(pid).signal(pid, SIGTERM);
+                    self.interrupt(pid, Answer::error(EINTR));
+                } else {
+                    // Linux would end it at once, in the midst of calls that the world has taken.
+                    self.end(pid, Some(128 + SIGTERM as u8));
+                }
             }
             Request::Pause(Process(pid), is_paused) => self.pause(pid, is_paused),
             Request::PauseBefore(Process(pid), step, count)

@@ -152,6 +152,13 @@ impl Guest {
         }
     }
 
+    /// Whether it has a handler for `signal`. One that has only just started has none.
+    pub fn catches(&self, signal: i32) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid())).expect("it runs");
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).expect("a mask");
+        u64::from_str_radix(mask.trim(), 16).expect("a mask") >> (signal - 1) & 1 == 1
+    }
+
     /// Its thread handles the signal once its call has been answered.
     pub fn signal(&self, thread: u32, signal: i32) {
         // SAFETY: it takes no pointer.
