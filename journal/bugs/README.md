@@ -559,7 +559,7 @@ so a bug that touches two areas stands under only one.
 - [1372](1372-async-feed-ends-in-silence.md) An async feed ends in silence after a wait for it timed out
 - [1520](1520-feeds-pass-the-gateways-memory.md) Feeds of large commits take a gateway past its memory bound
 
-## Moves and retirement (69)
+## Moves and retirement (70)
 
 - [113](113-moved-lone-node-loses-commits.md) The manual's move of a lone node lost commits
 - [320](320-unreadable-map-revives-a-superseded-node.md) A passing read error of the map revived a superseded node
@@ -630,6 +630,7 @@ so a bug that touches two areas stands under only one.
 - [1290](1290-move-forgets-a-number-of-the-last-release.md) A move forgets a number that 0.5.0 kept of an emptied prefix (the rest of 1168)
 - [1291](1291-revival-on-the-last-release-reuses-numbers.md) A revival beside 0.5.0 gave the keys of lost appends out again
 - [1331](1331-move-is-refused-for-itself.md) `cluster move` was refused for its own move
+- [1581](1581-simulator-loses-a-starting-node.md) The simulator panics when a storm stops a node that is only starting
 
 ## Retries (56)
 
@@ -942,7 +943,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 
-## The store and its disk (111)
+## The store and its disk (112)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1055,3 +1056,4 @@ so a bug that touches two areas stands under only one.
 - [1209](1209-parked-commit-is-never-woken.md) A change of a group's rule can wait for ever on a quiet store
 - [1229](1229-dead-file-system-is-called-damage.md) A dead file system's read errors are called damage, with advice to restore
 - [1371](1371-shed-reads-stop-commits.md) Shed reads stop a client's commits, long after the overload
+- [1580](1580-compactions-use-up-history.md) Compactions of a small group use up the history

@@ -53,3 +53,13 @@ and the scripts that judge memory and time would then test another program.
 | `three-catalogue`, once | It killed a partition 3.5 s after its catalogue's recovery. The manual gives a leader 10 s to fill that again | It waits for those, unless a new leader has filled it |
 
 In those 10 s `cluster status --check` passes, though a doubtful election would need an operator.
+
+## Fewer stages at once
+
+A whole run failed because the rig saw a node write 4,096 bytes while it had only empty commits. Two causes were made to repeat, and both were the check's: the node's own log line about a slow request, and a checkpoint that a stalled disk had put off.
+Which of them it was that time is not known. The log now goes through a pipe, and the node's status may excuse one of its two rests.
+
+All stages share one disk, so each now asks for cores, and waits for them. That makes a run longer.
+
+A run beside other builds, at a load of over 100, found three more. `cluster grow` asked only the catalogue for an interrupted plan. Two `cluster up` chose the same port, and now claim theirs.
+And a test's stand-in nodes had no cluster nonce, so its client took some for strangers in 7 of 400 crowded runs, and then in none of 500.

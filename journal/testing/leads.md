@@ -247,3 +247,12 @@ These were found by reading only, and nobody has tried them.
 - Couriers' calls to one store now take turns, in `pool/carrier.rs`. One read that hangs on a bad shard would hold up every other group's letters to that partition. That costs only time.
 
 Nothing was found in kept pages, shared barriers, letters that go together, or the steps of an idempotency key. Timers' deletes, reliefs and the witnesses' notes were not read.
+
+## After standby regions and legal holds
+
+A tester's 14 storms through gateways held against an exact model, and it found bugs 1560 to 1564. It did not meet the faster restart, the quicker handover or the last build's takeover. These leads are untried or untraced.
+
+- With only the link between the regions cut, a takeover once said that the catalogue has no leader, and to recover it first. It was probably still led at home.
+- A `delete_range` with an idempotency key in a held group seems to answer *unknown* for as long as the hold stands. A delete with such a key seems to need room on a full disk.
+- A timer in a damaged shard seems to make its whole group's reads unavailable.
+- `delete_range` with both `prefix` and `before_seq` is invalid, though the reference reads as if it allowed that.
