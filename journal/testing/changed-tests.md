@@ -216,6 +216,25 @@ These came last, and a third tester that wrote none of them read them, and ran n
 | `test_slow_callers_hold_bounded_memory…` (1470) | Requires 408 and 504, both *unknown*, for 408 and 429 | Rightly replaced, and stricter in checking `error`. The manual says so of a request that did not come whole, and another test still requires 429 of a whole one |
 | `a_record_lasts_ten_minutes…`, `test_grants.py` | The timekeeper gets its slice back, and `Groups/List` is checked | Stricter: each of the timekeeper's commits must now be saved |
 
+These changed after 79ac05ee. A reader that wrote none of them read them, and ran none.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The rig's "dirty only" | A node's log goes through a pipe. One of its two rests is excused if its status shows an owed checkpoint or an election | The pipe is right. The excuse is **weaker**, and wider than its reason: it takes any number of bytes, and also applies if `status` fails or the node lags. No report counts the excuses. The other rest still catches a write for each empty commit, but a write that only follows load can now pass |
+| `a_client_that_knows_of_a_recreation…` | Its mock nodes have a cluster's nonce | As strict, or stricter: the old nodes can no longer be shunned as strangers. This mends the failure that is called untraced below |
+| `a_standby_region_takes_over`, which is new (1581) | Seed 8 became 9 when the simulator panicked, and now both run | The move was against the rules, and is undone. The world now ends a guest with no handler, as Linux does. Seed 8's course had changed by then, so no test shows that this mends the panic |
+| `modules_depend_one_way` | Moved, and holds four crates. Files of tests and named knots are exempt | Stricter. The store has no such file and no knot |
+| The manual's tests | The index covers the journal's folders but for the bugs'. The import is found by its command | As strict |
+| The control simulation | Three new episodes, and an upgrade tries to set a hold | As strict: no check, seed or limit changed, though mixed storms and upgrades take other courses |
+| The cluster's simulation | Health allows for standbys, and a cut covers 16 nodes | As strict with no standbys |
+| `every_metric_in_the_alert_rules_exists` | Also scrapes a mock standby | As strict for the older metrics. It does not show that a real standby has the new ones |
+| Two planted bugs in `catalogue.rs` | Follow the code | The same bugs: the revival's still keeps the catalogue's raise alone. They were not run again |
+| `requests_with_no_way…`, and the rig's `assert_passes` | Also check the intervals, and a row of the report | Stricter |
+| The quick decoder's test | Sends the tenure in a second group, as the client does | As strict, with the same damage and bound |
+| `.ci/run` | Stages ask for cores, so fewer run at once | Every stage still runs, with the same limits. Tests meet a less crowded disk, which had exposed races |
+| The rig's nodes, and the harness's ports | Nodes serve metrics and log slow commits. A port's claim is shared with `cluster up` | As strict |
+| Tests of owners, reviews, maps, seats and fleets, and Python's `Cluster` | Moved, renamed, split or given a new field | No check changed |
+
 ## Yet to be read
 
 `wrong/revival-on-the-last-release-reuses-numbers follower` once could not make its node lead by killing the others in turn. It now pauses the third node, and has the leader hand over. Its verdict is the same.
