@@ -363,7 +363,7 @@ so a bug that touches two areas stands under only one.
 - [1282](1282-limited-certificate-spends-a-born-names-numbers.md) A limited certificate could use up the numbers of another group's client
 - [1373](1373-certificate-for-a-name-with-a-final-dot.md) `certs` makes a certificate that no handshake passes, for a name with a final dot
 
-## Forced recoveries and old disks (83)
+## Forced recoveries and old disks (84)
 
 - [10](010-two-recreates-at-once.md) Two `--recreate`s at once both succeeded
 - [29](029-second-recreate-starts-empty.md) A second `--recreate` started a partition empty
@@ -448,6 +448,7 @@ so a bug that touches two areas stands under only one.
 - [1266](1266-two-recreations-get-one-generation.md) Two recreations get one generation, and both serve
 - [1267](1267-a-recreation-exits-before-it-tells-of-itself.md) A recreation exits before it has told its rival of itself
 - [1281](1281-old-disks-go-unnoticed.md) Old disks went unnoticed, though the cluster had a catalogue
+- [1582](1582-takeover-loses-more-than-its-token.md) A takeover can lose more than its token accepted
 
 ## Dumps and loads (39)
 

@@ -254,5 +254,6 @@ A tester's 14 storms through gateways held against an exact model, and it found 
 
 - With only the link between the regions cut, a takeover once said that the catalogue has no leader, and to recover it first. It was probably still led at home.
 - A `delete_range` with an idempotency key in a held group seems to answer *unknown* for as long as the hold stands. A delete with such a key seems to need room on a full disk.
+- A client's held commit of a flooding group keeps its early order, so after a failover it seems to be refused as passed by another group's, where it could be sent again. The refusal is true. Stamping tickets in `Routes::send` should cure it.
 - A timer in a damaged shard seems to make its whole group's reads unavailable.
 - `delete_range` with both `prefix` and `before_seq` is invalid, though the reference reads as if it allowed that.

@@ -83,7 +83,7 @@ pub async fn switch(
             bail!(named(&survey.0, why));
         }
         let (placement, kept) = match leaderless(&survey) {
-            true => takeover::revive(fleet, &ordered, survey, args.patience)
+            true => takeover::revive(fleet, &ordered, survey, args)
                 .await
                 .with_context(|| map::name(survey.0.partition))?,
             false => (survey.0.clone(), None),

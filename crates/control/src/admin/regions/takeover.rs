@@ -8,7 +8,7 @@ use shardroot_wire::pb::{ClusterMap, Description, ForceRecoverRequest, Head, Pla
 use tonic::Code;
 
 use super::switch::Switch;
-use crate::admin::fleet::{self, ACTING, Fleet, Patience, Report};
+use crate::admin::fleet::{self, ACTING, Fleet, Report};
 use crate::admin::span::Span;
 use crate::admin::succession::seq_of;
 use crate::admin::{census, create};
@@ -109,8 +109,11 @@ pub(super) async fn revive(
     fleet: &Fleet,
     map: &ClusterMap,
     (placement, first): &(Placement, Vec<Report>),
-    patience: Patience,
+    args: &Switch,
 ) -> Result<(Placement, Option<Kept>)> {
+    let patience = args.patience;
+    // A token accepts the loss that `check` explained, and its best heir may since have gone.
+    let least = if args.consent.is_to_any() { 0 } else { seq_of(heirs(map, first)[0]) };
     // Each survey would wait for the others.
     let hosts = first.iter().filter(|it| it.answer.is_ok()).map(|it| it.host.clone()).collect();
     let live = Placement { hosts, ..placement.clone() };
@@ -123,7 +126,10 @@ pub(super) async fn revive(
             return Ok(());
         }
         if !may_elect(&reports) || began.elapsed() > ELECTING {
-            let refusals = force(fleet, map, &heirs, asked, &mut kept).await;
+            let refusals = match best_from(&heirs, least) {
+                Ok(best) => force(fleet, map, &best, asked, &mut kept).await,
+                Err(why) => Err(why),
+            };
             match refusals {
                 Err(why) if began.elapsed() > REFUSING => bail!("no node could take over:{why}"),
                 Err(_) => {}
@@ -152,8 +158,18 @@ pub(super) async fn revive(
     Ok((placement, kept.filter(|_| is_forced)))
 }
 
-/// Asks each of `heirs` in turn, as they were at the time `asked` or later. It notes what is `kept` by
-/// one that has agreed, or may have.
+/// Those of `heirs` that have as much as the first, unless that is short of the `least` seq to keep.
+fn best_from<'a>(heirs: &[&'a Description], least: u64) -> Result<Vec<&'a Description>, String> {
+    let Some(best) = heirs.first().filter(|best| seq_of(best) >= least) else {
+        return Err(format!(
+            " none that answers now is at seq {least}. Run this again to see what would be lost"
+        ));
+    };
+    Ok(heirs.iter().copied().filter(|it| it.last_head == best.last_head).collect())
+}
+
+/// Asks each of `heirs`, which have the same last commit, in turn, as they were at the time `asked` or
+/// later. It notes what is `kept` by one that has agreed, or may have.
 async fn force(
     fleet: &Fleet,
     map: &ClusterMap,
@@ -163,8 +179,7 @@ async fn force(
 ) -> Result<(), String> {
     let request = ForceRecoverRequest { takes_over: true, ..<_>::default() };
     let mut refusals = Vec::new();
-    // The operator has accepted no greater loss.
-    for heir in heirs.iter().filter(|it| it.last_head == heirs[0].last_head) {
+    for heir in heirs {
         fleet.share(&heir.addr, map).await.ok();
         let answer = fleet
             .call(&heir.addr, ACTING, |mut node| async move { node.force_recover(request).await })
@@ -175,8 +190,7 @@ async fn force(
                 continue;
             }
         }
-        let twins = heirs.iter().filter(|it| it.last_head == heir.last_head);
-        let lag = twins.filter_map(|it| it.lag_ms).min();
+        let lag = heirs.iter().filter_map(|it| it.lag_ms).min();
         // The lag is rounded down.
         let complete_until = lag.and_then(|it| asked.checked_sub(Duration::from_millis(it + 1)));
         *kept = Some(Kept { head: heir.last_head.clone().unwrap_or_default(), complete_until });
@@ -189,4 +203,20 @@ async fn force(
         break;
     }
     Err(fleet::list(&refusals))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_heir_takes_over_from_below_the_seq_that_the_operator_accepted() {
+        let [best, second, third] = [100, 90, 90].map(|seq| {
+            let head = Some(Head { seq, ..Head::default() });
+            Description { last_head: head.clone(), head, ..Description::default() }
+        });
+        assert_eq!(best_from(&[&best, &second, &third], 100), Ok(vec![&best]));
+        assert!(best_from(&[&second, &third], 100).unwrap_err().contains("seq 100"));
+        assert_eq!(best_from(&[&second, &third], 0), Ok(vec![&second, &third]));
+    }
 }
