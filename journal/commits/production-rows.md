@@ -83,7 +83,7 @@ Their switches and the script that flips them are in [flips.patch](../patches/fl
 
 The last three runs on one core and the second on two shared a machine, and all four were slower than alone. So clusters side by side can compare switches, but cannot judge a row.
 
-- **Allocations are not the cost.** In a leader's profile the allocator has under 1 µs of a commit. Huge pages for mimalloc saved a follower 1 µs of 77 on a shared machine, for 60 MB.
+- **Allocations are not the cost.** In a leader's profile the allocator has about 1 µs of a commit. Huge pages for mimalloc saved a follower 1 µs of 77 on a shared machine, for 60 MB.
 - **Two cores without a callers' thread** were not tried again, and groups were not timed against plain partitions. Placing a group's commit takes 1.7 µs, and its reads 1.6, so they are still over 5%.
 
 ## The spikes
@@ -101,12 +101,17 @@ We took that for flushes that a checkpoint had starved of their common budget. *
 ## A machine's first touch of its memory
 
 The first run of the day was on a new virtual machine whose host also withheld 10 to 23% of its cores. Every row collapsed, and 17% of a leader's profile was the kernel's first touch of new pages.
-Later machines first touched 104 GB, and the same work took about 1%. A store's images, page cache and heap grow by gigabytes in a run, so **touch a new machine's memory before timing on it.**
+Later machines first touched 104 GB, and the same work took under 2%. A store's images, page cache and heap grow by gigabytes in a run, so **touch a new machine's memory before timing on it.**
+
+## Where it ended
+
+**No row holds.** In [three runs each](../../docs/performance.md#the-production-setting), in turn with 0.5.0, the median p99 was 7.9 ms against 8.3 on one core, 9.7 against 15.3 on two, and 13.5 against 21.4 on four.
+One core's ranges overlap, so it shows no gain. That compares two releases, and not only these changes. Two cores missed once, by 0.6 ms. The runs took 40 or 55 s, so they lack most merges, and the first second weighs more than in 120.
 
 ## What stands in the way
 
-- **The usual second has no room.** Its p99 is 7 to 8 ms on one core, and 9 to 11 on two and four, before any spike. To hold, it must be about 2 ms lower.
+- **The usual second has no room.** In those runs its p99 was 6.7 to 7.2 ms on one core, 8.5 to 9.5 on two, and 9.8 to 10.2 on four. A whole run's is about 1 ms more, or 3.5 on four cores.
 - **The stages are serial for a batch.** On four cores a typical batch waits 1.6 ms for order, write and record, and then 0.9 for a follower. Smaller batches shorten those and cost more CPU, and the two cancel.
-  To order commits while their batch gathers would take 0.6 ms off the median, and 2 off the p99 of that stage. That was not built.
-- **The CPU is spread thin.** On four cores a leader's largest parts are 7.3 µs to decode and place, 4.5 to flush, 4.0 to order, 3.1 to write, and about 8 for sockets, HTTP/2 and Raft. None has a function of over 1 µs.
-  At 100,000/s that is 3.7 of four cores, so the goal needs a third less CPU, and not a better schedule.
+  To order commits while their batch gathers might take that stage's 0.7 ms off the median. That was not built.
+- **The CPU is spread thin.** On four cores a leader's largest parts are 7.3 µs to decode and place, 4.5 to flush, 4.0 to order, 3.1 to write, and about 9 for sockets, HTTP/2 and Raft.
+  At 100,000/s, in one run of 25 s, each copy took 31 µs and its cores were 80% busy before most flushes. Reads waited 5 ms for a read thread on average, and the p99 was 96 ms. So the goal needs about a quarter less CPU.
