@@ -31,6 +31,8 @@ One partition has one end for each phase, so the table has the typical request a
 "Commits" are the pipeline's threads and the syncs. "Background" is flushes, merges, checkpoints and timers. The disks were in memory.
 
 **The last three rows measured the generator,** which was a mistake of the method: side by side it had four cores, and so two threads, for bursts of 600,000 requests a second.
+Alone on the machine for 15 s each, at `35dc8643`, `rush` had a p99 of 91 ms, 41 in the usual second, and reads of 16. `crowd` had 125, 23 and 41. The generator's four threads were still 9 and 48 ms late.
+A burst is 10,000 commits in 50 ms. To stay within 10 ms, four cores would have to spend at most 24 µs on each.
 
 ## What stands in the way
 

@@ -120,3 +120,40 @@ On the busy machine that repeated when a third of the cores was taken away: read
 
 Three copies had p99s of 15, 14 and 10 ms for commits, and 9, 9 and 7 for reads, after a first phase with 39 and 424. Their leader was killed, and **nothing was refused,** in that one run. The first second that held came 9.5 s later.
 Its rebuild copied 2 MB/s, which says nothing: the volume had been made with no room for another copy.
+
+### Again, on the merged build
+
+`35dc8643` on the same kind of machine, with two lone nodes and three copies side by side, in phases of 10 and 15 s. The host withheld 6 core-seconds. No answer was wrong.
+All three runs were slow in the same half minute, from the cold gets to the second kill. They share the memory that holds their volumes, and that was not traced.
+
+| | Run by run |
+|---|---|
+| A recent get; a cold get; a cold scan, µs | 45; 113; 415, with 67,474 requests refused |
+| The longest wait after `kill -9`, under commits alone, s | 3.3, 3.8, 1.9. The opens took 1.6, 1.0 and 0.9 |
+| The same with 2.5 reads a commit | 2.0, 2.6, 2.1, and about 400,000 requests failed each time. The next 10 s still had commit p99s over 350 ms |
+| Three copies: p99 of commits and of reads, ms | First 157 and refused; then 28 and 23, and 21 and 9 |
+| Their leader is killed | 232 and 971 ms, and nothing refused. No second held within 13 |
+| A rebuild | 299 MB/s, with 22 and 18 ms |
+
+### The real engine
+
+`beyond-memory.sh DIR 40 3`, on that machine's own virtual disk, which has no journal. The script had never run as a whole, and gave `--length` twice. **Its fill took 53,000 commits/s, and was stopped after 460 s at 11 GB,** 54 times the budget of 190 MiB.
+So nothing expired, and merges were not steady. The last phase was cut off too.
+
+| Each 18 s under 25,000 commits/s and 125,000 reads, with 636 MiB left | |
+|---|---|
+| Commits saved a second | 16,200 at first and 14,100 at last |
+| p99 of commits; of reads | From 19 s to 85; from 15 s to 53 |
+| CPU for a commit with its reads | 490 to 620 µs, which is eight cores. The fill took 47 |
+| Requests to the disk for a read | 0.22 |
+| Bytes written for each saved; space for each live byte | 5.5; 0.50 |
+
+Release 0.1.0 held this load at 40 GB on another machine. Commits were never held back by the governor. The fill was slow before any cap, so the disk is one suspect, and the kernel's reclaim on a full machine another. **It was not traced, and a regression is not ruled out.**
+
+### What stands in the way
+
+- **The real engine's run** comes first: profile it, and run an earlier release beside it.
+- **The restart.** The exit and the open alone take 1.1 to 1.9 s on that machine, and a node with no logs still starts with waits of about 1 s, for its counters' cold tables. So a second needs far fewer tables, and no cheaper load would give it.
+  Next, let a scan walk a short log that is not in order, since ordering them all takes the cores that the queued commits need.
+- **A cold get.** At 12,500 a second, a get from memory costs 39 to 45 µs, so the request alone is over the aim. On the Intel machine the read thread took 34 µs, with the open at about 4 and no function over 2.5. The gain seen there did not show on the EPYC.
+- **A cold scan** needs three blocks, and [fewer cost more in merges](#why-a-scan-still-takes-three-reads).
