@@ -14,7 +14,8 @@ import sys
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
-from time import sleep
+from threading import Lock
+from time import monotonic, sleep
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))  # For `harness`.
 
@@ -43,13 +44,26 @@ class Cut:
     def __init__(self, held: list[list[int]], nodes: dict[str, int]) -> None:
         self.held, self.nodes = {tuple(way) for way in held}, nodes
         self.callers: dict[Link, int | None] = {}
+        self.owners: dict[str, int] = {}
+        self.listed_at, self.listing = 0.0, Lock()
+
+    def owner(self, name: str) -> int | None:
+        """Which parted process has that socket.
+
+        A link carries nothing while it asks, so those that ask together share one listing.
+        """
+        asked_at = monotonic()
+        with self.listing:
+            if name not in self.owners and self.listed_at < asked_at:
+                self.listed_at, parted = monotonic(), set[int]().union(*self.held)
+                self.owners = {file: pid for pid in parted for file in open_files(pid)}
+            return self.owners.get(name)
 
     def holds(self, link: Link, addr: str, is_reply: bool) -> bool:
         if not self.held:
             return False
         if link not in self.callers:
-            name, parted = f"socket:[{peer_inode(link.caller)}]", set[int]().union(*self.held)
-            self.callers[link] = next((pid for pid in parted if name in open_files(pid)), None)
+            self.callers[link] = self.owner(f"socket:[{peer_inode(link.caller)}]")
         way = self.callers[link], self.nodes.get(addr)
         return (way[::-1] if is_reply else way) in self.held
 
