@@ -162,6 +162,10 @@ fn each_earlier_copy_of_a_disk_is_rid_of_an_erased_value() {
         story.copy_disks();
         if is_late {
             story.check("before any disk went back");
+            // An idle store keeps its last segments, so another erasure makes the old disk need an image.
+            let later = story.delete();
+            story.order(later);
+            story.check("after a later erasure");
         }
         let follower = (story.cluster.await_health() + 1) % 3;
         story.go_back_to(3 * stage + follower);

@@ -39,13 +39,16 @@ fn a_new_partition_starts_at_the_highest_levels() {
 
 #[test]
 fn the_floor_waits_for_an_old_member_even_once_that_is_a_learner() {
-    let (mut cluster, [leader, _, old]) = all_but_one(0);
+    let (mut cluster, [leader, other, old]) = all_but_one(0);
     cluster.run_for(ms(3000));
     cluster.kill(old);
     cluster.wait_for("its demotion", |it| !crate::votes(it, old));
     cluster.run_for(ms(1000));
-    // A new leader has never met it.
-    cluster.upgrade(leader);
+    // Both start again, so whichever leads has never met it.
+    for node in [leader, other] {
+        cluster.upgrade(node);
+        await_commit(&mut cluster);
+    }
     cluster.run_for(ms(20_000));
     await_commit(&mut cluster);
     assert_eq!(cluster.upgrade.saved, Levels::LOWEST);

@@ -1,17 +1,17 @@
 //! A repair costs no copy of a commit, and an election that lacks saved commits is refused whenever
 //! some node knows of them.
 
-use shardroot_cluster_sim::{Cluster, ms};
+use shardroot_cluster_sim::{Arbiter, Cluster, ms};
 use shardroot_replication::Request;
 use shardroot_sim::Survival;
 use shardroot_store::disk::Files;
 use shardroot_store::format::Name;
 
-use crate::{assert_stopped, await_commit, id, loaded};
+use crate::{assert_stopped, await_commit, id, loaded, loaded_with};
 
 /// Two voters, the leader first, and then a learner that is stopped.
-fn with_a_learner(seed: u64) -> (Cluster, [usize; 3]) {
-    let (mut cluster, nodes @ [.., third]) = loaded(seed);
+fn with_a_learner(seed: u64, arbiter: Arbiter) -> (Cluster, [usize; 3]) {
+    let (mut cluster, nodes @ [.., third]) = loaded_with(seed, arbiter);
     cluster.stop(third);
     cluster.wait_for("a demotion", |cluster| {
         cluster.status().is_some_and(|it| !it.changing && !it.members[third].voter)
@@ -22,7 +22,7 @@ fn with_a_learner(seed: u64) -> (Cluster, [usize; 3]) {
 
 /// All lose power, `follower` goes back to before `third` was promoted, and the leader is emptied.
 fn with_a_forgotten_promotion(seed: u64) -> (Cluster, [usize; 3]) {
-    let (mut cluster, nodes @ [leader, follower, third]) = with_a_learner(seed);
+    let (mut cluster, nodes @ [leader, follower, third]) = with_a_learner(seed, Arbiter::Catalogue);
     let old = cluster.nodes[follower].machine.disk().copy();
     cluster.start(third);
     assert_eq!(cluster.await_health(), leader);
@@ -63,25 +63,27 @@ fn once_it_has_heard_of_lost_commits_it_waits_says_why_and_can_be_forced() {
     cluster.wait_for("a leader", |cluster| cluster.leader() == Some(follower));
 }
 
-/// No vote is blank, so the catalogue is not asked.
+/// A catalogue's notes would bar them too. With none, only the learner's word does.
 #[test]
 fn two_old_disks_give_way_to_a_learner_that_has_the_commits() {
-    let (mut cluster, [first, second, third]) = with_a_learner(6);
-    let old = [first, second].map(|node| (node, cluster.nodes[node].machine.disk().copy()));
-    cluster.start(third);
-    cluster.await_health();
-    await_commit(&mut cluster);
-    old.into_iter().for_each(|(node, disk)| cluster.swap_disk(node, disk));
-    [first, third].into_iter().for_each(|node| cluster.start(node));
-    cluster.run_for(ms(2000));
-    cluster.kill(third);
-    cluster.start(second);
-    assert_stopped(&mut cluster);
+    for arbiter in Arbiter::BOTH {
+        let (mut cluster, [first, second, third]) = with_a_learner(6, arbiter);
+        let old = [first, second].map(|node| (node, cluster.nodes[node].machine.disk().copy()));
+        cluster.start(third);
+        cluster.await_health();
+        await_commit(&mut cluster);
+        old.into_iter().for_each(|(node, disk)| cluster.swap_disk(node, disk));
+        [first, third].into_iter().for_each(|node| cluster.start(node));
+        cluster.run_for(ms(2000));
+        cluster.kill(third);
+        cluster.start(second);
+        assert_stopped(&mut cluster);
+    }
 }
 
 #[test]
 fn a_learner_with_entries_that_were_never_saved_does_not_hold_up_an_election() {
-    let (mut cluster, nodes @ [leader, follower, third]) = with_a_learner(7);
+    let (mut cluster, nodes @ [leader, follower, third]) = with_a_learner(7, Arbiter::Catalogue);
     let last = |cluster: &Cluster, node: usize| cluster.nodes[node].status().unwrap().last_index;
     cluster.start(third);
     cluster.wait_for("the learner to be vouched for", |cluster| {
@@ -198,7 +200,7 @@ fn a_disk_may_be_lost_during_a_repair() {
 /// The leader's old log names two voters, and the other of them has no log left to contradict it.
 #[test]
 fn a_node_that_gave_up_its_log_does_not_help_an_old_disk_to_win() {
-    let (mut cluster, [leader, follower, third]) = with_a_learner(8);
+    let (mut cluster, [leader, follower, third]) = with_a_learner(8, Arbiter::Catalogue);
     let old = cluster.nodes[leader].machine.disk().copy();
     cluster.start(third);
     assert_eq!(cluster.await_health(), leader);
