@@ -259,7 +259,7 @@ so a bug that touches two areas stands under only one.
 - [1481](1481-revived-copy-is-dumped-without-its-letters.md) A lone node's revived copy was dumped before its letters had come again (the rest of 1285)
 - [1484](1484-storm-of-names-stalls-before-its-first-fault.md) The storm of names can stall before its first fault
 
-## Retention, timers and holds (73)
+## Retention, timers and holds (75)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -334,6 +334,8 @@ so a bug that touches two areas stands under only one.
 - [1461](1461-a-rerun-of-load-doubled-its-timers.md) A rerun of `load` set each timer a second time
 - [1480](1480-interrupted-rule-lands-after-its-removal.md) An interrupted `retention set` landed behind a later command that changed nothing (the rest of 1315)
 - [1483](1483-load-ages-a-key-that-was-written-again.md) A group's `load` gave its dump's age to a key that a client had just written
+- [1640](1640-timers-take-a-full-disks-room-for-deletes.md) Timers take the room that a full disk keeps for deletes
+- [1643](1643-damaged-timers-stop-their-groups-reads.md) Damaged timers stop all reads of their group
 
 ## Certificates and audit (25)
 
@@ -633,7 +635,7 @@ so a bug that touches two areas stands under only one.
 - [1331](1331-move-is-refused-for-itself.md) `cluster move` was refused for its own move
 - [1581](1581-simulator-loses-a-starting-node.md) The simulator panics when a storm stops a node that is only starting
 
-## Retries (56)
+## Retries (57)
 
 - [2](002-punch-leaves-the-cache.md) On btrfs, one failed write lost a saved commit and applied a refused one
 - [13](013-upgraded-identity-drops-commit.md) In a store from 0.1.0, a different commit under a used identity got a receipt and was dropped
@@ -691,6 +693,7 @@ so a bug that touches two areas stands under only one.
 - [1257](1257-identity-made-after-a-growth-stays-unknown.md) REGRESSION from 1185's fix (mild): an identity made after a growth stays *unknown*
 - [1280](1280-retry-with-no-born-writes-a-record.md) The retry of a commit with no `born` writes a record, though it changes no shard
 - [1470](1470-gateway-refuses-a-saved-commits-retry.md) The gateway called the retry of a saved commit `refused`
+- [1641](1641-a-hold-leaves-a-keyed-commit-unknown.md) A legal hold leaves a commit with an idempotency key unknown
 
 ## Clients and the gateway (57)
 
@@ -944,7 +947,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 
-## The store and its disk (112)
+## The store and its disk (113)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1058,3 +1061,4 @@ so a bug that touches two areas stands under only one.
 - [1229](1229-dead-file-system-is-called-damage.md) A dead file system's read errors are called damage, with advice to restore
 - [1371](1371-shed-reads-stop-commits.md) Shed reads stop a client's commits, long after the overload
 - [1580](1580-compactions-use-up-history.md) Compactions of a small group use up the history
+- [1642](1642-delete-of-a-prefix-takes-no-before-seq.md) A delete of a prefix takes no `before_seq`

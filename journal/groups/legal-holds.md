@@ -42,6 +42,15 @@ On a debug build with three copies, one run each: `set` and `remove` took 30 to 
 
 `erase --status` is still not built. A true "gone" needs four facts that nothing records: the `seq` at which each former partition dropped the group, the one at which each sender let go of its letters, whether a reused segment's old records have been covered, and which packs a backup still shares. An estimate from the flags would pass for proof, so the manual only says how long each place takes.
 
+It was weighed once more before 0.6.0, and left out whole. Two smaller forms were considered.
+
+| Form | Why not |
+|---|---|
+| Report the owner's copies, and say *unknown* of the rest | Former partitions, senders and backups would always be unknown, so it could never say "gone". `erase` prints that much already, as `held_by` |
+| Search every file for the group's prefix | Tables and backups are compressed, a letter's values lie under its sender's name, and a name that is used again has live keys |
+
+The way to build it: once no idle copy and no kept letter is left, log a mark in every partition. A copy is then clear when it owes no compaction, its history and pins begin after the mark, and it has no segment that was reused from before. A backup is clear when every object that it names was made from such a copy. That needs a call to each copy and each backup's place, and a field in segments' and packs' names.
+
 ## Two leads on timers
 
 - A letter that only set a timer did not count as a delivery, so a partition that takes no caller's commits took it, and no second witness noted it. It counts now.

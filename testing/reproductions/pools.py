@@ -38,6 +38,7 @@ class Pool:
         *flags: object,
         partitions: int = 2,
         replicas: int = 1,
+        shards: int = 32,
         name: str = "pool",
         stderr: int = subprocess.DEVNULL,
     ) -> None:
@@ -47,7 +48,7 @@ class Pool:
         self.at = ("--addr", ",".join(self.addrs[:-3]))
         self.topology = TMP / f"{name}.toml"
         crews = [[self.addrs[n] for n in self.nodes(p)] for p in range(partitions)]
-        settings = dict(cluster=name, replicas=replicas, shards=32, catalogue=self.addrs[-3:])
+        settings = dict(cluster=name, replicas=replicas, shards=shards, catalogue=self.addrs[-3:])
         self.topology.write_text(topology(three_zones(self.addrs), crews, **settings))
         self.children: dict[int, subprocess.Popen[bytes]] = {}
         self.start(*range(len(self.addrs)))

@@ -6,7 +6,8 @@
 //! 1. A commit that changes anything puts the record too, and runs only if there is none.
 //! 2. A conflict is told only once the record says so. Its conditions may hold again by the time that
 //!    an earlier attempt arrives, and nothing else would stop that one.
-//! 3. No attempt is called refused, since that would take the same record, and end the key's use.
+//! 3. So is a legal hold's refusal, which no retry would get past. No other attempt is called refused,
+//!    since that would take the same record, and end the key's use.
 
 use bytes::Bytes;
 use ring::digest::{self, SHA256};
@@ -30,7 +31,7 @@ pub struct Attempt {
 #[derive(Clone, Debug)]
 enum Step {
     Run,
-    /// It has met this conflict, which it must record.
+    /// It has met this conflict, or a hold, which it must record.
     Record(CommitError),
     /// Another has saved the commit, and a root is needed that has it.
     Root(Seq, Ahead),
@@ -70,10 +71,15 @@ impl Attempt {
         let has_effects = self.commit.parts() > self.commit.conditions.len();
         self.step = match (Fate::in_verdict(&error), error, &self.step) {
             (Some(Fate::Saved(seq, ahead)), ..) => Step::Root(seq, ahead),
+            (Some(Fate::Held), ..) => {
+                let why = "a legal hold refused an earlier try under this idempotency key";
+                return Some(Err(CommitError::Refused(Cause::Held, why.into())));
+            }
             (Some(fate), ..) => return Some(Err(self.conflict_of(fate))),
             (_, conflict @ CommitError::Conflict(_), Step::Run) if has_effects => {
                 Step::Record(conflict)
             }
+            (_, held @ CommitError::Refused(Cause::Held, _), Step::Run) => Step::Record(held),
             (_, CommitError::Refused(cause, why), _) => {
                 return Some(Err(CommitError::Unknown(cause, why)));
             }
@@ -86,6 +92,9 @@ impl Attempt {
     }
 
     fn fate_of(&self, conflict: &CommitError) -> Fate {
+        if let CommitError::Refused(Cause::Held, _) = conflict {
+            return Fate::Held;
+        }
         let Some(conflict) = Conflict::parse(&conflict.to_string()) else { return Fate::Conflict };
         let is_it = |op: &Op| match op {
             Op::Add { shard, key, .. } => {
@@ -102,7 +111,7 @@ impl Attempt {
         let culprit = match fate {
             Fate::Condition(at) => self.commit.conditions.get(at).map(|it| (it.shard, &it.key)),
             Fate::Op(at) => self.commit.ops.get(at).and_then(keys::of_op),
-            Fate::Saved(..) | Fate::Conflict => None,
+            Fate::Saved(..) | Fate::Conflict | Fate::Held => None,
         };
         let named = culprit.and_then(|(lane, key)| {
             Some(Conflict {

@@ -32,6 +32,8 @@ pub enum Fate {
     Op(usize),
     /// It had a conflict that names no key.
     Conflict,
+    /// A legal hold refused it.
+    Held,
 }
 
 impl Commit {
@@ -67,7 +69,7 @@ impl Fate {
         let Some(ahead) = fate.strip_prefix(SAVED) else {
             let place = |word| fate.strip_prefix(word)?.parse().ok();
             let named = place("if ").map(Self::Condition).or(place("op ").map(Self::Op));
-            return Some(named.unwrap_or(Self::Conflict));
+            return Some(named.unwrap_or(if fate == "held" { Self::Held } else { Self::Conflict }));
         };
         let ahead = match (ahead.get(..10)?.parse().ok()?, ahead.get(10..)?.parse().ok()?) {
             (0, 0) => Ahead::None,
@@ -84,6 +86,7 @@ impl Fate {
             Self::Condition(at) => format!("if {at}"),
             Self::Op(at) => format!("op {at}"),
             Self::Conflict => "conflict".into(),
+            Self::Held => "held".into(),
         }
     }
 }
@@ -91,7 +94,7 @@ impl Fate {
 #[test]
 fn each_fate_survives_its_record() {
     let aheads = [Ahead::None, Ahead::Unknown, Ahead::One { op: 0, number: u64::MAX }];
-    let failures = [Fate::Condition(0), Fate::Op(99_999), Fate::Conflict];
+    let failures = [Fate::Condition(0), Fate::Op(99_999), Fate::Conflict, Fate::Held];
     for fate in aheads.map(|it| Fate::Saved(7, it)).into_iter().chain(failures) {
         let record = format!("digest{}", fate.spell());
         assert_eq!(Fate::in_verdict(&verdict(b"digest", record.as_bytes(), 7)), Some(fate));

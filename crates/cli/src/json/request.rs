@@ -409,7 +409,8 @@ impl RawOp {
                 }
             },
             Kind::DeleteRange if prefix.1.is_some() && !open_ended => {
-                Op::delete_prefix(shard, prefix.take()?)
+                let Scan { start, end, .. } = Scan::prefix(shard, prefix.take()?);
+                Op::DeleteRange { shard, start, end, before_seq: self.before_seq.take() }
             }
             // A forgotten `end` must not delete the rest of the shard.
             Kind::DeleteRange if end.1.is_none() && !open_ended => {

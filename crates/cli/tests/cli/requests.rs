@@ -102,6 +102,21 @@ fn a_stopped_node_is_named() {
 }
 
 #[test]
+fn a_delete_of_a_prefix_spares_keys_from_its_before_seq_on() {
+    let dir = tempdir().unwrap();
+    let apply = |line: Value| {
+        shardroot(["apply", "--create"]).dir(&dir).input(line.to_string()).run().success().last()
+    };
+    for key in ["l", "m/old", "m/new"] {
+        apply(json!({"ops": [{"op": "put", "shard": 0, "key": key, "value": ""}]}));
+    }
+    apply(json!({"ops": [{"op": "delete_range", "shard": 0, "prefix": "m/", "before_seq": 3}]}));
+    let left = apply(json!({"scan": {"shard": 0}}));
+    let keys = left["entries"].as_array().unwrap().iter().map(|it| &it["key"]);
+    assert_eq!(Vec::from_iter(keys), ["l", "m/new"]);
+}
+
+#[test]
 fn a_guard_that_is_null_is_a_mistake_and_no_wider_request() {
     let dir = tempdir().unwrap();
     let apply = |line: Value| shardroot(["apply", "--create"]).dir(&dir).input(line.to_string());

@@ -9,8 +9,8 @@ impl Client {
     /// Saves a group's `commit`, unless any client has saved it under this `key` in the last ten
     /// minutes. Then it gives that one's `seq` and appended keys. It also says which partition answered.
     ///
-    /// A conflict stands for as long, and another commit under the key is invalid. It never ends as
-    /// refused: after *unknown*, call it again.
+    /// A conflict stands for as long, and another commit under the key is invalid. Only a legal hold
+    /// refuses it, and that stands too. After *unknown*, call it again.
     pub async fn commit_keyed(&self, commit: Commit, key: Bytes) -> (Outcome, Option<u32>) {
         let mut attempt = match Attempt::new(commit, key) {
             Ok(attempt) => attempt,

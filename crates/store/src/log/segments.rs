@@ -15,12 +15,14 @@ use super::gaps::{log_gap, mark_gap};
 use super::reader::{list_segments, unbroken_end};
 use crate::Result;
 use crate::disk::{Files, Mode, PAGE, STEP_BYTES};
-use crate::format::record::ALIGN;
+use crate::format::record::{ALIGN, Place};
 use crate::format::sectors::{SECTOR, stamped_for};
 use crate::format::{Dir, Name};
 
 /// The size of a quiet store's segments.
 const SMALL: u64 = 1 << 20;
+/// The least that one counts for in history, which thus bounds how many there are.
+const LEAST_WEIGHT: u64 = 32 << 10;
 /// How much larger than an earlier one a segment is made, while the load rises.
 const GROWTH: u64 = 4;
 /// Above this many bytes a second, writing a segment twice costs more than its syncs save.
@@ -139,6 +141,40 @@ impl Segments {
                 pause();
             }
         }
+    }
+
+    /// Gives back the space after `end`, where its segment has ended early. The caller must be the
+    /// writer. If this fails, the segment only takes more room until it expires.
+    pub fn discard_from(&self, end: Place) {
+        let Some(name) = self.name(end.segment).filter(|it| end.offset < it.segment_size()) else {
+            return;
+        };
+        let file = self.files.open(name, Mode::Write);
+        if let Err(error) = file.and_then(|it| it.discard(end.offset..name.segment_size())) {
+            tracing::debug!(%error, "could not give back the end of a commit-log segment");
+        }
+    }
+
+    /// What an ended segment counts for in history. Each compaction ends one, however little it
+    /// holds, so an end that takes no space is left out, to within a factor of two. That end must be
+    /// blank too, as no sector of a record is, since a file system may compress, or count late.
+    pub fn weight(&self, segment: Name) -> Result<u64> {
+        let mut weight = segment.segment_size();
+        let size = self.files.removable_size(segment)?.unwrap_or(0);
+        // A large record makes it longer than it was made.
+        if size != weight || weight < 2 * LEAST_WEIGHT {
+            return Ok(size.max(weight));
+        }
+        let Ok(file) = self.files.open(segment, Mode::Read) else { return Ok(weight) };
+        let is_blank = |offset| {
+            file.read(offset, SECTOR).is_ok_and(|sector| sector.iter().all(|byte| *byte == 0))
+        };
+        let least = file.allocated().unwrap_or(weight).max(LEAST_WEIGHT);
+        let half = |weight: u64| (weight / 2).next_multiple_of(ALIGN);
+        while half(weight) >= least && is_blank(half(weight)) {
+            weight = half(weight);
+        }
+        Ok(weight)
     }
 
     /// Makes sure that a segment follows `number`, so that `number` may be used.

@@ -187,6 +187,7 @@ impl Writer {
         }
         let next = Place { segment: end.segment + 1, offset: 0 };
         self.segments.ensure_successor(next.segment)?;
+        self.segments.discard_from(end);
         (self.last.end, self.touched, self.floor, self.open) = (next, next, next, None);
         Ok(Some(next))
     }

@@ -153,8 +153,7 @@ impl Reclaimer {
         if let Some(&size) = retained.sizes.get(&segment.segment_number()) {
             return Ok(size);
         }
-        let size =
-            self.shared.files.removable_size(segment)?.unwrap_or(0).max(segment.segment_size());
+        let size = self.shared.segments.weight(segment)?;
         retained.sizes.insert(segment.segment_number(), size);
         Ok(size)
     }

@@ -38,7 +38,7 @@ pub(crate) struct Retained {
     pub(super) garbage: Vec<Garbage>,
     /// Where history would start in each segment that has been looked at.
     pub(super) starts: BTreeMap<u64, Start>,
-    /// The lengths of full segments. One with a large record is longer than it was made.
+    /// What each ended segment [counts for](crate::log::Segments::weight).
     pub(super) sizes: BTreeMap<u64, u64>,
     /// A purge has ended the history in the segments below this one.
     pub(super) purged_below: u64,

@@ -442,6 +442,26 @@ fn no_hold_preserves_an_idempotency_key() {
 }
 
 #[test]
+fn a_hold_refuses_a_keyed_commit_for_good() {
+    let (mut storm, mut legal) = held();
+    legal.must(&mut storm, Commit::new().put(1, "k", "v"));
+    let commit = Commit::new().delete_prefix(1, "").in_group(legal.group.clone());
+    let attempt = || Attempt::new(commit.clone(), "key".into()).unwrap();
+    let end = |storm: &mut _, legal: &mut Legal, mut attempt: Attempt| loop {
+        let outcome = legal.try_to(storm, Commit { group: None, ..attempt.next() });
+        if let Some(outcome) = attempt.hear(outcome) {
+            break outcome;
+        }
+    };
+    let delayed = attempt();
+    let refused = end(&mut storm, &mut legal, attempt());
+    assert!(matches!(refused, Err(CommitError::Refused(Cause::Held, _))), "{refused:?}");
+    legal.hold(&mut storm, false);
+    let refused = end(&mut storm, &mut legal, delayed);
+    assert!(matches!(refused, Err(CommitError::Refused(Cause::Held, _))), "{refused:?}");
+}
+
+#[test]
 fn rules_pause_for_a_held_group_alone_and_go_on_after_its_hold() {
     let (mut storm, mut legal) = held();
     let deed = legal.find(&storm).unwrap().seat.deed;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardroot_sim::{CallKind, Fault};
 use shardroot_store::format::Name;
-use shardroot_store::{Commit, Op, Scan};
+use shardroot_store::{Commit, Op, Options, Scan};
 
 use crate::node::{MINUTE, Node};
 use crate::roomy_options;
@@ -85,6 +85,24 @@ fn a_purge_goes_on_though_the_mark_of_the_last_has_a_bad_inode() {
     node.process.set_hook(move |call| if call.name() == bad { Fault::Fail } else { Fault::None });
     node.store.purge(None).unwrap();
     assert_ne!(mark(), bad);
+}
+
+#[test]
+fn compactions_use_up_no_history_that_they_have_not_written() {
+    let node = Node::new(Options { history: Some(4 << 20), ..roomy_options(4, 1 << 20) });
+    node.store.commit(Commit::new().put(1, KEY, "")).unwrap();
+    let segments = || {
+        let names = node.machine.disk().names().into_iter();
+        Vec::from_iter(names.filter(|it| matches!(it, Name::Segment { .. })))
+    };
+    let first = segments().into_iter().min().unwrap();
+    for _ in 0..20 {
+        node.store.commit(Commit::new().put(2, "other", "")).unwrap();
+        node.store.compact(Some(2)).unwrap();
+    }
+    node.world.run_for(MINUTE);
+    assert!(segments().len() > 20 && segments().contains(&first), "{:?}", segments());
+    assert!(node.store.stats().history_bytes < 1 << 20);
 }
 
 #[test]

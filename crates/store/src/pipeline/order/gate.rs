@@ -205,14 +205,15 @@ impl Gate {
 
 /// Whether all that `commit` puts is in the deeds' shard, or among groups' own keys. Those have one
 /// `/`, and a lane's have more. But a letter, which lies under `!o`, is data. So are a preserved
-/// value, under `!v`, and a mover's put.
+/// value, under `!v`, a timer on a lane's key, under `!x`, and a mover's put.
 fn puts_only_records(commit: &Encoded) -> bool {
     commit.ops().all(|(shard, op)| match op {
         _ if shard == DEEDS_SHARD => true,
-        Asked::Logged(LoggedOp::Put { key, version, .. }) => {
+        Asked::Logged(LoggedOp::Put { key, value, version }) => {
             let kind = key.split(|it| *it == b'!').nth(1).and_then(<[u8]>::first);
             version.is_none()
                 && kind.is_some_and(|it| !b"ov".contains(it))
+                && !(kind == Some(&b'x') && value.starts_with(b"/"))
                 && key.split(|it| *it == b'/').count() == 2
         }
         Asked::Logged(_) => true,
