@@ -10,12 +10,15 @@
 //! calls away from the arena's lock.
 //!
 //! What mimalloc keeps after an overload is about 100 MiB whatever the budget. A large one can give
-//! that up. With a small one, mimalloc gets nothing: even for the tiniest blocks it kept 80 MiB.
+//! that up. With a small one, mimalloc gets nothing: even for the tiniest blocks it kept 80 MiB. Small
+//! blocks then have [spares of their own](small_spares).
 
 #![expect(unsafe_code, reason = "an allocator is unsafe by nature")]
 
 #[path = "huge_pages.rs"]
 mod huge_pages;
+#[path = "small_spares.rs"]
+mod small_spares;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ptr::null_mut;
@@ -24,6 +27,8 @@ use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 use libmimalloc_sys::mi_any_heap_contains;
 use mimalloc::MiMalloc;
+
+use self::small_spares::{Class, SmallSpares, core};
 
 const SMALL: usize = 1024;
 
@@ -42,6 +47,8 @@ const ALIGN: usize = 2 * HEADER;
 /// By class, up to a chunk of a shard's log in memory: 8.4 MiB at most.
 static SPARES: [Spares; 66] = [const { Spares([const { AtomicPtr::new(null_mut()) }; _]) }; _];
 
+static SMALL_SPARES: SmallSpares = SmallSpares::new();
+
 /// Free blocks of one size.
 #[repr(align(64))]
 struct Spares([AtomicPtr<u8>; 8]);
@@ -49,6 +56,8 @@ struct Spares([AtomicPtr<u8>; 8]);
 /// Where a block comes from.
 enum Source {
     Mimalloc,
+    /// The C library, through [`SMALL_SPARES`].
+    Small(Layout, Class),
     /// With the layout that it is asked for.
     System(Layout, Option<&'static Spares>),
 }
@@ -98,11 +107,15 @@ impl Source {
         if is_small && (!IS_FRUGAL.load(Relaxed) || is_mimallocs()) {
             return Source::Mimalloc;
         }
+        if is_small && layout.align() <= ALIGN {
+            let class = Class::of(layout.size());
+            // SAFETY: the size is small, and the alignment is a power of two.
+            let rounded = unsafe { Layout::from_size_align_unchecked(class.size(), ALIGN) };
+            return Source::Small(rounded, class);
+        }
         let class = (layout.size() + HEADER).div_ceil(STEP);
         match Layout::from_size_align(class * STEP - HEADER, ALIGN) {
-            Ok(rounded) if !is_small && layout.align() <= ALIGN => {
-                Source::System(rounded, SPARES.get(class))
-            }
+            Ok(rounded) if layout.align() <= ALIGN => Source::System(rounded, SPARES.get(class)),
             _ => Source::System(layout, None),
         }
     }
@@ -129,6 +142,9 @@ unsafe impl GlobalAlloc for BySize {
         unsafe {
             match Source::of(layout) {
                 Source::Mimalloc => MiMalloc.alloc(layout),
+                Source::Small(layout, class) => {
+                    SMALL_SPARES.take(core(), class).unwrap_or_else(|| System.alloc(layout))
+                }
                 Source::System(layout, spares) => {
                     spares.and_then(Spares::take).unwrap_or_else(|| {
                         let block = System.alloc(layout);
@@ -146,7 +162,10 @@ unsafe impl GlobalAlloc for BySize {
             match Source::of_block(block, layout) {
                 Source::Mimalloc => MiMalloc.dealloc(block, layout),
                 Source::System(_, Some(spares)) if spares.keep(block) => {}
-                Source::System(layout, _) => System.dealloc(block, layout),
+                Source::Small(_, class) if SMALL_SPARES.keep(core(), class, block) => {}
+                Source::System(layout, _) | Source::Small(layout, _) => {
+                    System.dealloc(block, layout)
+                }
             }
         }
     }
@@ -158,7 +177,12 @@ unsafe impl GlobalAlloc for BySize {
             let wanted = Layout::from_size_align_unchecked(size, layout.align());
             match (Source::of_block(block, layout), Source::of(wanted)) {
                 (Source::Mimalloc, Source::Mimalloc) => MiMalloc.realloc(block, layout, size),
-                (Source::System(old, _), Source::System(new, _)) if old == new => block,
+                (Source::System(old, _), Source::System(new, _))
+                | (Source::Small(old, _), Source::Small(new, _))
+                    if old == new =>
+                {
+                    block
+                }
                 (Source::System(old, None), Source::System(new, None))
                     if old.align() == new.align() =>
                 {
