@@ -18,11 +18,6 @@ const AT_ONCE: usize = 64;
 const PATIENCE: Duration = Duration::from_millis(1);
 const IDLE_KITS: usize = 4;
 
-/// A suspended read keeps its file open though the cache drops it. So no ring opens another while
-/// as many are suspended as this share of the cache's descriptors.
-const OVERDRAFT: u64 = 8;
-const LEAST_OVERDRAFT: u64 = 16;
-
 /// How a cached descriptor reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Way {
@@ -85,7 +80,7 @@ impl Files {
     fn reader_on_ring(&self, name: Name, way: Way, others: u64) -> Option<Arc<Handle>> {
         if let Some(handle) = self.readers.get(&(name, way)) {
             return Some(handle);
-        } else if others >= (self.readers.capacity() / OVERDRAFT).max(LEAST_OVERDRAFT) {
+        } else if !self.allowance.admits(others, |cached| self.readers.set_capacity(cached)) {
             return None;
         }
         let (disk, path, forgotten) = (self.disk(), name.path(), self.forgotten.load(SeqCst));

@@ -12,6 +12,7 @@ use std::time::Duration;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 
+use super::allowance::Allowance;
 use super::calls::CallWatch;
 use super::relief::Relief;
 use super::{Copier, Disk, File, Lock, Mode, Overwrite, Space, Watch, Way};
@@ -32,6 +33,7 @@ pub struct Files {
     pub(super) forgotten: AtomicU64,
     /// Reads that are suspended on a ring.
     pub(super) fetching: AtomicU64,
+    pub(super) allowance: Allowance,
     pub(super) kits: parking_lot::Mutex<Vec<Kit>>,
     pub(super) relief: Arc<Relief>,
     /// The calls that read the disk.
@@ -82,6 +84,7 @@ impl Files {
             readers,
             forgotten,
             fetching,
+            allowance: Allowance::beside(descriptors as u64),
             kits,
             relief,
             reads,
@@ -268,7 +271,7 @@ impl Files {
 
     /// Keeps up to so many files open for reading from now on.
     pub fn keep_open(&self, descriptors: usize) {
-        self.readers.set_capacity(descriptors as u64);
+        self.allowance.reset(descriptors as u64, |cached| self.readers.set_capacity(cached));
     }
 
     /// Drops a cached handle. An open handle keeps a removed file's space in use.

@@ -2,6 +2,7 @@
 //! the same code runs on a real file system and on a simulated one.
 
 mod adopt;
+mod allowance;
 mod calls;
 mod census;
 mod claim;

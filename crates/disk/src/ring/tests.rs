@@ -65,6 +65,24 @@ fn suspended_reads_get_their_own_bytes() {
 }
 
 #[test]
+fn a_crowd_of_suspended_reads_gets_half_of_the_caches_descriptors() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 256));
+    std::fs::create_dir(dir.path().join(Dir::Tables.path())).unwrap();
+    let (mut ring, mut done) = (Ring::new(Kit::new(files.disk().queue(false), 200)), vec![]);
+    for id in 0..200 {
+        std::fs::write(dir.path().join(table(id).path()), "x").unwrap();
+        let files = files.clone();
+        assert!(ring.has_room());
+        done.extend(ring.start(move || files.fetch(table(id), 0..1, 0..1, Way::Direct)));
+    }
+    while ring.waiting() > 0 {
+        ring.turn(Duration::from_millis(10), &mut done);
+    }
+    assert_eq!(done.iter().flatten().count(), 256 / 8 + 256 / 2);
+}
+
+#[test]
 fn suspended_reads_keep_few_files_open_beyond_the_cache() {
     let dir = tempfile::tempdir().unwrap();
     let files = Arc::new(Files::new(Arc::new(OsDisk::new(dir.path())), 4));

@@ -60,7 +60,7 @@ pub(crate) use order::Peers;
 pub(crate) use recent::Recent;
 pub(crate) use state::{Role, State};
 
-use self::order::Sequencer;
+use self::order::{Errands, Sequencer};
 use self::show::Shown;
 use self::state::Task;
 use crate::catalog::Overview;
@@ -83,6 +83,7 @@ pub(crate) struct Pipeline {
     background: Background,
     pub state: Mutex<State>,
     shown: Shown,
+    errands: Mutex<Errands>,
     // Each of these belongs to one stage, and to rollback, which runs alone.
     sequencer: Mutex<Sequencer>,
     hash_tree: RwLock<HashTree>,
@@ -150,6 +151,7 @@ impl Pipeline {
             background,
             state: Mutex::new(state),
             shown: Shown::new(hash_tree.shards(), last.head.seq),
+            errands: Mutex::new(Errands::new()),
             sequencer: Mutex::new(Sequencer::new(last, date, hash_tree.shards(), memory)),
             hash_tree: RwLock::new(hash_tree),
         })

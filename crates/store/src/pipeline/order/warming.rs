@@ -10,6 +10,7 @@ use shardroot_tree::retention::RULES_SHARD;
 use super::Sequencer;
 use super::key_cache::{Awaited, Known};
 use super::reads::TreeReader;
+use super::turns::{LONGEST, Turns};
 use crate::env::Pool;
 use crate::pipeline::Pipeline;
 use crate::pipeline::resolve::{Request, Stop, Stored};
@@ -20,8 +21,11 @@ use crate::{Seq, ShardId};
 /// The errands that share a thread, and whose requests reach the disk together.
 const TOGETHER: usize = 32;
 
+/// Those that have yet to begin, in such shares.
+pub(crate) type Errands = Turns<Vec<Errand>>;
+
 /// The reads that one commit waits for.
-pub(super) struct Errand {
+pub(crate) struct Errand {
     keys: Vec<(ShardId, Vec<u8>, Awaited)>,
     /// The prefixes of its appends, each with the `seq` that it would have had.
     prefixes: Vec<(ShardId, Vec<u8>, Seq)>,
@@ -84,11 +88,36 @@ impl Errand {
 
 impl Pipeline {
     /// Runs `errands` side by side. Each commit may go on as soon as its own is done.
-    pub(super) fn warm(self: &Arc<Self>, mut errands: Vec<Errand>) {
-        while !errands.is_empty() {
-            let share = Vec::from_iter(errands.drain(..errands.len().min(TOGETHER)));
+    pub(super) fn warm(self: &Arc<Self>, errands: Vec<Errand>) {
+        let mut rest = errands.into_iter().peekable();
+        while rest.peek().is_some() {
+            let share = rest.by_ref().take(TOGETHER).collect();
+            self.errands.lock().push(share);
+            self.deal_errands();
+        }
+    }
+
+    /// Starts the shares whose turn has come.
+    fn deal_errands(self: &Arc<Self>) {
+        let mut turns = self.errands.lock();
+        let (started, wants_timer) = (turns.start(self.shared.now()), turns.wants_timer());
+        drop(turns);
+        for (turn, share) in started {
             let pipeline = self.clone();
-            self.shared.env.spawn(Pool::Wait, move || pipeline.run_together(share));
+            self.shared.env.spawn(Pool::Wait, move || {
+                pipeline.run_together(share);
+                pipeline.errands.lock().end(turn);
+                pipeline.deal_errands();
+            });
+        }
+        if wants_timer {
+            let pipeline = Arc::downgrade(self);
+            self.shared.env.spawn_after(LONGEST / 2, Pool::Commit, move || {
+                if let Some(pipeline) = pipeline.upgrade() {
+                    pipeline.errands.lock().note_timer();
+                    pipeline.deal_errands();
+                }
+            });
         }
     }
 
