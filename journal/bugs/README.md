@@ -909,7 +909,7 @@ so a bug that touches two areas stands under only one.
 - [1340](1340-silent-address-stalls-catch-up.md) A follower whose address had been silent took minutes to catch up
 - [1410](1410-no-leader-after-a-relief-on-slow-disks.md) After a relief, three running nodes with slow syncs elect nobody
 
-## Memory and overload (12)
+## Memory and overload (13)
 
 - [77](077-memory-passes-its-bound.md) Memory passed `--memory` plus 128 MiB
 - [90](090-overload-in-bursts.md) An overload was not shed if answers came in bursts, and was fatal to a Python read
@@ -923,6 +923,7 @@ so a bug that touches two areas stands under only one.
 - [1096](1096-largest-commits-pass-the-memory-bound.md) The largest commits take a node past its memory bound
 - [1113](1113-machine-put-back-with-its-memory-keeps-its-line.md) A machine that is put back with its memory passes for its own later state
 - [1199](1199-held-connections-pass-the-memory-bound.md) Thousands of connections that are held back take a node past its memory bound
+- [1600](1600-small-memory-queues-at-one-lock.md) With under 512 MiB of memory, a store's threads queue at the allocator's one lock
 
 ## The network (20)
 
@@ -947,7 +948,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 
-## The store and its disk (113)
+## The store and its disk (114)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1061,4 +1062,5 @@ so a bug that touches two areas stands under only one.
 - [1229](1229-dead-file-system-is-called-damage.md) A dead file system's read errors are called damage, with advice to restore
 - [1371](1371-shed-reads-stop-commits.md) Shed reads stop a client's commits, long after the overload
 - [1580](1580-compactions-use-up-history.md) Compactions of a small group use up the history
+- [1601](1601-cold-reads-fall-off-the-rings.md) A crowd of cold reads overloads a large node, and its commits then fail
 - [1642](1642-delete-of-a-prefix-takes-no-before-seq.md) A delete of a prefix takes no `before_seq`

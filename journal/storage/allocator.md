@@ -110,3 +110,25 @@ Doubling a small log's chunk was tried first. It wasted so much of a tiny budget
 ## One arena, and classes
 
 The arenas' holes and the withholding later [brought long runs down](long-runs.md#1-the-heap). The spare chunks are gone again.
+
+## Small blocks on a small budget
+
+A real store of 11 GB on 190 MiB [saved 14,900 of 25,000 commits a second](two-terabytes.md#the-real-engine) on 32 cores, at 500 µs each. We suspected the disk, the cap on the page cache, and a regression.
+
+| Suspect | What ruled it out, on the same kind of machine with 3 GB |
+|---|---|
+| The disk | It does 100,000 reads a second. The run made 23,000, with under three under way |
+| The cap | With none, and 2,700 disk reads a second, the store still saved only 21,300 to 21,900. The kernel took 2.6 cores |
+| Reading ahead | 128 KiB in place of 8 MiB left it at 16,300 |
+| A regression since 0.5.0 | The allocator's rule is older than that release |
+
+On a busy machine, one fill took 47,600 commits/s with `--memory 511MiB`, and 97,200 with 512. That is the line below which mimalloc gets nothing, and so every small block met the one arena's lock ([bug 1600](../bugs/1600-small-memory-queues-at-one-lock.md)).
+The two choices had been made apart, each for memory, and on machines of four cores.
+
+| Option | Verdict |
+|---|---|
+| mimalloc again, or more arenas | Not tried again. Each has broken the memory bound, as above |
+| A longer cache for each thread | Not built. It grows with the threads, and does nothing for blocks that another thread frees |
+| **Chains of 2 KiB for each core, and a depot** | Chosen. On the busy machine a fill took 45,100 and 73,300 commits/s, in turn with 37,000 and 38,900 |
+
+`promise/memory-after-crashes` peaked at 236 MiB with it and 229 without, of the 256 that are promised, in one run each.

@@ -157,3 +157,5 @@ Release 0.1.0 held this load at 40 GB on another machine. Commits were never hel
   Next, let a scan walk a short log that is not in order, since ordering them all takes the cores that the queued commits need.
 - **A cold get.** At 12,500 a second, a get from memory costs 39 to 45 µs, so the request alone is over the aim. On the Intel machine the read thread took 34 µs, with the open at about 4 and no function over 2.5. The gain seen there did not show on the EPYC.
 - **A cold scan** needs three blocks, and [fewer cost more in merges](#why-a-scan-still-takes-three-reads).
+
+## A third round
