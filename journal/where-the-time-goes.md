@@ -2,6 +2,14 @@
 
 The main job ran on one partition, then ten, then 153. The largest comes first. [The rig](../testing/rig/README.md#where-the-time-goes) says how each row is measured. All of it took 327 core-hours.
 
+## Ten partitions through every fault
+
+**The questions.** No fleet has met a power loss, a cut, a lost machine or a zone that is cut off under the full load. Do ten partitions on two cores a node keep their load through those,
+with five partitions to a generator, which is what 300 would need? And does the time of a fixed piece of work tell which machines are slow at ours, so that a leader could hand over by it?
+One machine has neither processors that differ nor power to lose, and ten partitions are the fewest that give each fault its own.
+
+**A second question,** since two cores shed 2%: do they still, once a slow leader hands over, and do three cores carry it? The answer picks the machines for the fleet.
+
 ## The fleet
 
 **The question.** Ten partitions on two cores a node refused nothing. Where does the time go in a fleet of the customer's size on such machines, and does anything grow with it? Ten cannot show

@@ -101,8 +101,8 @@ async def _rest(site: Site, server: Server) -> None:
     for kind, start in (("quiet", FIRST_REST), ("settled", site.plan.end - REST)):
         if site.started > start:
             continue
-        await site.clock.until(start - 1)
-        asked = asyncio.create_task(_leader_if_checkpointed(site, server))
+        await site.clock.until(start - 2)
+        asked = asyncio.create_task(_leader_if_checkpointed(site, server, start - 1))
         try:
             await site.clock.until(start)
             before = server.usage()
@@ -129,13 +129,19 @@ async def _status(site: Site, server: Server) -> Record:
     return await site.result("status", f"--addr={node.addr}", f"--partition={node.partition}")
 
 
-async def _leader_if_checkpointed(site: Site, server: Server) -> str | None:
-    """Give the leader's fence, if a checkpoint of this node covers all that its partition saved."""
+async def _leader_if_checkpointed(site: Site, server: Server, at: int) -> str | None:
+    """Give the leader's fence, if a checkpoint of this node covers all that its partition saved.
+
+    A new leader's first entry has no seq, so a node that has yet to save it shows no lag and
+    nothing to replay. Only an earlier look at the fence tells of that election.
+    """
+    earlier = (await _status(site, server)).get("fence")
+    await site.clock.until(at)
     status = await _status(site, server)
     own = [it for it in status.get("nodes", []) if it["addr"] == server.node.addr]
-    return (
-        status["fence"] if own and (own[0]["lag"], own[0].get("replay_bytes")) == (0, 0) else None
-    )
+    if not own or (own[0]["lag"], own[0].get("replay_bytes")) != (0, 0):
+        return None
+    return None if earlier and earlier != status["fence"] else status["fence"]
 
 
 async def _observe(site: Site, server: Server) -> None:

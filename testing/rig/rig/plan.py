@@ -141,6 +141,9 @@ class Plan:
     fault_partitions: int = field(
         default=0, metadata={"help": "only the first so many partitions get them; 0: all do"}
     )
+    faults_until: int = field(
+        default=0, metadata={"help": "no wave starts after this second, if it is not 0"}
+    )
     fail_share: float = field(default=0.05, metadata={"help": "of the nodes, in each wave"})
     fault_seconds: int = field(
         default=8, metadata={"help": "a fault's length; waves are twice that apart"}
@@ -342,7 +345,8 @@ class Plan:
         ]
         hit = min(len(partitions), max(1, round(self.fail_share * len(self.nodes))))
         length = self.fault_seconds
-        waves = range(length, self.duration - 2 * length + 1, 2 * length)
+        last = min(self.faults_until or self.duration, self.duration - 2 * length)
+        waves = range(length, last + 1, 2 * length)
         return [
             Fault(draw.choice(self.faults), draw.choice(self.members(partition)), at)
             for at in (waves if self.faults else ())

@@ -16,20 +16,20 @@ def _svg(figure: Figure) -> str:
     return text.getvalue()
 
 
-def timeline(
-    seconds: list[int], rates: Series, waits: Series, faults: list[tuple[int, int]]
-) -> str:
-    """Draw rates above waits, and shade the faults."""
-    figure = Figure(figsize=(8, 5), layout="constrained")
-    above, below = figure.subplots(2, sharex=True)
-    for axes, series in ((above, rates), (below, waits)):
+def timeline(seconds: list[int], rates: Series, waits: Series, faults: list[int]) -> str:
+    """Draw rates above waits, and below them how many partitions have a fault."""
+    figure = Figure(figsize=(8, 6), layout="constrained")
+    above, middle, below = figure.subplots(3, sharex=True, height_ratios=(2, 3, 1))
+    for axes, series in ((above, rates), (middle, waits)):
         for label, values in series.items():
-            axes.plot(seconds, values, label=label)
-        for at, (start, end) in enumerate(faults):
-            axes.axvspan(start, end, color="mistyrose", label=None if at else "faults")
-        axes.legend(loc="best", fontsize="small")
+            axes.plot(seconds, values, label=label, linewidth=1)
+    middle.legend(loc="lower center", fontsize="small", ncols=len(waits))
+    below.fill_between(seconds, faults, step="post", color="salmon")
     above.set(ylabel="saved commits a second", ylim=(0, None))
-    below.set(ylabel="p99 in that second, ms", xlabel="seconds", yscale="log")
+    middle.set(ylabel="p99 in that second, ms", yscale="log", ylim=(3, None))
+    below.set(ylabel="partitions\nwith faults", xlabel="seconds", yscale="symlog", ylim=(0, None))
+    for axes in (above, middle, below):
+        axes.yaxis.set_major_formatter("{x:,.0f}")
     return _svg(figure)
 
 

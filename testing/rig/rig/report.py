@@ -7,9 +7,12 @@ import statistics
 from collections import Counter, defaultdict
 
 from . import check, plot, spending, targets
-from .figures import percentile, row, table
+from .figures import percentile, quantile, row, table
 from .records import Record
 from .run import Outage, Run
+
+# The plot draws a longer wait, a refusal and a second with no answer as this.
+LONGEST_DRAWN_MS = 10_000
 
 
 def _speed(run: Run) -> Record:
@@ -177,21 +180,16 @@ def _timeline(run: Run) -> str:
         seconds[second["second"]].append(second)
     order = sorted(at for at in seconds if at < run.plan.duration)
     rates = {"fleet": [sum(second["commits"] for second in seconds[at]) for at in order]}
-    spared = {p for p in run.plan.partitions if run.is_spared(p)}
+    # A partition that saved nothing in a second has no p99 in it, and is the worst.
+    p99s = [[s["p99_ms"] if s["commits"] else math.inf for s in seconds[at]] for at in order]
     waits = {
-        label: [
-            max((s["p99_ms"] for s in seconds[at] if s["partition"] in group), default=0)
-            or math.nan
-            for at in order
-        ]
-        for label, group in (
-            ("worst partition with faults", set(run.plan.partitions) - spared),
-            ("worst partition without", spared),
-        )
-        if group
+        label: [min(quantile(each, share), LONGEST_DRAWN_MS) for each in p99s]
+        for label, share in (("worst partition", 1), ("90%", 0.9), ("median partition", 0.5))
     }
-    marks = {(round(o.at), round(o.until)) for o in run.outages}
-    return plot.timeline(order, rates, waits, sorted(marks))
+    hit = [
+        len({o.partition for o in run.outages if o.at < at + 1 and at < o.until}) for at in order
+    ]
+    return plot.timeline(order, rates, waits, hit)
 
 
 def _details(run: Run) -> list[str]:

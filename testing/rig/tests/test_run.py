@@ -42,8 +42,7 @@ def assert_passes(folder, faults):
     figures = json.loads(result.stdout)
     assert sum(figures["faults"].values()) == faults
     assert figures["witnessed requests"] > 100 and figures["observed roots checked"] > 10
-    # Each of the two panels names the faults once in its legend.
-    assert (folder / "report/out.svg").read_text().count(">faults<") == 2
+    assert ">with faults<" in (folder / "report/out.svg").read_text()
     assert "| A typical commit, ms | turn " in (folder / "report/report.md").read_text()
     return figures
 
