@@ -130,6 +130,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [untrusted-start](replication/untrusted-start.md) | Surviving a disk that was emptied or rolled back |
 | [failover](replication/failover.md) | Closed connections as evidence, patience that follows the link, and warm heirs |
 | [crowded-leaders](replication/crowded-leaders.md) | Sick leaders on real machines, whose followers are never quite well |
+| [slow-processors](replication/slow-processors.md) | Handing over to a quicker machine, and how to tell one |
 | [sick-leaders](replication/sick-leaders.md) | Telling a sick leader from a busy one, and where leaders belong |
 | [double-faults](replication/double-faults.md) | Which two faults heal with no person, and why the rest cannot |
 | [replication-speed](replication/replication-speed.md) | Making three copies fast |

@@ -135,6 +135,8 @@ pub(crate) struct Findings {
     pub is_on_time: bool,
     /// See [`Cores::crowding`](crate::Cores::crowding).
     pub crowding: u8,
+    /// See [`Cores::power`](crate::Cores::power). It is 0 if the node has lately been sick.
+    pub power: u32,
     /// Leadership belongs in its zone, and it has not lately been sick.
     pub is_home: bool,
 }

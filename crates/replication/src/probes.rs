@@ -70,6 +70,10 @@ pub struct Cores {
     pub is_busy: bool,
     /// How much of their time went to other programs, in percent.
     pub crowding: u8,
+    /// They have little time to spare, and much of the rest is its own work.
+    pub is_full: bool,
+    /// How often they could all do a fixed piece of work in a second, or 0 if that is not known.
+    pub power: u32,
 }
 
 /// The packets that were sent to a peer.
@@ -150,7 +154,7 @@ impl Probes {
         self.due
     }
 
-    /// Probes `peers` if that is due, and again after `gap`. In an examination they are told so.
+    /// Probes `peers`, and awaits no others, if that is due, and again after `gap`. In an examination they are told so.
     pub fn send_if_due(&mut self, node: &mut Node, peers: &[NodeId], gap: Duration) {
         let due = self.due.map_or(node.now, |due| due.min(node.now + gap));
         self.due = Some(if due <= node.now { node.now + gap } else { due });
@@ -158,6 +162,8 @@ impl Probes {
             return;
         }
         self.ways.retain(|&id, _| node.members.votes(id));
+        let others = self.ways.iter_mut().filter(|(id, _)| !peers.contains(id));
+        others.for_each(|(_, way)| way.unanswered.clear());
         for &id in peers {
             let unanswered = &mut self.ways.entry(id).or_default().unanswered;
             if unanswered.len() == MOST_UNANSWERED {
@@ -196,6 +202,7 @@ impl Probes {
         from: NodeId,
         (due, is_examined): (Duration, bool),
         is_home: bool,
+        is_convalescent: bool,
     ) {
         if is_examined {
             self.until = node.now + LINGER;
@@ -211,6 +218,7 @@ impl Probes {
             loss: way.map_or(Duration::ZERO, |way| way.loss),
             is_on_time: way.filter(is_on_time).is_some(),
             crowding: self.cores.crowding,
+            power: if is_convalescent { 0 } else { self.cores.power },
             is_home,
         };
         node.send(from, Body::Probed { due, findings });

@@ -37,10 +37,12 @@ impl Cluster {
     /// Makes `node` sick for `span`.
     pub fn sicken(&mut self, node: usize, sickness: Sickness, span: Duration) {
         let end = self.world.now() + span;
+        let cores = &mut self.nodes[node].cores;
+        let busy = |crowding, is_full| Cores { is_busy: true, crowding, is_full, ..*cores };
         match sickness {
-            Sickness::Starvation => self.nodes[node].cores = Cores { is_busy: true, crowding: 80 },
-            Sickness::Crowding => self.nodes[node].cores = Cores { is_busy: true, crowding: 50 },
-            Sickness::Overload => self.nodes[node].cores = Cores { is_busy: true, crowding: 0 },
+            Sickness::Starvation => *cores = busy(80, false),
+            Sickness::Crowding => *cores = busy(50, false),
+            Sickness::Overload => *cores = busy(0, true),
             Sickness::Loss => _ = self.network.lossy.insert(node, 5),
             Sickness::Seclusion => self.nodes[node].is_secluded = true,
             Sickness::Pauses | Sickness::Jitter | Sickness::Stalls => {}
@@ -51,7 +53,9 @@ impl Cluster {
     fn suffer(&mut self, node: usize, sickness: Sickness, end: Duration) {
         if self.world.now() >= end {
             self.network.lossy.remove(&node);
-            (self.nodes[node].cores, self.nodes[node].is_secluded) = Default::default();
+            let node = &mut self.nodes[node];
+            node.cores = Cores { power: node.cores.power, ..Cores::default() };
+            node.is_secluded = false;
             return;
         }
         let period = match sickness {

@@ -120,7 +120,8 @@ impl Replica {
             Body::TakeOver => self.election.take_over(node.raft.term),
             Body::Probe { due, is_examined } => {
                 let is_home = self.examination.is_home(node);
-                self.probes.answer(node, from, (due, is_examined), is_home);
+                let is_convalescent = self.examination.is_convalescent(node.now);
+                self.probes.answer(node, from, (due, is_examined), is_home, is_convalescent);
             }
             Body::Probed { due, findings } => {
                 _ = self.probes.receive(node.now, from, (due, findings), false)

@@ -9,12 +9,16 @@ use rustix::time::{ClockId, clock_gettime};
 use shardroot_replication::Cores;
 use tokio::time::Instant;
 
+use super::power::Power;
+
 /// How much of the past the process's own work is judged by. A pause is within one such spell.
 const SPELL: Duration = Duration::from_millis(20);
 /// The same for its cores, whose time the kernel counts in hundredths of a second.
 const LONG_SPELL: Duration = Duration::from_millis(150);
 /// A process that uses this much of a core is at work.
 const AT_WORK: f64 = 0.6;
+/// Its cores are full with no more than this share to spare, if its own work takes a third of them.
+const FULL: f64 = 0.2;
 
 #[derive(Default)]
 pub struct CoreWatch {
@@ -22,6 +26,7 @@ pub struct CoreWatch {
     spell: Option<(Instant, Duration)>,
     long_spell: Option<(Instant, Duration, Totals)>,
     room: Room,
+    power: Power,
     cores: Cores,
 }
 
@@ -30,6 +35,8 @@ pub struct CoreWatch {
 struct Totals {
     /// That of programs at the usual priority, and of other virtual machines.
     taken: f64,
+    /// The part of it that other virtual machines took.
+    stolen: f64,
     /// Programs at a low priority give way, so theirs counts too.
     spare: f64,
     /// How often its control group has used up its quota.
@@ -42,6 +49,7 @@ struct Room {
     /// In cores.
     spare: f64,
     crowding: u8,
+    is_full: bool,
 }
 
 impl CoreWatch {
@@ -55,11 +63,13 @@ impl CoreWatch {
             let totals = Totals::read().unwrap_or_default();
             if let Some((began, then, before)) = self.long_spell.replace((now, used, totals)) {
                 self.room = Room::of(before, totals, used - then, now - began);
+                let (wanted, stolen) = (totals.taken - before.taken, totals.stolen - before.stolen);
+                self.cores.power = self.power.measure(wanted, stolen);
             }
         }
         let own = self.spell.replace((now, used));
         let own = own.map_or(AT_WORK, |(began, then)| (used - then).div_duration_f64(now - began));
-        self.cores = self.room.cores(own);
+        self.cores = Cores { power: self.cores.power, ..self.room.cores(own) };
         self.cores
     }
 }
@@ -69,17 +79,19 @@ impl Room {
         let (taken, spare) = (after.taken - before.taken, after.spare - before.spare);
         if taken + spare <= 0.0 {
             // The kernel does not say, so only the process's own work can excuse it.
-            return Self { spare: AT_WORK, crowding: 0 };
+            return Self { spare: AT_WORK, ..Self::default() };
         }
         let crowding = (100.0 * (taken - own.as_secs_f64()) / (taken + spare)) as u8;
+        let is_full = spare <= FULL * (taken + spare) && 3.0 * own.as_secs_f64() >= taken + spare;
         // A quota is used up by the process's own work, and an heir would have the same.
         let spare = if after.throttled > before.throttled { 0.0 } else { spare };
-        Self { spare: spare / span.as_secs_f64(), crowding }
+        Self { spare: spare / span.as_secs_f64(), crowding, is_full }
     }
 
     /// How a process stands that has just used `own` cores. Ticks are coarse, so a little spare time is none.
     fn cores(self, own: f64) -> Cores {
-        Cores { is_busy: own >= AT_WORK || self.spare < 0.25, crowding: self.crowding }
+        let Self { spare, crowding, is_full } = self;
+        Cores { is_busy: own >= AT_WORK || spare < 0.25, crowding, is_full, power: 0 }
     }
 }
 
@@ -91,6 +103,7 @@ impl Totals {
         let mut totals = Self { throttled: times_throttled().unwrap_or(0), ..Self::default() };
         for (_, core) in all.filter(|&(at, _)| allowed.is_set(at)) {
             totals.taken += seconds(core.user + core.system + core.steal.unwrap_or(0));
+            totals.stolen += seconds(core.steal.unwrap_or(0));
             totals.spare += seconds(core.idle + core.nice + core.iowait.unwrap_or(0));
         }
         Some(totals)
@@ -110,12 +123,25 @@ mod tests {
     use super::*;
 
     /// After a second on one core, in which the process used `own` of it and other programs `others`.
-    fn after(own: f64, others: f64, throttled: u64) -> (bool, u8) {
-        let totals = Totals { taken: own + others, spare: 1.0 - own - others, throttled };
+    fn cores_after(own: f64, others: f64, throttled: u64) -> Cores {
+        let totals =
+            Totals { taken: own + others, stolen: 0.0, spare: 1.0 - own - others, throttled };
         let (used, span) = (Duration::from_secs_f64(own), Duration::from_secs(1));
-        let Cores { is_busy, crowding } =
-            Room::of(Totals::default(), totals, used, span).cores(own);
+        Room::of(Totals::default(), totals, used, span).cores(own)
+    }
+
+    fn after(own: f64, others: f64, throttled: u64) -> (bool, u8) {
+        let Cores { is_busy, crowding, .. } = cores_after(own, others, throttled);
         (is_busy, crowding)
+    }
+
+    #[test]
+    fn only_its_own_work_fills_its_cores() {
+        let loads = [(0.5, 0.4), (0.5, 0.2), (0.1, 0.9)];
+        assert_eq!(
+            loads.map(|(own, others)| cores_after(own, others, 0).is_full),
+            [true, false, false]
+        );
     }
 
     #[test]

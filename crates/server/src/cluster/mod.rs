@@ -26,6 +26,7 @@ mod core_watch;
 mod driver;
 pub(crate) mod files;
 mod founding;
+mod power;
 
 mod gossip;
 mod hello;

@@ -14,13 +14,17 @@ fn elections(cluster: &Cluster) -> u64 {
     cluster.counts["elections"]
 }
 
+fn sick_seeds() -> u64 {
+    std::env::var("SICK_SEEDS").map_or(3, |it| it.parse().unwrap())
+}
+
 fn await_heir(cluster: &mut Cluster, leader: usize) -> Duration {
     cluster.wait_for("an heir", |it| it.leader().is_some_and(|it| it != leader))
 }
 
 #[test]
 fn a_sick_leader_gives_way_within_3_s_and_once() {
-    let seeds = std::env::var("SICK_SEEDS").map_or(3, |it| it.parse().unwrap());
+    let seeds = sick_seeds();
     for sickness in Sickness::CURABLE {
         let give_way = |seed| {
             let (mut cluster, [leader, ..]) = loaded(seed);
@@ -125,6 +129,70 @@ fn nor_a_caller_that_cannot_reach_a_leader_which_others_use() {
         cluster.run_for(ms(250));
     }
     assert_eq!(elections(&cluster), 1);
+}
+
+/// Gives the leader and its followers those `powers`, and the leader an overload for `span`.
+fn overloaded(seed: u64, powers: [u32; 3], span: Duration) -> (Cluster, [usize; 3]) {
+    let (mut cluster, nodes) = loaded(seed);
+    std::iter::zip(nodes, powers).for_each(|(it, power)| cluster.nodes[it].cores.power = power);
+    cluster.sicken(nodes[0], Sickness::Overload, span);
+    (cluster, nodes)
+}
+
+#[test]
+fn an_overloaded_leader_gives_way_to_the_quickest_cores_which_keep_the_lead() {
+    (0..sick_seeds()).into_par_iter().for_each(|seed| {
+        let (powers, at) = [([100, 200, 170], 1), ([100, 90, 170], 2)][seed as usize % 2];
+        let (mut cluster, nodes) = overloaded(seed, powers, ms(3000));
+        let took = await_heir(&mut cluster, nodes[0]);
+        assert!(took < ms(3000), "seed {seed}: {took:?}");
+        cluster.sicken(nodes[at], Sickness::Overload, ms(5000));
+        cluster.run_for(ms(5100));
+        assert_eq!((cluster.await_health(), elections(&cluster)), (nodes[at], 2), "seed {seed}");
+    });
+}
+
+#[test]
+fn also_while_a_follower_is_away_but_never_to_that_one() {
+    [(200, 2), (100, 1)].into_par_iter().for_each(|(power, expected)| {
+        let (mut cluster, [_, present, away]) = overloaded(0, [100, power, 400], LONG);
+        cluster.run_for(ms(300));
+        cluster.kill(away);
+        cluster.run_for(ms(5000));
+        await_commit(&mut cluster);
+        assert_eq!(elections(&cluster), expected);
+        assert_eq!(cluster.leader() == Some(present), expected == 2);
+    });
+}
+
+#[test]
+fn nor_back_to_one_that_was_sick() {
+    let (mut cluster, nodes) = loaded(0);
+    nodes.iter().for_each(|&it| cluster.nodes[it].cores.power = 100);
+    cluster.nodes[nodes[0]].cores.power = 200;
+    cluster.sicken(nodes[0], Sickness::Pauses, ms(2500));
+    await_heir(&mut cluster, nodes[0]);
+    cluster.run_for(ms(2500));
+    let heir = cluster.await_health();
+    cluster.sicken(heir, Sickness::Overload, LONG);
+    cluster.run_for(ms(5000));
+    assert_eq!(elections(&cluster), 2);
+}
+
+#[test]
+fn but_not_for_a_small_gain_a_burst_or_a_crowded_heir() {
+    let cases = [
+        ([100, 150, 150], LONG, 0),
+        ([0, 200, 200], LONG, 0),
+        ([100, 200, 200], ms(1000), 0),
+        ([100, 200, 100], LONG, 30),
+    ];
+    cases.into_par_iter().for_each(|(powers, span, crowding)| {
+        let (mut cluster, [_, follower, _]) = overloaded(0, powers, span);
+        cluster.nodes[follower].cores.crowding = crowding;
+        cluster.run_for(ms(5000));
+        assert_eq!(elections(&cluster), 1, "{powers:?} for {span:?}");
+    });
 }
 
 /// Clients that reach no leader at all, say.

@@ -10,6 +10,7 @@ mod callers;
 mod home;
 mod lag;
 mod starvation;
+mod weakness;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use self::callers::Callers;
 use self::home::Home;
 use self::lag::Lag;
 use self::starvation::{Starvation, is_starved};
+use self::weakness::Weakness;
 use super::followers::Followers;
 use super::patience::Patience;
 use crate::NodeId;
@@ -50,6 +52,8 @@ pub(crate) struct Examination {
 #[derive(Default)]
 struct Reign {
     followers: [NodeId; 2],
+    /// Both follow. Otherwise there is no way between the two, and only cores can be compared.
+    is_whole: bool,
     /// The leader's count of uses, and when that last rose.
     used: Option<(u64, Duration)>,
     examined_until: Duration,
@@ -64,6 +68,7 @@ struct Reign {
     /// Since when both of any pair have been overdrawn.
     suspected: Option<Duration>,
     starvation: Starvation,
+    weakness: Weakness,
     own_lag: Lag,
     lags: [Lag; 2],
     /// The harm of this node's disk, against that of each follower's.
@@ -101,7 +106,12 @@ impl Examination {
             .home_zone()
             .as_ref()
             .is_some_and(|home| home.zone == node.config.me.zone)
-            && !self.patience.is_convalescent(node.now)
+            && !self.is_convalescent(node.now)
+    }
+
+    /// Whether it has lately given way for being sick.
+    pub fn is_convalescent(&self, now: Duration) -> bool {
+        self.patience.is_convalescent(now)
     }
 
     /// A caller has told the follower `from` that it cannot reach this node.
@@ -117,7 +127,8 @@ impl Examination {
         from: NodeId,
         answer: (Duration, Findings),
     ) {
-        let is_excused = !self.is_under_way(node.now) || self.is_overloaded(probes);
+        let is_excused =
+            !self.is_under_way(node.now) || !self.reign.is_whole || self.is_overloaded(probes);
         if probes.receive(node.now, from, answer, is_excused) {
             self.reign.note_slow(node.now);
         }
@@ -145,12 +156,16 @@ impl Examination {
         probes: &mut Probes,
         uses: u64,
     ) -> Option<Verdict> {
-        let are_following =
-            |ids: &[NodeId; 2]| ids.iter().all(|&id| followers.is_following(node, id));
-        let Some(ids) = other_voters(node).filter(are_following) else {
+        let is_following = |&id: &NodeId| followers.is_following(node, id);
+        let Some(ids) = other_voters(node).filter(|ids| ids.iter().any(is_following)) else {
             probes.stop();
             (self.reign.examined_until, self.reign.home) = Default::default();
             return None;
+        };
+        let present = match ids.each_ref().map(is_following) {
+            [true, true] => &ids[..],
+            [true, false] => &ids[..1],
+            [false, _] => &ids[1..],
         };
         if self.reign.followers != ids {
             self.reign = Reign { followers: ids, ..Reign::default() };
@@ -161,17 +176,25 @@ impl Examination {
         reign.used.get_or_insert((uses, now));
         let saved = node.log().bounds().saved_index;
         reign.time_commits(node, saved, probes);
-        reign.weigh_disks(node, saved, is_own_work);
-        reign.callers.count(node.raft.store().grown, now);
-        let on_trial = reign.home.on_trial(node, ids);
+        reign.is_whole = present.len() == ids.len();
+        let on_trial = if reign.is_whole {
+            reign.weigh_disks(node, saved, is_own_work);
+            reign.callers.count(node.raft.store().grown, now);
+            reign.home.on_trial(node, ids)
+        } else {
+            reign.home = Home::default();
+            None
+        };
         if on_trial.is_some() || now < reign.examined_until {
-            probes.send_if_due(node, &ids, GAP);
+            probes.send_if_due(node, present, GAP);
         } else if reign.is_in_use(now) {
-            probes.send_if_due(node, &ids, node.heartbeat());
+            probes.send_if_due(node, present, node.heartbeat());
         } else {
             probes.stop();
         }
-        let sickness = reign.diagnose(probes, now).filter(|_| !self.patience.lasts(now));
+        let weakness = reign.compare_cores(probes, present, now);
+        let sickness = reign.is_whole.then(|| reign.diagnose(probes, now)).flatten().or(weakness);
+        let sickness = sickness.filter(|_| !self.patience.lasts(now));
         sickness.or_else(|| reign.try_home(probes, on_trial?, now))
     }
 
@@ -232,6 +255,17 @@ impl Reign {
         } else {
             sick(Some(self.callers.heir(now)?), "its callers cannot reach it")
         }
+    }
+
+    fn compare_cores(
+        &mut self,
+        probes: &Probes,
+        present: &[NodeId],
+        now: Duration,
+    ) -> Option<Verdict> {
+        let heir = self.weakness.heir(probes, present, now < self.examined_until, now)?;
+        let reason = "its cores are full, and a follower's are much quicker";
+        Some(Verdict { heir: Some(heir), reason, is_sick: true })
     }
 
     /// Whether the ways to both followers are bad, and the one between them is not.
