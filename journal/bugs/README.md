@@ -365,7 +365,7 @@ so a bug that touches two areas stands under only one.
 - [1282](1282-limited-certificate-spends-a-born-names-numbers.md) A limited certificate could use up the numbers of another group's client
 - [1373](1373-certificate-for-a-name-with-a-final-dot.md) `certs` makes a certificate that no handshake passes, for a name with a final dot
 
-## Forced recoveries and old disks (84)
+## Forced recoveries and old disks (85)
 
 - [10](010-two-recreates-at-once.md) Two `--recreate`s at once both succeeded
 - [29](029-second-recreate-starts-empty.md) A second `--recreate` started a partition empty
@@ -451,6 +451,7 @@ so a bug that touches two areas stands under only one.
 - [1267](1267-a-recreation-exits-before-it-tells-of-itself.md) A recreation exits before it has told its rival of itself
 - [1281](1281-old-disks-go-unnoticed.md) Old disks went unnoticed, though the cluster had a catalogue
 - [1582](1582-takeover-loses-more-than-its-token.md) A takeover can lose more than its token accepted
+- [1630](1630-survivor-saves-its-tail-in-the-old-epoch.md) A forced survivor saved its uncommitted tail a moment before its new epoch
 
 ## Dumps and loads (39)
 

@@ -318,8 +318,17 @@ impl State {
 
     /// The last index that may be saved now.
     pub(super) fn savable(&self) -> u64 {
-        let bounds = [self.truncate_to, self.unshown.front().map(|(index, _)| index - 1)];
-        bounds.into_iter().flatten().fold(self.durable_index.min(self.commit_index), u64::min)
+        let due =
+            self.durable_index.min(self.commit_index).min(self.truncate_to.unwrap_or(u64::MAX));
+        let Some(&(unshown, _)) = self.unshown.front().filter(|(index, _)| *index <= due) else {
+            return due;
+        };
+        // A forced recovery commits what came before it. Saved without its record, those commits
+        // would be of the old epoch, which may have given their `seq`s to others.
+        let waiting = self.waiting[Stage::Finish as usize].iter().rev();
+        let held = waiting.take_while(|it| it.index >= unshown).filter(|it| it.index <= due);
+        let has_recovery = held.flat_map(|it| &it.record).any(|record| record.epoch() > 1);
+        if has_recovery { self.saved_index } else { unshown - 1 }
     }
 
     /// Whether nothing runs, and nothing will unless it is asked to.
