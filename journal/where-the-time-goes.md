@@ -10,6 +10,8 @@ One machine has neither processors that differ nor power to lose, and ten partit
 
 **A second question,** since two cores shed 2%: do they still, once a slow leader hands over, and do three cores carry it? The answer picks the machines for the fleet.
 
+**A third question,** since that rule flapped: does its cure stop that, and do two cores carry the load then?
+
 ## The fleet
 
 **The question.** Ten partitions on two cores a node refused nothing. Where does the time go in a fleet of the customer's size on such machines, and does anything grow with it? Ten cannot show
