@@ -98,6 +98,13 @@ pub fn key_mark(shard: ShardId, key: &[u8]) -> String {
     format!("{shard}.{}", &blake3::hash(key).to_hex()[..16])
 }
 
+impl Dumped {
+    /// What a dump is sorted by.
+    pub fn place(&self) -> (ShardId, &Bytes) {
+        (self.shard, &self.key)
+    }
+}
+
 impl DumpSource {
     /// The store of `origin`, now.
     pub fn new(Origin { id, epoch }: Origin, shards: u32, partition: Option<u32>) -> Self {

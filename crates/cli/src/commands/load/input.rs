@@ -1,12 +1,12 @@
 //! Reads a load's input on a thread of its own, one chunk ahead of the one that is being saved.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::stdin;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use shardroot_store::Commit;
+use shardroot_store::{Bytes, Commit, Op, ShardId};
 
 use super::weight;
 use crate::json::{CUT_SHORT, DumpLine, DumpSource, Dumped, Input, key_mark};
@@ -18,6 +18,32 @@ pub enum Piece {
     Source(DumpSource),
     /// Entries by shard and key, and a time by which all their ages were taken.
     Chunk(Vec<Dumped>, Option<Instant>),
+}
+
+#[derive(Default)]
+struct Chunk {
+    entries: Vec<Dumped>,
+    /// Kept only once one has come out of order, as none of a single dump does.
+    keys: Option<BTreeSet<(ShardId, Bytes)>>,
+}
+
+impl Chunk {
+    /// Says whether its key is new.
+    fn add(&mut self, entry: Dumped) -> bool {
+        let key = |it: &Dumped| (it.shard, it.key.clone());
+        if self.keys.is_none() && self.entries.last().is_some_and(|it| it.place() >= entry.place())
+        {
+            self.keys = Some(self.entries.iter().map(key).collect());
+        }
+        let is_new = self.keys.as_mut().is_none_or(|all| all.insert(key(&entry)));
+        self.entries.push(entry);
+        is_new
+    }
+
+    fn sorted(mut self) -> Vec<Dumped> {
+        self.entries.sort_unstable_by(|left, right| left.place().cmp(&right.place()));
+        self.entries
+    }
 }
 
 /// The input for a store of so many `shards`, up to its first mistake. Nobody waits for the
@@ -32,7 +58,8 @@ pub fn read_ahead(shards: u32) -> Result<Receiver<Result<Piece>>> {
 }
 
 fn read(shards: u32, give: impl Fn(Piece) -> Result<()>) -> Result<()> {
-    let (mut input, mut chunk, mut bytes) = (Input::new(stdin()), BTreeMap::new(), 0);
+    let (mut input, mut chunk, mut bytes) = (Input::new(stdin()), Chunk::default(), 0);
+    let mut put = Commit::new();
     let (mut is_empty, mut awaits_last) = (true, false);
     // A time by which all the ages so far were taken. Dumps may be joined, or lack a first line.
     let (mut made, mut awaited_key, mut dump) = (None, None::<String>, None);
@@ -53,21 +80,23 @@ fn read(shards: u32, give: impl Fn(Piece) -> Result<()>) -> Result<()> {
             (made, dump) = (Some(Instant::now()), source.fingerprint());
             give(Piece::Source(source))?;
         }
-        let Some(entry) = entry.map(|entry| Dumped { dump, ..entry }) else { continue };
+        let Some(mut entry) = entry.map(|entry| Dumped { dump, ..entry }) else { continue };
         awaited_key.take_if(|mark| *mark == key_mark(entry.shard, &entry.key));
-        let put = Commit::new().put(entry.shard, entry.key.clone(), entry.value.clone());
+        // They are lent, since the first clone of each would allocate.
+        put.ops.push(Op::Put { shard: entry.shard, key: entry.key, value: entry.value });
         put.validate(shards).map_err(|cause| input.mistake(cause))?;
+        let Some(Op::Put { key, value, .. }) = put.ops.pop() else { unreachable!("it was pushed") };
+        (entry.key, entry.value) = (key, value);
         bytes += weight(&entry);
-        if chunk.insert((entry.shard, entry.key.clone()), entry).is_some() {
+        if !chunk.add(entry) {
             bail!(input.mistake("this key was given before"));
         }
         if bytes >= CHUNK_BYTES {
-            let full = std::mem::take(&mut chunk).into_values().collect();
-            give(Piece::Chunk(full, made))?;
+            give(Piece::Chunk(std::mem::take(&mut chunk).sorted(), made))?;
             bytes = 0;
         }
     }
     ensure!(!is_empty, "standard input is empty: give it what `dump` prints");
     ensure!(!awaits_last && awaited_key.is_none(), CUT_SHORT);
-    give(Piece::Chunk(chunk.into_values().collect(), made))
+    give(Piece::Chunk(chunk.sorted(), made))
 }

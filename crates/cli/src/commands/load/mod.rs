@@ -33,6 +33,8 @@ const READ_SHARE: usize = 16;
 const ENTRY_BYTES: usize = 256;
 /// Keys in one look for those that are there already.
 const READ_KEYS: usize = 1024;
+/// A look at a shard's range costs about as much as one at so many keys.
+const KEYS_A_SCAN: usize = 16;
 /// Keys share a commit if their ages agree in this many leading bits, and so within 1/32.
 const AGE_BITS: u32 = 6;
 
@@ -165,7 +167,8 @@ impl Args {
         let ranges: BTreeMap<ShardId, [Bytes; 2]> = ranges
             .map(|all| (all[0].shard, [all[0].key.clone(), all[all.len() - 1].key.clone()]))
             .collect();
-        let mut new = match is_fresh {
+        let is_dense = chunk.len() >= KEYS_A_SCAN * ranges.len().max(READ_KEYS / KEYS_A_SCAN);
+        let mut new = match is_fresh || (is_dense && present::has_none_in(writer, &ranges)) {
             true => chunk.iter().map(Put::new).collect(),
             false => self.to_put(writer, &chunk, made)?,
         };
@@ -194,14 +197,15 @@ impl Args {
             if saved.as_ref().is_err_and(|it| it.is::<Misjudged>()) {
                 let left = new.iter().filter(|put| put.saved.is_none());
                 let mut left = Vec::from_iter(left.map(|put| put.entry.clone()));
-                left.sort_by(|a, b| (a.shard, &a.key).cmp(&(b.shard, &b.key)));
+                left.sort_by(|left, right| left.place().cmp(&right.place()));
                 line.loaded += chunk.len() - left.len();
                 return self.load(writer, (left, made), false, line).map(|_| false);
             }
             saved.context("the load is incomplete: run it again")?;
         }
         let loaded = new.iter().filter(|put| !put.is_equal).count();
-        let versions = new.iter().map(|put| put.saved.map(|version| (put.entry, version)));
+        let version = |put: &Put| put.saved.filter(|_| put.entry.dump.is_some());
+        let versions = new.iter().map(|put| Some((put.entry, version(put)?)));
         if let Some(seal) = versions.collect::<Option<_>>().and_then(Seal::of) {
             seal.save(writer);
         }

@@ -1,11 +1,11 @@
 //! What the destination of a load has already.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
 use shardroot_store::observer::{Observer, Selection};
-use shardroot_store::{Answer, Bytes, Item, Read, Seq, ShardId, Versioned};
+use shardroot_store::{Answer, Bytes, Item, Read, Scan, Seq, ShardId, Versioned};
 
 use crate::json::Dumped;
 use crate::runtime::block_on;
@@ -13,6 +13,20 @@ use crate::writer::Writer;
 
 /// Keys whose ages one dump is asked for.
 const PREFIXES: usize = 256;
+/// Ranges in one look for any key.
+const SCANS: usize = 128;
+
+/// Whether it is sure that no key lies from the first to the last of any of `ranges`.
+pub fn has_none_in(writer: &Writer, ranges: &BTreeMap<ShardId, [Bytes; 2]>) -> bool {
+    let scan = |(&shard, [first, last]): (&ShardId, &[Bytes; 2])| {
+        let end = Some([&last[..], &[0]].concat().into());
+        Read::Scan(Scan { start: first.clone(), end, ..Scan::all(shard).limit(1) })
+    };
+    let is_empty = |answer: &Answer| matches!(answer, Answer::Page(it) if it.entries.is_empty() && it.cursor.is_none());
+    let scans = Vec::from_iter(ranges.iter().map(scan));
+    let mut found = scans.chunks(SCANS).map(|some| block_on(writer.read(some.to_vec())));
+    found.all(|reads| reads.is_ok_and(|it| it.answers.iter().all(is_empty)))
+}
 
 /// Gives `each` of `entries` with its key's value there. The values may be of any size.
 pub fn values<'a>(

@@ -9,6 +9,9 @@ use crate::shared::Shared;
 use crate::tree::{Lookup, Reach};
 use crate::{CommitError, Result, Seq, ShardId, Versioned, limits};
 
+/// A commit that misses more keys than this is a bulk load's, and they will not be read again.
+const MOST_OFFERS: usize = 1024;
+
 /// The reads of the commit that is being ordered.
 pub(super) struct CommitReads<'a> {
     pipeline: &'a Pipeline,
@@ -17,6 +20,7 @@ pub(super) struct CommitReads<'a> {
     /// The last answer, from the cache or from a tree.
     cached: Known,
     read: Option<Versioned>,
+    misses: usize,
 }
 
 /// One commit's reads of the trees, which have only what they were shown.
@@ -29,7 +33,7 @@ pub(super) struct TreeReader<'a> {
 impl<'a> CommitReads<'a> {
     pub fn new(pipeline: &'a Pipeline, sequencer: &'a mut Sequencer, reach: Reach) -> Self {
         let trees = TreeReader::new(&pipeline.shared, reach);
-        Self { pipeline, sequencer, trees, cached: Known::Absent, read: None }
+        Self { pipeline, sequencer, trees, cached: Known::Absent, read: None, misses: 0 }
     }
 }
 
@@ -43,7 +47,10 @@ impl Earlier for CommitReads<'_> {
         self.sequencer.show(self.pipeline, shard);
         self.read = self.trees.get(shard, key)?;
         let stored = self.read.as_ref().map(Stored::from);
-        self.sequencer.keys.offer(shard, key, Known::of(stored));
+        self.misses += 1;
+        if self.misses <= MOST_OFFERS {
+            self.sequencer.keys.offer(shard, key, Known::of(stored));
+        }
         Ok(stored)
     }
 
