@@ -41,7 +41,7 @@ const anchor = setInterval(() => {}, NEVER_MS).unref();
 /** What a client and its siblings share: the Rust client's thread, and the callers who wait for it. */
 export class Link {
   readonly first: Core;
-  readonly #callers = new Map<number, Caller>();
+  readonly #callers = new Map<number, { caller: Caller | undefined }>();
   #lastTag = 0;
 
   constructor(settings: object) {
@@ -58,7 +58,7 @@ export class Link {
         busy.add(this);
         anchor.ref();
       }
-      this.#callers.set(tag, { resolve, reject });
+      this.#callers.set(tag, { caller: { resolve, reject } });
     });
     if (!signal) return answer;
     const abort = (): void => {
@@ -84,7 +84,10 @@ export class Link {
   }
 
   #leave(tag: number): Caller | undefined {
-    const caller = this.#callers.get(tag);
+    const seat = this.#callers.get(tag);
+    const caller = seat?.caller;
+    // A map's outgrown tables keep their entries until a full collection, and so would keep each answer.
+    if (seat) seat.caller = undefined;
     this.#callers.delete(tag);
     if (this.#callers.size === 0 && busy.delete(this) && busy.size === 0) anchor.unref();
     return caller;

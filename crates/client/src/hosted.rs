@@ -166,6 +166,8 @@ impl Hosted {
         done: impl FnOnce(Result<T, Fault>) + Send + 'static,
     ) -> Pending {
         let (client, mut answering) = (self.client().clone(), Answering(Some(Box::new(done))));
+        // A block holds what it captures and again what it awaits.
+        let request = Box::pin(request);
         let task = self.client().route().fleet.runtime.spawn(async move {
             let (began, result) = (Instant::now(), request.await);
             let left = client.route().fleet.config.timeout.saturating_sub(began.elapsed());
@@ -176,7 +178,7 @@ impl Hosted {
                         Some(group) => client.group(group).read(Vec::new()).left_future(),
                         None => client.read(Vec::new()).right_future(),
                     };
-                    Err(match timeout(left, nothing).await {
+                    Err(match Box::pin(timeout(left, nothing)).await {
                         Ok(Err(error @ Error::Failed(_)))
                             if !error.is_moved() || why == error.to_string() =>
                         {
@@ -206,7 +208,7 @@ impl Hosted {
                 && let Some(left) = client.route().fleet.config.timeout.checked_sub(began.elapsed())
             {
                 let (pause, again) = (pause.wait(), read(client.clone()));
-                match timeout(left, pause.then(|()| again)).await {
+                match Box::pin(timeout(left, pause.then(|()| again))).await {
                     Ok(again) => result = again,
                     Err(_) => break,
                 }

@@ -44,7 +44,8 @@ where
         let Reads { head, mut answers } = read(vec![Read::Scan(next)]).await?;
         if *root.get_or_insert(head) != head
             && std::mem::take(&mut may_pin)
-            && let Some(page) = pinned(&scan, timeout, &pin).await?
+            // Boxed, since its searches would make every scan's future many kilobytes.
+            && let Some(page) = Box::pin(pinned(&scan, timeout, &pin)).await?
         {
             return Ok(page);
         }

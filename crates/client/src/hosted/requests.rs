@@ -231,6 +231,7 @@ impl Feed {
     }
 }
 
+/// Each read's task holds this, and is copied several times as it starts. So what is large and rare is boxed.
 async fn ask(client: Client, group: Option<Group>, query: Query) -> Result<Reply> {
     let paged = |read| match read {
         Read::Scan(scan) => Read::Scan(Scan { max_bytes: PAGE_BYTES, ..scan }),
@@ -253,8 +254,8 @@ async fn ask(client: Client, group: Option<Group>, query: Query) -> Result<Reply
         }
         (Query::Names(prefix, cursor), group) => {
             let (names, cursor) = match group {
-                Some(group) => group.page_of_lanes(prefix, cursor).await?,
-                None => client.page_of_groups(prefix, cursor).await?,
+                Some(group) => Box::pin(group.page_of_lanes(prefix, cursor)).await?,
+                None => Box::pin(client.page_of_groups(prefix, cursor)).await?,
             };
             Reply::Names(names, cursor)
         }
@@ -265,4 +266,11 @@ async fn partitions(client: Client) -> Result<Vec<u32>> {
     let numbers = Vec::from_iter(client.map().await?.partitions.iter().map(|it| it.id));
     // A lone node's map is empty.
     Ok(if numbers.is_empty() { vec![0] } else { numbers })
+}
+
+#[tokio::test]
+async fn a_reads_task_is_small() {
+    let client = Client::new(["127.0.0.1:1"], <_>::default()).unwrap();
+    let bytes = size_of_val(&ask(client, None, Query::Read(Vec::new())));
+    assert!(bytes <= 2 << 10, "{bytes}");
 }
