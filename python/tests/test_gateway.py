@@ -56,6 +56,18 @@ def test_each_result_is_that_of_apply(pooled):
     )
 
 
+def test_a_feed_has_a_commit_of_many_windows_and_ends_at_one_that_finds_no_room(plain, node):
+    for size in (1 << 20, 7 << 20):
+        line = json.dumps({"ops": [{**PUT["ops"][0], "value": "x" * size}]})
+        run(SHARDROOT, "apply", "--addr", node.addr, input=line)
+        if size < 4 << 20:
+            status, [change] = plain.watch("from=0&no_follow")
+            assert (status, change["ops"][0]["value"]) == (200, "x" * size)
+    last = plain.watch(f"from={quote(change['cursor'])}&no_follow")[1][-1]
+    assert last["error"] == "invalid" and "--memory" in last["message"]
+    eventually(lambda: plain.metric("held_bytes") < 1 << 20)
+
+
 def test_a_feed_gives_lines_as_they_come_and_resumes_from_its_cursor(pooled):
     gateway = pooled[1]
     gateway.apply(post("fed", "old"))

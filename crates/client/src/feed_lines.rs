@@ -1,22 +1,49 @@
-//! The connections that a client's feeds share.
+//! The connections that a client's feeds share, and the count of their memory.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use shardroot_wire::Line;
+use shardroot_wire::{Counted, Line, STREAM_WINDOW};
 
 use crate::fleet::Fleet;
-use crate::{Error, Result};
+use crate::{Client, Error, Result};
 
-/// By address. Each feed holds its line once, and a line closes with its last feed.
+/// What a node may send ahead to a counted feed, in each round trip.
+const COUNTED_WINDOW: u32 = 64 << 10;
+
+type Counter = Box<dyn Fn(usize) -> Result<Option<Counted>> + Send + Sync>;
+
 #[derive(Default)]
-pub(crate) struct FeedLines(Mutex<HashMap<String, Vec<Weak<Line>>>>);
+pub(crate) struct FeedLines {
+    /// By address. Each feed holds its line once, and a line closes with its last feed.
+    lines: Mutex<HashMap<String, Vec<Weak<Line>>>>,
+    counter: OnceLock<Counter>,
+}
+
+impl Client {
+    /// Bounds the memory of later feeds, also its siblings'. `count` gets each batch's length before that
+    /// has come. What it gives is kept for as long as any of the batch, and its error is the feed's.
+    ///
+    /// A node then sends only 64 KiB ahead, so it should be near. Only the first call has an effect.
+    pub fn count_feeds(
+        &self,
+        count: impl Fn(usize) -> Result<Option<Box<dyn Send>>> + Send + Sync + 'static,
+    ) {
+        self.route().fleet.feed_lines.counter.get_or_init(|| Box::new(count));
+    }
+}
+
+impl FeedLines {
+    pub fn count(&self, bytes: usize) -> Result<Option<Counted>> {
+        self.counter.get().map_or(Ok(None), |count| count(bytes))
+    }
+}
 
 impl Fleet {
     /// A connection to `addr` that has room for one more feed.
     pub fn feed_line(&self, addr: &str) -> Result<Arc<Line>> {
-        let mut all = self.feed_lines.0.lock();
+        let mut all = self.feed_lines.lines.lock();
         let lines = all.entry(addr.into()).or_default();
         lines.retain(|line| line.strong_count() > 0);
         let with_room = lines.iter().filter(|line| line.strong_count() < Line::FEEDS);
@@ -24,7 +51,8 @@ impl Fleet {
             return Ok(line);
         }
         let _runtime = self.runtime.enter();
-        let line = Line::dial_for_feeds(addr, self.config.tls.as_ref(), &self.names);
+        let window = self.feed_lines.counter.get().map_or(STREAM_WINDOW, |_| COUNTED_WINDOW);
+        let line = Line::dial_for_feeds(addr, self.config.tls.as_ref(), &self.names, window);
         let line = Arc::new(line.map_err(|error| Error::Invalid(error.to_string()))?);
         lines.push(Arc::downgrade(&line));
         Ok(line)

@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardroot_wire::{Line, Malformed, parse_all, parse_cursor, pb};
+use shardroot_wire::{ChangeStream, Line, Malformed, parse_all, parse_cursor, pb};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
-use tonic::Streaming;
 
-use crate::route::{Node, Route};
+use crate::route::{Failure, Node, Route};
 use crate::search::Want;
 use crate::{Change, Client, Cursor, Error, Proof, Result, Selection, Seq, ShardId};
 
@@ -31,7 +30,7 @@ pub struct Watch {
 }
 
 /// The feed holds its place on the node's line for as long as its stream.
-type Open = (Node, Streaming<pb::ChangeBatch>, Arc<Line>);
+type Open = (Node, ChangeStream, Arc<Line>);
 type Opened = Result<(pb::ChangeBatch, Open)>;
 
 impl Client {
@@ -93,7 +92,7 @@ impl Watch {
         &mut self,
         parse: impl FnOnce(pb::ChangeBatch) -> Result<T, Malformed>,
     ) -> Result<(T, Cursor)> {
-        let batch = match self.receive().await {
+        let batch = match self.receive().await? {
             Some(batch) => batch,
             None => self.reopen().await?,
         };
@@ -110,9 +109,9 @@ impl Watch {
     }
 
     /// The open stream's next batch. A lasting failure shows again when the stream is reopened.
-    async fn receive(&mut self) -> Option<pb::ChangeBatch> {
+    async fn receive(&mut self) -> Result<Option<pb::ChangeBatch>> {
         self.open.take_if(|(node, ..)| node.line.is_outdated());
-        let (node, batches, _) = self.open.as_mut()?;
+        let Some((node, batches, _)) = &mut self.open else { return Ok(None) };
         let rival = async {
             sleep(SILENCE).await;
             let is_narrow = !self.request.prefixes.is_empty()
@@ -124,11 +123,14 @@ impl Watch {
             self.route.rival(node, self.route.reader(0)).await
         };
         let batch = tokio::select! {
-            batch = batches.message() => batch.ok().flatten(),
-            _ = rival => None,
+            batch = next_of(batches, &self.route) => match batch {
+                Ok(batch) => Ok(batch.filter(|it| it.after_seq == Some(self.cursor.seq))),
+                Err(Failure::Status(_)) => Ok(None),
+                Err(Failure::Other(no_room)) => Err(no_room),
+            },
+            _ = rival => Ok(None),
         };
-        let batch = batch.filter(|it| it.after_seq == Some(self.cursor.seq));
-        self.open.take_if(|_| batch.is_none());
+        self.open.take_if(|_| !matches!(batch, Ok(Some(_))));
         batch
     }
 
@@ -153,6 +155,13 @@ impl Watch {
     }
 }
 
+async fn next_of(
+    batches: &mut ChangeStream,
+    route: &Route,
+) -> Result<Option<pb::ChangeBatch>, Failure> {
+    batches.next(|bytes| Ok(route.fleet.feed_lines.count(bytes)?)).await
+}
+
 /// A store outside any cluster may yet become any partition.
 fn partition_of(route: &Route) -> Option<u32> {
     (route.fleet.known.nonce() != 0).then_some(route.partition)
@@ -174,8 +183,10 @@ async fn open(
         cursor.in_partition(partition_of(route)).map_err(Error::from)?;
         let cursor = Cursor { line: 0, partition: None, ..cursor }.to_string();
         let request = pb::WatchRequest { header, cursor, line, ..request.clone() };
-        let mut batches = node.rpc().watch(request).await?.into_inner();
-        let first = batches.message().await?.ok_or(Error::Unavailable("the feed ended".into()))?;
+        let mut batches = ChangeStream::open(node.line.channel.clone(), &request).await?;
+        let first = next_of(&mut batches, route)
+            .await?
+            .ok_or(Error::Unavailable("the feed ended".into()))?;
         Ok((first, (node, batches, place.lock().take().expect("each call follows a connect"))))
     };
     route.retry_in_crowd(is_named, connect, call).await

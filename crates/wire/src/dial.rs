@@ -17,7 +17,7 @@ use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
 use crate::target::{
-    BULK_PING_TIMEOUT, CONNECT_TIMEOUT, PING_AFTER, PING_TIMEOUT, STREAM_WINDOW, Target, pinging,
+    BULK_PING_TIMEOUT, CONNECT_TIMEOUT, PING_AFTER, PING_TIMEOUT, Target, pinging,
 };
 use crate::{Names, Tls};
 
@@ -55,10 +55,17 @@ impl Line {
         Self::with(addr, tls, names, None, identity)
     }
 
-    /// One for [`Line::FEEDS`] calls, any of which may go unread while the others go on.
-    pub fn dial_for_feeds(addr: &str, tls: Option<&Tls>, names: &Names) -> io::Result<Self> {
-        let window = 2 * Self::FEEDS as u32 * STREAM_WINDOW;
-        let adjust = |it: Endpoint| it.initial_connection_window_size(window);
+    /// One for [`Line::FEEDS`] calls, any of which may leave a `window` of bytes unread while the others go on.
+    pub fn dial_for_feeds(
+        addr: &str,
+        tls: Option<&Tls>,
+        names: &Names,
+        window: u32,
+    ) -> io::Result<Self> {
+        let all = 2 * Self::FEEDS as u32 * window;
+        let adjust = |it: Endpoint| {
+            it.initial_stream_window_size(window).initial_connection_window_size(all)
+        };
         Self::with(addr, tls, names, Some(CONNECT_TIMEOUT), adjust)
     }
 

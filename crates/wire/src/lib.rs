@@ -2,6 +2,7 @@
 //!
 //! The protocol is defined in `proto/`. This crate adds conversions to and from the store's types.
 
+mod change_stream;
 mod codec;
 mod commit;
 mod commit_batch;
@@ -23,6 +24,7 @@ mod tls;
 use shardroot_types::{Bytes, Head, Level, Levels, Root, limits};
 use tonic::Status;
 
+pub use change_stream::{ChangeStream, Counted};
 pub use codec::decode;
 pub use commit::is_undecided;
 pub use commit_batch::{ReceivedBatch, Sender};

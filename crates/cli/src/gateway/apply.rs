@@ -29,13 +29,9 @@ impl Gateway {
         permit: &Permit,
         seated: Result<(), Trouble>,
     ) -> Result<Reply, Trouble> {
-        let (head, body) = request.into_parts();
-        browsers::check_is_json(&head.headers)?;
-        let key = key_in(&head.headers)?;
-        let mut query = Query::new(head.uri.query().unwrap_or_default());
-        let partition = query.parsed("partition", str::parse)?;
-        query.finish()?;
-
+        let (key, partition) = read_head(&request)?;
+        // The head holds on to the connection's buffer, which the next request could use while it is warm.
+        let body = request.into_body();
         let (text, held) = upload::receive(body, seated.map(|()| &self.passing)).await?;
         let length = text.len();
         let (parsed, mut held) = sized(length, move || (parse(&text), held)).await;
@@ -95,6 +91,15 @@ impl Gateway {
         };
         Ok(reply::whole(StatusCode::OK, JSON, Bytes::from_owner(sized(bytes, print).await?)))
     }
+}
+
+/// Its idempotency key, and its partition.
+fn read_head(request: &Request<Incoming>) -> Result<(Option<Bytes>, Option<u32>), Trouble> {
+    browsers::check_is_json(request.headers())?;
+    let key = key_in(request.headers())?;
+    let mut query = Query::new(request.uri().query().unwrap_or_default());
+    let partition = query.parsed("partition", str::parse)?;
+    query.finish().map(|()| (key, partition))
 }
 
 /// The header's standard puts the key in quotes, and most libraries do not.

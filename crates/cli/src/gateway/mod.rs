@@ -72,6 +72,7 @@ impl Gateway {
     pub fn new(client: Client, settings: Settings) -> Arc<Self> {
         let [lasting, passing] = [(); 2].map(|()| Room::new(settings.memory / 2));
         let (partitions, metrics, stopping) = Default::default();
+        watch::count_batches(&client, passing.clone());
         let seats = shardroot_store::connection_limit();
         Arc::new(Self { client, settings, lasting, seats, passing, partitions, metrics, stopping })
     }
@@ -110,6 +111,7 @@ impl Gateway {
         }
     }
 
+    /// Each request's future is copied several times, so what is large and rare in it is boxed.
     async fn respond(
         self: &Arc<Self>,
         request: Request<Incoming>,
@@ -164,12 +166,13 @@ impl Gateway {
             Call::Apply => self.apply(request, permit, seated()).await?,
             Call::Watch => {
                 seated()?;
-                self.watch(request.uri().query().unwrap_or_default(), permit).await?
+                let query = request.uri().query().unwrap_or_default();
+                Box::pin(self.watch(query, permit)).await?
             }
             Call::OpenApi => reply::whole(StatusCode::OK, JSON, OPEN_API),
             Call::Metrics => reply::whole(StatusCode::OK, OPEN_METRICS, self.render_metrics()),
             Call::Live => reply::whole(StatusCode::OK, TEXT, "ok\n"),
-            Call::Ready => match self.readiness().await {
+            Call::Ready => match Box::pin(self.readiness()).await {
                 Ok(()) => reply::whole(StatusCode::OK, TEXT, "ok\n"),
                 Err(why) => reply::whole(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
             },
@@ -193,7 +196,7 @@ impl Gateway {
     async fn client_of(&self, partition: Option<u32>) -> Result<Client, Trouble> {
         let Some(partition) = partition else { return Ok(self.client.clone()) };
         if !self.partitions.lock().contains(&partition) {
-            let listed = self.client.map().await?.partitions;
+            let listed = Box::pin(self.client.map()).await?.partitions;
             let mut known = self.partitions.lock();
             // A lone node's map is empty.
             known.extend(listed.iter().map(|it| it.id).chain(listed.is_empty().then_some(0)));

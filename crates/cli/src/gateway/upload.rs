@@ -65,7 +65,7 @@ pub async fn receive(
         };
         let frame = match body.frame().now_or_never() {
             Some(frame) => Ok(frame),
-            None => timeout_at(deadline, body.frame()).await,
+            None => Box::pin(timeout_at(deadline, body.frame())).await,
         };
         let frame = match frame {
             Ok(Some(frame)) => {
@@ -100,12 +100,17 @@ fn too_large(why: String) -> Trouble {
 impl Outline {
     fn read(&mut self, bytes: &[u8]) {
         self.length += bytes.len();
-        for &byte in bytes {
+        let mut rest = bytes;
+        while let [byte, after @ ..] = rest {
+            let (byte, is_noted) = (*byte, self.depth == 1 && self.word.len() < 3);
+            rest = after;
             if self.is_quoted {
                 self.is_quoted = self.is_escaped || byte != b'"';
                 self.is_escaped = !self.is_escaped && byte == b'\\';
-                if self.depth == 1 && self.word.len() < 3 {
+                if is_noted {
                     self.word.push(byte);
+                } else if self.is_quoted && !self.is_escaped {
+                    rest = &rest[memchr::memchr2(b'"', b'\\', rest).unwrap_or(rest.len())..];
                 }
                 continue;
             }

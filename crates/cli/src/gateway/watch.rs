@@ -13,7 +13,7 @@ use hyper::Response;
 use hyper::body::Frame;
 use hyper::header::CONTENT_TYPE;
 use serde::Serialize;
-use shardroot_client::Error;
+use shardroot_client::{Client, Error};
 use shardroot_server::Permit;
 use shardroot_store::observer::Selection;
 use shardroot_store::{Bytes, Group};
@@ -32,7 +32,9 @@ use crate::output::Sink;
 
 /// A feed's own state, and its share of a connection to a node.
 const FEED_BYTES: usize = 32 << 10;
-/// A feed whose caller has taken nothing for this long also holds all that a node may send ahead.
+/// A batch up to this size is part of that. So a full room ends no quiet feed.
+const SMALL_BATCH: usize = 8 << 10;
+/// A snapshot whose caller has taken nothing for this long also holds all that a node may send ahead.
 const BEHIND: Duration = Duration::from_millis(50);
 const HEADERS: [(&str, &str); 4] = [
     ("cache-control", "no-store"),
@@ -46,6 +48,7 @@ const HEADERS: [(&str, &str); 4] = [
 /// The lines that the caller has yet to be sent.
 struct Chunks {
     room: Arc<Room>,
+    has_snapshots: bool,
     lines: Buffer,
     sender: mpsc::Sender<Result<Bytes, Trouble>>,
 }
@@ -63,8 +66,8 @@ impl Gateway {
         }
         let (client, held) = (self.client_of(partition).await?, self.lasting.take(FEED_BYTES)?);
         let ((sender, mut receiver), this) = (mpsc::channel(1), self.clone());
-        let mut chunks =
-            Chunks { room: this.passing.clone(), lines: this.passing.buffer(), sender };
+        let (room, lines) = (this.passing.clone(), this.passing.buffer());
+        let mut chunks = Chunks { room, has_snapshots: wanted.snapshot, lines, sender };
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let _open = (held, super::metrics::Counted::among(&this.metrics.feeds));
             let ended = this.stopping.run_until_cancelled(follow(&wanted, &client, &mut chunks));
@@ -89,6 +92,20 @@ impl Gateway {
     }
 }
 
+/// Has each batch of commits take its room before it comes, since all feeds may be sent one at once.
+pub fn count_batches(client: &Client, room: Arc<Room>) {
+    client.count_feeds(move |bytes| match bytes {
+        ..=SMALL_BATCH => Ok(None),
+        _ => match room.take(bytes).map_err(Trouble::from) {
+            Ok(held) => Ok(Some(Box::new(held))),
+            Err(Trouble { failure, .. }) if failure.error == "invalid" => {
+                Err(Error::Invalid(failure.message))
+            }
+            Err(Trouble { failure, .. }) => Err(Error::Overloaded(failure.message)),
+        },
+    });
+}
+
 impl Sink for Chunks {
     fn push(&mut self, line: &impl Serialize) -> anyhow::Result<()> {
         Ok(self.lines.push(line)?)
@@ -96,11 +113,13 @@ impl Sink for Chunks {
 
     async fn flush(&mut self) -> anyhow::Result<()> {
         let lines = std::mem::replace(&mut self.lines, self.room.buffer());
-        // The commits that they were made from are still held, and so is the next batch.
+        // The entries that they were made from are still held, and so are the next.
         let behind = STREAM_WINDOW as usize + 2 * lines.as_ref().len();
         // The caller has gone if this fails, and the task is about to be aborted.
         let mut sent = pin!(self.sender.send(Ok(Bytes::from_owner(lines))));
-        if timeout(BEHIND, &mut sent).await.is_err() {
+        if !self.has_snapshots {
+            sent.await.ok();
+        } else if timeout(BEHIND, &mut sent).await.is_err() {
             let _held = self.room.take(behind)?;
             sent.await.ok();
         }
