@@ -495,7 +495,7 @@ so a bug that touches two areas stands under only one.
 - [1214](1214-dump-refuses-after-its-receivers-move.md) A quiet group's dump is refused after its receivers move (a regression of 1194, 20c99f1f)
 - [1250](1250-stale-sealed-dump-drops-a-moved-range.md) `dump --groups --sealed --allow-stale` exits with 0 without a range that its source still keeps (a regression of 1223, 1ae8cb9d)
 
-## Feeds and observers (65)
+## Feeds and observers (66)
 
 - [7](007-feed-in-install.md) A feed on a replica's directory gave a commit that was never saved
 - [8](008-observer-fresh-behind-an-unreturned-root.md) An observer said fresh while it lagged the node without bound
@@ -562,6 +562,7 @@ so a bug that touches two areas stands under only one.
 - [1347](1347-feeds-searches-fill-their-connection.md) Thousands of feeds each searched for the new leader, and kept each other from finding it
 - [1372](1372-async-feed-ends-in-silence.md) An async feed ends in silence after a wait for it timed out
 - [1520](1520-feeds-pass-the-gateways-memory.md) Feeds of large commits take a gateway past its memory bound
+- [1670](1670-stale-read-goes-back-behind-a-feed.md) A stale read missed what its own client had seen in a feed
 
 ## Moves and retirement (70)
 

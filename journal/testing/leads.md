@@ -253,7 +253,6 @@ Nothing was found in kept pages, shared barriers, letters that go together, or t
 A tester's 14 storms through gateways held against an exact model, and it found bugs 1560 to 1564. It did not meet the faster restart, the quicker handover or the last build's takeover. These leads are untried or untraced.
 
 - With only the link between the regions cut, a takeover once said that the catalogue has no leader, and to recover it first. It was probably still led at home.
-- A client's held commit of a flooding group keeps its early order, so after a failover it seems to be refused as passed by another group's, where it could be sent again. The refusal is true. Stamping tickets in `Routes::send` should cure it.
 - Very many keyed commits that free nothing may take a full disk's room for deletes, as timers did.
 
 Its leads on holds and timers were tried on the real program, and became bugs 1640 to 1643. One was false: a delete with an idempotency key works on a full disk.

@@ -96,8 +96,15 @@ def run(cluster: Cluster, args: argparse.Namespace) -> None:
 
     with metered(cluster, callers, "clients connect", args.replicas * args.partitions + 6):
         while len(callers) < args.clients:
-            callers += [Caller(cluster) for _ in range(args.at_once)]
-            use(callers[-args.at_once :], args.groups_each)
+            began, new = time.monotonic(), [Caller(cluster) for _ in range(args.at_once)]
+            callers += new
+            use(new, args.groups_each)
+            seconds, most = round(time.monotonic() - began, 1), max(it.sockets() for it in new)
+            # A group costs a client its partition's nodes at most, however slowly those answer.
+            is_met = most <= args.replicas * args.groups_each + WAITING_SOCKETS
+            cluster.report(
+                "some have begun", is_met, clients=len(callers), seconds=seconds, most_sockets=most
+            )
     time.sleep(40)
     with metered(cluster, callers, "idle clients let go", IDLE_SOCKETS):
         time.sleep(15)

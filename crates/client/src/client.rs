@@ -171,10 +171,9 @@ impl Client {
     /// Reads a range up to the scan's limits, all at one root.
     pub async fn scan(&self, scan: Scan) -> Result<Page> {
         let route = self.route();
-        let pin = |scan: Scan| {
-            route.stream(self.is_named, move |node| {
-                scan::pin(node, route.header().unwrap_or_default(), scan.clone())
-            })
+        let pin = |scan: Scan| async move {
+            let open = |node| scan::pin(node, route.header().unwrap_or_default(), scan.clone());
+            route.stream(self.is_named, open).await.inspect(|_| route.fleet.known.glimpses.note())
         };
         scan::at_one_root(scan, route.fleet.config.timeout, |reads| self.read(reads), pin).await
     }

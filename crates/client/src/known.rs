@@ -3,6 +3,7 @@
 //! An address may pass to another cluster, so a node is believed only once it is shown to be of the
 //! cluster that first served this client. A stranger's answer changes nothing here.
 
+mod glimpses;
 mod heritable;
 
 use std::collections::HashMap;
@@ -15,6 +16,7 @@ use rangemap::RangeMap;
 use shardroot_groups::{Position, Positions};
 use shardroot_wire::pb;
 
+use self::glimpses::Glimpses;
 use self::heritable::Heritable;
 use crate::search::serves;
 use crate::{Error, Result, Seq};
@@ -24,6 +26,7 @@ pub(crate) struct Known {
     cluster: Heritable<Cluster>,
     /// The `revived` that each position's range first had.
     revivals: Heritable<RangeMap<u64, Seq>>,
+    pub glimpses: Glimpses,
 }
 
 #[derive(Clone, Default)]
@@ -82,7 +85,9 @@ impl Known {
             let waypoint = seen.waypoint.try_lock().and_then(|it| *MutexGuard::leak(it)).into();
             *seen = Arc::new(Seen { origin, seq: seen.seq().into(), waypoint, rollback, addrs });
         }
-        Self { cluster: Heritable::new(cluster), revivals: Heritable::new(self.revivals.inherit()) }
+        let (revivals, glimpses) =
+            (Heritable::new(self.revivals.inherit()), self.glimpses.inherit());
+        Self { cluster: Heritable::new(cluster), revivals, glimpses }
     }
 
     pub fn seen(&self, partition: u32) -> Arc<Seen> {

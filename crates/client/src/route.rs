@@ -113,6 +113,7 @@ impl Route {
             relayed: false,
             group: None,
             max_stale_micros: (self.fleet.config.max_stale)
+                .map(|most| self.fleet.known.glimpses.staleness(most))
                 .map(|most| most.as_micros().try_into().unwrap_or(u64::MAX)),
         })
     }

@@ -18,6 +18,9 @@ use crate::{Error, Result};
 
 /// How long one address may keep the search waiting before it asks the next too.
 pub(crate) const WIDEN_AFTER: Duration = Duration::from_millis(10);
+/// With so many yet to answer, it turns to no more of the cluster. All may only be slow, and each new
+/// connection would make them slower.
+pub(crate) const MOST_UNHEARD: usize = 12;
 /// How long to hold out for the preferred replica when another will do.
 const PREFER_FOR: Duration = Duration::from_millis(50);
 /// How long to wait for a member to answer at its own address, when one has at another.
@@ -178,7 +181,7 @@ impl<'a> Search<'a> {
                 return self.ask(addr, Duration::ZERO, None);
             }
         }
-        if self.is_lost() {
+        if self.is_lost() && self.unheard.len() < MOST_UNHEARD {
             let everyone = self.route.fleet.everyone();
             self.waiting.extend(everyone.into_iter().find(|addr| !self.asked.contains(addr)));
         }

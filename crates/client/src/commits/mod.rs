@@ -310,6 +310,9 @@ impl Traffic for Commits {
         for unsaved in answers.unsaved {
             let position = unsaved.position;
             let mut error = CommitError::from(unsaved);
+            if let CommitError::Conflict(_) = error {
+                route.fleet.known.glimpses.note();
+            }
             let is_last = window.is_last_sent(position);
             if let Some(Slot { request, sends, .. }) = window.get(position)
                 && !request.foreign

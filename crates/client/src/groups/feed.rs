@@ -10,7 +10,9 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use shardroot_groups::Positions;
-use shardroot_groups::feed::{Answer, Event, Feed, Passed, PoolCursor, Question, Source, Waypoint};
+use shardroot_groups::feed::{
+    Answer, Event, Feed, Note, Passed, PoolCursor, Question, Source, Waypoint,
+};
 use shardroot_groups::records::Site;
 use shardroot_wire::pb::feeds_client::FeedsClient;
 use shardroot_wire::pb::sight::Outcome;
@@ -217,6 +219,12 @@ impl Nodes {
             Ok((first.ok_or(Error::Unavailable("the snapshot ended".into()))?, chunks))
         };
         let (sight, chunks) = route.stream(true, open).await?;
+        let first = self.deeds(route.partition, sight);
+        if let Ok(Answer::Deeds { seq, deeds, .. }) = &first {
+            route.seen.saw(*seq);
+            let positions = deeds.iter().map(|it| it.positions.clone());
+            self.client.router().note_fed(route.partition, positions);
+        }
         let rest = chunks.map(|chunk| match chunk? {
             pb::SnapshotChunk { last: true, .. } => Ok(Answer::Dumped),
             chunk => Ok(Answer::Entries(repeated(chunk.lanes))),
@@ -224,7 +232,7 @@ impl Nodes {
         // The feed starts a dump again if that ends early.
         let rest =
             rest.take_while(|it| std::future::ready(!matches!(it, Err(Error::Unavailable(_)))));
-        Ok(stream::iter([self.deeds(route.partition, sight)]).chain(rest).boxed())
+        Ok(stream::iter([first]).chain(rest).boxed())
     }
 
     async fn follow(self, site: Site, after: Seq, copy: u32) -> Result<Answers> {
@@ -241,12 +249,19 @@ impl Nodes {
         let rest = stream::try_unfold(
             (self, watch, waypoint(&sight)),
             move |(nodes, mut watch, mut last)| async move {
-                let answer = match watch.next_with(|batch| parse_all(batch.notes)).await {
+                let answer = match watch
+                    .next_with(|batch| -> Result<Vec<Note>, _> { parse_all(batch.notes) })
+                    .await
+                {
                     Ok((notes, Cursor { seq, line, .. })) => {
                         if seq > last.0 && line != 0 {
                             nodes.passed.lock().note(site, (seq, line), &[last]);
                             last = (seq, line);
                         }
+                        nodes
+                            .client
+                            .router()
+                            .note_fed(site.partition, notes.iter().filter_map(changed_by));
                         Answer::Notes { notes, reached: seq }
                     }
                     Err(error @ Error::Unavailable(_)) => return Err(error),
@@ -349,6 +364,14 @@ impl Nodes {
             self.passed.lock().note(site, waypoint(&sight), &[]);
         }
         Ok(Answer::Deeds { site, seq, deeds: parse_all(sight.deeds)? })
+    }
+}
+
+fn changed_by(note: &Note) -> Option<Positions> {
+    match note {
+        Note::Commit { position, .. } => Some((*position).into()),
+        Note::Expiry { positions, .. } => Some(positions.clone()),
+        _ => None,
     }
 }
 

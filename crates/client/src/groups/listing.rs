@@ -59,7 +59,9 @@ impl Client {
             let request = pb::ListRequest { header, group: None, prefix, cursor };
             Ok(rpc(&node).list(request).await?.into_inner())
         };
-        self.retry(route.reader(0), call).await.map(|it| (it.names, it.cursor))
+        let pb::Names { names, cursor } = self.retry(route.reader(0), call).await?;
+        route.fleet.known.glimpses.note();
+        Ok((names, cursor))
     }
 
     /// Asks all partitions, and waits for none that is down once it has the answer.

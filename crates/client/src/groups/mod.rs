@@ -12,6 +12,7 @@ mod router;
 mod routes;
 mod rules;
 mod seeker;
+mod suspects;
 mod waiting;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -309,6 +310,7 @@ impl GroupReader {
                     false => client.retry(route.reader(0), call).await,
                 };
                 if !answer.as_ref().is_err_and(Error::is_moved) {
+                    answer.iter().for_each(|_| route.fleet.known.glimpses.note());
                     return answer.map(|answer| (answer, partition));
                 }
             }

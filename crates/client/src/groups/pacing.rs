@@ -139,8 +139,15 @@ mod tests {
         fn submit(&mut self, requests: &str, group: u64, bytes: usize) -> String {
             let (position, mut left) = (Position(group), String::new());
             for request in requests.chars() {
-                let ticket =
-                    Ticket { request, position, name: None, is_commit: true, bytes, order: 0 };
+                let ticket = Ticket {
+                    request,
+                    position,
+                    name: None,
+                    is_commit: true,
+                    bytes,
+                    order: 0,
+                    sent: 0,
+                };
                 match self.0.weigh(position, bytes, self.1) {
                     true => {
                         self.0.submit(ticket, (self.1, request == '!'), |it| left.push(it.request))

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
-use shardroot_groups::Position;
+use shardroot_groups::{Position, Positions};
 use shardroot_types::Origin;
 use shardroot_wire::Right;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Location;
@@ -46,6 +47,8 @@ pub(super) struct Router {
     pub client: Client,
     is_loader: Arc<AtomicBool>,
     pub state: Mutex<State>,
+    /// Tells the seeker that other requests may be waiting.
+    pub stir: Notify,
 }
 
 pub(super) struct State {
@@ -63,7 +66,7 @@ impl Router {
         let (knowledge, is_seeking, restraint) = Default::default();
         let (routes, pacing, clients) = (Routes::new(), Pacing::new(), Some(HashMap::new()));
         let state = Mutex::new(State { routes, knowledge, is_seeking, restraint, pacing, clients });
-        Arc::new(Self { client, is_loader, state })
+        Arc::new(Self { client, is_loader, state, stir: Notify::new() })
     }
 
     pub fn commit(
@@ -149,6 +152,7 @@ impl Router {
             is_commit,
             bytes,
             order: 0,
+            sent: 0,
         };
         match job {
             Job::Commit { commit, caller, done } if pacing.weigh(position, bytes, submitted) => {
@@ -212,6 +216,12 @@ impl Router {
     ) {
         let client = self.client.partition(partition);
         let known = client.route().fleet.known.clone();
+        let seen = known.clone();
+        // The answer comes by no way, so reads may still go to where the group was before.
+        let done = move |outcome, partition| {
+            seen.glimpses.note();
+            done(outcome, partition)
+        };
         // The group may have taken the commit elsewhere before this store went back. With no home to
         // compare, only a store that never has can tell.
         let would_know = move |it: Origin| match home {
@@ -229,14 +239,37 @@ impl Router {
         });
     }
 
-    /// Sends what is due, in order and outside the lock, since a lane may answer at once.
-    pub fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        if !state.routes.waiting.is_empty() && !std::mem::replace(&mut state.is_seeking, true) {
+    /// Notes that a feed has data of `positions` from `partition`. A stale read of them must not go to
+    /// another, whose nearest copy may not know yet that they have left.
+    pub fn note_fed(self: &Arc<Self>, partition: u32, positions: impl Iterator<Item = Positions>) {
+        let fleet = &self.client.route().fleet;
+        if fleet.config.max_stale.is_none() {
+            return;
+        }
+        let mut state = self.state.lock();
+        for positions in positions {
+            state.routes.end_ways_that_miss(partition, &positions);
+            fleet.known.glimpses.note_fed();
+        }
+        self.flush(state);
+    }
+
+    /// Has ways sought for the requests that wait, and sends what is due.
+    fn flush(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        if state.routes.waiting.is_empty() {
+        } else if std::mem::replace(&mut state.is_seeking, true) {
+            self.stir.notify_one();
+        } else {
             let seeking = seeker::seek(self.clone());
             MutexGuard::unlocked(&mut state, || {
                 drop(self.client.route().fleet.runtime.spawn(seeking))
             });
         }
+        self.send_due(state);
+    }
+
+    /// Sends in order, and outside the lock, since a lane may answer at once.
+    pub fn send_due(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let Some(mut clients) = state.clients.take() else { return };
         while let Some(out) = state.routes.out.pop_front() {
             MutexGuard::unlocked(&mut state, || match out {
@@ -318,7 +351,7 @@ impl Router {
                 return self.settle(way, true, Fate::Superseded(ticket));
             }
             Err(Refused(Cause::Unreachable, _)) => Fate::Unanswered(None),
-            Err(Unknown(Cause::Unreachable, _)) => Fate::Unanswered(Some(ticket.order)),
+            Err(Unknown(Cause::Unreachable, _)) => Fate::Unanswered(Some(ticket.sent)),
             Err(Refused(Cause::Overloaded, why))
                 if why != TOO_FAST && !self.is_loader.load(Relaxed) =>
             {
@@ -326,7 +359,7 @@ impl Router {
                 Fate::Refused
             }
             Err(Refused(..)) => Fate::Refused,
-            _ => Fate::Ran(ticket.order),
+            _ => Fate::Ran(ticket.sent),
         };
         self.settle(way, true, fate);
         let Job::Commit { done, .. } = ticket.request.job else {
@@ -397,8 +430,6 @@ fn unpin(id: &mut Identity) -> Option<(u32, Seq)> {
 
 #[cfg(test)]
 mod tests {
-    use shardroot_groups::Positions;
-
     use super::super::routes::Way;
     use super::*;
     use crate::Config;

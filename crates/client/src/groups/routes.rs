@@ -29,10 +29,10 @@ pub(super) struct Way {
 
 /// What became of a request on its way.
 pub(super) enum Fate<T> {
-    /// The commit of this order was saved or failed by what it found, or it may have.
+    /// The commit with this [`Ticket::sent`] was saved or failed by what it found, or it may have.
     Ran(u64),
     Refused,
-    /// No node answered, and the range may have moved. It has the order of a commit that may have run.
+    /// No node answered, and the range may have moved. It has the same of a commit that may have run.
     Unanswered(Option<u64>),
     /// It is not applied there, and never will be.
     Moved(Ticket<T>),
@@ -56,6 +56,7 @@ pub(super) struct Routes<T> {
     pub waiting: Waiting<T>,
     pub out: VecDeque<Out<T>>,
     count: u64,
+    sends: u64,
 }
 
 struct Traffic<T> {
@@ -70,8 +71,8 @@ struct Traffic<T> {
 impl<T> Routes<T> {
     pub fn new() -> Self {
         let ranges = RangeMap::from_iter([(Positions::all().hull(), UNKNOWN)]);
-        let (ways, retired, out, count) = Default::default();
-        Self { ranges, ways, retired, waiting: Waiting::new(), out, count }
+        let (ways, retired, out, count, sends) = Default::default();
+        Self { ranges, ways, retired, waiting: Waiting::new(), out, count, sends }
     }
 
     /// For a request that is submitted later, and must not run out of time behind younger ones.
@@ -117,9 +118,20 @@ impl<T> Routes<T> {
         found
     }
 
-    /// Takes in the ways that a partition has named.
-    pub fn learn(&mut self, ways: impl IntoIterator<Item = Way>) {
+    /// Ends the ways to any of `positions` that lead to another than `partition`.
+    pub fn end_ways_that_miss(&mut self, partition: u32, positions: &Positions) {
         let mut changed = Vec::new();
+        for id in self.current_in(positions) {
+            if self.ways.get(&id).is_some_and(|it| it.way.partition != partition) {
+                self.retire(id, &mut changed);
+            }
+        }
+        self.release(changed);
+    }
+
+    /// Takes in the ways that a partition has named, and says whether any is new.
+    pub fn learn(&mut self, ways: impl IntoIterator<Item = Way>) -> bool {
+        let (mut changed, before) = (Vec::new(), self.count);
         for way in ways {
             let known = self.current_in(&way.positions);
             if known.first().is_some_and(|id| self.ways[id].way == way) {
@@ -139,6 +151,7 @@ impl<T> Routes<T> {
             changed.push(id);
         }
         self.release(changed);
+        self.count > before
     }
 
     /// Notes how a request ended on `way`. Every commit must be told of, once.
@@ -147,8 +160,8 @@ impl<T> Routes<T> {
         let (mut changed, mut traffic) = (Vec::new(), self.ways.get_mut(&id));
         traffic.iter_mut().for_each(|it| it.undecided -= usize::from(was_commit));
         match (fate, traffic) {
-            (Fate::Ran(order) | Fate::Unanswered(Some(order)), Some(it)) => {
-                it.last_run = it.last_run.max(order)
+            (Fate::Ran(sent) | Fate::Unanswered(Some(sent)), Some(it)) => {
+                it.last_run = it.last_run.max(sent)
             }
             (Fate::Superseded(ticket), Some(it)) => it.superseded.push(ticket),
             (Fate::Moved(ticket) | Fate::Superseded(ticket), _) => self.hold(ticket, &mut changed),
@@ -189,7 +202,7 @@ impl<T> Routes<T> {
         let Traffic { way, superseded, last_run, .. } =
             self.ways.remove(&id).expect("it was found");
         for ticket in superseded {
-            match ticket.order < last_run {
+            match ticket.sent < last_run {
                 true => self.out.push_back(Out::Passed(ticket)),
                 false => self.hold(ticket, changed),
             }
@@ -220,7 +233,9 @@ impl<T> Routes<T> {
             && lowest.is_none_or(|(order, _)| ticket.order <= order)
     }
 
-    fn send(&mut self, ticket: Ticket<T>, id: WayId) {
+    fn send(&mut self, mut ticket: Ticket<T>, id: WayId) {
+        self.sends += 1;
+        ticket.sent = self.sends;
         let traffic = self.ways.get_mut(&id).expect("a current way is kept");
         traffic.undecided += usize::from(ticket.is_commit);
         self.out.push_back(Out::Send(ticket, id, (traffic.way.partition, traffic.way.tenure)));

@@ -2,7 +2,8 @@
 //!
 //! Only a partition's own word makes a way. Hints say whom to ask: they come from any node, and from
 //! the seals that ranges leave behind. Without one, or if it leads nowhere, every partition is asked.
-//! So the catalogue is never needed. In a large pool a node does that for all its callers.
+//! So the catalogue is never needed. In a large pool a node does that for all its callers, and names
+//! the [`Suspects`].
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -11,17 +12,18 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use rangemap::RangeMap;
 use shardroot_groups::Positions;
 use shardroot_wire::pb::groups_client::GroupsClient;
 use shardroot_wire::pb::{self, RangeState};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::router::{Request, Router, State};
 use super::routes::Way;
+use super::suspects::{FEW, Suspects};
 use super::waiting::{Ticket, WayId};
-use crate::fleet::ask;
+use crate::fleet::{ASK_TIMEOUT, Fleet, ask};
 use crate::known::Known;
 use crate::{Cause, Client, Error, Result, Seq};
 
@@ -30,10 +32,10 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// The pause before a partition is asked again is a share of the wait, within these.
 const POLL: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(500)];
 const POLL_SHARE: u32 = 8;
-/// A client asks only so many partitions at a time on the chance that they have what it seeks.
-const FEW: usize = 8;
-/// How often it looks for requests that have begun to wait, or have run out of time.
-const TICK: Duration = Duration::from_millis(5);
+/// How long before those of a large pool are asked on the chance. A slow partition has answered by then.
+const LONG_PATIENCE: Duration = Duration::from_secs(2);
+/// How often it looks for requests that have begun to wait, and for those that have run out of time.
+const TICK: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(50)];
 
 /// What a client has heard, beyond its ways.
 #[derive(Default)]
@@ -61,6 +63,8 @@ enum Source {
     /// A node, which asks every partition.
     Survey,
     Partition(u32),
+    /// A partition that nothing points to. It is not waited for long.
+    Chance(u32),
 }
 
 enum Heard {
@@ -68,6 +72,7 @@ enum Heard {
     Map(Result<pb::PartitionMap>),
     Survey(Option<pb::RouteList>),
     Ranges(u32, Result<pb::RangeList>),
+    Nothing,
 }
 
 /// Answers all that waits if the runtime drops its task.
@@ -81,40 +86,46 @@ struct Seeker {
     /// Where the requests wait that hints have not helped.
     lost: Vec<Range<u64>>,
     suspects: Suspects,
-    surveys: usize,
-}
-
-/// Which partitions of a large pool to ask, by the last survey.
-enum Suspects {
-    These(Vec<u32>),
-    /// No node could make one.
-    All,
 }
 
 /// Runs until no request waits.
 pub(super) fn seek(router: Arc<Router>) -> impl Future<Output = ()> {
-    let (since, answered, lost, surveys) = Default::default();
-    let suspects = Suspects::These(Vec::new());
-    let mut seeker = Seeker { router, has_ended: false, since, answered, lost, suspects, surveys };
+    let (since, answered, lost, suspects) = Default::default();
+    let mut seeker = Seeker { router, has_ended: false, since, answered, lost, suspects };
     async move {
         let mut questions = FuturesUnordered::new();
         while let Some(wanted) = seeker.wanted() {
-            let soonest = wanted.values().min().map_or(TICK, |pause| TICK.min(*pause));
+            let mut soonest = TICK[1];
             for (source, pause) in wanted {
-                let last = seeker.answered.get(&source);
-                if last.is_none_or(|it| it.is_some_and(|at| at.elapsed() >= pause)) {
+                let left = match seeker.answered.get(&source) {
+                    Some(Some(at)) => pause.saturating_sub(at.elapsed()),
+                    Some(None) => continue,
+                    None => Duration::ZERO,
+                };
+                if left.is_zero() {
                     seeker.answered.insert(source, None);
-                    questions.push(
-                        question(seeker.router.client.clone(), source, &seeker.lost)
-                            .map(move |it| (source, it)),
-                    );
+                    let asked = question(seeker.router.client.clone(), source, &seeker.lost);
+                    questions.push(asked.map(move |it| (source, it)));
+                } else {
+                    soonest = soonest.min(left);
                 }
             }
+            let router = seeker.router.clone();
+            let stirred = async {
+                sleep(TICK[0]).await;
+                router.stir.notified().await;
+            };
             tokio::select! {
                 Some((source, heard)) = questions.next() => {
                     seeker.answered.insert(source, Some(Instant::now()));
+                    if let (Source::Chance(_), Heard::Ranges(_, Ok(list))) = (source, &heard)
+                        && list.plain
+                    {
+                        seeker.suspects.excuse();
+                    }
                     seeker.hear(heard);
                 }
+                () = stirred => {}
                 () = sleep(soonest) => {}
             }
         }
@@ -133,27 +144,43 @@ fn question(client: Client, source: Source, lost: &[Range<u64>]) -> BoxFuture<'s
             async move { Heard::Ranges(it, client.partition(it).list_ranges(false, true).await) }
                 .boxed()
         }
+        Source::Chance(it) => timeout(ASK_TIMEOUT, question(client, Source::Partition(it), lost))
+            .map(|heard| heard.unwrap_or(Heard::Nothing))
+            .boxed(),
     }
 }
 
 async fn hints(client: &Client, lost: String) -> Option<pb::RouteList> {
     let fleet = &client.route().fleet;
-    let addr = fleet.any_seed().await.ok()?;
+    let addr = match fleet.any_seed().await {
+        Ok(addr) => addr,
+        Err(_) => stand_in(fleet).await?,
+    };
     let mut node = GroupsClient::new(fleet.line(&addr).ok()?.channel);
     ask(&addr, node.routes(pb::RoutesRequest { lost })).await.ok()
+}
+
+/// A node to ask once the seeds are gone. All clients try the same few, and so still share surveys.
+async fn stand_in(fleet: &Fleet) -> Option<String> {
+    let map = fleet.known.map();
+    let members = map.partitions.iter().flat_map(|it| &it.members);
+    let addrs = Vec::from_iter(members.take(FEW).map(|it| it.addr.clone()));
+    let ask = |addr: String| async move { fleet.locate(&addr).await.is_ok().then_some(addr) };
+    stream::iter(addrs).map(ask).buffer_unordered(3).filter_map(std::future::ready).next().await
 }
 
 impl Seeker {
     /// Whom to ask, and how often. `None` once no request waits.
     fn wanted(&mut self) -> Option<BTreeMap<Source, Duration>> {
         let (now, timeout) = (Instant::now(), self.router.client.route().fleet.config.timeout);
+        let was_asked = |it| self.answered.contains_key(&Source::Partition(it));
         self.fail(|State { routes, knowledge, .. }| {
             let late =
                 routes.give_up_while(|it| now.duration_since(it.request.submitted) >= timeout);
             let Some(last) = late.last() else { return Vec::new() };
             let error = Error::Unavailable(format!(
                 "no partition served this group in {timeout:?}{}{}: see `shardroot ranges`",
-                knowledge.silent_since(last.request.submitted),
+                knowledge.silent_since(last.request.submitted, was_asked),
                 knowledge.trouble
             ));
             vec![(late, error)]
@@ -167,7 +194,7 @@ impl Seeker {
         let wayless = state.routes.wayless(&known.hints);
         let since = |range| self.since.get(&range).copied().unwrap_or(now);
         self.since = wayless.iter().map(|&(range, ..)| (range, since(range))).collect();
-        let (mut wanted, mut lost_for) = (BTreeMap::new(), None);
+        let (mut wanted, mut lost_for, mut long_lost) = (BTreeMap::new(), None, Vec::new());
         let mut want = |source, pause: Duration| {
             let least = wanted.entry(source).or_insert(pause);
             *least = pause.min(*least);
@@ -183,23 +210,28 @@ impl Seeker {
             }
             if waited >= PATIENCE || (hint.is_none() && known.has_asked) {
                 lost_for = Some(lost_for.map_or(waited, |least| waited.min(least)));
+                long_lost
+                    .extend((waited >= LONG_PATIENCE || hint.is_none()).then_some(interval.start));
                 self.lost.push(interval);
             }
         }
         if let Some(pause) = lost_for.map(|waited| (waited / 2).clamp(PATIENCE / 8, 8 * PATIENCE)) {
             let pooled = known.partitions.iter().flatten().filter(|it| !known.plain.contains(it));
             let is_large = pooled.clone().nth(FEW).is_some();
+            if !is_large || self.suspects.is_blind() {
+                want(Source::Map, 4 * PATIENCE);
+            }
             if is_large {
                 want(Source::Survey, pause);
-            }
-            match &self.suspects {
-                Suspects::These(few) if is_large => {
-                    few.iter().for_each(|&it| want(Source::Partition(it), pause))
-                }
-                _ => {
-                    want(Source::Map, 4 * PATIENCE);
-                    pooled.for_each(|&it| want(Source::Partition(it), pause));
-                }
+                self.suspects.holders().for_each(|it| want(Source::Partition(it), pause));
+                let is_asked = |source| self.answered.get(&source).is_some_and(Option::is_none);
+                let idle = pooled.copied().filter(|&it| {
+                    !is_asked(Source::Partition(it)) && !is_asked(Source::Chance(it))
+                });
+                let drawn = self.suspects.draw(long_lost.into_iter(), idle, now);
+                drawn.into_iter().for_each(|it| want(Source::Chance(it), Duration::ZERO));
+            } else {
+                pooled.for_each(|&it| want(Source::Partition(it), pause));
             }
         }
         Some(wanted)
@@ -224,17 +256,18 @@ impl Seeker {
                 }
             }
             Heard::Survey(list) => {
-                self.surveys += 1;
-                let is_awaited = |it| routes.waiting.within(it).next().is_some();
-                self.suspects = known.suspects(list, is_awaited, self.surveys);
+                self.suspects.note(list, |it| routes.waiting.within(it).next().is_some());
             }
+            Heard::Nothing => {}
             Heard::Map(Ok(map)) => {
                 known.partitions = Some(map.partitions.iter().map(|it| it.id).collect())
             }
             Heard::Ranges(partition, Ok(list)) => {
                 known.trouble.clear();
                 let ways = known.learn(shared, partition, list);
-                routes.learn(ways);
+                if routes.learn(ways) {
+                    shared.glimpses.note_way();
+                }
             }
             // Like a plain one, it will never hold a group.
             Heard::Ranges(partition, Err(error)) if error == Error::retired() => {
@@ -269,7 +302,7 @@ impl Seeker {
     fn fail(&self, give_up: impl FnOnce(&mut State) -> Vec<(Vec<Ticket<Request>>, Error)>) {
         let mut state = self.router.state.lock();
         let failed = give_up(&mut state);
-        self.router.flush(state);
+        self.router.send_due(state);
         for (tickets, error) in failed {
             tickets
                 .into_iter()
@@ -296,34 +329,12 @@ impl Drop for Seeker {
 }
 
 impl Knowledge {
-    /// A clause that names the first few pooled partitions which have not answered since `then`.
-    fn silent_since(&self, then: Instant) -> String {
+    /// A clause that names the first few pooled partitions which were asked, and have not answered since `then`.
+    fn silent_since(&self, then: Instant, was_asked: impl Fn(u32) -> bool) -> String {
         let pooled = self.partitions.iter().flatten().filter(|it| !self.plain.contains(it));
-        let silent = pooled.filter(|it| self.heard.get(it).is_none_or(|at| *at < then));
+        let silent =
+            pooled.filter(|it| was_asked(**it) && self.heard.get(it).is_none_or(|at| *at < then));
         silent.take(5).map(|it| format!(", and partition {it} gave no answer")).collect()
-    }
-
-    /// Those that serve positions at which requests wait, and a few of those that did not say, by `turn`.
-    fn suspects(
-        &self,
-        survey: Option<pb::RouteList>,
-        is_awaited: impl Fn(Range<u64>) -> bool,
-        turn: usize,
-    ) -> Suspects {
-        let Some(pb::RouteList { is_surveyed: true, positions, mut silent }) = survey else {
-            return Suspects::All;
-        };
-        silent.retain(|it| !self.plain.contains(it));
-        let pooled = self.partitions.iter().flatten().filter(|it| !self.plain.contains(it));
-        // That node may be cut off.
-        if 2 * silent.len() > pooled.count() {
-            return Suspects::All;
-        }
-        let serves =
-            |it: &str| it.parse::<Positions>().is_ok_and(|it| it.intervals().any(&is_awaited));
-        let holders = positions.into_iter().filter(|it| serves(&it.1)).map(|it| it.0);
-        let some = silent.iter().cycle().skip(turn * FEW % silent.len().max(1));
-        Suspects::These(holders.chain(some.take(FEW.min(silent.len())).copied()).collect())
     }
 
     /// The positions whose hint is `partition`, or that have any.

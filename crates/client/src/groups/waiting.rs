@@ -23,6 +23,8 @@ pub(super) struct Ticket<T> {
     pub bytes: usize,
     /// Its place among all. [`Routes::submit`](super::routes::Routes::submit) gives it.
     pub order: u64,
+    /// Its place among those on its way. Other groups' commits may have left while it was held.
+    pub sent: u64,
 }
 
 /// Each request is in every index, but for those with no name. No queue or name is kept empty.

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::fleet::{Fleet, Located};
 use crate::route::{Backoff, replaced};
-use crate::search::{WIDEN_AFTER, serves};
+use crate::search::{MOST_UNHEARD, WIDEN_AFTER, serves};
 use crate::{Client, Error, Result};
 
 /// What came of asking one address. Any map has been taken in.
@@ -50,7 +50,8 @@ impl Client {
         let (mut asked, mut asking) = (HashSet::new(), FuturesUnordered::new());
         let (mut has_map, mut trouble, mut stranger) = (false, None, String::new());
         loop {
-            let mut addrs = route.candidates().into_iter().chain(fleet.everyone());
+            let others = (asking.len() < MOST_UNHEARD).then(|| fleet.everyone());
+            let mut addrs = route.candidates().into_iter().chain(others.into_iter().flatten());
             let next = addrs.find(|addr| asked.insert(addr.clone()));
             let may_widen = next.is_some();
             asking.extend(next.map(|addr| hear(fleet, addr)));

@@ -8,7 +8,7 @@ fn way(tenure: Seq, interval: std::ops::Range<u64>) -> Way {
 
 fn commit(routes: &mut Routes<char>, request: char, position: u64, name: Option<&'static str>) {
     let (position, name) = (Position(position), name.map(Bytes::from));
-    routes.submit(Ticket { request, position, name, is_commit: true, bytes: 1, order: 0 });
+    routes.submit(Ticket { request, position, name, is_commit: true, bytes: 1, order: 0, sent: 0 });
 }
 
 /// What went out, as `a1` for request `a` under tenure 1, and `a!` if it was passed.
@@ -37,7 +37,7 @@ fn nothing_takes_a_new_way_until_the_old_has_decided_all_and_then_all_go_in_orde
         routes.settle(id, true, Fate::Moved(ticket));
     }
     sent(&mut routes, "e2");
-    routes.settle(old[0].1, true, Fate::Ran(old[0].0.order));
+    routes.settle(old[0].1, true, Fate::Ran(old[0].0.sent));
     sent(&mut routes, "b3 c3 d3");
 }
 
@@ -58,7 +58,7 @@ fn a_callers_own_number_waits_for_its_lower_one_in_another_range() {
 fn a_superseded_commit_goes_again_unless_a_later_one_may_have_run() {
     let fates: [(fn(_) -> _, _); 4] = [
         (Fate::Ran, "a! c2"),
-        (|order| Fate::Unanswered(Some(order)), "a! c2"),
+        (|sent| Fate::Unanswered(Some(sent)), "a! c2"),
         (|_| Fate::Unanswered(None), "a2 c2"),
         (|_| Fate::Refused, "a2 c2"),
     ];
@@ -67,12 +67,35 @@ fn a_superseded_commit_goes_again_unless_a_later_one_may_have_run() {
         routes.learn([way(1, 0..10)]);
         "abc".chars().for_each(|it| commit(&mut routes, it, 5, None));
         for (it, id) in sent(&mut routes, "a1 b1 c1") {
-            let fate = if it.request == 'b' { of_b(it.order) } else { Fate::Superseded(it) };
+            let fate = if it.request == 'b' { of_b(it.sent) } else { Fate::Superseded(it) };
             routes.settle(id, true, fate);
         }
         routes.learn([way(2, 0..10)]);
         sent(&mut routes, expected);
     }
+}
+
+#[test]
+fn a_commit_that_was_held_is_not_passed_by_one_that_left_before_it() {
+    let mut routes = Routes::new();
+    routes.learn([way(1, 0..10)]);
+    let (order, position) = (routes.next_order(), Position(5));
+    commit(&mut routes, 'x', 6, None);
+    routes.submit(Ticket {
+        request: 'h',
+        position,
+        name: None,
+        is_commit: true,
+        bytes: 1,
+        order,
+        sent: 0,
+    });
+    for (it, id) in sent(&mut routes, "x1 h1") {
+        let fate = if it.request == 'x' { Fate::Ran(it.sent) } else { Fate::Superseded(it) };
+        routes.settle(id, true, fate);
+    }
+    routes.learn([way(2, 0..10)]);
+    sent(&mut routes, "h2");
 }
 
 #[test]
@@ -89,6 +112,7 @@ fn a_dead_ranges_requests_are_not_handled_again_while_others_go_on() {
             is_commit: false,
             bytes: 1,
             order: 0,
+            sent: 0,
         });
     }
     for (ticket, id) in sent(&mut routes, &["r1"; READS].join(" ")) {
@@ -96,7 +120,7 @@ fn a_dead_ranges_requests_are_not_handled_again_while_others_go_on() {
         routes.learn([way(2, 10..20)]);
         commit(&mut routes, 'c', 15, None);
         let (ticket, id) = sent(&mut routes, "c2").remove(0).unwrap();
-        routes.settle(id, true, Fate::Ran(ticket.order));
+        routes.settle(id, true, Fate::Ran(ticket.sent));
     }
     assert_eq!(routes.waiting.joins, READS);
     assert_eq!([5, 15].map(|it| routes.bytes_waiting_at(Position(it))), [READS, 0]);
@@ -152,7 +176,7 @@ fn every_request_leaves_in_order_and_none_is_left_waiting() {
                         routes.settle(id, is_commit, Fate::Moved(ticket));
                     } else {
                         ended += 1;
-                        routes.settle(id, is_commit, Fate::Ran(order));
+                        routes.settle(id, is_commit, Fate::Ran(ticket.sent));
                     }
                     Vec::new()
                 }
@@ -169,6 +193,7 @@ fn every_request_leaves_in_order_and_none_is_left_waiting() {
                         is_commit,
                         bytes: 1,
                         order: 0,
+                        sent: 0,
                     });
                     Vec::new()
                 }
