@@ -219,11 +219,13 @@ fn a_takeover_keeps_what_it_prints_and_is_not_undone() {
 #[test]
 fn receipts_cursors_letters_timers_rules_and_holds_outlast_a_switch() {
     let rig = in_two_regions(1, true, &[]);
+    run(&rig, "put --group=acme early v").success();
     let watcher = call(&rig, "watch --group=acme --snapshot --timeout=90s").spawn();
     let next_commit = |feed: &Running| {
         eventually("a commit", || Some(feed.line()).filter(|line| line["ops"].is_array()))
     };
-    watcher.line();
+    // A cursor may come before the snapshot is taken, which would then hold the commit's key.
+    eventually("the snapshot", || (watcher.line()["key"] == "early").then_some(()));
     let count = json!({"op": "add", "key": "count", "by": 1});
     let commit = |n: u32| {
         let letter = json!({"group": "zeta", "ops": [count]});
