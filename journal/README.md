@@ -28,6 +28,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [slow-log](commits/slow-log.md) | Stamps on each batch, so that a slow request says what it waited for |
 | [busy-batches](commits/busy-batches.md) | Fewer batches on a busy machine, a quicker decoder, and a trial of ordering keys only for scans |
 | [production-rows](commits/production-rows.md) | Where a commit's time goes on one machine, requests that were decoded twice, sixteen switches that gained little, and the spikes |
+| [cores](commits/cores.md) | A low priority for background work and a core for the sockets, when each is safe, and the switches that were timed with them |
 | [lulls](commits/lulls.md) | Why background work does not wait for idle time, and no thread is in the idle class |
 | [roads-not-taken](commits/roads-not-taken.md) | Three gains that would bend a rule: lazy shard logs, logs made ahead, and a late sync of the mark |
 | [append](commits/append.md) | Appending after keys that were put |
@@ -271,6 +272,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | [read-threads.patch](patches/read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](patches/rebuild-pace.patch) | `81c6236` | catching-up |
 | [flips.patch](patches/flips.patch) | `79ac05ee` | production-rows |
+| [cores.patch](patches/cores.patch) | `4c06cdf3` | cores |
 | [four-cores.patch](patches/four-cores.patch) | `b16543e7` | four-cores |
 | [huge-pages.patch](patches/huge-pages.patch) | `2c961ad2` | sieves |
 | [small-node-tails.patch](patches/small-node-tails.patch) | `056eb79e` | small-node-tails |

@@ -98,6 +98,21 @@ We took that for flushes that a checkpoint had starved of their common budget. *
 
 **A new store's first second** has a p99 of 40 to 100 ms. On a shared machine, making the logs and their first pages took 57 ms of a core in that second, and mapping them about 25. Only [files made ahead](roads-not-taken.md#logs-made-ahead) would spare the first.
 
+### A checkpoint's end
+
+A later trace noted each phase of a checkpoint beside every slow batch, on four cores. **It was not the removals.** In the second of each end, background work took 64 to 66% of a core, against 40 in the others.
+Three things came together. The logs' sums were made as the deadline passed, so at four times the usual pace, for 0.1 to 0.2 s. Then the records' 512 MB left the page cache, for 0.3 s. And the flushes made up for what the checkpoint had taken of their budget.
+
+Now the sums of a long checkpoint keep the usual pace, the records leave the cache 2 MB at a time over as long as the checkpoint was given, and four cores have half the budget until work lags. The first two were not timed by themselves.
+
+### What cannot be cured in the store
+
+**Appends wait for the journal, in spite of `lazytime`.** In slow batches, the commit thread and the helper were blocked 30 to 40 times in 50 s, nearly always in `generic_update_time`, behind a commit of the journal.
+As we read the kernel, ext4 raises an inode's version with each new time, which `lazytime` does not defer. XFS was not tried.
+
+**The write-back of all logs at once was not spread.** As we read the kernel, an inode's age counts from when it was first dirtied, and neither `fdatasync` nor `sync_file_range` starts it anew. Only a new file does.
+To send a log's pages early does not help either, since even the coldest log is dirty again within a second. What is left is to give every log a second file at a time of its own, which was not built.
+
 ## A machine's first touch of its memory
 
 The first run of the day was on a new virtual machine whose host also withheld 10 to 23% of its cores. Every row collapsed, and 17% of a leader's profile was the kernel's first touch of new pages.

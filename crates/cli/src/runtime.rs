@@ -22,6 +22,7 @@ pub fn get() -> &'static Runtime {
 /// Makes it a node's. Call this before anything else here.
 pub fn start_for_node() -> Result<()> {
     RUNTIME.set(shardroot_server::runtime()?).expect("nothing has used the runtime");
+    shardroot_server::place_threads();
     Ok(())
 }
 

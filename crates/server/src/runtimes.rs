@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, thread};
 
-use shardroot_store::env::Urgency;
+use shardroot_store::env::{Urgency, cores};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -30,15 +30,14 @@ pub fn callers_runtime() -> io::Result<Runtime> {
     build("network", (cores() / 2).clamp(1, 16))
 }
 
-fn cores() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
-}
-
-fn build(name: &str, workers: usize) -> io::Result<Runtime> {
+fn build(name: &'static str, workers: usize) -> io::Result<Runtime> {
+    // The workers start first. The threads for blocking calls are not placed with them.
+    let started = AtomicUsize::new(0);
+    let suffix = move || if started.fetch_add(1, Relaxed) < workers { "" } else { "-wait" };
     thread_local!(static PROMPT: () = Urgency::Prompt.apply());
     Builder::new_multi_thread()
         .worker_threads(workers)
-        .thread_name(name)
+        .thread_name_fn(move || format!("{name}{}", suffix()))
         // Only workers park. The threads for blocking calls must not inherit from them.
         .on_thread_start(|| Urgency::Usual.apply())
         .on_thread_unpark(|| PROMPT.with(|()| ()))

@@ -65,6 +65,9 @@ impl Core {
         if self.space.tick(self.now()) && self.is_replica() {
             self.spawn(Pool::Background, |core| core.space.mend_reserve());
         }
+        if self.governor.has_slack(self.now()) && !self.checkpointer.is_awaited() {
+            self.env.scheduler.note_slack();
+        }
         self.pipeline.tick();
         self.checkpointer.tick();
         if let Some(error) = self.checkpointer.take_obstacle() {

@@ -70,7 +70,8 @@ impl Fleet {
         let binary = format!("{ROOT}/{}", if is_old { "previous" } else { "shardroot" });
         let argv = [binary].into_iter().chain(line.split_whitespace().map(Into::into)).collect();
         // A guest can start no process.
-        let env = self.env.iter().cloned().chain([("SHARDROOT_NO_HELPER".into(), "1".into())]);
+        let off = ["SHARDROOT_NO_HELPER", "SHARDROOT_NO_PLACEMENT"];
+        let env = self.env.iter().cloned().chain(off.map(|name| (name.into(), "1".into())));
         Program { machine, argv, env: env.collect(), output: Some(to.map(Into::into)) }
     }
 

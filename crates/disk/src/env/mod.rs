@@ -6,6 +6,7 @@
 
 mod fan_out;
 mod os;
+mod priority;
 mod slices;
 mod threads;
 
@@ -19,7 +20,9 @@ use futures_channel::oneshot;
 
 pub use os::trim_heap;
 pub(crate) use os::unified_group_limit;
-pub use os::{memory_limit, raise_descriptor_limit, resident_bytes};
+pub use os::{cores, memory_limit, raise_descriptor_limit, resident_bytes};
+pub use priority::allow_low_priority;
+pub(crate) use priority::start;
 pub use slices::Urgency;
 
 use crate::disk::{Disk, OsDisk};
@@ -88,6 +91,9 @@ pub trait Scheduler: Send + Sync {
     fn rest(&self, _length: Duration) {}
     /// Lets a thread that the caller has just woken run first, if that has no other core to go to.
     fn give_way(&self) {}
+    /// Hears that background work has time in hand, and that nobody waits for it. The jobs of it that
+    /// start in the next moments may then run behind all other work.
+    fn note_slack(&self) {}
     /// A scheduler with no threads of its own runs one job here, letting time pass if it must, and
     /// says true. That is how blocking calls make progress in a simulation.
     fn run_one(&self) -> bool {

@@ -50,6 +50,14 @@ pub(super) fn random() -> u64 {
     getrandom::u64().expect("Linux always has random numbers")
 }
 
+/// How many cores this process can use at once. The first answer stands, since a thread that asks
+/// later may have been confined to a few of them.
+pub fn cores() -> usize {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    *CORES
+}
+
 /// This process's resident memory, or 0 if `/proc` does not say.
 pub fn resident_bytes() -> u64 {
     let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();

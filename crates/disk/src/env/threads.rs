@@ -15,16 +15,22 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{Job, Pool, Scheduler, Urgency};
+use super::{Job, Pool, Scheduler, Urgency, priority, start};
 
 /// How long a thread waits for work before it ends.
 const LINGER: Duration = Duration::from_secs(5);
+
+/// How long word of slack lasts. A store that has any says so more often than this.
+const SLACK: Duration = Duration::from_millis(250);
 
 const NO_THREAD: &str = "the system refused a new thread";
 
 pub(super) struct Threads {
     cores: usize,
     pools: [Arc<Workers>; 5],
+    /// It takes the jobs of checkpoints and flushes while they have slack.
+    spare: Arc<Workers>,
+    slack_until: Mutex<Instant>,
     timer: Arc<Timer>,
 }
 
@@ -32,6 +38,8 @@ struct Workers {
     name: &'static str,
     urgency: Urgency,
     most: usize,
+    /// If its threads have a [low priority](priority): the pool that stands in when it can get none.
+    usual: Option<Arc<Workers>>,
     state: Mutex<WorkersState>,
 }
 
@@ -62,9 +70,9 @@ struct TimerState {
 
 impl Threads {
     pub(super) fn new() -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let cores = super::cores();
         let pool = |name, urgency, most| {
-            Arc::new(Workers { name, urgency, most, state: Mutex::default() })
+            Arc::new(Workers { name, urgency, most, usual: None, state: Mutex::default() })
         };
         // In the order of `Pool`.
         let pools = [
@@ -74,20 +82,31 @@ impl Threads {
             pool("background", Urgency::Usual, 64),
             pool("sync", Urgency::Prompt, 64),
         ];
-        Self { cores, pools, timer: Arc::default() }
+        let (usual, state) = (Some(pools[Pool::Background as usize].clone()), Mutex::default());
+        let spare =
+            Arc::new(Workers { name: "spare", urgency: Urgency::Usual, most: 128, usual, state });
+        Self { cores, pools, spare, slack_until: Instant::now().into(), timer: Arc::default() }
+    }
+
+    /// Who runs a job of `pool` after `delay`.
+    fn workers(&self, pool: Pool, delay: Duration) -> &Arc<Workers> {
+        let may_wait = matches!(pool, Pool::Checkpoint | Pool::Background)
+            && priority::is_allowed()
+            && delay < self.slack_until.lock().saturating_duration_since(Instant::now());
+        if may_wait { &self.spare } else { &self.pools[pool as usize] }
     }
 }
 
 impl Scheduler for Threads {
     fn spawn(&self, pool: Pool, job: Job) {
-        self.pools[pool as usize].push(job);
+        self.workers(pool, Duration::ZERO).push(job);
     }
 
     fn spawn_after(&self, delay: Duration, pool: Pool, job: Job) {
         let mut state = self.timer.state.lock();
         state.arrivals += 1;
         let key = (Instant::now() + delay, state.arrivals);
-        state.due.insert(key, (self.pools[pool as usize].clone(), job));
+        state.due.insert(key, (self.workers(pool, delay).clone(), job));
         if !std::mem::replace(&mut state.running, true) {
             self.pools.iter().for_each(Workers::keep);
             let (timer, pools) = (self.timer.clone(), self.pools.clone());
@@ -110,10 +129,10 @@ impl Scheduler for Threads {
             thread::yield_now();
         }
     }
-}
 
-fn start(name: &str, body: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-    thread::Builder::new().name(format!("sr-{name}")).spawn(body).map(drop)
+    fn note_slack(&self) {
+        *self.slack_until.lock() = Instant::now() + SLACK;
+    }
 }
 
 impl Workers {
@@ -145,12 +164,20 @@ impl Workers {
             state.threads -= 1;
             // It gives half back, since the rest of the process needs threads too.
             state.most = Some((state.threads / 2).max(1));
-            assert!(state.threads > 0, "{NO_THREAD}");
+            if state.threads == 0 {
+                let (usual, jobs) =
+                    (self.usual.as_ref().expect(NO_THREAD), std::mem::take(&mut state.jobs));
+                drop(state);
+                jobs.into_iter().for_each(|job| usual.push(job));
+            }
         }
     }
 
     fn run(&self) {
         self.urgency.apply();
+        if self.usual.is_some() {
+            priority::lower();
+        }
         let me = thread::current();
         let mut state = self.state.lock();
         loop {
@@ -204,5 +231,42 @@ impl Timer {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    fn niceness() -> i32 {
+        rustix::process::getpriority_process(None).unwrap()
+    }
+
+    #[test]
+    fn only_background_work_with_slack_is_lowered_and_nothing_inherits_that() {
+        let (threads, usual) = (Arc::new(Threads::new()), niceness());
+        // That of a job of `pool`, and that of a job for which it starts the first thread of `next`.
+        let seen = |pool, next| {
+            let ((sender, seen), inner) = (mpsc::channel(), threads.clone());
+            let job = move || {
+                let outer = niceness();
+                let report = move || sender.send([outer, niceness()]).unwrap();
+                inner.spawn_after(Duration::ZERO, next, Box::new(report));
+            };
+            threads.spawn(pool, Box::new(job));
+            seen.recv().unwrap()
+        };
+        let low = (usual + 10).min(19);
+        priority::allow_low_priority(true);
+        *threads.slack_until.lock() = Instant::now() + Duration::from_secs(3600);
+        assert_eq!(seen(Pool::Background, Pool::Commit), [low, usual]);
+        assert_eq!(seen(Pool::Sync, Pool::Checkpoint), [usual, low]);
+        priority::allow_low_priority(false);
+        assert_eq!(seen(Pool::Background, Pool::Checkpoint), [usual, usual]);
+        priority::allow_low_priority(true);
+        *threads.slack_until.lock() = Instant::now();
+        assert_eq!(seen(Pool::Background, Pool::Checkpoint), [usual, usual]);
     }
 }

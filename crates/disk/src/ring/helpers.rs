@@ -42,8 +42,7 @@ impl Helpers {
         state.requests.push_back((tag, request));
         if !self.shared.has_work.notify_one() && state.threads < MOST_THREADS {
             let shared = self.shared.clone();
-            let started =
-                thread::Builder::new().name("sr-fetch".into()).spawn(move || shared.help());
+            let started = crate::env::start("fetch", move || shared.help());
             state.threads += usize::from(started.is_ok());
         }
         // The system may refuse a thread at any time.

@@ -97,7 +97,7 @@ impl Room {
 
 impl Totals {
     fn read() -> Option<Self> {
-        let allowed = rustix::thread::sched_getaffinity(None).ok()?;
+        let allowed = crate::placement::allowed()?;
         let all = KernelStats::current().ok()?.cpu_time.into_iter().enumerate();
         let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
         let mut totals = Self { throttled: times_throttled().unwrap_or(0), ..Self::default() };

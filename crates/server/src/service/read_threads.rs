@@ -49,7 +49,7 @@ impl ReadThreads {
     /// Half the cores, or all but one of three or four. The rest are for commits, which wait longer
     /// if reads may have every core: journal/reads/read-turns.md.
     pub fn start(memory: u64, cold_reads: &Counter) -> Self {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let cores = shardroot_store::env::cores();
         let count = (cores / 2).clamp((cores - 1).clamp(1, 3), 16);
         let suspended = ((memory / MEMORY_PER_READ) as usize).max(LEAST_SUSPENDED);
         let (inbox, suspended) = (Arc::new(Inbox::new()), (suspended / count).min(MOST_SUSPENDED));

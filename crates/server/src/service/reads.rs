@@ -53,7 +53,7 @@ pub(super) struct ColdThreads {
 
 impl ColdThreads {
     pub fn new(memory: u64) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = shardroot_store::env::cores();
         let light = ((memory / MEMORY_PER_THREAD) as usize).min(cores * THREADS_PER_CORE);
         let light = light.clamp(*LIGHT_THREADS.start(), *LIGHT_THREADS.end());
         let [light, heavy] = [light, HEAVY_THREADS].map(Semaphore::new).map(Arc::new);

@@ -60,6 +60,8 @@ struct Schedule {
     /// A job is going round the dirty logs.
     tending: bool,
     requests: Vec<Done>,
+    /// The checkpoint that runs has taken some of those.
+    has_callers: bool,
     next_generation: u64,
     last_start: Duration,
     /// The open replayed commits, and no checkpoint has begun since.
@@ -98,6 +100,12 @@ impl Checkpointer {
 
     pub fn is_running(&self) -> bool {
         self.schedule.lock().running
+    }
+
+    /// Whether a caller waits for the checkpoint that runs, or for the next.
+    pub fn is_awaited(&self) -> bool {
+        let schedule = self.schedule.lock();
+        !schedule.requests.is_empty() || schedule.has_callers
     }
 
     /// The read error that ended the last checkpoint. It is given once.
@@ -245,6 +253,7 @@ impl Checkpointer {
         let requests = std::mem::take(&mut schedule.requests);
         let gap = now.saturating_sub(std::mem::replace(&mut schedule.last_start, now));
         let follows_crash = std::mem::take(&mut schedule.has_replayed);
+        schedule.has_callers = !requests.is_empty();
         schedule.was_busy = requests.is_empty() && !self.shared.is_idle();
         // It should end well before the next one is due. The first after a crash comes early, which
         // says nothing of that.

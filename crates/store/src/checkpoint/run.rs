@@ -1,5 +1,6 @@
 //! One checkpoint, from the first sync of a shard's log to the manifest being in force.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -13,13 +14,16 @@ use crate::format::{Dir, Name};
 use crate::garbage::Garbage;
 use crate::governor::{Backlog, Slice, lag_to_finish, requests_at_once};
 use crate::log::Reader;
-use crate::shared::Published;
+use crate::shared::{Part, Published};
 use crate::{Error, Result};
 
 /// To sync a log that has grown takes a commit of the file system's journal and a flush of the
 /// device, which records wait behind. So this many logs are sent to the disk first, a few at a time,
 /// and then synced at once, to share both. See journal/storage/checkpoint-rounds.md.
 const ROUND: usize = 16;
+
+/// A checkpoint that was given this long does not hurry its last work for the sake of its deadline.
+const LEISURELY: Duration = Duration::from_secs(4);
 
 pub(super) struct Run {
     checkpointer: Arc<Checkpointer>,
@@ -43,6 +47,8 @@ pub(super) struct Run {
     steps: usize,
     /// When it should end; `None` to hurry.
     deadline: Option<Duration>,
+    /// How long it was given, or zero.
+    time: Duration,
     /// If it stops at the last returned root: whether the one that goes on from there closes the store.
     then_closes: Option<bool>,
 }
@@ -103,6 +109,7 @@ impl Run {
             sends_first,
             mender,
             deadline,
+            time: deadline.unwrap_or_default().saturating_sub(shared.now()),
             then_closes,
         };
         run.sync_group();
@@ -151,6 +158,11 @@ impl Run {
         left.map_or(1.0, |left| lag_to_finish(self.steps.max(self.due.len()), left))
     }
 
+    /// The lag for the sums. They come when the time is up, and would take most of a core at once.
+    fn last_lag(&self) -> f64 {
+        Some(self.lag()).filter(|&lag| lag == 1.0 || self.time < LEISURELY).unwrap_or(0.0)
+    }
+
     fn publish(&self) -> Result<Option<Manifest>> {
         let (shared, base) = (&self.checkpointer.shared, &self.base);
         let unchanged = self.then_closes.is_none() && base.is_final(self.version, self.vouched);
@@ -186,7 +198,7 @@ impl Run {
         let (mut manifest, pages) = Manifest::of(&self.catalog, generation, shared_with, spent);
         manifest.closed = self.closed || (unchanged && base.manifest.closed);
         manifest.kept = self.checkpointer.reclaimer.kept_for(&manifest, &base.manifest);
-        manifest.log_sums = sums::of(shared, &self.catalog, base, self.lag());
+        manifest.log_sums = sums::of(shared, &self.catalog, base, || self.last_lag());
         manifest.unsynced = self.unsynced.clone();
         manifest.vouched = self.vouched.max(base.manifest.vouched);
         manifest.next_table = shared.next_table.load(Ordering::SeqCst);
@@ -208,9 +220,9 @@ impl Run {
         let failure = match result {
             Ok(None) => None,
             Ok(Some(manifest)) => {
-                let Run { catalog, version, log_bytes, retired, .. } = self;
+                let Run { catalog, version, log_bytes, retired, time, .. } = self;
                 let published = Published { manifest, catalog, version, log_bytes };
-                checkpointer.put_in_force(published, &self.base, retired, hurry);
+                checkpointer.put_in_force(published, &self.base, retired, time);
                 None
             }
             Err(error) => {
@@ -234,7 +246,7 @@ impl Run {
             .note_disk_fails(Backlog::Replay, failure.as_ref().is_some_and(Error::is_disk_failure));
         reclaimer.run(hurry);
         let mut schedule = checkpointer.schedule.lock();
-        schedule.running = false;
+        (schedule.running, schedule.has_callers) = (false, false);
         schedule.obstacle = failure.clone().filter(Error::is_unreadable);
         schedule.checkpoints.ended(failure.is_none(), shared.now());
         let more = !schedule.requests.is_empty();
@@ -273,13 +285,13 @@ impl Checkpointer {
         (catalog.position().head == root).then_some((catalog, bytes))
     }
 
-    /// Moves on from `base` to a manifest that is now durable.
+    /// Moves on from `base` to a manifest that is now durable. Its checkpoint was given `time`.
     fn put_in_force(
-        &self,
+        self: &Arc<Self>,
         published: Published,
         base: &Published,
         mut retired: Vec<Garbage>,
-        hurry: bool,
+        time: Duration,
     ) {
         let covered = base.manifest.synced().end.segment..published.manifest.synced().end.segment;
         self.shared.counters.checkpointed();
@@ -304,9 +316,19 @@ impl Checkpointer {
         self.reclaimer.publish(published, retired);
         self.shared.space.grow_reserve();
         self.report_backlog();
-        let pacer = self.shared.pacer(Backlog::Replay);
-        pacer.lag.set(if hurry { 1.0 } else { 0.0 });
-        self.shared.segments.uncache(covered, || pacer.step(0));
+        let pieces = self.shared.segments.pieces(covered);
+        self.uncache(time / pieces.len().max(1) as u32, pieces);
+    }
+
+    /// Drops `pieces` of the commit log from the page cache, `gap` apart. All at once, those of one
+    /// checkpoint would take a core for a fifth of a second.
+    fn uncache(self: &Arc<Self>, gap: Duration, mut pieces: VecDeque<(Name, u64)>) {
+        while let Some(piece) = pieces.pop_front() {
+            self.shared.segments.uncache(piece);
+            if !gap.is_zero() && !self.shared.is_idle() {
+                return self.spawn_after(gap, Pool::Checkpoint, move |it| it.uncache(gap, pieces));
+            }
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub(super) fn of(
     shared: &Shared,
     catalog: &Catalog,
     base: &Published,
-    lag: f64,
+    lag: impl Fn() -> f64,
 ) -> BTreeMap<ShardId, u64> {
     let long = || catalog.written().filter(|(_, state)| state.log_bytes() >= LEAST_BYTES);
     // A checkpoint has no room set aside for them.
@@ -25,11 +25,11 @@ pub(super) fn of(
         return BTreeMap::new();
     }
     let pacer = shared.pacer(Backlog::Replay);
-    pacer.lag.set(lag);
     let sum = |(shard, state): (ShardId, &ShardState)| {
         let old = base.catalog.shard(shard);
         let is_same = (old.flushed_root, old.root) == (state.flushed_root, state.root);
         let kept = base.manifest.log_sums.get(&shard).copied().filter(|_| is_same);
+        pacer.lag.set(lag());
         pacer.step(0);
         let sum =
             kept.or_else(|| shared.tree(shard).sum_log(&shared.forest, state, || pacer.step(0)));

@@ -10,7 +10,7 @@ use std::time::Duration;
 /// The share of each core.
 const CPU_SHARE: f64 = 0.2;
 /// With so few cores it is half that, since commits alone take two thirds of them at a usual load.
-const FEW_CORES: usize = 2;
+const FEW_CORES: usize = 4;
 
 /// The share of the disk: bytes a second for each core up to four, or one request in this time.
 const BYTES_PER_CORE: f64 = 64e6;

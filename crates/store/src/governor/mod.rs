@@ -37,6 +37,9 @@ const IDLE: Duration = Duration::from_secs(1);
 /// catches up at twice its usual pace. Giving way for longer only ends in a burst.
 const LAG_GIVING_WAY: f64 = 0.5;
 
+/// From this lag on, work competes with commits for the cores as an equal.
+const LAG_OF_HASTE: f64 = 0.75;
+
 /// What commits leave for background work to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Backlog {
@@ -122,6 +125,12 @@ impl Governor {
 
     pub fn is_idle(&self, now: Duration) -> bool {
         self.quiet(now) >= IDLE
+    }
+
+    /// Whether commits go on, and no backlog is near to holding them up.
+    pub fn has_slack(&self, now: Duration) -> bool {
+        let is_easy = |behind: &Behind| behind.lag < LAG_OF_HASTE && behind.pressure == 0.0;
+        !self.is_idle(now) && self.behind.lock().iter().all(is_easy)
     }
 
     pub fn report(&self, backlog: Backlog, behind: Behind) {

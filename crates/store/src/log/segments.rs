@@ -132,14 +132,18 @@ impl Segments {
         live.get(number.checked_sub(live.front()?.segment_number())? as usize).copied()
     }
 
-    /// Leaves the page cache to the tables, now that these segments are only history.
-    pub fn uncache(&self, numbers: Range<u64>, pause: impl Fn()) {
-        for name in self.within(numbers) {
-            let Ok(file) = self.files.open(name, Mode::Read) else { continue };
-            for offset in (0..name.segment_size()).step_by(UNCACHE_BYTES as usize) {
-                file.uncache_range(offset..offset + UNCACHE_BYTES);
-                pause();
-            }
+    /// These segments, in the pieces that [`uncache`](Self::uncache) takes.
+    pub fn pieces(&self, numbers: Range<u64>) -> VecDeque<(Name, u64)> {
+        let pieces = |name: Name| {
+            (0..name.segment_size()).step_by(UNCACHE_BYTES as usize).map(move |at| (name, at))
+        };
+        self.within(numbers).into_iter().flat_map(pieces).collect()
+    }
+
+    /// Leaves the page cache to the tables, now that this piece is only history. It may have expired.
+    pub fn uncache(&self, (name, offset): (Name, u64)) {
+        if let Ok(file) = self.files.open(name, Mode::Read) {
+            file.uncache_range(offset..offset + UNCACHE_BYTES);
         }
     }
 
