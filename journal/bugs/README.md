@@ -259,7 +259,7 @@ so a bug that touches two areas stands under only one.
 - [1481](1481-revived-copy-is-dumped-without-its-letters.md) A lone node's revived copy was dumped before its letters had come again (the rest of 1285)
 - [1484](1484-storm-of-names-stalls-before-its-first-fault.md) The storm of names can stall before its first fault
 
-## Retention, timers and holds (75)
+## Retention, timers and holds (76)
 
 - [9](009-expiry-after-rule-removed.md) Keys were deleted after the removal of their rule was saved
 - [14](014-future-date-deletes-today.md) A caller's clock that was ahead deleted today's messages through `seq_at`
@@ -336,6 +336,7 @@ so a bug that touches two areas stands under only one.
 - [1483](1483-load-ages-a-key-that-was-written-again.md) A group's `load` gave its dump's age to a key that a client had just written
 - [1640](1640-timers-take-a-full-disks-room-for-deletes.md) Timers take the room that a full disk keeps for deletes
 - [1643](1643-damaged-timers-stop-their-groups-reads.md) Damaged timers stop all reads of their group
+- [1671](1671-stale-read-shows-an-expired-key.md) A stale read shows a key after its timer has run out
 
 ## Certificates and audit (25)
 

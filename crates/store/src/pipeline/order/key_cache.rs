@@ -16,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use shardroot_tree::retention::pattern;
+use shardroot_types::timers;
 
 use crate::format::entry::LoggedOp;
 use crate::governor::{Charge, Memory, Use};
@@ -32,6 +33,8 @@ const MOST_SPARED: usize = 4;
 /// A full cache takes in one of this many keys that it is offered. Replacing an entry costs half as
 /// much as the read that it may save, and a key that is read often is soon offered again.
 const ADMIT_ONE_IN: u64 = 8;
+/// The entries are spread over so many tables, since all commits wait while one doubles.
+const TABLES: usize = 256;
 
 type ShardKey = (ShardId, Arc<[u8]>);
 
@@ -39,7 +42,7 @@ type ShardKey = (ShardId, Arc<[u8]>);
 pub(super) type Awaited = Arc<OnceLock<Known>>;
 
 pub(super) struct KeyCache {
-    entries: HashTable<Entry>,
+    tables: Box<[HashTable<Entry>; TABLES]>,
     hasher: RandomState,
     /// The same keys in order, for range deletes and eviction.
     names: BTreeSet<ShardKey>,
@@ -125,7 +128,7 @@ impl Entry {
 impl KeyCache {
     pub fn new(memory: Memory) -> Self {
         Self {
-            entries: HashTable::new(),
+            tables: Box::new([const { HashTable::new() }; TABLES]),
             hasher: RandomState::default(),
             names: BTreeSet::new(),
             hand: ShardKey::default(),
@@ -137,7 +140,7 @@ impl KeyCache {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.names.is_empty()
     }
 
     pub fn clear(&mut self) {
@@ -152,7 +155,7 @@ impl KeyCache {
         let hashes: Vec<_> = keys.map(|name| (name, self.hasher.hash_one(name))).collect();
         let (mut likely, mut missed) = (Vec::with_capacity(hashes.len()), Vec::new());
         for (name, hash) in hashes {
-            match self.entries.iter_hash(hash).next() {
+            match self.tables[table_of(hash)].iter_hash(hash).next() {
                 Some(entry) => prefetch(*likely.push_mut(entry)),
                 None => missed.push(name),
             }
@@ -173,6 +176,10 @@ impl KeyCache {
     pub fn offer(&mut self, shard: ShardId, key: &[u8], known: Known) {
         if let Some(entry) = self.find(shard, key) {
             entry.content = Content::Known(known);
+            return;
+        }
+        // Only the commit that ends a timer reads it.
+        if timers::split(key).is_some() {
             return;
         }
         let is_full = self.bytes + weight(key) > self.memory.limit(Use::Keys);
@@ -203,7 +210,8 @@ impl KeyCache {
         }
         self.names.insert(name.clone());
         let is_used = matches!(content, Content::Awaited(_));
-        self.entries.insert_unique(hash, Entry { hash, name, content, is_used }, |it| it.hash);
+        let entry = Entry { hash, name, content, is_used };
+        self.tables[table_of(hash)].insert_unique(hash, entry, |it| it.hash);
         if self.bytes > self.charge.bytes() {
             self.charge.resize(self.bytes);
         }
@@ -225,13 +233,18 @@ impl KeyCache {
             }
             LoggedOp::SetRetention { .. } | LoggedOp::Backdate { .. } => return,
         };
-        if let Some(entry) = self.find(shard, key) {
-            entry.content = Content::Known(Known::of(stored));
+        let Some(entry) = self.find(shard, key) else { return };
+        entry.content = Content::Known(Known::of(stored));
+        // It came in for a cold read. A flood of them would push out the keys that are in use.
+        if stored.is_none() && timers::split(key).is_some() {
+            let name = entry.name.clone();
+            self.remove(&name);
         }
     }
 
     fn find(&mut self, shard: ShardId, key: &[u8]) -> Option<&mut Entry> {
-        self.entries.find_mut(self.hasher.hash_one((shard, key)), |entry| entry.is(shard, key))
+        let hash = self.hasher.hash_one((shard, key));
+        self.tables[table_of(hash)].find_mut(hash, |entry| entry.is(shard, key))
     }
 
     /// Forgets a shard's keys from `start` on, for as long as they are `inside`.
@@ -259,12 +272,17 @@ impl KeyCache {
 
     fn remove(&mut self, name: &ShardKey) {
         let (shard, key) = (name.0, &*name.1);
-        let entry =
-            self.entries.find_entry(self.hasher.hash_one((shard, key)), |it| it.is(shard, key));
+        let hash = self.hasher.hash_one((shard, key));
+        let entry = self.tables[table_of(hash)].find_entry(hash, |it| it.is(shard, key));
         entry.ok().expect("each name has its entry").remove();
         self.names.remove(name);
         self.bytes -= weight(key);
     }
+}
+
+/// A table itself goes by a hash's lowest bits and its highest.
+fn table_of(hash: u64) -> usize {
+    (hash >> 32) as usize % TABLES
 }
 
 fn weight(key: &[u8]) -> u64 {
@@ -276,6 +294,17 @@ mod tests {
     use std::collections::{BTreeMap, VecDeque};
 
     use super::*;
+
+    #[test]
+    fn timers_that_have_run_out_take_no_room() {
+        let mut cache = KeyCache::new(Memory::new(0));
+        let key = b"1/0123456789abacme!x000000000000ff-00000000000007-00001";
+        cache.offer(1, key, Known::Long { version: 7, len: 30 });
+        assert!(cache.is_empty());
+        cache.expect(1, key);
+        cache.apply(1, LoggedOp::Delete { key }, 8);
+        assert!(cache.is_empty() && cache.bytes == 0);
+    }
 
     #[test]
     fn it_agrees_with_a_map_and_keeps_to_its_share() {
