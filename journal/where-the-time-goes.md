@@ -2,6 +2,11 @@
 
 The main job ran on one partition, then ten, then 153. The largest comes first. [The rig](../testing/rig/README.md#where-the-time-goes) says how each row is measured. All of it took 327 core-hours.
 
+## The fleet
+
+**The question.** Ten partitions on three cores a node kept their load through every fault. Do hundreds, when a zone takes a third of all leaders at once, and does the median partition's tail stay that of ten?
+Ten cannot show the slowest machines of hundreds, nor so many elections at one catalogue. Two cores a node shed load, and on three, 208 partitions are the most that fit into the cores to be had.
+
 ## Ten partitions through every fault
 
 **The questions.** No fleet has met a power loss, a cut, a lost machine or a zone that is cut off under the full load. Do ten partitions on two cores a node keep their load through those,
@@ -12,7 +17,41 @@ One machine has neither processors that differ nor power to lose, and ten partit
 
 **A third question,** since that rule flapped: does its cure stop that, and do two cores carry the load then?
 
-## The fleet
+**The answer. Three cores carry it, and two do not.** With one copy away, every commit needs both of the others. Among thirty machines there was always one that was twice as slow, or whose host took a third of it or more,
+and on two cores that one cannot keep up. No handover mends that. The runs took 49 core-hours, and no check found a loss or a wrong answer.
+
+Each run of the first table has 180 s of load, and the same faults: two kills, an empty and an old disk, two power losses, two cuts, a lost leader, and a zone cut off for 12 s. [Slow processors](replication/slow-processors.md) has the rules.
+
+| | 2 cores, `4c06cdf3` | 2 cores, the first rule | 2 cores, its cure | 3 cores, the first rule |
+|---|---|---|---|---|
+| Requests refused | 931,591 | 225,437 | 478,228 | 0 |
+| … in partitions | 3 | 2 | 1 | |
+| p50 and p99, ms | 23, refused | 30, 4,030 | 21, refused | 11, 77 |
+| The median partition's p99 | 1,059 | 498 | 284 | 35 |
+| The floor's p50 and p99 | 10, 91 | 5.9, 23 | 6.8, 31 | 5.6, 24 |
+| The median generator's lateness at its p99 | 6.5 | 6.7 | 10 | 6.3 |
+| Cores that a host took: the median and the most | 0.10, 0.61 | 0.10, 0.97 | 0.14, 0.60 | 0.05, 0.45 |
+| Handovers for power, and for other sickness | 0, 15 | 16, 20 | 2, 9 | 2, 0 |
+
+The columns met different machines, so they do not rank the builds. These two ran for 144 s with only the rig's faults, starved and stuttering leaders among them, on the first rule:
+
+| | 2 cores | 3 cores | The aim |
+|---|---|---|---|
+| Requests refused | 0 | 0 | Under 0.01% |
+| p99 with no fault, and the floor's, ms | 424, 59 | 45, 28 | 1.5 times the floor's. Three cores had 1.6 |
+| The fleet's p99 | 418 | 50 | Twice that with no fault |
+| A leader's machine waited for work | 17% | 32% | |
+
+- **Both fail the rig's verdict,** since one fault of ten was skipped. It was drawn for a partition whose old disk the rig was still preparing: copying a store of that age takes it 16 to 21 s.
+- **Two faults at once stop a partition.** The old disk was still catching up when the zone took another copy, so that partition saved nothing for 4 to 8 s in three of the runs. Its generator then fell behind, and refused nothing.
+- **The lost machine was replaced after about 90 s,** and not 24. Three missing nodes of thirty put the brakes on, by their rule.
+- **Idle partitions change leaders too,** up to four times in a minute on two cores, for slow answers to a few empty commits. It was not traced.
+- **A leader that could call out and not be called** kept its lead for all 6 s of such a cut, in one rehearsal on one machine. It was not traced.
+
+**Why the rig failed the first fleet.** `status` asks each node by itself, and a new leader's first entry has no `seq`. So for 86 ms of one handover on one machine, it showed the new fence beside an old leader that had no lag and had not yet saved that entry.
+The rig took such a node for checkpointed under a steady leader, and its checkpoint two seconds later for idle writes. It now also looks at the fence a second earlier. Still only one of a node's two rests can be excused.
+
+## The first fleet
 
 **The question.** Ten partitions on two cores a node refused nothing. Where does the time go in a fleet of the customer's size on such machines, and does anything grow with it? Ten cannot show
 the slowest machines of hundreds, nor a founding and a map of that size on a real network. The layout that would fit all 300 partitions into the cores to be had shed load, so this is the most that fit on two cores a node.

@@ -32,6 +32,11 @@ Power also counts the cores, so that one quick core does not beat four slow ones
 
 The rule needs no way between the followers, so it holds while one is away. That is when a leader is picked with no look at its machine.
 
+## Figures
+
+On [ten partitions](../where-the-time-goes.md#ten-partitions-through-every-fault) of two cores, under the same faults but on other machines, the first rule made 16 handovers in 180 s and the chosen one 2, neither of them back.
+**Its gain was not measured by itself:** the one very slow machine of that run never led. In the simulation an overloaded leader gave way within 3 s in each of 20 seeds, and two seeds of an hour's noise had no handover.
+
 ## What it does not catch
 
 - A slow follower while the other is away. Every commit then needs both machines, whichever leads.
