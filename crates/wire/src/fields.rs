@@ -44,7 +44,9 @@ impl<'a> Fields<'a> {
                 return Some(value);
             }
         }
-        None
+        // A scan with no limit on its bytes has the highest bit.
+        let last = self.rest.split_off_first().filter(|&&last| last <= 1)?;
+        Some(value | u64::from(*last) << 63)
     }
 
     // Each of these gives `None` if the field is malformed, and `Some(None)` if it is not next.

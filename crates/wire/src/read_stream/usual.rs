@@ -52,7 +52,7 @@ mod tests {
     use crate::fields::tests::damage;
 
     fn draw(rng: &mut fastrand::Rng) -> pb::Query {
-        let number = |rng: &mut fastrand::Rng| rng.u64(..) >> rng.u32(2..64);
+        let number = |rng: &mut fastrand::Rng| rng.u64(..) >> rng.u32(..64);
         let bytes =
             |rng: &mut fastrand::Rng| Bytes::from(vec![rng.u8(..); [0, 9, 200][rng.usize(..3)]]);
         let read = |rng: &mut fastrand::Rng| match rng.bool() {
@@ -63,7 +63,7 @@ mod tests {
                 end: rng.bool().then(|| bytes(rng)),
                 reverse: rng.bool(),
                 limit: rng.bool().then(|| number(rng)),
-                max_bytes: number(rng),
+                max_bytes: if rng.bool() { u64::MAX } else { number(rng) },
                 cursor: rng.bool().then(|| bytes(rng)),
             }),
         };
