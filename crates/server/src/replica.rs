@@ -3,11 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, Shared};
 use shardroot_store::{Error, Store};
 use shardroot_wire::pb;
 use tonic::service::RoutesBuilder;
 
 use crate::{Peers, hang};
+
+/// A [read barrier](Replica::read_barrier) that many wait for.
+pub type Barrier = Shared<BoxFuture<'static, Result<(), String>>>;
 
 /// A node's copy of the store, and its place in a partition.
 #[tonic::async_trait]
@@ -22,6 +26,11 @@ pub trait Replica: Send + Sync + 'static {
     /// Returns once the store shows everything that was saved before this call, or soon says why
     /// that cannot be known.
     async fn read_barrier(&self) -> Result<(), String>;
+
+    /// The same, if one will soon be asked for together with other traffic, at next to no cost.
+    fn coming_barrier(&self) -> Option<Barrier> {
+        None
+    }
 
     /// The store shows everything that was saved so long ago, if any such time is known.
     fn staleness(&self) -> Option<Duration> {

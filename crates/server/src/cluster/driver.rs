@@ -11,7 +11,7 @@ use std::time::Duration;
 use shardroot_replication::life::Exit;
 use shardroot_replication::{
     Config, Input, MESSAGE_BYTES, Member, Message, Output, PACKETS_SPELL, Question, Refusal,
-    Replica, Reply, Request, Role, Status,
+    Replica, Reply, Request, Role, Status, Traffic,
 };
 use shardroot_store::{Options, Result, Store};
 use shardroot_wire::pb::{self, Seat};
@@ -20,9 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::core_watch::CoreWatch;
 use super::link::{Accepted, Links};
+use super::rides::{self, Departures, Rides};
 use super::sync_watch::SyncWatch;
 use super::{Shared, View, blocking, lone, map, notes, seat};
 use crate::Standing;
+use crate::replica::Barrier;
 
 /// The most inputs in one turn.
 const TURN: usize = 256;
@@ -37,7 +39,7 @@ const WARM_UP: Duration = Duration::from_secs(2);
 /// The way to a running replica. Peers keep a bounded amount in flight and each client's request
 /// waits for its answer, so the queue needs no bound of its own.
 #[derive(Clone)]
-pub struct Inbox(mpsc::UnboundedSender<Event>);
+pub struct Inbox(mpsc::UnboundedSender<Event>, Rides);
 
 enum Event {
     Input(Input),
@@ -79,6 +81,10 @@ impl Inbox {
         self.ask(Input::Read).await
     }
 
+    pub fn coming_barrier(&self) -> Option<Barrier> {
+        self.1.join()
+    }
+
     pub async fn request(&self, request: Request) -> Result<(), Refusal> {
         self.ask(|reply| Input::Request(request, reply)).await
     }
@@ -93,9 +99,9 @@ impl Inbox {
         &self,
         input: impl FnOnce(Reply<T>) -> Input,
     ) -> Result<T, Refusal> {
-        let (sender, answer) = oneshot::channel();
-        self.post(input(Box::new(move |result| drop(sender.send(result)))));
-        answer.await.unwrap_or_else(|_| Err(Refusal::Unavailable("the store was closed".into())))
+        let (reply, answer) = rides::reply();
+        self.post(input(reply));
+        answer.await
     }
 }
 
@@ -113,7 +119,7 @@ impl Driver {
             (seat.partition, shared.process.clone(), MESSAGE_BYTES);
         let config = Config { cluster, partition, me, process, timing, replay_rate, message_bytes };
         let (sender, events) = mpsc::unbounded_channel();
-        let inbox = Inbox(sender);
+        let inbox = Inbox(sender, Rides::default());
         let options = Options { identity: seat.store.map(seat::info), ..shared.options.clone() };
         let env = shared.env.clone();
         let poster = inbox.clone();
@@ -160,7 +166,7 @@ impl Driver {
         let mut events = Vec::with_capacity(TURN);
         let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
         let (mut syncs, mut now) = (SyncWatch::new(), Instant::now());
-        let mut machine = None;
+        let (mut machine, mut departures) = (None, Departures::new(self.inbox.1.clone()));
         loop {
             tokio::select! {
                 biased;
@@ -187,13 +193,22 @@ impl Driver {
                     Event::Stop => return Exit::Stopped,
                 }
             }
-            let exits = self.replica.poll().into_iter().map(|output| self.perform(output));
-            if let Some(exit) = exits.fold(None, Option::or) {
+            let outputs = self.replica.poll();
+            let has_acknowledged = outputs.iter().any(is_acknowledgement);
+            if let Some(exit) = self.perform_all(outputs) {
                 return exit;
             }
-            // An alarm that is too early costs one idle turn, which is less than moving it each time.
             now = Instant::now();
-            let due = now + self.replica.wait();
+            if let Some(barrier) = departures.take(has_acknowledged, now) {
+                self.replica.handle(Input::Read(barrier));
+                let outputs = self.replica.poll();
+                if let Some(exit) = self.perform_all(outputs) {
+                    return exit;
+                }
+                now = Instant::now();
+            }
+            // An alarm that is too early costs one idle turn, which is less than moving it each time.
+            let due = departures.deadline().into_iter().fold(now + self.replica.wait(), Ord::min);
             if alarm.is_elapsed() || due + Duration::from_millis(1) < alarm.deadline() {
                 alarm.as_mut().reset(due);
             }
@@ -217,6 +232,10 @@ impl Driver {
                 self.replica.note_packets(peer, packets);
             }
         }
+    }
+
+    fn perform_all(&mut self, outputs: Vec<Output>) -> Option<Exit> {
+        outputs.into_iter().map(|output| self.perform(output)).fold(None, Option::or)
     }
 
     fn perform(&mut self, output: Output) -> Option<Exit> {
@@ -292,6 +311,10 @@ impl Driver {
             inbox: Some(self.inbox.clone()),
         });
     }
+}
+
+fn is_acknowledgement(output: &Output) -> bool {
+    matches!(output, Output::Send { message, .. } if message.traffic() == Traffic::Acks)
 }
 
 /// A leader hands over first, so that its clients wait for no election. Failing that, it still

@@ -9,6 +9,7 @@
 //! | `life` | Opens the store, and opens it again after a failure or a fetch |
 //! | `lone` | Serves the only copy, until it grows to three |
 //! | `driver`, `sync_watch`, `core_watch` | Feeds the replica its inputs, and carries out its outputs |
+//! | `rides` | When a busy follower asks for its read barriers |
 //! | `hello`, `link`, `peer`, `metered` | Connections to and from other nodes |
 //! | `transfer`, `source` | Fetches what a store lacks from a peer, and serves it to one |
 //! | `map`, `gossip`, `zones` | Where every partition lives, and where its leader should |
@@ -43,6 +44,7 @@ mod peer;
 mod relay;
 pub(crate) mod releases;
 mod restore;
+mod rides;
 mod seat;
 mod source;
 mod sync_watch;
@@ -284,6 +286,10 @@ impl Replica for Member {
         }
         let inbox = self.0.inbox().map_err(|status| status.message().to_owned())?;
         inbox.read_barrier().await.map_err(|refusal| refusal.to_string())
+    }
+
+    fn coming_barrier(&self) -> Option<crate::replica::Barrier> {
+        self.0.inbox().ok().filter(|_| self.0.dispute().is_none())?.coming_barrier()
     }
 
     fn staleness(&self) -> Option<Duration> {

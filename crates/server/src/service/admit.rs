@@ -14,6 +14,7 @@ use super::Service;
 use crate::Standing;
 use crate::cluster::map::{self, CATALOGUE};
 use crate::hang;
+use crate::replica::Barrier;
 
 /// How long one read barrier vouches for the node.
 const KEPT_UP_FOR: Duration = Duration::from_secs(1);
@@ -116,6 +117,15 @@ impl Service {
 
     /// The store, once it shows everything that was saved before this call.
     pub(crate) async fn for_reads(&self, header: &pb::Header) -> Result<Store, Status> {
+        self.after_barrier(header, None).await
+    }
+
+    /// The same, for reads that may have `joined` a barrier since they came.
+    pub(super) async fn after_barrier(
+        &self,
+        header: &pb::Header,
+        joined: Option<Barrier>,
+    ) -> Result<Store, Status> {
         self.serving(header)?;
         if header.partition.is_none() && self.replica.standing().partition == CATALOGUE {
             return Err(Status::failed_precondition(
@@ -123,8 +133,13 @@ impl Service {
                  partition's nodes in the map",
             ));
         }
-        let replica = self.replica.clone();
-        let barrier = self.barriers.join(async move { replica.read_barrier().await }).await;
+        let barrier = match joined {
+            Some(barrier) => barrier.await,
+            None => {
+                let replica = self.replica.clone();
+                self.barriers.join(async move { replica.read_barrier().await }).await
+            }
+        };
         barrier.map_err(|why| self.redirect(Status::unavailable(why)))?;
         // The store may have been replaced meanwhile.
         let store = self.serving(header)?;

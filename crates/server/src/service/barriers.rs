@@ -8,11 +8,11 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 
-type Barrier = BoxFuture<'static, Result<(), String>>;
+type Ask = BoxFuture<'static, Result<(), String>>;
 
 /// The barrier that has not been asked for yet, if any.
 #[derive(Default)]
-pub(super) struct Barriers(Arc<Mutex<Option<WeakShared<Barrier>>>>);
+pub(super) struct Barriers(Arc<Mutex<Option<WeakShared<Ask>>>>);
 
 impl Barriers {
     /// Waits for that one, or with none for `ask`. The thread's other tasks run first, and may join.

@@ -17,13 +17,14 @@ use tonic::Status;
 
 use super::Service;
 use crate::net::Requests;
+use crate::replica::Barrier;
 
 /// The size at which a stream stops gathering queries for one barrier.
 const BATCH_BYTES: usize = 64 << 10;
 /// The most barriers that a stream waits for at once.
-pub(super) const BARRIERS: usize = 4;
+pub(super) const BARRIERS: usize = 8;
 /// The most that its unanswered batches may take, unless there is only one.
-const HELD_BYTES: usize = BARRIERS * BATCH_BYTES;
+const HELD_BYTES: usize = 4 * BATCH_BYTES;
 /// The most queries in a group.
 const GROUP_QUERIES: usize = 64;
 
@@ -38,6 +39,8 @@ pub(super) struct Batch {
     /// When its first query came, and when it asked for its barrier.
     pub since: Instant,
     pub asked: Instant,
+    /// That barrier, if it is one that was coming anyway.
+    joined: Option<Barrier>,
     _room: OwnedSemaphorePermit,
 }
 
@@ -48,6 +51,8 @@ struct Inlet {
     progress: Option<Progress>,
     /// Whether a barrier has ever taken less than a [`TICK`].
     is_near: Arc<AtomicBool>,
+    /// Whether the last batch found a barrier coming.
+    has_joined: bool,
 }
 
 /// How far the node had come when a stream last looked.
@@ -67,15 +72,21 @@ impl Service {
         messages: Requests<Bytes>,
     ) -> BoxStream<'_, Result<(Store, Batch), Status>> {
         let room = Arc::new(Semaphore::new(HELD_BYTES));
-        let inlet = Inlet { messages, room, progress: None, is_near: Arc::default() };
+        let (progress, is_near, has_joined) = Default::default();
+        let inlet = Inlet { messages, room, progress, is_near, has_joined };
         let barriers = try_unfold(inlet, move |mut inlet| async move {
-            let Some((header, batch)) = self.next_batch(&mut inlet).await? else { return Ok(None) };
+            let Some((header, mut batch)) = self.next_batch(&mut inlet).await? else {
+                return Ok(None);
+            };
             let (began, is_near) = (batch.asked, inlet.is_near.clone());
             let barrier = async move {
                 if header.max_stale_micros.is_none() && self.replica.standing().standbys > 0 {
                     self.streaming(&header)?;
                 }
-                let store = self.for_stale_reads(&header).await?;
+                let store = match batch.joined.take() {
+                    None => self.for_stale_reads(&header).await?,
+                    joined => self.after_barrier(&header, joined).await?,
+                };
                 is_near.fetch_or(began.elapsed() < TICK, Relaxed);
                 Ok((store, batch))
             };
@@ -88,13 +99,15 @@ impl Service {
     ///
     /// A barrier, a change of thread and a reply cost the same for one query as for many, and all
     /// run on the thread that commits need. A long round trip spaces them out by itself. On a busy
-    /// node with none, it first waits for the timer's next tick, when all streams wake together.
+    /// node with none, it joins a barrier that is coming anyway. Failing that, it first waits for the
+    /// timer's next tick, when all streams wake together.
     async fn next_batch(&self, inlet: &mut Inlet) -> Result<Option<(pb::Header, Batch)>, Status> {
         let Some(first) = inlet.messages.try_next().await? else { return Ok(None) };
         let (since, mut bytes, mut groups) = (Instant::now(), first.len(), Vec::new());
         let mut header = split_read_batch(&first, GROUP_QUERIES, &mut groups)?;
         let progress = *inlet.progress.insert(self.progress(inlet.progress, since));
-        if inlet.is_near.load(Relaxed) && progress.is_busy && bytes < BATCH_BYTES / 4 {
+        let may_wait = inlet.is_near.load(Relaxed) && progress.is_busy && bytes < BATCH_BYTES / 4;
+        if may_wait && !inlet.has_joined {
             sleep(Duration::from_micros(1)).await;
         }
         while bytes < BATCH_BYTES
@@ -106,7 +119,10 @@ impl Service {
         }
         let room = inlet.room.clone().acquire_many_owned(bytes.min(HELD_BYTES) as u32).await;
         let _room = room.expect("it is never closed");
-        Ok(Some((header, Batch { groups, since, asked: Instant::now(), _room })))
+        let may_join = may_wait && header.max_stale_micros.is_none();
+        let joined = may_join.then(|| self.replica.coming_barrier()).flatten();
+        inlet.has_joined = joined.is_some();
+        Ok(Some((header, Batch { groups, since, asked: Instant::now(), joined, _room })))
     }
 
     fn progress(&self, last: Option<Progress>, at: Instant) -> Progress {
