@@ -51,6 +51,8 @@ pub struct Forest {
     read_until: AtomicU64,
     /// The same for scans.
     scanned_until: AtomicU64,
+    /// And for those that only sift.
+    sifted_until: AtomicU64,
     /// Shards that have changed in a way that maintenance should hear of.
     notices: Mutex<BTreeSet<ShardId>>,
     /// Tables that no manifest will name, and that could not be removed.
@@ -87,6 +89,7 @@ impl Forest {
             growth: 0.into(),
             read_until: 0.into(),
             scanned_until: 0.into(),
+            sifted_until: 0.into(),
             notices: Mutex::default(),
             strays: Mutex::default(),
             borrowing: ReentrantMutex::default(),
@@ -153,6 +156,11 @@ impl Forest {
         self.stay_ready(&self.scanned_until, GROWTH_PER_READ);
     }
 
+    /// Notes that such a read [sifts](super::backlog) the keys that are not.
+    pub(super) fn note_sifting(&self) {
+        self.stay_ready(&self.sifted_until, GROWTH_PER_READ);
+    }
+
     /// Notes that many reads are to come.
     pub fn expect_reads(&self) {
         self.stay_ready(&self.read_until, self.memory);
@@ -178,6 +186,11 @@ impl Forest {
     /// The same for scans, and for keeping every log's keys in order.
     pub(super) fn is_being_scanned(&self) -> bool {
         self.log_growth() < self.scanned_until.load(Ordering::Relaxed)
+    }
+
+    /// The same for scans that sift.
+    pub(super) fn is_being_sifted(&self) -> bool {
+        self.log_growth() < self.sifted_until.load(Ordering::Relaxed)
     }
 
     /// Notes that tables of so many bytes have come and gone.

@@ -1,6 +1,6 @@
 //! Finds keys in a log, as of any `seq` in it.
 
-use super::backlog::{Backlog, Group};
+use super::backlog::{Backlog, Group, Lane, lane_of};
 use super::deletes::Deletes;
 use super::expiry::LogFloors;
 use super::gaps::Gaps;
@@ -21,6 +21,12 @@ const RIPE: usize = if cfg!(test) { 2 } else { 4 };
 /// A whole slice would slow the commits that have queued up during a restart.
 const UPKEEP: usize = 3;
 
+/// While scans only sift, appends leave so many groups in the backlog. Most keys are flushed before
+/// they leave it, and to sift them takes a few microseconds.
+const SIFTED: usize = if cfg!(test) { 4 } else { 256 };
+/// So many keys of one lane are worth putting in order.
+const CROWD: usize = if cfg!(test) { 40 } else { 320 };
+
 #[derive(Default)]
 pub(super) struct Index {
     /// Every entry up to this is indexed.
@@ -30,9 +36,11 @@ pub(super) struct Index {
     /// The last puts and deletes, with their keys' hashes. They wait here until they make a whole
     /// group, since putting a few in order costs nearly as much.
     newest: Vec<(u32, Place)>,
+    /// Each of their lanes.
+    lanes: [Lane; GROUP],
     /// Of all before them, the newest version of each key, by its hash.
     latest: Latest,
-    /// The last of those. A scan begins by putting them in order.
+    /// The last of those. A scan sifts them, or begins by putting them in order.
     backlog: Option<Box<Backlog>>,
     /// Of the others, the newest version of each key.
     pub order: Order,
@@ -49,7 +57,18 @@ pub(super) enum Need {
     Key,
     /// As for a key, and the backlog is kept short.
     Upkeep,
+    /// The same, but only short enough to sift.
+    Trim,
     Order,
+}
+
+/// What it would take to sift a lane's keys out of the backlog.
+pub(super) enum Sifting {
+    Little,
+    /// The lane has many.
+    Much,
+    /// The backlog is longer than appends would have left it.
+    TooMuch,
 }
 
 impl Index {
@@ -85,6 +104,14 @@ impl Index {
             && (need != Need::Order || self.backlog.is_none())
     }
 
+    pub fn sifting(&self, lane: Lane) -> Sifting {
+        match &self.backlog {
+            Some(backlog) if backlog.groups() > 2 * SIFTED => Sifting::TooMuch,
+            Some(backlog) if backlog.count(lane) > CROWD => Sifting::Much,
+            _ => Sifting::Little,
+        }
+    }
+
     /// Does one slice of the work that [`is_ready`](Self::is_ready) waits for. The log must have
     /// every entry up to `at`.
     pub fn catch_up(&mut self, log: &Log, at: Seq, need: Need) {
@@ -94,11 +121,13 @@ impl Index {
             added += 1;
         }
         let waiting = self.backlog.as_ref().map_or(0, |backlog| backlog.groups());
+        let waiting = waiting.saturating_sub(if need == Need::Trim { SIFTED } else { 0 });
         let due = match need {
             Need::Order => SLICE / GROUP,
-            Need::Upkeep if waiting > RIPE + UPKEEP => added.max(1) + UPKEEP - 1,
-            Need::Upkeep if waiting >= RIPE => waiting,
-            Need::Upkeep | Need::Key => 0,
+            Need::Key => 0,
+            _ if waiting > RIPE + UPKEEP => added.max(1) + UPKEEP - 1,
+            _ if waiting >= RIPE => waiting,
+            Need::Upkeep | Need::Trim => 0,
         };
         for _ in 0..due {
             let Some(group) = self.backlog.as_mut().and_then(|it| it.pop()) else { break };
@@ -121,6 +150,7 @@ impl Index {
     fn add(&mut self, logged: Logged<'_>) {
         match logged.op {
             LoggedOp::Put { key, .. } | LoggedOp::Delete { key } => {
+                self.lanes[self.newest.len()] = lane_of(key).unwrap_or(0);
                 self.newest.push((key_hash(key) as u32, logged.place));
             }
             LoggedOp::DeleteRange { start, end, before_seq } => {
@@ -135,7 +165,7 @@ impl Index {
         if let Some(&group) = self.newest.first_chunk::<GROUP>() {
             self.newest.clear();
             group.iter().for_each(|&(hash, _)| self.latest.prefetch(hash));
-            self.backlog.get_or_insert_default().push(&group);
+            self.backlog.get_or_insert_default().push(&group, self.lanes);
             self.latest.add(&group);
         }
     }
@@ -191,7 +221,12 @@ impl Index {
         count: usize,
         at: Seq,
     ) -> Vec<(&'l [u8], Place)> {
-        self.newest.iter().for_each(|&(_, place)| log.prefetch_key(place));
+        let (lane, mut unordered) = (lane_of(span.prefix()), Vec::with_capacity(GROUP));
+        self.backlog.iter().for_each(|backlog| backlog.sift(lane, &mut unordered));
+        let newest = self.newest.iter().zip(self.lanes);
+        unordered.extend(newest.filter(|it| lane.is_none_or(|lane| lane == it.1)).map(|it| it.0.1));
+        unordered.iter().for_each(|&place| log.prefetch_chunk(place));
+        unordered.iter().for_each(|&place| log.prefetch_head(place));
         let mut keys = Vec::with_capacity(count + 1);
         keys.extend(self.order.within(log, span, direction).take(count).map(|it| (&[][..], it)));
         keys.iter().for_each(|&(_, place)| log.prefetch_chunk(place));
@@ -199,10 +234,7 @@ impl Index {
         keys.iter_mut().for_each(|(key, place)| *key = log.key(*place));
         keys.truncate(keys.partition_point(|it| direction.is_short_of(it.0, direction.exit(span))));
 
-        // A scan begins with no backlog, but appends may since have moved `newest` there.
-        let backlog = self.backlog.iter().flat_map(|backlog| backlog.places());
-        let unordered = backlog.chain(self.newest.iter().map(|&(_, place)| place));
-        let visible = unordered.take_while(|&place| log.seq(place) <= at);
+        let visible = unordered.into_iter().take_while(|&place| log.seq(place) <= at);
         for new in visible.map(|place| (log.key(place), place)).filter(|it| span.contains(it.0)) {
             match keys.binary_search_by(|it| direction.order(it.0, new.0)) {
                 Ok(rank) => keys[rank] = new,

@@ -346,6 +346,11 @@ impl Log {
         self.prefetch_from(place, HEADER, CACHE_LINE / 2);
     }
 
+    /// The same, with the `seq` of an entry that the operation begins.
+    pub fn prefetch_head(&self, place: Place) {
+        self.prefetch_from(place, 0, HEADER + CACHE_LINE);
+    }
+
     /// Prefetches the operation at `place`, likewise.
     pub fn prefetch(&self, place: Place) {
         self.prefetch_from(place, 0, 4 * CACHE_LINE);

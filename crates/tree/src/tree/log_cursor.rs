@@ -41,7 +41,7 @@ enum Value {
 
 impl View<'_> {
     /// The log's keys in `span`, for a scan that wants about `limit`. The log must be
-    /// [indexed](Self::indexed) as of `at`.
+    /// [scannable](Self::scannable) as of `at`.
     pub fn log_cursor(
         &self,
         at: Seq,

@@ -2,16 +2,18 @@
 //!
 //! A read indexes whatever it needs. While any shard of the store is being read, appends keep every
 //! shard's index close to its log's end, so that is little even where no read has been before. They
-//! keep the keys in order only while some shard is being scanned.
+//! keep the keys in order only while some shard is being scanned, and only the older ones while scans
+//! can [sift](super::backlog) the rest.
 
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::Forest;
+use super::backlog::lane_of;
 use super::forest::Charge;
 use super::gaps::Gap;
-use super::index::{Index, Need, SLICE};
+use super::index::{Index, Need, SLICE, Sifting};
 use super::log::Log;
 use super::numbers;
 use super::order::GROUP;
@@ -22,6 +24,9 @@ use crate::{Seq, ShardId};
 
 /// The slices that a read may index when it must be quick: a few hundred microseconds of work.
 const QUICK_SLICES: usize = 16;
+
+/// The slices that a scan of a crowded lane puts in order, before it sifts the rest.
+const CROWDED_SLICES: usize = 2;
 
 /// Appends index their operations once they have this many. With more, a copy that took over the
 /// reads of thousands of shards would have a group to put in order in each.
@@ -68,7 +73,11 @@ impl Memtable {
         if self.lag >= turn && forest.is_being_read() {
             // Twice as many as came, so that an index which is far behind gains on its log.
             let slices = (2 * self.lag / SLICE).max(1);
-            let need = if forest.is_being_scanned() { Need::Upkeep } else { Need::Key };
+            let need = match (forest.is_being_scanned(), forest.is_being_sifted()) {
+                (true, _) => Need::Upkeep,
+                (false, true) => Need::Trim,
+                (false, false) => Need::Key,
+            };
             self.is_far_behind = !self.catch_up(forest, shard, (self.log.last_seq(), need), slices);
         }
         self.lag %= turn;
@@ -182,6 +191,36 @@ impl View<'_> {
     pub fn listed(&self, at: Seq) -> Step<RwLockReadGuard<'_, Memtable>> {
         let reader = (self.reader.shard, self.reader.access);
         ready(&self.memtable, self.forest, reader, (at, Need::Key))
+    }
+
+    /// Locks the memtable once it can answer a scan as of `at`, whose keys all begin with `prefix`.
+    pub fn scannable(&self, prefix: &[u8], at: Seq) -> Step<RwLockReadGuard<'_, Memtable>> {
+        let Some(lane) = lane_of(prefix) else {
+            return self.indexed(at);
+        };
+        if self.reader.access != Access::Once {
+            self.forest.note_sifting();
+        }
+        let memtable = self.listed(at)?;
+        let at = at.min(memtable.log.last_seq());
+        match memtable.index().map(|index| index.sifting(lane)) {
+            None | Some(Sifting::Little) => Ok(memtable),
+            Some(Sifting::Much) => {
+                drop(memtable);
+                let mut memtable = self.memtable.write();
+                memtable.catch_up(
+                    self.forest,
+                    self.reader.shard,
+                    (at, Need::Order),
+                    CROWDED_SLICES,
+                );
+                Ok(RwLockWriteGuard::downgrade(memtable))
+            }
+            Some(Sifting::TooMuch) => {
+                drop(memtable);
+                self.indexed(at)
+            }
+        }
     }
 }
 

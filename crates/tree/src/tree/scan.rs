@@ -121,7 +121,7 @@ impl View<'_> {
         let prefix = span.prefix();
         self.reader.cache.sieves.note_scan(prefix);
         runs.iter().for_each(|run| run.prefetch_any(prefix));
-        let memtable = self.indexed(at)?;
+        let memtable = self.scannable(prefix, at)?;
         let known = memtable.index().and_then(|index| index.gaps.list());
         let cover = self.cover(memtable, at, runs, &span)?;
         let log = vec![self.log_cursor(at, &span, direction, scan.limit)];

@@ -3,6 +3,7 @@
 mod conversations;
 mod erasure;
 mod indexing;
+mod lanes;
 mod large;
 mod numbers;
 mod pages;
