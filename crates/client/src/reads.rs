@@ -150,10 +150,10 @@ impl Traffic for Queries {
     type Batch = QueryBatch;
     type Answers = pb::AnswerBatch;
 
-    // A busy node takes reads once a millisecond, and the oldest may be waiting for its disk.
+    // A busy node takes reads once in a millisecond or two, and the oldest may be waiting for its disk.
     const MESSAGES: u32 = 2;
     const ENOUGH: usize = 512;
-    const LONGEST_HOLD: Duration = Duration::from_micros(1);
+    const LONGEST_HOLD: Duration = Duration::from_millis(1);
     // One slow read would hold up all that come after it.
     const DRAINS: bool = false;
     // A late answer is of little use, and a refused read is safe to ask again.
