@@ -35,15 +35,19 @@ impl Allowance {
         resize(cached);
     }
 
+    pub fn reads(&self) -> u64 {
+        self.reads.load(Relaxed)
+    }
+
     /// Whether a read may open a file beside so many `others`. It may `resize` the cache for that.
     pub fn admits(&self, others: u64, resize: impl FnOnce(u64)) -> bool {
-        if others >= self.reads.load(Relaxed)
+        if others >= self.reads()
             && let Some(cached) = self.lender.lock().take()
         {
             let lent = (cached / 2).min(MOST_LENT);
             resize(cached - lent);
             self.reads.fetch_add(lent, Relaxed);
         }
-        others < self.reads.load(Relaxed)
+        others < self.reads()
     }
 }

@@ -1,6 +1,6 @@
 //! Reads a file from inside a [ring](crate::ring).
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
@@ -13,10 +13,11 @@ use crate::names::Name;
 use crate::ring::{self, Kit, Ring};
 
 /// For [`Files::run_on_ring`]: the reads that one call has under way, how long it waits for all of
-/// those before it resumes some, and how many idle rings are kept.
+/// those before it resumes some, and how many idle rings are kept. To make and unmap one's stacks
+/// costs a quarter as much as its reads, so as many stay as the allowance lets be full at once.
 const AT_ONCE: usize = 64;
 const PATIENCE: Duration = Duration::from_millis(1);
-const IDLE_KITS: usize = 4;
+const IDLE_KITS: RangeInclusive<usize> = 4..=20;
 
 /// How a cached descriptor reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,8 +72,8 @@ impl Files {
             }
             done.drain(..).for_each(&mut each);
         }
-        let mut kits = self.kits.lock();
-        if kits.len() < IDLE_KITS {
+        let (full, mut kits) = (self.allowance.reads() as usize / AT_ONCE, self.kits.lock());
+        if kits.len() < full.clamp(*IDLE_KITS.start(), *IDLE_KITS.end()) {
             kits.push(ring.into_kit());
         }
     }
