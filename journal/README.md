@@ -48,7 +48,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [sieves](reads/sieves.md) | Warm reads after the first flushes, and huge pages |
 | [read-turns](reads/read-turns.md) | Who gets the read threads, and followers that are slow together |
 | [latest-pages](reads/latest-pages.md) | Why reads waited 75 ms, and pages that follow the log |
-| [read-heavy-loads](reads/read-heavy-loads.md) | Where the time goes under `history`, `edits` and the bursts |
+| [read-heavy-loads](reads/read-heavy-loads.md) | Where the time goes under `history`, `edits` and the bursts; barriers that ride on acknowledgements; sifting a lane's keys |
 | [callers-threads](reads/callers-threads.md) | Threads for callers apart from Raft's, and followers that are swamped |
 | [beyond-memory](reads/beyond-memory.md) | Reads and commits with far more data than memory |
 | [reads-beside-commits](reads/reads-beside-commits.md) | Read threads, and which copy answers a read |
@@ -272,6 +272,7 @@ git worktree add ../trial COMMIT && git -C ../trial apply "$PWD/journal/patches/
 | [read-threads.patch](patches/read-threads.patch) | `91b32b9` | read-speed |
 | [rebuild-pace.patch](patches/rebuild-pace.patch) | `81c6236` | catching-up |
 | [flips.patch](patches/flips.patch) | `79ac05ee` | production-rows |
+| [lone-reads.patch](patches/lone-reads.patch) | `fab5810a` | read-heavy-loads |
 | [cores.patch](patches/cores.patch) | `4c06cdf3` | cores |
 | [four-cores.patch](patches/four-cores.patch) | `b16543e7` | four-cores |
 | [huge-pages.patch](patches/huge-pages.patch) | `2c961ad2` | sieves |

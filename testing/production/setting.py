@@ -8,6 +8,8 @@ GROUPS = 1000
 MEMORY = "4GiB"
 # `standard` has next to no reads, and `crowd`'s conversations share keys, which groups cannot.
 PLAIN_WORKLOADS = ("standard", "crowd")
+# With only the clients that their mean rate needs, the generator falls behind in each burst.
+BURSTY_WORKLOADS, BURSTS_WEIGHT = ("crowd", "rush", "medley"), 3
 HEADLINES = ("1:standard:25000", "2:customer:40000", "4:customer:75000")
 
 
@@ -40,8 +42,9 @@ class Setting:
     def load(self) -> list[object]:
         """Its flags for `shardroot bench`."""
         flags: list[object] = ["--workload", self.workload, "--rate", self.rate, "--follower-reads"]
-        clients = max(4, self.rate // 8000)
+        sized_for = self.rate * (BURSTS_WEIGHT if self.workload in BURSTY_WORKLOADS else 1)
+        clients = max(4, sized_for // 8000)
         if self.workload != "standard":
             flags += ["--connections", clients]
-            flags += ["--threads", clients] if self.rate > 25000 else []
+            flags += ["--threads", clients] if sized_for > 25000 else []
         return flags + (["--groups", GROUPS] if self.has_groups else [])
