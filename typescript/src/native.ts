@@ -21,9 +21,28 @@ export interface Core {
   close(): void;
 }
 
-interface Caller {
-  resolve(value: unknown): void;
-  reject(error: unknown): void;
+/**
+ * It lets go of its promise as it settles that. A map's outgrown tables keep their entries until a full
+ * collection, and would otherwise keep each answer too.
+ */
+class Caller {
+  #resolve: ((value: never) => void) | undefined;
+  #reject: ((error: unknown) => void) | undefined;
+
+  constructor(resolve: (value: never) => void, reject: (error: unknown) => void) {
+    this.#resolve = resolve;
+    this.#reject = reject;
+  }
+
+  resolve(value: unknown): void {
+    this.#resolve?.(value as never);
+    this.#resolve = this.#reject = undefined;
+  }
+
+  reject(error: unknown): void {
+    this.#reject?.(error);
+    this.#resolve = this.#reject = undefined;
+  }
 }
 
 const native: { Core: new (settings: object, bell: () => void) => Core } = createRequire(
@@ -41,7 +60,7 @@ const anchor = setInterval(() => {}, NEVER_MS).unref();
 /** What a client and its siblings share: the Rust client's thread, and the callers who wait for it. */
 export class Link {
   readonly first: Core;
-  readonly #callers = new Map<number, { caller: Caller | undefined }>();
+  readonly #callers = new Map<number, Caller>();
   #lastTag = 0;
 
   constructor(settings: object) {
@@ -58,7 +77,7 @@ export class Link {
         busy.add(this);
         anchor.ref();
       }
-      this.#callers.set(tag, { caller: { resolve, reject } });
+      this.#callers.set(tag, new Caller(resolve, reject));
     });
     if (!signal) return answer;
     const abort = (): void => {
@@ -84,10 +103,7 @@ export class Link {
   }
 
   #leave(tag: number): Caller | undefined {
-    const seat = this.#callers.get(tag);
-    const caller = seat?.caller;
-    // A map's outgrown tables keep their entries until a full collection, and so would keep each answer.
-    if (seat) seat.caller = undefined;
+    const caller = this.#callers.get(tag);
     this.#callers.delete(tag);
     if (this.#callers.size === 0 && busy.delete(this) && busy.size === 0) anchor.unref();
     return caller;
