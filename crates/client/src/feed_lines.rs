@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shardroot_wire::{Counted, Line, STREAM_WINDOW};
 
 use crate::fleet::Fleet;
-use crate::{Client, Error, Result};
+use crate::{Error, Result};
 
 /// What a node may send ahead to a counted feed, in each round trip.
 const COUNTED_WINDOW: u32 = 64 << 10;
@@ -18,20 +18,7 @@ type Counter = Box<dyn Fn(usize) -> Result<Option<Counted>> + Send + Sync>;
 pub(crate) struct FeedLines {
     /// By address. Each feed holds its line once, and a line closes with its last feed.
     lines: Mutex<HashMap<String, Vec<Weak<Line>>>>,
-    counter: OnceLock<Counter>,
-}
-
-impl Client {
-    /// Bounds the memory of later feeds, also its siblings'. `count` gets each batch's length before that
-    /// has come. What it gives is kept for as long as any of the batch, and its error is the feed's.
-    ///
-    /// A node then sends only 64 KiB ahead, so it should be near. Only the first call has an effect.
-    pub fn count_feeds(
-        &self,
-        count: impl Fn(usize) -> Result<Option<Box<dyn Send>>> + Send + Sync + 'static,
-    ) {
-        self.route().fleet.feed_lines.counter.get_or_init(|| Box::new(count));
-    }
+    pub counter: OnceLock<Counter>,
 }
 
 impl FeedLines {

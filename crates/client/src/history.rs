@@ -48,6 +48,17 @@ impl Client {
         Watch { route, is_named, cursor: from, request, open: None, opening: None }
     }
 
+    /// Bounds the memory of later feeds, also its siblings'. `count` gets each batch's length before that
+    /// has come. What it gives is kept for as long as any of the batch, and its error is the feed's.
+    ///
+    /// A node then sends only 64 KiB ahead, so it should be near. Only the first call has an effect.
+    pub fn count_feeds(
+        &self,
+        count: impl Fn(usize) -> Result<Option<Box<dyn Send>>> + Send + Sync + 'static,
+    ) {
+        self.route().fleet.feed_lines.counter.get_or_init(|| Box::new(count));
+    }
+
     /// The cursor after `seq`, which must come from an answer to this client. Unlike a bare `seq`
     /// it names the epoch, so it is the thing to keep. `None` until the client has had an answer.
     pub fn cursor(&self, seq: Seq) -> Option<Cursor> {
