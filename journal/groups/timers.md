@@ -32,9 +32,43 @@ One timer for each key costs more bytes than one for each commit, but it keeps e
 ## Cost
 
 [The figures](../../docs/performance.md#timers) miss two targets. At 80% of the rate the tail is longer than without timers, and a flood has seconds with a p99 far over 20 ms.
-Those came 5 and 10 to 12 s into each flood, as flushes would, but no run traced them. A flood in one group ends at 256 timers a round trip, so a million take more than 25 s.
+Those came 5 and 10 to 12 s into each flood, and the guess of flushes was wrong. A flood in one group ends at 256 timers a round trip, so a million took more than 25 s.
 Those who use no timers were not shown to pay under 1%: three runs at 2,000 commits a second on a busy machine gave the leader 265, 279 and 292 µs a commit before, and 282, 283 and 289 after.
 Expiries have no priority over callers' commits, so an overload makes them late, and reads then wait for them. Giving them a way past the queue is the next step.
+
+## The flood's spikes
+
+A lone pooled node on 4 GiB ran `customer` at 3,000 commits a second, and a million timers fell due. The machine was crowded, so the search went by counters, the slow log and a profile.
+
+| Suspect | Seen |
+|---|---|
+| The brake for flushes and merges | `held_seconds_total` stayed 0 |
+| CPU | The commit threads went from about 140 to 250 ms a second, and timers' reads took 70 more |
+| The slow log | Two commits spent 159 and 285 ms in `order`, 10 and 26 s into the flood |
+| The commit thread's samples then | `reserve_rehash`, which otherwise showed only once, at 3 s |
+
+An expiry has a condition on each timer, and each key that a condition reads went into the key cache. So its table doubled again and again, in the serial stage, and the dead timers could push out other groups' counters.
+The samples cover only about 10 ms of the longer stall, so the crowded machine probably stretched it.
+
+Two changes went in together, and were not timed apart. Timers stay out of the cache. And it has 256 tables, since any load that reads many keys meets those doublings once.
+
+| Build, in turn | Worst second's p99, ms | Longest `order` in the slow log, from 40 ms a commit | Gone after | The node's CPU until then |
+|---|---|---|---|---|
+| Before | 112, 78, 88 | 109, 39, 90 | 20 and 18 s | 26.8 and 27.0 s |
+| After | 25, 15, 13 | No commit was logged | 12 and 17 s | 16.1 and 25.3 s |
+
+The run with 25 ms had 51 before its flood began. The first pair did not note the end. Four tries with three copies on three shared cores could not set their timers in time, so that figure is still the old one.
+
+**CPU, side by side.** Two lone nodes with the change shared two cores, each offered `customer` at 5,000 a second for 25 s. The generators reached only 1,500 to 3,900, at a load average of up to 400, so fixed costs flatter these.
+
+| The second node | Its µs a commit, against one with no timer |
+|---|---|
+| One far timer, so its clock runs | 98 and 98, 110 and 114, 188 and 195 |
+| Timers on half of all messages | 147 and 114, 188 and 152, 145 and 136 |
+
+A running clock showed no cost, within about 3%. That cannot show 1%, and it is not the build from before timers. The half with timers carried 77, 81 and 94% as much for its CPU.
+
+**What stands in the way** of a shorter flood is one commit of 256 timers a round trip, each with its own look-up. One condition would do for the timers that one commit has set, since those end in order. That was not built.
 
 ## Levels
 
