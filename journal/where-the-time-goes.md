@@ -1,11 +1,78 @@
 # Where the time goes
 
-The main job ran on one partition, then ten, then 153. The largest comes first. [The rig](../testing/rig/README.md#where-the-time-goes) says how each row is measured. All of it took 327 core-hours.
+The main job ran on one partition, then ten, then 153, and then on ten and 155 through more faults. The latest comes first. [The rig](../testing/rig/README.md#where-the-time-goes) says how each row is measured. All of it took 726 core-hours.
 
 ## The fleet
 
 **The question.** Ten partitions on three cores a node kept their load through every fault. Do hundreds, when a zone takes a third of all leaders at once, and does the median partition's tail stay that of ten?
 Ten cannot show the slowest machines of hundreds, nor so many elections at one catalogue. Two cores a node shed load, and on three, 208 partitions are the most that fit into the cores to be had.
+
+**The answer. They keep every promise, and miss both aims:** 99.87% saved against 99.9, and a median partition's p99 of 8 times that of ten against 1.25. The floor's was 2.4 times that of ten, and the hosts took six times as much.
+
+**This is half of the customer's size.** The 667 machines for 208 partitions were refused, as was anything over 500. So it ran on 155 partitions: 465 machines of three cores, a spare, and 31 of four for the load.
+The build is `be9440ec`. It is one run of 180 s, and [scale](../docs/scale.md#method) has the command, the faults and the machines. It took 351 core-hours, of which 134 went to starting them.
+The seed was picked beforehand to strike no partition twice and to copy no old disk after second 36, and the rig's own faults began by second 60, not 84. That kept its slow copies out of the way, and spared the fleet some double faults that ten partitions had.
+
+| | Ours | The limit |
+|---|---|---|
+| Commits saved | 696,610,622, with 902,220 requests refused | All that were due, about 697.5 million |
+| Time taken | 182.2 s | 180 s, when the last was due |
+| A commit's p50, p99 and p99.9 | 17.3 ms, 1,507 ms, refused | 8.6, 58, 120 ms: the floor's, with no fault |
+| Three machines' CPU for a commit | 160 µs | 67 µs at most |
+
+| Phase | Half | 90% | The last |
+|---|---|---|---|
+| Founding the cluster, which is one command | | | 10.3 s |
+| From the load's end to a partition's last answer | 17 ms | 46 ms | 2,221 ms |
+| From a fault's end to full health, seen every 5 s | 13 s | 27 s | 109 s |
+| A partition's p50 | 17 ms | 28 ms | 152 ms |
+| A partition's p99 | 287 ms | 2,523 ms | Refused |
+| The floor's p99 | 30 ms | 80 ms | 195 ms |
+| A generator's lateness at its p99 | 13 ms | 133 ms | 4,227 ms |
+
+The next two tables leave out the slowest tenth of the partitions.
+
+| A commit's stage, ms | Typical | The slowest 1% inside a leader |
+|---|---|---|
+| Its turn, and the queue | 1.2 | 19 |
+| Ordering | 0.3 | 2 |
+| Writing the shards and the record | 1.4 | 12 |
+| The leader's sync | 2.1 | 19 |
+| **Then a follower** | 3.9 | **76** |
+| **The client, and its round trip** | **7.5** | Not measured. A backlog waits there |
+
+| A machine's time | Leaders | Followers |
+|---|---|---|
+| Computing | 22% | 20% |
+| Sending: the node's threads | 11% | 5% |
+| … the tunnel, and the kernel's threads | 14% | 9% |
+| On disk: syncing, and waiting for it | 3%, 3% | 3%, 4% |
+| The observer and the rig | 3% | 3% |
+| Waiting for the host | 8% | 16% |
+| Waiting for work | 36% | 39% |
+| The node's threads that wait for a core, on average | 1.9 | 1.8 |
+| Its threads' turns, and the packets sent, each second | 11,600; 3,000 | 8,200; 1,200 |
+
+| Why a partition's second was slow | Of the slowest tenth | Of the quickest half | The median p99 then, ms |
+|---|---|---|---|
+| **A fault, until its partition was well** | **45%** | 19% | 53 |
+| The host took a fifth of the leader's machine | 15% | 2% | 75 |
+| The leader's cores were full | 0% | 0% | 467 |
+| **The generator's host** | **37%** | 8% | 71 |
+| Both followers' hosts | 2% | 6% | 45 |
+| None of those | 2% | 65% | 26 |
+
+**With three cores the leader's own work no longer makes the tail.** Full cores were behind half of the slowest seconds of the first fleet, and almost none here. Faults and hosts took their place.
+
+- **The last were pairs with a withheld machine.** Seven partitions refused all but 82 of those requests. Each had a copy away or catching up, and a host that took 50 to 71% of one of the other two.
+- **The zone's cut cost 52 partitions waits of 1.5 to 3.9 s,** where ten partitions with all their copies had 0.3 at most. It took 6 s to reach all machines. In the three logs that we read, the election took 0.2 s at most once it had the votes.
+  But one follower had lost its leader two seconds before the other did, or the leader had lost only its callers. The fleet's rate fell to 2.7 million for a second. That is probably most of the p99 of 1.5 s.
+- **The generators are part of the figure.** Five partitions kept 2.4 of a generator's four cores busy, and its host took 0.4. The first fleet had four to each, and a quarter of the lateness.
+- **Before the zone's cut, the median second's p99 was 39 ms,** beside 30 for the median partition's floor.
+- **Leaders moved 157 times:** 88 for slow answers, 19 for [power](replication/slow-processors.md), 19 back to their zone, 14 for their callers and 17 for other reasons. No partition moved more than twice for power.
+- **The rig excused 24 rests.** They are those of eight partitions, and each had an election in that rest or in the two seconds before it.
+
+**What stands in the way** is that a pair runs at the pace of its worse machine, so a follower needs less CPU for each commit: it takes 0.85 of a core, against a leader's 1.06. After that come a quicker way out of a cut that only some can see, and quieter generators.
 
 ## Ten partitions through every fault
 
@@ -17,7 +84,7 @@ One machine has neither processors that differ nor power to lose, and ten partit
 
 **A third question,** since that rule flapped: does its cure stop that, and do two cores carry the load then?
 
-**The answer. Three cores carry it, and two do not.** With one copy away, every commit needs both of the others. Among thirty machines there was always one that was twice as slow, or whose host took a third of it or more,
+**The answer. Three cores carry it, and two do not.** With one copy away, every commit needs both of the others. In each run some such pair had a machine that was twice as slow, or whose host took a large part of it,
 and on two cores that one cannot keep up. No handover mends that. The runs took 49 core-hours, and no check found a loss or a wrong answer.
 
 Each run of the first table has 180 s of load, and the same faults: two kills, an empty and an old disk, two power losses, two cuts, a lost leader, and a zone cut off for 12 s. [Slow processors](replication/slow-processors.md) has the rules.
@@ -44,7 +111,7 @@ The columns met different machines, so they do not rank the builds. These two ra
 
 - **Both fail the rig's verdict,** since one fault of ten was skipped. It was drawn for a partition whose old disk the rig was still preparing: copying a store of that age takes it 16 to 21 s.
 - **Two faults at once stop a partition.** The old disk was still catching up when the zone took another copy, so that partition saved nothing for 4 to 8 s in three of the runs. Its generator then fell behind, and refused nothing.
-- **The lost machine was replaced after about 90 s,** and not 24. Three missing nodes of thirty put the brakes on, by their rule.
+- **The lost machine was replaced after 64 to 91 s,** and not 24. By their rule, three missing nodes of thirty put the brakes on.
 - **Idle partitions change leaders too,** up to four times in a minute on two cores, for slow answers to a few empty commits. It was not traced.
 - **A leader that could call out and not be called** kept its lead for all 6 s of such a cut, in one rehearsal on one machine. It was not traced.
 
@@ -57,7 +124,7 @@ The rig took such a node for checkpointed under a steady leader, and its checkpo
 the slowest machines of hundreds, nor a founding and a map of that size on a real network. The layout that would fit all 300 partitions into the cores to be had shed load, so this is the most that fit on two cores a node.
 
 **This is half of the customer's size:** 153 partitions of three and not 300, since no more than 500 machines could be had. They are 459 of two cores, and 39 of four for the load.
-The build is `fda9df07` with the change of `0479c47b`. It is one run of the standard load for 180 s, with 35 faults, and [scale](../docs/scale.md#method) has the command and the machines. It took 248 core-hours, of which 110 went to starting them.
+The build is `fda9df07` with the change of `0479c47b`. It is one run of the standard load for 180 s, with 35 of the rig's own faults, of all eight kinds, and none from outside. It took 248 core-hours, of which 110 went to starting them.
 
 | | Ours | The limit |
 |---|---|---|
@@ -117,10 +184,10 @@ The next two tables leave out the slowest tenth of the partitions.
 - **Leaders moved often.** Partitions with no fault had 59 handovers for slowness, and 26 back to their zone. Around them the median second's p99 went from 56 ms to 36, by way of 133. Some of that would have passed by itself.
 - **The median second's p99 swings from 28 to 46 ms,** with a period of 15 s. That is the checkpoints' period. It was not traced further.
 - **Nothing was seen to grow with the fleet.** A commit's CPU was 147 µs against 143 in ten partitions, and a second in which another partition was hit had the same p99 as any other.
-- **The verdict fails.** Leadership went back to its zone at second 222.0, and the old leader wrote 56 KiB in the rest that began at 223. The rig excuses an election's writes only if a look at second 222 shows it pending, as it did for the other two nodes.
+- **The verdict fails.** Leadership went back to its zone at second 222.0, and the old leader wrote 56 KiB in the rest that began at 223. The rig excused an election's writes only if a look at second 222 showed it pending, as it did for the other two nodes. That is [mended](#ten-partitions-through-every-fault).
 
 **What stands in the way** is a leader's 36 µs a commit, on machines that take as much again for their network and their host. In order of the gain that we expect: hand over to a quicker processor, by the CPU that each copy takes for the same entries;
-fewer turns of threads; and fewer messages, since probes and heartbeats for reads are probably over half of a leader's writes to its peers. None of those was built.
+fewer turns of threads; and fewer messages, since probes and heartbeats for reads are probably over half of a leader's writes to its peers. The first has since been built, [another way](replication/slow-processors.md).
 
 ## Ten partitions
 

@@ -50,5 +50,5 @@ That is too little for what it costs a light caller. The leader is short of CPU 
 
 ## What it does not catch
 
-- A crowded leader while a follower is dead, since an examination needs all three. One that won an election with half of its machine withheld shed 73,000 requests.
+- A crowded leader while a follower is dead, since an examination needs all three, unless [its power](slow-processors.md) is far less. One that won an election with half of its machine withheld shed 73,000 requests.
 - A slower processor. It was [why the last of 153 partitions were last](../where-the-time-goes.md#the-first-fleet), and now has [a rule of its own](slow-processors.md).

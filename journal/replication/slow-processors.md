@@ -35,7 +35,8 @@ The rule needs no way between the followers, so it holds while one is away. That
 ## Figures
 
 On [ten partitions](../where-the-time-goes.md#ten-partitions-through-every-fault) of two cores, under the same faults but on other machines, the first rule made 16 handovers in 180 s and the chosen one 2, neither of them back.
-**Its gain was not measured by itself:** the one very slow machine of that run never led. In the simulation an overloaded leader gave way within 3 s in each of 20 seeds, and two seeds of an hour's noise had no handover.
+**Its gain was not measured by itself:** the one very slow machine of that run never led. In a fleet of 155 partitions on three cores it made 19, and at most two in a partition.
+In the simulation an overloaded leader gave way within 3 s in each of 20 seeds, and two seeds of an hour's noise had no handover.
 
 ## What it does not catch
 
