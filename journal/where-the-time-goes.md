@@ -64,7 +64,7 @@ The next two tables leave out the slowest tenth of the partitions.
 
 **With three cores the leader's own work no longer makes the tail.** Full cores were behind half of the slowest seconds of the first fleet, and almost none here. Faults and hosts took their place.
 
-- **The last were pairs with a withheld machine.** Seven partitions refused all but 82 of those requests. Each had a copy away or catching up, and a host that took 50 to 71% of one of the other two.
+- **The last were pairs with a withheld machine.** Seven partitions refused all but 82 of those requests. Six had a copy away or catching up, and a host that took 53 to 71% of one of the other two. The seventh had no fault then, and two machines whose hosts took half.
 - **The zone's cut cost 52 partitions waits of 1.5 to 3.9 s,** where ten partitions with all their copies had 0.3 at most. It took 6 s to reach all machines. In the three logs that we read, the election took 0.2 s at most once it had the votes.
   But one follower had lost its leader two seconds before the other did, or the leader had lost only its callers. The fleet's rate fell to 2.7 million for a second. That is probably most of the p99 of 1.5 s.
 - **The generators are part of the figure.** Five partitions kept 2.4 of a generator's four cores busy, and its host took 0.4. The first fleet had four to each, and a quarter of the lateness.
