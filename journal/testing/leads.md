@@ -256,3 +256,28 @@ A tester's 14 storms through gateways held against an exact model, and it found 
 - Very many keyed commits that free nothing may take a full disk's room for deletes, as timers did.
 
 Its leads on holds and timers were tried on the real program, and became bugs 1640 to 1643. One was false: a delete with an idempotency key works on a full disk.
+
+## Stale reads, takeovers, and the last changes for speed
+
+A tester found bugs 1670 and 1671, which both need `--max-stale`. The fix of 1670 held in eight ways to see a moved group's new value, of which six had failed before.
+
+Its storm judges each commit, read and feed against an exact model, with holds, timers, letters and rules. Nodes are killed, paused, cut off, emptied, put on old disks and replaced, and lose power, while groups move and regions switch.
+It caught both forgeries that it was given. Its first four runs failed through its own reading of the final state.
+
+| Held | Before `be9440ec` | On it |
+|---|---|---|
+| Storms, of which two upgraded from 0.5.0 | 12 | 6 |
+| Takeovers beside moves, letters, timers and holds | 4 | 1 |
+| Runs of Python's mirrors and listings, with odd names and patterns | 2 | 1 |
+| Purges after timers, letters and a removed hold | 6 | 6 |
+| `dump --from --at` beside lagging standbys, and restores with holds and timers | 1 and 2 runs | None |
+
+On `be9440ec`, 655,000 follower reads under faults each showed what was saved before it. Nodes passed 16,000 reads a second in 62 of their 145 seconds, so barriers should have left with acknowledgements. No metric confirms that, and no storm of that build reached the rate.
+
+**Not traced, or not tried:**
+
+- A takeover of one partition of three did not end while its standbys could not reach the catalogue's node at home, though they reached the other two. The survivor said that the catalogue does not answer, which was probably led at home. The command had already forced it, and the run was stopped unjudged.
+- A `dump --from --at` just after a partition's last commit gave timers 2.3 s less than they had at that time, probably by the clock of the later backup. Restored clusters' timers had 1.4 to 4.7 s less, which may be the restore's own time. That much had really passed, so no key went early.
+- By reading, a switch asks for no consent if the best standby's log is from before it was a standby. If that node catches up in the next moment, the partition may be forced unasked.
+- Nobody tried `confirm --all` with a voter that is half refilled beside one that lags, while the catalogue is down. With an empty one it confirms nothing, as it should.
+- These runs had no TLS, gateway, TypeScript client, full disk, wrong clock or store larger than a few hundred megabytes, and no delay between the regions.
