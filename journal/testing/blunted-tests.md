@@ -39,3 +39,13 @@ Each was read again by someone who had not changed it.
 
 The self-test of `testing/promises` failed in one record of 23. It had changed one receipt of a commit that was also retried, and the judge looked at the other. The forgeries
 now choose places that no run can excuse, and all were caught in each of 60 records.
+
+## After the round of growth
+
+All 169 bugs were planted in `4c06cdf3`, and 166 were caught. Each of the three misses was a test that later work had blunted, and each now fails with its bug and passes without.
+
+| Bug | Why its test passed | Now |
+|---|---|---|
+| `floor-ignores-a-silent-member` | After one restart the leader could be the node that still remembered the old member | Both nodes restart |
+| `elect-past-a-learner` | The catalogue's notes now bar that election too | It also runs with no catalogue, where a read then goes back |
+| `image-forgets-a-compaction` | An idle store kept the segments that the old disk needed, so it fetched no image. One seed of the erasure storm did catch it | A later erasure moves history on |

@@ -235,6 +235,18 @@ These changed after 79ac05ee. A reader that wrote none of them read them, and ra
 | The rig's nodes, and the harness's ports | Nodes serve metrics and log slow commits. A port's claim is shared with `cluster up` | As strict |
 | Tests of owners, reviews, maps, seats and fleets, and Python's `Cluster` | Moved, renamed, split or given a new field | No check changed |
 
+These changed after 4c06cdf3, and were read in the same way.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The rig's "dirty only" | An election from two seconds before a rest excuses it, where it was one | **Slightly weaker.** The cause is sound, and still only one rest can be excused |
+| `the_floor_waits_for_an_old_member…` | Both upgraded nodes restart, where one did | As strict |
+| `two_old_disks_give_way…` | Also runs with no catalogue | Stricter |
+| `each_earlier_copy_of_a_disk…` | Its late cases had a second erasure added | That lost the case with one erasure, so now both run |
+| The test of a switch's cursors | Waits for a snapshot's entry before it commits | As strict |
+| The relay of `testing/promises` | Links share one listing of sockets | The same faults and limits |
+| The production setting | Bursty loads get up to three times the clients | No fault test, but their earlier figures cannot be compared |
+
 ## Yet to be read
 
 `wrong/revival-on-the-last-release-reuses-numbers follower` once could not make its node lead by killing the others in turn. It now pauses the third node, and has the leader hand over. Its verdict is the same.

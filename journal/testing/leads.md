@@ -281,3 +281,4 @@ On `be9440ec`, 655,000 follower reads under faults each showed what was saved be
 - By reading, a switch asks for no consent if the best standby's log is from before it was a standby. If that node catches up in the next moment, the partition may be forced unasked.
 - Nobody tried `confirm --all` with a voter that is half refilled beside one that lags, while the catalogue is down. With an empty one it confirms nothing, as it should.
 - These runs had no TLS, gateway, TypeScript client, full disk, wrong clock or store larger than a few hundred megabytes, and no delay between the regions.
+- `cluster/power.rs` counts its cores by itself, and not by `env::cores`. On a confined thread that would halve its power, but its only caller is never confined.

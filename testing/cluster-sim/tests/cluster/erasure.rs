@@ -138,10 +138,11 @@ impl Story {
 }
 
 /// From before the value, from while it is in a log or a table, from between its deletion and the
-/// order, and from while that is owed. Each starts while history has the erasure, and after.
+/// order, and from while that is owed. Each starts while history has the erasure, after that, and
+/// after a later one.
 #[test]
 fn each_earlier_copy_of_a_disk_is_rid_of_an_erased_value() {
-    for (stage, is_late) in (0..6).flat_map(|it| [(it, false), (it, true)]) {
+    for (stage, lateness) in (0..6).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         let mut story = Story::new(stage as u64);
         story.write();
         story.live.clear();
@@ -160,8 +161,10 @@ fn each_earlier_copy_of_a_disk_is_rid_of_an_erased_value() {
         story.copy_disks();
         story.cluster.run_for(ms(2050));
         story.copy_disks();
-        if is_late {
+        if lateness > 0 {
             story.check("before any disk went back");
+        }
+        if lateness > 1 {
             // An idle store keeps its last segments, so another erasure makes the old disk need an image.
             let later = story.delete();
             story.order(later);
@@ -169,7 +172,7 @@ fn each_earlier_copy_of_a_disk_is_rid_of_an_erased_value() {
         }
         let follower = (story.cluster.await_health() + 1) % 3;
         story.go_back_to(3 * stage + follower);
-        story.check(&format!("stage {stage}, late: {is_late}"));
+        story.check(&format!("stage {stage}, lateness {lateness}"));
     }
 }
 
