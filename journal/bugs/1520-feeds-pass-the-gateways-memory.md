@@ -22,4 +22,4 @@ tonic shows no length, and keeps the buffer of a stream's largest message, so th
 
 **Cost.** A feed gets at most 64 KiB from each partition in a round trip. A snapshot's keys are still counted only once they have come.
 
-**Test.** `promise/feeds-pass-the-gateways-memory` failed before the fix.
+**Test.** `promise/feeds-pass-the-gateways-memory` failed before the fix. Its 100 unread feeds now peak at 59 MiB, in one run.

@@ -15,6 +15,7 @@ Feeds answer all the time, and would make every read wait for a barrier. So a fe
 **Also weighed.** Passing each feed's tenures to the router. A resumed feed's cursor has none, and nor has a list of names.
 
 **Test.** `wrong/stale-read-goes-back-behind-what-was-seen` failed before the fix for a snapshot and a resumed feed. Its conflict gave the right answer before the fix too, and why was not traced. The other answers have no test of their own.
+The tester then tried eight ways, with mirrors, listings, look-ups and a forked child among them. All were right, and six had been wrong before.
 
 **Cost.** None without `max_stale`. With it, reads wait for the standby's lag, or for a barrier, just after one of those answers. A client that had one in the active region's last moments reads nothing more until the takeover.
 A feed that replays a group's time in an earlier partition makes the client look for that way again with each batch.

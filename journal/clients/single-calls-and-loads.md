@@ -56,3 +56,55 @@ On a quiet machine, with six cores for the copies, one run of the last had 33.3 
 On the quiet machine it had 460,000 to 535,000 and `apply` 844,000 to 936,000, so **it is at 49 to 63%.** It parses and sorts its first 64 MiB before it sends anything, which is a sixth of this input, and each key has a condition.
 
 TypeScript's scans were not changed. On the quiet machine they ran at 6,800 a second and 144 µs each, so the busy machine was not why they miss 25,000.
+
+## The bindings' reads had regressed
+
+The guess above, that a busy machine or the making of entries was to blame, was wrong. A get had gone from 13 µs to about 90, and **44% of that was `memmove`.**
+Each read is a task, and its future had come to hold the searches of a pinned scan and of a listing. Async blocks hold what they capture and again what they await, so it was copied several times over. Python's reads take the same path, and were not timed.
+The rare parts are now boxed, and a test bounds the size.
+
+Then `--trace-gc` showed that nearly every answer outlived its minor collection: 19 MB fell to 17, in 20 to 25 ms. A `Map`'s outgrown tables keep their entries until a full collection, and so each caller's promise and page.
+Emptying a holder in the map cured that in one run, and not in a later one. The guess is that V8 had begun to make the callers in its old space. A caller now drops its own promise, and in three runs 19 MB fell to about 6.
+
+These are the client's µs, with all its threads, from `typescript/bench.js` on two shared cores. Runs in one row pair took turns.
+
+| Machine's load | Build | Get | Scan of 20 | Scans/s |
+|---|---|---|---|---|
+| 120 to 480, not in turn | Before | 97, 87, 90 | 178, 161, 151 | 5,200, 4,100, 4,900 |
+| | Small futures alone | 41 | 129 | 6,100 |
+| 30 to 130 | Before | 132, 97, 99 | 185, 123, 178 | 9,200, 8,100, 5,600 |
+| | With the first cure of the map | 39, 30, 42 | 109, 114, 99 | 8,900, 8,800, 9,900 |
+| Up to 210 | Before | 116, 178, 157 | 253, 335, 288 | 2,200, 1,100, 1,800 |
+| | With the second (chosen) | 68, 42, 44 | 114, 105, 145 | 5,600, 5,700, 3,100 |
+
+The best single run had 13,000 scans a second. **So 25,000 is not shown,** and no quiet machine was free. This is a scan's 108 µs before the second cure:
+
+| | Share |
+|---|---|
+| The event loop: V8, with its part of the collections | 29% |
+| The event loop: copies, `malloc`, Rust's conversions, and waking the client | 17% |
+| The client's thread | 31% |
+| The collector's own threads, which the second cure is for | 21% |
+
+Making the 40 `Buffer`s takes only 4 µs by itself, and `Buffer.from` in place of `subarray` gained little. What is left on the event loop is a named property for each field, each way, and a buffer for each page. Requests and answers in one shared buffer would remove both.
+
+## Why `load` was slower than `apply`
+
+| For a million keys, on a lone node | `load` | `apply` | What was done |
+|---|---|---|---|
+| The node's ordering thread | 3.2 s | 0.6 s | Half was the key cache, which took in each condition's key. A commit now offers it only 1,024 |
+| The node's threads for callers | 1.0 | 0.8 | One scan for each shard shows that a chunk is new, in place of a get for each key |
+| The command | 3.3 | 1.9 | Sorted input skips the map, and its check clones nothing |
+
+The last two alone took the command from 3.3 s of CPU to 2.4, and the whole from 6.5 s to 5.8, in one run each at a load of 120. With all three, in turn, on three shared cores with a lone node:
+
+| | Keys/s | The node's CPU, s |
+|---|---|---|
+| `load` before | 297,000, 308,000, 327,000 | 3.6, 3.5, 3.5 |
+| `load` | 491,000, 508,000, 480,000 | 2.3, 2.4, 2.2 |
+| `apply` | 684,000, 679,000, 623,000 | 1.6, 1.6, 1.8 |
+
+**That is 72 to 77%, and still a miss.** Each key has a condition, which doubles what is sent and costs a look-up. One condition for an empty range would end that, and needs a new level.
+`load` also parses its first 64 MiB before it sends any, so that a mistake in a small input saves nothing.
+
+Single gRPC calls were not worked on again. One run of `be9440ec`, at a load that rose past 100, had 64 µs for a commit and 39 for a get.

@@ -282,3 +282,9 @@ On `be9440ec`, 655,000 follower reads under faults each showed what was saved be
 - Nobody tried `confirm --all` with a voter that is half refilled beside one that lags, while the catalogue is down. With an empty one it confirms nothing, as it should.
 - These runs had no TLS, gateway, TypeScript client, full disk, wrong clock or store larger than a few hundred megabytes, and no delay between the regions.
 - `cluster/power.rs` counts its cores by itself, and not by `env::cores`. On a confined thread that would halve its power, but its only caller is never confined.
+
+## After the work on clients
+
+- `find_owner`, for a listing of groups, and a feed that has lost its positions still ask every partition.
+- `regions::receipts_cursors_letters_timers_rules_and_holds_outlast_a_switch` once waited in vain for a commit, on overloaded cores. By reading, its feed printed a cursor before its snapshot, which then held the commit. The test now awaits the snapshot. Which of its three waits failed is not known.
+- With 93 nodes on three overloaded cores, `cluster init` once ended with "no answer".
