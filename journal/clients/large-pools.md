@@ -9,7 +9,7 @@ and fetched the whole map several times a second. All three grow with partitions
 |---|---|---|
 | How an idle client hears of changes | It asks the four partitions that it found last. Each answer has a digest of the map, which is fetched only when that has changed | A held call. It is pinged once a second, so it sends as many packets, and a node looks at itself every 2 ms while any is held. **So a client still polls,** at a cost that no longer grows |
 | Idle connections | Closed after 25 s, unless a stream holds them | Sooner. A crowded leader is asked only every 20 s, and each question would need a handshake |
-| Who looks for a lost group | Above eight partitions, one node asks them all, once a second for all its callers. The client asks those that claim the group, and eight that were silent. If over half were, it asks all | The catalogue's hints, which are up to 10 s old. Asking a few in turn, which takes minutes to find a move |
+| Who looks for a lost group | Above eight partitions, one node asks them all, once a second for all its callers. The client asks those that claim the group, and if none does, one silent partition a second | The catalogue's hints, which are up to 10 s old. Asking all when over half are silent, which was built first and is traced below |
 
 **A wrong guess.** A search at first trusted a digest for good. Behind a balancer the map may come from another node than the digest did, and a test with an old map found that.
 
@@ -30,7 +30,31 @@ On four cores, 300 lone partitions could not be founded. A profile gave about a 
 
 With that, `crowd --partitions 300 --clients 1000 --groups-each 40 --at-once 25` ran once on 32 cores, with three copies. The pool was founded, and then **clients' first commits ran out of their 60 s.**
 The machine averaged 25 busy cores, and an idle node takes about 17 millicores, or 15 cores for these 900. Only the end of the output was kept, so how many clients had connected is not known.
-The errors show that those clients had heard from most partitions, so they had fallen back on asking all. The guess is that a node's survey misses its 500 ms on a full machine, and that the fallback then keeps it full. It was not traced.
+The errors show that those clients had heard from most partitions, so they had fallen back on asking all. The guess is that a node's survey misses its 500 ms on a full machine, and that the fallback then keeps it full.
+
+## The trace
+
+Thirty partitions of three on three shared cores show it, since those are as full as 32 are with 300: `crowd --partitions 30 --clients 50 --groups-each 4 --at-once 25`. The script now gives the most sockets of a new client.
+**Clients of four groups each held 93, one for every node.** No timeout was reproduced at that size. By reading, a slow machine set off three things, and each made it slower:
+
+| What asked everyone | When | Now |
+|---|---|---|
+| The seeker | A survey failed, or over half were silent | One partition a second, after 2 s, and none once a holder is known. Eight if the node is of 0.5.0 |
+| A search for a leader | No node answered for 1 s. It then dialled another every 10 ms | No more of the cluster while 12 have yet to answer |
+| A fetch of the map | The same, from its first 10 ms, and each would send the whole map | The same |
+
+With its seeds gone, a client now asks the first few nodes of the map for a survey, since asking all no longer covers that. A seeker wakes every 50 ms in place of 5, unless a request comes. A timeout names only partitions that were asked.
+
+| One run each, under unlike loads from other work | Most sockets of a new client | Seconds for 25 to begin | Sockets while all wait for a dead partition |
+|---|---|---|---|
+| `4c06cdf3` | 93, 93 | 5.5, 7.7 | 4,501 |
+| Eight a second on the chance | 79, 93 | 6.6, 12.5 | 4,509 |
+| One a second (chosen) | 84, 39 | 30.6, 15.8 | 4,031 |
+
+**These runs show no clear gain, and all miss the script's bounds.** In each, the nodes took 2.7 to 3.0 of the three cores before any client came, so surveys kept failing. A connection lasts 25 s, and so one a second still reaches most of 30 partitions.
+What has changed is the bound: some 25 partitions for a blind client, however large the pool. That is known from the code and its unit test, and not from a run. The first try, of eight a second, was a wrong guess at how blind a full machine is.
+
+**The cost.** If a group's old partition is dead, and the surveying node cannot reach its new one either, the client may need a second for each silent partition to find it.
 
 ## 3,000 partitions
 
@@ -46,6 +70,6 @@ By reading, the next is that each change sends every client the whole map.
 
 ## Left to do
 
-- Make the fallback ask a few partitions at a time, and run the 300 again with the nodes' logs.
-- A timeout's message names partitions that "gave no answer", though in a large pool they may not have been asked.
+- Run the 300 again. No machine was free for it after this change.
+- Let a node's survey keep the answers that come after its 500 ms, so that a slow pool does not look silent.
 - Give `Known` a persistent map, and send only the placements that have changed.
