@@ -118,14 +118,38 @@ To send a log's pages early does not help either, since even the coldest log is 
 The first run of the day was on a new virtual machine whose host also withheld 10 to 23% of its cores. Every row collapsed, and 17% of a leader's profile was the kernel's first touch of new pages.
 Later machines first touched 104 GB, and the same work took under 2%. A store's images, page cache and heap grow by gigabytes in a run, so **touch a new machine's memory before timing on it.**
 
+## After those changes
+
+**No row held.** In three runs each of `fb91fa1b`, in turn with 0.5.0, the median p99 was 7.9 ms against 8.3 on one core, 9.7 against 15.3 on two, and 13.5 against 21.4 on four.
+One core's ranges overlap, so it shows no gain. That compares two releases, and not only these changes. Two cores missed once, by 0.6 ms. The runs took 40 or 55 s, so they lack most merges, and the first second weighs more than in 120.
+
+At 100,000/s on four cores, one run of 25 s had a p99 of 96 ms.
+
 ## Where it ended
 
-**No row holds.** In [three runs each](../../docs/performance.md#the-production-setting), in turn with 0.5.0, the median p99 was 7.9 ms against 8.3 on one core, 9.7 against 15.3 on two, and 13.5 against 21.4 on four.
-One core's ranges overlap, so it shows no gain. That compares two releases, and not only these changes. Two cores missed once, by 0.6 ms. The runs took 40 or 55 s, so they lack most merges, and the first second weighs more than in 120.
+[Cores that are shared out](cores.md), the calmer end of a checkpoint and cheaper reads came next. [Three runs each](../../docs/performance.md#the-production-setting) of `be9440ec` had all of them, on another machine and for longer, so they do not tell the changes apart.
+
+| | 1 core, 25,000/s | 2 cores, 40,000/s | 4 cores, 75,000/s |
+|---|---|---|---|
+| The limit's p99, and the target | 3.7, 7 | 5.0, 10 | 5.0, 10 |
+| The median second's p99 | 6.9, 6.3, 6.1 | 8.0, 7.1, 7.1 | 8.6, 9.0, 8.9 |
+| … 0.5.0's | 7.2, 7.0, 6.8 | 12.5, 11.3, 10.2 | 14.4, 15.0, 15.9 |
+| Seconds over 10 ms | 6, 4, 0 of 115 | 19, 9, 15 of 115 | 8, 12, 17 of 55 |
+| The first five seconds' p99 | 103, 32, 34 | 29, 37, 35 | 39, 33, 42 |
+| What those add to the run's p99 | 0.5, 0.2, 0.2 | 0.2, 0.4, 0.3 | 0.6, 0.4, 0.5 |
+| The run's p99 | 7.9, 7.3, 6.6 | 10.1, 8.5, 8.6 | 10.3, 9.9, 10.4 |
+| The leader's cores are busy | 71 to 76% | 71 to 76% | 63 to 66% |
+
+The stages were not timed again. **No row is met three times of three.** Two and four cores miss only by a new store's first second, which was not made cheaper: their steady p99s are all under 10 ms.
+Four cores ran for 60 s, and flushes begin after 21, so 120 s may be worse. PostgreSQL held 25,000/s on four cores, in short runs on tmpfs, so the row's factor of three needs 75,000 at least.
+
+One lead was not traced. On two cores, as the first flushes began, the leader's threads for blocking calls ran for about 40 ms, and two seconds had p99s of about 20 ms.
 
 ## What stands in the way
 
-- **The usual second has no room.** In those runs its p99 was 6.7 to 7.2 ms on one core, 8.5 to 9.5 on two, and 9.8 to 10.2 on four. A whole run's is about 1 ms more, or 3.5 on four cores.
+These figures are of `fb91fa1b`.
+
+- **The usual second has no room.** Its p99 was 6.7 to 7.2 ms on one core, 8.5 to 9.5 on two, and 9.8 to 10.2 on four. A whole run's is about 1 ms more, or 3.5 on four cores.
 - **The stages are serial for a batch.** On four cores a typical batch waits 1.6 ms for order, write and record, and then 0.9 for a follower. Smaller batches shorten those and cost more CPU, and the two cancel.
   To order commits while their batch gathers might take that stage's 0.7 ms off the median. That was not built.
 - **The CPU is spread thin.** On four cores a leader's largest parts are 7.3 µs to decode and place, 4.5 to flush, 4.0 to order, 3.1 to write, and about 9 for sockets, HTTP/2 and Raft.
