@@ -214,7 +214,8 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [weaker-promises](testing/weaker-promises.md) | Each place where the manual promised less than the brief or the design |
 | [blunted-tests](testing/blunted-tests.md) | Tests that the fixes kept from failing, as the planted bugs showed |
 | [promises](testing/promises.md) | Each promise against a record of requests under faults |
-| [last-audit](testing/last-audit.md) | The same for 0.4.0, with groups, spares and all three clients |
+| [audit-of-0.4.0](testing/audit-of-0.4.0.md) | The same for 0.4.0, with groups, spares and all three clients |
+| [last-audit](testing/last-audit.md) | The same for 0.6.0, with timers, holds, gateways and a standby region |
 | [second-reading](testing/second-reading.md) | The tests and promises that got weaker since then, by a reader who wrote none |
 | [admitted-faults](testing/admitted-faults.md) | Which of the stalls and shortfalls that 0.4.0 admitted break a promise |
 | [leads](testing/leads.md) | What testers tried without a find, and what they left |

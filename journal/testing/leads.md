@@ -66,7 +66,7 @@ Each ran once, on a loaded machine, for at most four minutes. `stuck/second-reco
 
 ## Two storms that failed P43
 
-They are seed 8 of [the last audit](last-audit.md) and storm 93115 of [the closing runs](../figures/closing-losses.md), as far as the journal shows. Each had values of 8 MB, and only expiries after its last commit. Each then had a follower's directory refuse a dump.
+They are seed 8 of [the audit of 0.4.0](audit-of-0.4.0.md) and storm 93115 of [the closing runs](../figures/closing-losses.md), as far as the journal shows. Each had values of 8 MB, and only expiries after its last commit. Each then had a follower's directory refuse a dump.
 The first passed half of `--pin-cap`. The second had 24 MiB of history, which three replaced values pass. So both are [the root that cannot stay](limits.md#the-last-returned-root-after-a-delete). This is by reading: neither was run again.
 
 ## A rebuilt node's late write
