@@ -951,7 +951,7 @@ so a bug that touches two areas stands under only one.
 - [1247](1247-request-body-gets-no-end.md) A request's body gets no end when its connection drops
 - [1482](1482-tcp-ends-a-slow-link-for-entries.md) TCP's limit ended a link for entries that was only slow (413 by another way)
 
-## The store and its disk (114)
+## The store and its disk (115)
 
 - [1](001-scan-skips-live-key.md) A scan skipped saved keys, and `append` replaced one
 - [3](003-sync-lies-as-ext4-fails.md) A saved commit was lost when ext4 shut down or turned read-only during its sync
@@ -1065,5 +1065,6 @@ so a bug that touches two areas stands under only one.
 - [1229](1229-dead-file-system-is-called-damage.md) A dead file system's read errors are called damage, with advice to restore
 - [1371](1371-shed-reads-stop-commits.md) Shed reads stop a client's commits, long after the overload
 - [1580](1580-compactions-use-up-history.md) Compactions of a small group use up the history
-- [1601](1601-cold-reads-fall-off-the-rings.md) A crowd of cold reads overloads a large node, and its commits then fail
+- [1601](1601-cold-reads-fall-off-the-rings.md) A crowd of cold reads falls off the rings, and crowds out commits
+- [1602](1602-large-node-stays-behind-after-a-crash.md) After a crash, a large lone node that has too many reads stays behind its commits
 - [1642](1642-delete-of-a-prefix-takes-no-before-seq.md) A delete of a prefix takes no `before_seq`

@@ -159,3 +159,51 @@ Release 0.1.0 held this load at 40 GB on another machine. Commits were never hel
 - **A cold scan** needs three blocks, and [fewer cost more in merges](#why-a-scan-still-takes-three-reads).
 
 ## A third round
+
+All of this ran on a busy 32-core Intel machine, with load averages of 80 to 200. A lone node had four of its cores, and the load two. **So waits say little, and shares of the CPU more.** The store was forged, in memory, with no expiry.
+
+### Where the time goes once a node has opened
+
+`4c06cdf3` was killed under 25,000 commits and 125,000 reads a second, with 700 MB of logs. It exited in 0.34 s and opened in 1.05. This is the four seconds from its first commit, sampled 1,000 times a second, in which it saved about 80,000.
+
+| Work | CPU, s, of 16 | The limit, or what it need not be |
+|---|---|---|
+| The commits' cold reads | 4.9 | A fifth of that was reads off the ring and the unmapping of rings' stacks ([bug 1601](../bugs/1601-cold-reads-fall-off-the-rings.md)). The rest is flat: each commit asks many tables whose filters and indexes are not yet in memory |
+| The commits' own threads | 1.9 | About as when warm |
+| Read threads | 2.5 | 1.0 put logs in order. They answered only 5,000 reads a second, and could have refused those |
+| Reads off the ring | About 1 | Nothing |
+| The first checkpoint | 1.5 | It writes and syncs 4,096 logs again, and could wait |
+| Callers, the loop device, other programs, idle | The rest | |
+
+Before that, loading the logs took 2.1 s of CPU and the open's own thread 0.7. No function had over an eighth of either.
+
+### What the fix of bug 1601 gained
+
+`large --lanes 2 --warmup 50s --duration 14s --reads 5 --no-expiry --cold --then crash,crash`, once for each build, the new one first. It had the turns and the lent descriptors, but still only four idle rings.
+
+| | Before | After |
+|---|---|---|
+| A recent get, µs | 31 | 32 |
+| A cold get, µs | 95; in an earlier run 81, with refusals | 75 |
+| A cold scan, µs | 309; in that run 946 | 267 |
+| Commits beside 12,500 cold scans a second, of which half or more were refused: p99, ms | 272; in that run half failed | 64 |
+| Commits' p99 beside the first reads, ms | 257 | 465 |
+| Two kills: commits a second over the phase | 17,200, 23,200 | **10,800, 19,500**; a later third 21,400 |
+| Their opens, s, which show how busy the machine was | 1.6, 1.3 | 2.3, 1.1 |
+
+**So the restart gained nothing, and may have lost:** sixteen jobs get less of busy cores than 207 threads did. The third kill's profile had almost no read off the ring. But a fifth of the commits' reading still went to making and unmapping
+rings, so up to 20 are now kept. That was not timed alone. The slow recovery is [bug 1602](../bugs/1602-large-node-stays-behind-after-a-crash.md).
+
+### Where a cold get's time goes
+
+At 12,500 a second beside the commits, before that fix. Of 81 µs, 29 are the request's, as for a get from memory. The read threads' profile is flat.
+
+| | Share of the read threads |
+|---|---|
+| Finding the table: `View::find`, routes, filters and their prefetches | 9% |
+| Searching blocks | 6% |
+| Unpacking the block's columns | 5% |
+| Its checksum, which is the first touch of what the disk wrote | 4% |
+| Any other function | Under 5% each: the kernel's read, opening the file, the allocator, the request |
+
+So 30 µs cannot be had while the request alone costs that much, and no one change would save a tenth.
