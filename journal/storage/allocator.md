@@ -120,7 +120,7 @@ A real store of 11 GB on 190 MiB [saved 14,900 of 25,000 commits a second](two-t
 | The disk | It does 100,000 reads a second. The run made 23,000, with under three under way |
 | The cap | With none, and 2,700 disk reads a second, the store still saved only 21,300 to 21,900. The kernel took 2.6 cores |
 | Reading ahead | 128 KiB in place of 8 MiB left it at 16,300 |
-| A regression since 0.5.0 | The allocator's rule is older than that release |
+| A regression since 0.5.0 | The allocator's rule is older than that release. Its run there was lost to a timeout of ours, so see the table below |
 
 On a busy machine, one fill took 47,600 commits/s with `--memory 511MiB`, and 97,200 with 512. That is the line below which mimalloc gets nothing, and so every small block met the one arena's lock ([bug 1600](../bugs/1600-small-memory-queues-at-one-lock.md)).
 The two choices had been made apart, each for memory, and on machines of four cores.
@@ -130,5 +130,15 @@ The two choices had been made apart, each for memory, and on machines of four co
 | mimalloc again, or more arenas | Not tried again. Each has broken the memory bound, as above |
 | A longer cache for each thread | Not built. It grows with the threads, and does nothing for blocks that another thread frees |
 | **Chains of 2 KiB for each core, and a depot** | Chosen. On the busy machine a fill took 45,100 and 73,300 commits/s, in turn with 37,000 and 38,900 |
+
+`bench --dir DIR --create --shards 82 --peak --duration 3s` shows the same step in 0.5.0. It ran in memory, on six cores of that machine, whose load rose sharply during the first round. So compare only neighbours.
+
+| Thousands of commits a second, on 511 MiB and on 512 | First round | Second |
+|---|---|---|
+| 0.5.0 | 134, 190 | 50, 81 |
+| `4c06cdf3` | 120, 159 | 50, 66 |
+| `be9440ec`, with the chains | 67, 60 | 59, 68 |
+
+**The run that had failed was not repeated with the fix,** for want of a quiet machine, and no profile was taken there. So other causes may hide behind this one.
 
 `promise/memory-after-crashes` peaked at 236 MiB with it and 229 without, of the 256 that are promised, in one run each.

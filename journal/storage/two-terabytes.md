@@ -148,7 +148,7 @@ So nothing expired, and merges were not steady. The last phase was cut off too.
 | Requests to the disk for a read | 0.22 |
 | Bytes written for each saved; space for each live byte | 5.5; 0.50 |
 
-Release 0.1.0 held this load at 40 GB on another machine. Commits were never held back by the governor. The fill was slow before any cap, so the disk is one suspect, and the kernel's reclaim on a full machine another. **It was not traced, and a regression is not ruled out.**
+Release 0.1.0 held this load at 40 GB on another machine. Commits were never held back by the governor. The fill was slow before any cap, so the disk is one suspect, and the kernel's reclaim on a full machine another. It was traced later, to [the allocator](allocator.md#small-blocks-on-a-small-budget).
 
 ### What stands in the way
 
@@ -193,6 +193,9 @@ Before that, loading the logs took 2.1 s of CPU and the open's own thread 0.7. N
 
 **So the restart gained nothing, and may have lost:** sixteen jobs get less of busy cores than 207 threads did. The third kill's profile had almost no read off the ring. But a fifth of the commits' reading still went to making and unmapping
 rings, so up to 20 are now kept. That was not timed alone. The slow recovery is [bug 1602](../bugs/1602-large-node-stays-behind-after-a-crash.md).
+
+`be9440ec` ran once, while the load average rose to 430. It did not carry even commits alone, with 1.5 cores in use, so its figures are the machine's, as far as we can tell. Its kills gave 6,300 and 19,400 commits a second,
+after opens of 4.9 and 1.0 s. No answer was wrong. Three copies were not run again.
 
 ### Where a cold get's time goes
 
