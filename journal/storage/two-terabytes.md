@@ -210,3 +210,18 @@ At 12,500 a second beside the commits, before that fix. Of 81 µs, 29 are the re
 | Any other function | Under 5% each: the kernel's read, opening the file, the allocator, the request |
 
 So 30 µs cannot be had while the request alone costs that much, and no one change would save a tenth.
+
+### The real engine, with the allocator's fix
+
+20 GB on 95 MiB, on six cores of the busy machine. Its memory could not be capped, since others used it, so a loop dropped the tables from the page cache every two seconds. That left 0.55 disk reads for each read.
+[The manual](../../docs/performance.md#a-real-store-beyond-memory) has the 15 minutes of `be9440ec` with one read a commit. A build with only the allocator's fix had filled the store, at 25,000 to 108,000 commits/s as the machine's load changed.
+
+Five reads a commit were tried first, on that build, for 70 s while the host withheld 9 of 32 cores. The process had four cores. Commits kept their rate, with a p99 of 1.2 s, and reads fell 57 s behind. We lowered the reads because of that.
+
+The bytes in the manual are those that the process made dirty. The device's own count was 4.4 to 10.2 a minute, but includes other programs' writes. The slow minutes were not traced: the load average was 250 to 430.
+
+### What stands in the way now
+
+- **The real engine** needs its run on a quiet machine again, with the cap and five reads, and for more than a turnover.
+- **The restart** needs commits to come first while they catch up, and then fewer tables to open and to ask.
+- **Cold gets and scans** are as far from their aims as before, and the takeover was not measured again.
