@@ -249,6 +249,8 @@ These changed after 4c06cdf3, and were read in the same way.
 
 ## Yet to be read
 
+`test_a_group_is_found_though_the_partition_that_it_left_is_dead` has a new case, in which the client's only address dies too. It hung in CI, and in 12 of 12 runs in memory, where the move takes under a second. A client first fetches the map a second after it finds a partition at its own address, so it knew no other node. That case now fetches the map first, and passed 12 of 12. The older case is as it was.
+
 `wrong/revival-on-the-last-release-reuses-numbers follower` once could not make its node lead by killing the others in turn. It now pauses the third node, and has the leader hand over. Its verdict is the same.
 
 Two tests in the node's `failover.rs` now force their setups, and assert what they did. One freezes the old nodes until its client has the new map, since they could answer first, and makes its clients after the first map. The other starts its two streams in turn, since they could share one barrier. On crowded cores the first still failed 3 of 500 runs. The one that was read had its first commit refused, before any recreation, since the client took a mock node for a stranger. That is not traced.

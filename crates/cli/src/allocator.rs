@@ -11,7 +11,7 @@
 //!
 //! What mimalloc keeps after an overload is about 100 MiB whatever the budget. A large one can give
 //! that up. With a small one, mimalloc gets nothing: even for the tiniest blocks it kept 80 MiB. Small
-//! blocks then have [spares of their own](small_spares).
+//! blocks then have spares of their own, in `small_spares`.
 
 #![expect(unsafe_code, reason = "an allocator is unsafe by nature")]
 
