@@ -19,7 +19,7 @@ P1 to P90 and N1 to N16 are numbered as in [the check of 0.4.0](audit-of-0.4.0.m
 | V | `testing/recoveries`, on three copies and on one | 180 s each | Held |
 | U | `testing/upgrade` from `797f5fd2`: `storm` 1 to 3, and `calm --timed` | 61,520 puts and 28,791 letters in the storms | The storms held. `calm --timed` **failed while starved,** and then held: its longest commit took 149 ms |
 
-All of these ran on `4c06cdf3` too, with no lost commit or wrong answer. So did `testing/tenants --bad-disks`, which was not repeated.
+All but `tables.py` ran on `4c06cdf3` too, with no lost commit or wrong answer. So did `testing/tenants --bad-disks`, which was not repeated.
 
 ## The new checker
 
@@ -35,7 +35,7 @@ The kernel shared the cores among sessions, whatever their niceness. So a check 
 
 | Run | What failed | Cause, and the evidence |
 |---|---|---|
-| T | In `busy-lone`, `status` had no answer in 2 s | **The machine.** The node logged a commit of 6.5 s then, and nodes of another scenario stalled too. Run alone, the scenario held with 236,386 commits, though still at a low rate |
+| T | In `busy-lone`, `status` had no answer in 2 s | **The machine.** The node logged a commit of 6.5 s then, and nodes of another scenario stalled too. It then held twice, with 236,386 and 326,456 commits |
 | T, on both builds | No second had 20,000 commits, or several syncs at once. On the last, neither catch-up ended under full load | **The machine,** at a load of over 200 |
 | U, on both builds | The longest commit took 4.9 s and 6.6 s, where 0.2 are allowed | **The machine,** at a load of over 200. The limit is for an idle one. It held at a load of about 100, with a larger share of the cores |
 | R on a pool, twice | 13 and 15 of TypeScript's feeds had no commit of some group | **The machine.** Only 451 and 100 commits were saved, and those feeds began or ended their snapshots after the last. Their contents were right. With a larger share it held, and saved 5,003, beside 4,478 by `4c06cdf3` at the same time |
@@ -116,5 +116,6 @@ The kernel shared the cores among sessions, whatever their niceness. So a check 
 
 Besides the rows above: S3, `salvage`, a pool with damaged files on this build, and clocks that differ between nodes. No power loss here tears a sector.
 
-**The paths of high rates were barely tried.** Two seeds offered a partition 52,000 follower reads a second under faults, so that read barriers could ride on acknowledgements. Nothing showed that one did.
+**The paths of high rates were barely tried.** Two of the seeds offered a partition 52,000 follower reads a second under faults, so that read barriers could ride on acknowledgements. So did two more, which held too and are not in the counts: 77,774 commits and letters, and 43 faults.
+In the last, a kernel probe counted 3,206 such barriers in 75 s. In the others nothing counted them.
 No node had cores to itself, which it needs to put commits first. The planted bugs and the README's commands were not part of this check.
