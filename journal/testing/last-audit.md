@@ -36,7 +36,7 @@ The kernel shared the cores among sessions, whatever their niceness. So a check 
 | Run | What failed | Cause, and the evidence |
 |---|---|---|
 | T | In `busy-lone`, `status` had no answer in 2 s | **The machine.** The node logged a commit of 6.5 s then, and nodes of another scenario stalled too. It then held twice, with 236,386 and 326,456 commits |
-| T, on both builds | No second had 20,000 commits, or several syncs at once. On the last, neither catch-up ended under full load | **The machine,** at a load of over 200 |
+| T, on both builds | No second had 20,000 commits, or several syncs at once. On the last, neither catch-up ended under full load | **The machine,** it seems, at a load of over 200. At about 100, `busy-lone` and `busy-three` held and both catch-ups ended, but still no second had that rate or such syncs |
 | U, on both builds | The longest commit took 4.9 s and 6.6 s, where 0.2 are allowed | **The machine,** at a load of over 200. The limit is for an idle one. It held at a load of about 100, with a larger share of the cores |
 | R on a pool, twice | 13 and 15 of TypeScript's feeds had no commit of some group | **The machine.** Only 451 and 100 commits were saved, and those feeds began or ended their snapshots after the last. Their contents were right. With a larger share it held, and saved 5,003, beside 4,478 by `4c06cdf3` at the same time |
 | R with `--plain`, twice | It could not tell | **The machine.** An `apply --timeout 20ms` got no first answer in 20 tries. It held with a larger share |
