@@ -21,7 +21,7 @@ use crate::record::{self, Contents, History, Numbers, Record, Trailer, newest_re
 use crate::work::Meter;
 use crate::{
     Covered, Damage, Error, Lease, Made, Place, Result, Scope, Work, ages, descent, history,
-    inherit, level4, newest,
+    inherit, newest,
 };
 
 /// One in so many backups uses no shared pack that has anything dead, so that deleted values go with
@@ -283,7 +283,7 @@ impl Attempt<'_> {
         let (place, Scene { snapshot, last, line, .. }) = (self.place, scene);
         let source = Source::new(snapshot.clone());
         let (image, number) = (source.image(), scene.number());
-        let (version, pages) = level4::describe(place, last.as_ref(), (snapshot, image))?;
+        let (version, pages) = (shardroot_store::format::VERSION, image.pages());
         let named_for = self.name_packs(scene, progress);
         let trailer = self.trailer(scene, named_for)?;
         let held = self.held(scene, image, progress)?;

@@ -79,7 +79,6 @@ mod ages;
 mod lease;
 
 mod legacy;
-mod level4;
 
 // 5. Operations: reading and pruning backups, and then making one.
 mod check;
@@ -104,7 +103,6 @@ pub use extract::{Extracted, extract};
 pub use fork::expect_no_fork;
 pub use latest::{Latest, Look};
 pub use lease::{Covered, Holder, Lease};
-pub use level4::expect_readable_by_peers;
 pub use made::{Made, Scope};
 pub use moment::{InFlight, Moment};
 pub use owner::{is_origin, origin_of};

@@ -7,23 +7,19 @@ use std::time::Duration;
 
 use shardroot_wire::{Malformed, pb};
 use tokio::time::Instant;
-use tonic::{Code, Streaming};
+use tonic::Streaming;
 
 use crate::route::{Backoff, Failure, Node};
 use crate::{Answer, Error, Item, Page, Read, Reads, Result, Scan};
 
 const PAGE_BYTES: usize = 1 << 20;
 
-/// `None` from a node of release 0.5.0, which has no such stream.
-pub(crate) type Pinned = Option<Streaming<pb::ScanResponse>>;
+pub(crate) type Pinned = Streaming<pb::ScanResponse>;
 
 /// Opens the stream.
 pub(crate) async fn pin(node: Node, header: pb::Header, scan: Scan) -> Result<Pinned, Failure> {
     let request = pb::ScanRequest { header: Some(header), scan: Some(scan.into()) };
-    match node.rpc().scan_stream(request).await {
-        Err(status) if status.code() == Code::Unimplemented => Ok(None),
-        opened => Ok(Some(opened?.into_inner())),
-    }
+    Ok(node.rpc().scan_stream(request).await?.into_inner())
 }
 
 /// A stream that breaks is opened again, until `timeout` after the first did.
@@ -38,16 +34,13 @@ where
     P: Future<Output = Result<Pinned>>,
 {
     let (mut whole, mut rest) = (Page::default(), Some(scan.clone()));
-    let (mut root, mut may_pin) = (None, true);
+    let mut root = None;
     while let Some(left) = rest {
         let next = Scan { max_bytes: left.max_bytes.min(PAGE_BYTES), ..left.clone() };
         let Reads { head, mut answers } = read(vec![Read::Scan(next)]).await?;
-        if *root.get_or_insert(head) != head
-            && std::mem::take(&mut may_pin)
+        if *root.get_or_insert(head) != head {
             // Boxed, since its searches would make every scan's future many kilobytes.
-            && let Some(page) = Box::pin(pinned(&scan, timeout, &pin)).await?
-        {
-            return Ok(page);
+            return Box::pin(pinned(&scan, timeout, &pin)).await;
         }
         let Some(Answer::Page(page)) = answers.pop() else { return Err(NO_PAGE.into()) };
         rest = add(&mut whole, page, left);
@@ -61,17 +54,17 @@ async fn pinned<P: Future<Output = Result<Pinned>>>(
     scan: &Scan,
     timeout: Duration,
     pin: impl Fn(Scan) -> P,
-) -> Result<Option<Page>> {
+) -> Result<Page> {
     let (mut first_break, mut pause) = (None, Backoff::default());
     loop {
-        let Some(stream) = pin(scan.clone()).await? else { return Ok(None) };
+        let stream = pin(scan.clone()).await?;
         match gather(stream, scan.clone()).await {
             Err(Error::Unavailable(_))
                 if first_break.get_or_insert_with(Instant::now).elapsed() < timeout =>
             {
                 pause.wait().await;
             }
-            whole => return whole.map(Some),
+            whole => return whole,
         }
     }
 }

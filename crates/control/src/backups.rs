@@ -3,7 +3,7 @@
 use shardroot_replication::era;
 use shardroot_wire::pb;
 
-use crate::{generations, level4, map};
+use crate::{generations, map, stamps};
 
 /// By what right a round adds to the place.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,7 +38,7 @@ pub fn claim_against(
         return None;
     } else if generations::are_unrelated(both) {
         return Some(Claim::Rival);
-    } else if is_ahead && level4::recoveries::has_abandoned(both) {
+    } else if is_ahead && stamps::has_abandoned(both) {
         return Some(Claim::Heir);
     } else if map::sides_of(both).are_disputed() {
         return Some(Claim::Rival);

@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 
 use shardroot_replication::Sides;
-use shardroot_store::Level;
 use shardroot_wire::pb::{self, ClusterMap, Placement};
 
-use crate::{generations, level4, regions};
+use crate::{generations, regions, stamps};
 
 /// The catalogue's number among the placements. Clients never see it.
 pub use shardroot_groups::CATALOGUE;
@@ -44,7 +43,6 @@ pub fn retired(partition: u32, generation: u64, last: u64) -> Placement {
 
 /// Adds to `map` all that is news in `other`, which is a copy of the same cluster's.
 pub fn learn(map: &mut ClusterMap, other: ClusterMap) {
-    // The lowest level is left out, as release 0.5.0 does.
     if other.level() > map.level() {
         map.level = other.level().number();
     }
@@ -79,7 +77,7 @@ fn later(held: Placement, placement: Placement) -> Placement {
         return Placement { rivals, ..high };
     }
     let sides = sides_of([&high, &low]).encode();
-    Placement { sides, succeeds, rivals, ..level4::recoveries::rank_by_clocks(high, low) }
+    Placement { sides, succeeds, rivals, ..stamps::rank_by_clocks(high, low) }
 }
 
 /// The histories that none of `placements` knows a recovery to have ended.
@@ -98,7 +96,7 @@ pub fn are_disputed<'a>(heard: impl Iterator<Item = &'a [u8]>) -> bool {
 
 /// The lowest era that may serve. After a dispute only a new recovery reaches it.
 fn open_era(placement: &Placement) -> u64 {
-    sides_of([placement]).open_era().max(level4::recoveries::open_era(placement))
+    sides_of([placement]).open_era().max(stamps::open_era(placement))
 }
 
 /// The placements of `partition` in two maps, if those are of one cluster.
@@ -155,9 +153,7 @@ pub fn digest(map: &ClusterMap) -> u64 {
         }
         hasher.update(&placement.sides);
     }
-    if map.level() > Level::FOUR {
-        hasher.update(&map.level.to_le_bytes());
-    }
+    hasher.update(&map.level().number().to_le_bytes());
     if let Some(regions) = &map.regions {
         hasher.update(&regions.serial.to_le_bytes());
     }

@@ -1,10 +1,9 @@
 //! What a node adds to the map, and when the map says that it must not serve.
 
 use shardroot_replication::Sides;
-use shardroot_store::Level;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 
-use crate::{generations, level4, map};
+use crate::{generations, map};
 
 /// How many of the nodes that have left a partition its placement names.
 const FORMER_NODES: usize = 3;
@@ -19,18 +18,14 @@ pub fn news(
     seat: &Seat,
     (era, leading): (u64, Option<Vec<pb::Host>>),
     sides: Sides,
-    now_micros: u64,
 ) -> Option<Placement> {
     let held = map::placement(map, seat.partition).filter(|it| it.generation == seat.generation);
     let corrected = leading.and_then(|it| correction(seat, era, it, held.cloned()));
-    let news = match map.level() {
-        Level::FOUR => corrected.map(|it| level4::recoveries::stamped(it, seat, held, now_micros)),
-        _ => corrected.or(held.cloned()).map(|placement| {
-            let mut known = map::sides_of(held);
-            known.merge(sides);
-            Placement { sides: known.encode(), ..placement }
-        }),
-    };
+    let news = corrected.or(held.cloned()).map(|placement| {
+        let mut known = map::sides_of(held);
+        known.merge(sides);
+        Placement { sides: known.encode(), ..placement }
+    });
     news.filter(|news| Some(news) != held)
 }
 

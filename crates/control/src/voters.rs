@@ -5,7 +5,7 @@ use shardroot_wire::Malformed;
 use shardroot_wire::pb::{self, ClusterMap};
 use tonic::Status;
 
-use crate::{level4, map};
+use crate::{map, stamps};
 
 /// Refuses the offer of nodes that a recovery or a recreation in `map` has gone on without.
 pub fn check_not_over(map: &ClusterMap, partition: u32, offer: &pb::Voters) -> Result<(), Status> {
@@ -26,7 +26,7 @@ pub fn check_not_abandoned(
 ) -> Result<(), Status> {
     if let Some((old, new)) = list_in(held)?.zip(list_in(offer)?)
         && held.generation == offer.generation
-        && level4::recoveries::may_be_abandoned(map, partition, [&old, &new])
+        && stamps::may_be_abandoned(map, partition, [&old, &new])
     {
         let why = format!(
             "this node has been replaced, and partition {partition} may have gone on without its recovery"

@@ -52,11 +52,6 @@ pub trait Fleet {
         false
     }
 
-    /// Whether this node is of `partition`, and that may have a node of release 0.5.0.
-    fn may_have_old_peers(&self, _partition: u32) -> bool {
-        false
-    }
-
     /// A monotonic time.
     fn now(&self) -> Duration;
 
@@ -121,11 +116,11 @@ pub enum Ask {
     Spread(Copy),
     /// Its ranges, which `rest` so long after a move. Those over `large` bytes come with their spreads.
     Weigh { rest: Duration, large: u64 },
-    /// Only a mover of release 0.5.0 asks this. It is refused, since that would leave the numbers behind.
-    HighestCount(Range<ShardId>),
+    /// No release that is heard asks this. It keeps the later ones' places in the encoding.
+    Unused,
     /// The shards with damage that no peer can repair.
     Damaged,
-    /// Has `senders` deliver again what `receivers` lack, since a lone node that 0.5.0 ran has begun this `run`.
+    /// Has `senders` deliver again what `receivers` lack, since a lone node that may have gone back has begun this `run`.
     /// That goes too for receivers that have left its partition, `of`, since they had their letters.
     Recall { of: u32, run: u64, senders: Positions, receivers: Positions },
     /// Whether a lone node of 0.5.0 may have had any of its ranges, and gone back unnoticed.
@@ -221,7 +216,7 @@ pub enum Reply {
     Spread(Spread),
     Weigh(Box<Weights>),
     /// It is never given, and keeps the place of those that follow.
-    HighestCount,
+    Unused,
     Damaged(Vec<ShardId>),
     /// Some of the senders, each with the receivers that they have yet to do it for.
     Recall(Vec<[Positions; 2]>),

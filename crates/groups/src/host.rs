@@ -18,7 +18,7 @@ use crate::keys::{self, Copy};
 use crate::legal::HeldGroup;
 use crate::records::{Site, Survey};
 use crate::scales::{Scales, spread_of};
-use crate::{Ages, Fault, Letters, Outbox, Positions, Result, level4, numbers, records};
+use crate::{Ages, Fault, Letters, Outbox, Positions, Result, doubts, numbers, records};
 
 /// About the most that one reply has of a feed.
 const CHANGES_BYTES: usize = 512 << 10;
@@ -73,18 +73,13 @@ impl Host {
                 Err(Error::Damaged { .. }) => Default::default(),
                 spread => spread?,
             }),
-            Ask::HighestCount(_) => return Err(level4::numbers::refusal()),
             Ask::Numbers { copy, positions, from, limit } => {
                 Reply::Numbers(NumberPage::read(store, (copy, &positions), from, limit.into())?)
             }
-            Ask::Ahead(copy) => {
-                let shards = numbers::shards_ahead(store, copy)?;
-                crate::level4::revivals::check_peers(store, &shards)?;
-                Reply::Ahead(shards)
-            }
+            Ask::Ahead(copy) => Reply::Ahead(numbers::shards_ahead(store, copy)?),
             Ask::WasLone => {
                 let took = store.get(DEEDS_SHARD, records::LONE)?.is_some();
-                Reply::WasLone(took || crate::level4::doubts::was_lone(store))
+                Reply::WasLone(took || doubts::was_lone(store))
             }
             Ask::Clock(copy) => {
                 let skew = Self::survey(store)?.skew(copy);
@@ -94,7 +89,7 @@ impl Host {
             Ask::Weigh { rest, large } => {
                 Reply::Weigh(self.scales.weigh(store, rest, large)?.into())
             }
-            Ask::Commit { .. } | Ask::Commits(_) | Ask::Recall { .. } => {
+            Ask::Commit { .. } | Ask::Commits(_) | Ask::Recall { .. } | Ask::Unused => {
                 return Err(Fault::Refused("that is no read".into()));
             }
         })

@@ -19,6 +19,8 @@ mod chase;
 pub mod control;
 #[cfg(feature = "host")]
 mod digest;
+#[cfg(feature = "host")]
+pub mod doubts;
 mod edits;
 #[cfg(feature = "host")]
 mod expiry;
@@ -29,7 +31,6 @@ mod host;
 mod keeper;
 pub mod keys;
 pub mod legal;
-pub mod level4;
 pub mod listing;
 pub mod loads;
 mod mover;
@@ -42,6 +43,7 @@ pub mod once;
 mod opening;
 mod positions;
 mod post;
+pub mod recall;
 mod reconcile;
 pub mod records;
 mod request;

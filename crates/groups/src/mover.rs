@@ -211,7 +211,7 @@ impl<F: Fleet> Mover<'_, F> {
         if self.progress.value.feed == 0 {
             (self.progress.value.feed, self.fetched) = (source.seq, source.seq);
         }
-        self.numbers(self.seal_in(&source).is_some()).await?;
+        self.numbers().await?;
         self.pages().await?;
         // Letters are let go of until the seal. The first call spares callers most of the second.
         self.pool.pass_gone(self.booked.source, self.target.site).await?;

@@ -6,10 +6,11 @@
 use serde::{Deserialize, Serialize};
 use shardroot_types::commit::Number;
 use shardroot_types::numbers::PrefixId;
-use shardroot_types::{Op, Seq};
+use shardroot_types::{Op, Seq, ShardId};
 
+use crate::fleet::{Ask, Reply, reply};
 use crate::keys::Copy;
-use crate::records::{Part, Survey};
+use crate::records::{Part, Site, Survey};
 use crate::{Fleet, Pool, Positions, Result};
 
 /// A revival adds this part of its leap to each number: over 2^32, so more than a prefix can have lost.
@@ -51,6 +52,18 @@ pub(crate) fn raise(copy: Copy, id: PrefixId, number: Number) -> impl Iterator<I
 }
 
 impl<F: Fleet> Pool<F> {
+    /// The shards of `copies` that have numbers ahead.
+    async fn shards_to_shift(&self, site: Site, copies: Vec<Copy>) -> Result<Vec<ShardId>> {
+        let mut ahead = Vec::new();
+        // Only a copy's shards matter to the question, so neighbours share one.
+        for run in rangemap::RangeSet::from_iter(copies.iter().map(|it| it.all_shards())) {
+            let all = Copy { number: 0, first_shard: run.start, shards: run.len() as u32 };
+            let reply = self.ask(site, Ask::Ahead(all)).await?;
+            ahead.extend(reply!(reply, Reply::Ahead(shards) => shards));
+        }
+        Ok(ahead)
+    }
+
     /// The markers for a commit of that store that revives these positions of parts, and leaps to `revived`.
     pub(crate) async fn shifts(
         &self,

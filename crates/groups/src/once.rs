@@ -18,7 +18,7 @@ use shardroot_types::{
 };
 
 use crate::keys::{self, Copy};
-use crate::{Position, level4, timers};
+use crate::{Position, timers};
 
 /// One caller's try at a commit with a key. Send [`next`](Self::next) until [`hear`](Self::hear) ends it.
 #[derive(Clone, Debug)]
@@ -86,7 +86,7 @@ impl Attempt {
             (_, error, Step::Root(..)) if error.kind() != "unknown" => {
                 return Some(Err(CommitError::Unknown(Cause::Unreachable, error.to_string())));
             }
-            (_, error, _) => return Some(Err(level4::once::explain(error))),
+            (_, error, _) => return Some(Err(error)),
         };
         None
     }

@@ -141,7 +141,6 @@ impl<F: Fleet> Pool<F> {
                 has_heard_all = true;
                 continue;
             }
-            self.check_revivals(&scope, &surveys).await?;
             let hold = Hold { token, positions: scope.clone() };
             let surveys =
                 together(Vec::from_iter(surveys.iter().map(|it| self.hold(it, &hold)))).await?;
@@ -207,17 +206,6 @@ impl<F: Fleet> Pool<F> {
             rulings.push(Ruling { positions: lost, owner: None, verdict: Verdict::Lost });
         }
         Ok(rulings)
-    }
-
-    /// Fails if a copy that would be revived must wait for an upgrade, so that no store is held meanwhile.
-    async fn check_revivals(&self, scope: &Positions, surveys: &[Survey]) -> Result<()> {
-        let (wins, _) = decide(scope, surveys, &self.untaken(scope, surveys).await?);
-        let checks = Vec::from_iter(surveys.iter().map(|survey| {
-            let own = wins.iter().filter(|it| it.partition == survey.site.partition);
-            let revived = own.filter(|it| it.verdict == Verdict::Revived);
-            self.shards_to_shift(survey.site, revived.map(|it| it.part.value.copy).collect())
-        }));
-        together(checks).await.map(drop)
     }
 
     /// The moves whose seals leave some of `scope` unserved, and whose targets say that they have not

@@ -89,13 +89,11 @@ impl Translator {
                 before_seq: None,
             };
             commit.ops = copy.all_shards().map(erase).collect();
-            // Timers and loads have keys' names. There are none before level 5, whose movers first take this.
-            if self.level.is_none_or(|level| level >= Level::FIVE) {
-                for Scan { shard, start, end, .. } in
-                    [loads::scan(copy, &start), timers::scan(copy, &group.name)]
-                {
-                    commit.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
-                }
+            // Timers and loads have keys' names.
+            for Scan { shard, start, end, .. } in
+                [loads::scan(copy, &start), timers::scan(copy, &group.name)]
+            {
+                commit.ops.push(Op::DeleteRange { shard, start, end, before_seq: None });
             }
         } else {
             let (mut rules, mut has_timers, mut backdates) = (Vec::new(), false, None);

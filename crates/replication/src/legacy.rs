@@ -5,10 +5,10 @@
 use crate::membership::{Guards, Membership};
 
 /// Marks a membership as catalogued. A reservation begins with a node's id, which is never 0.
-pub(crate) const CATALOGUED: &[u8] = &[0];
+const CATALOGUED: &[u8] = &[0];
 
 /// Comes before a membership's guards. No reservation begins so.
-pub(crate) const GUARDED: &[u8] = &[1, 0, 2];
+const GUARDED: &[u8] = &[1, 0, 2];
 
 pub(crate) fn decode(bytes: &[u8]) -> Option<Membership> {
     let ((seats, removed, seed_index, forming), rest) = postcard::take_from_bytes(bytes).ok()?;

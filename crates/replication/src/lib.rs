@@ -28,7 +28,7 @@ mod follower;
 mod inquiry;
 mod leader;
 mod legacy;
-mod level4;
+mod level5;
 pub mod life;
 mod log;
 mod membership;

@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use shardroot_store::format::note;
 use shardroot_store::{Bytes, Level, Levels};
 
+use crate::legacy;
 use crate::log::Position;
 use crate::sides::Lineage;
 use crate::standbys::Standbys;
-use crate::{legacy, level4};
 
 /// Names a node. It is not 0, and is never given to another node.
 pub type NodeId = u64;
@@ -72,8 +72,7 @@ pub(crate) struct Membership {
     /// The epoch that the last forced recovery started, or 0. It is encoded where the store reads it.
     #[serde(skip)]
     pub epoch: u64,
-    /// They too are encoded where the store reads them. Below the highest floor, only the fields that
-    /// [release 0.5.0 has](level4::membership) are kept.
+    /// They too are encoded where the store reads them.
     #[serde(skip)]
     pub levels: Levels,
     /// The catalogue may have a list of its voters, so every later leader must keep that true, even
@@ -174,10 +173,7 @@ impl Membership {
     }
 
     pub fn encode(&self) -> Bytes {
-        let bytes = match self.levels.may_have_old_peers() {
-            true => level4::membership::encode(self),
-            false => postcard::to_extend(self, note::begin_with(self.levels)),
-        };
+        let bytes = postcard::to_extend(self, note::begin_with(self.levels));
         note::join(self.epoch, bytes.expect("a membership always serializes"))
     }
 
@@ -416,9 +412,7 @@ impl Membership {
     /// made, and the watch for one would only hold up restarts.
     pub fn next_relief(&self, is_catalogue_up: Option<bool>) -> Relief {
         let count = |votes: fn(&&Seat) -> bool| self.seats.iter().filter(votes).count();
-        let is_of_use = self.levels.level >= Level::FIVE
-            && count(|seat| seat.voter) == 2
-            && count(|seat| seat.was_voter) >= 2;
+        let is_of_use = count(|seat| seat.voter) == 2 && count(|seat| seat.was_voter) >= 2;
         match (is_catalogue_up.or((!is_of_use).then_some(false)), self.relief) {
             (None, relief) => relief,
             (Some(true), Relief::Barred) if is_of_use => Relief::Watched,

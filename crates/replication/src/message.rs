@@ -52,7 +52,7 @@ pub(crate) struct Envelope {
     pub tidings: Option<Tidings>,
     #[serde(skip)]
     pub stature: Option<Stature>,
-    /// In a hello, the highest level that the sender speaks. Release 0.5.0 ends before it.
+    /// In a hello, the highest level that the sender speaks.
     #[serde(skip)]
     pub speaks: Option<Level>,
 }

@@ -125,10 +125,10 @@ pub(crate) struct Probes {
     pub cores: Cores,
 }
 
-/// The other voters, if there are two and no change is under way. Old releases cannot read a probe.
+/// The other voters, if there are two and no change is under way.
 pub(crate) fn other_voters(node: &Node) -> Option<[NodeId; 2]> {
     let members = &node.members;
-    if members.is_joint() || members.levels.may_have_old_peers() || !members.votes(node.me()) {
+    if members.is_joint() || !members.votes(node.me()) {
         return None;
     }
     let mut others = members.voters().filter(|&id| id != node.me());

@@ -25,9 +25,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prost::Message;
-use shardroot_backup::{
-    Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork, expect_readable_by_peers,
-};
+use shardroot_backup::{Covered, Damage, Error, Holder, Lease, Place, Result, expect_no_fork};
 use shardroot_control::backups::{Claim, check_restore_stands, claim_against, must_wait};
 use shardroot_control::{generations, map};
 
@@ -365,10 +363,6 @@ impl Schedule {
                 return if is_stuck { Err(Error::Invalid(why)) } else { Ok(()) };
             }
         };
-        if let Err(why) = expect_readable_by_peers(&snapshot) {
-            // An old member takes over once the lease has lapsed.
-            return if self.seen.1.elapsed() >= 2 * self.lapse() { Err(why) } else { Ok(()) };
-        }
         // A standby's job would outlast a takeover, so it has the first try.
         let head_start = if number == 0 { Duration::ZERO } else { self.lapse() }
             + 2 * POLL.max(self.settings.period / BEATS);

@@ -3,7 +3,6 @@
 pub mod catalog;
 pub mod format;
 pub mod legacy;
-mod level4;
 pub mod read;
 pub mod retention;
 pub mod table;

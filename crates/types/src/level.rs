@@ -15,22 +15,24 @@ use serde::{Deserialize, Serialize};
 pub struct Level(u8);
 
 impl Level {
-    /// Release 0.5.0.
-    pub const FOUR: Self = Self(4);
     /// Release 0.6.0.
     pub const FIVE: Self = Self(5);
+    /// Release 0.7.0.
+    pub const SIX: Self = Self(6);
 
     /// This release's own.
-    pub const HIGHEST: Self = Self::FIVE;
+    pub const HIGHEST: Self = Self::SIX;
     /// The only other that it speaks.
     pub const LOWEST: Self = Self(Self::HIGHEST.0 - 1);
 
-    /// The level with this number, if this release speaks it.
-    pub fn spoken(number: u32) -> Option<Self> {
-        [Self::LOWEST, Self::HIGHEST].into_iter().find(|level| level.number() == number)
+    /// Whether a node that gives `highest` as the highest that it speaks has none in common with this
+    /// release. Those up to 0.5.0 give 0.
+    pub fn is_bygone(highest: u32) -> bool {
+        highest < Self::LOWEST.number()
     }
 
-    /// What this release can use of the level in a message's field. Release 0.5.0 leaves each at 0.
+    /// What this release can use of a level that is stored, or in a message's field. What a
+    /// [bygone](Self::is_bygone) release has stored counts as the lowest, since no such node is heard.
     pub fn nearest(number: u32) -> Self {
         if number < Self::HIGHEST.number() { Self::LOWEST } else { Self::HIGHEST }
     }

@@ -91,14 +91,9 @@ impl Commit {
         self.op(timer.expect("`expire_after` follows a put or an append"))
     }
 
-    /// The level that its cluster must have reached.
+    /// The level that its cluster must have reached. Nothing that a commit can say is new in this release.
     pub fn level(&self) -> Level {
-        let mut ops = self.ops.iter().chain(self.letters.iter().flat_map(|letter| &letter.ops));
-        let is_new = |op: &Op| match op {
-            Op::Backdate { .. } => self.group.is_some(),
-            op => matches!(op, Op::DeleteAfter { .. } | Op::PutWith { .. }),
-        };
-        if self.is_keyed() || ops.any(is_new) { Level::FIVE } else { Level::LOWEST }
+        Level::LOWEST
     }
 }
 

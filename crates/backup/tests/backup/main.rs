@@ -9,7 +9,6 @@ mod faulty;
 mod forks;
 mod interruptions;
 mod keys;
-mod level4;
 mod lineage;
 mod lines;
 mod moments;

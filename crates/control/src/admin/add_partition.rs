@@ -66,7 +66,7 @@ async fn add_before(
                 bail!("the cluster has no partition {number}: leave --recreate out to add one");
             };
             losses = succession::check(fleet, lost, &nodes, &args.overrides.consent).await?;
-            let plan = succession::plan(fleet, &map, lost, &args.nodes, &nodes);
+            let plan = succession::plan(fleet, lost, &args.nodes, &nodes);
             // One that was only planned was still to start from some store.
             let seq = lost.intent.filter(|_| lost.version == 0).map_or(0, |intent| intent.seq);
             Placement { intent: Some(Intent { seq, ..Intent::default() }), ..plan }

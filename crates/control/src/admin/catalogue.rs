@@ -98,8 +98,7 @@ async fn plan(
     }
     // After a restore only the partitions name the catalogues that were there before.
     let known = old.map_or_else(|| Vec::from_iter(&map.placements), |old| vec![old]);
-    Ok(Recreation::after(fleet, &known, &[], map.level())
-        .of(create::plan(fleet, CATALOGUE, machines)))
+    Ok(Recreation::after(fleet, &known, &[]).of(create::plan(fleet, CATALOGUE, machines)))
 }
 
 async fn await_lists(fleet: &Fleet, map: &ClusterMap, patience: Patience) -> Result<()> {

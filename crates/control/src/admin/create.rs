@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use shardroot_store::Level;
 use shardroot_wire::pb::{
     ClusterMap, CreateRequest, Description, Expected, Host, Placement, Seat, StoreId,
 };
@@ -43,16 +42,13 @@ impl Recreation {
     /// How far past a number that is ahead of the clock the next may be.
     const LONGEST_STEP: u64 = 1 << 20;
 
-    /// One that comes after the `known` placements and these `other` generations, in a cluster at `level`.
-    pub fn after(fleet: &Fleet, known: &[&Placement], others: &[u64], level: Level) -> Self {
+    /// One that comes after the `known` placements and these `other` generations.
+    pub fn after(fleet: &Fleet, known: &[&Placement], others: &[u64]) -> Self {
         let now = fleet.wall().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_secs();
         let last = known.iter().map(|it| &it.generation).chain(others).max();
         let generation = Self::number(last.copied().unwrap_or(0), now, fleet.random());
         let succeeds = generations::named(known.iter().copied(), others.iter().copied());
-        // Release 0.5.0 would drop the rest.
-        let (succeeds, birth) =
-            if level >= Level::FIVE { (succeeds, fleet.draw()) } else { <_>::default() };
-        Self { generation, succeeds, birth }
+        Self { generation, succeeds, birth: fleet.draw() }
     }
 
     /// The clock only makes it likely that a command with an old map takes a higher number than one

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::{Either, join_all, select};
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
+use shardroot_store::Level;
 use shardroot_wire::CONNECT_TIMEOUT;
 use shardroot_wire::pb::cluster_client::ClusterClient;
 use shardroot_wire::pb::{ClusterMap, DescribeRequest, Description, Host, Placement, Role};
@@ -17,7 +18,7 @@ use tonic::{Code, Response, Status};
 
 use super::desk::Desk;
 use super::span::Span;
-use crate::{level4, map};
+use crate::map;
 
 /// How long a healthy node may take over a call that changes something.
 pub const ACTING: Duration = Duration::from_secs(45);
@@ -74,10 +75,9 @@ impl Seen {
         let before = self.0.len();
         self.0.extend(reports.iter().map(|report| {
             let figures = |node: &Description| {
-                let fetched = level4::words::fetched_bytes(node).unwrap_or(node.fetched_bytes);
                 let seq = node.head.as_ref().filter(|_| !report.serves()).map(|head| head.seq);
                 let voters = node.members.iter().filter(|member| member.voter).count();
-                [fetched, seq.unwrap_or(0), voters as u64]
+                [node.fetched_bytes, seq.unwrap_or(0), voters as u64]
             };
             (report.host.id, report.role(), report.answer.as_ref().map_or([0; 3], figures))
         }));
@@ -327,8 +327,8 @@ fn add_members(known: &mut Placement, reports: &[Report]) {
 /// from too old a release.
 fn if_expected(description: Description, host: &Host) -> Result<Description, String> {
     match &description.seat {
-        _ if !description.guards_recoveries => Err(format!(
-            "it runs release {}, which this one does not work with: upgrade it to 0.5.0 first",
+        _ if Level::is_bygone(description.highest_level) => Err(format!(
+            "it runs release {}, which this one does not work with: upgrade it to 0.6.0 first",
             description.release
         )),
         Some(seat) if seat.id != host.id => Err(format!(
@@ -442,23 +442,17 @@ mod tests {
     #[test]
     fn only_a_state_that_is_new_is_progress() {
         let mut seen = Seen::default();
-        let mut is_progress = |role: Role, detail: &str, seq| {
-            let head = Some(Head { seq, ..Head::default() });
-            let (role, detail) = (role.into(), detail.into());
-            let answer = Ok(Description { role, detail, head, ..Description::default() });
+        let mut is_progress = |role: Role, fetched_bytes, seq| {
+            let (head, role) = (Some(Head { seq, ..Head::default() }), role.into());
+            let answer = Ok(Description { role, fetched_bytes, head, ..Description::default() });
             seen.add(&[Report { host: Host::default(), answer }])
         };
-        // These nodes are of 0.5.0.
         for is_first in [true, false] {
-            assert_eq!(
-                is_progress(Role::Recovering, "it is fetching from [::1]:7400: 1 of 9 MiB", 0),
-                is_first
-            );
-            assert_eq!(is_progress(Role::Recovering, "the disk lacks room", 0), is_first);
+            assert_eq!(is_progress(Role::Recovering, 1, 0), is_first);
+            assert_eq!(is_progress(Role::Recovering, 0, 0), is_first);
         }
-        assert!(!is_progress(Role::Recovering, "it has tried [db1 (it has tried [db2])]", 0));
-        assert!(is_progress(Role::Recovering, "it is fetching from [::1]:7400: 2 of 9 MiB", 0));
-        assert!((1..4).all(|seq| is_progress(Role::Recovering, "it replays", seq)));
-        assert!(is_progress(Role::Leader, "", 4) && !is_progress(Role::Leader, "", 5));
+        assert!(is_progress(Role::Recovering, 2, 0));
+        assert!((1..4).all(|seq| is_progress(Role::Recovering, 0, seq)));
+        assert!(is_progress(Role::Leader, 0, 4) && !is_progress(Role::Leader, 0, 5));
     }
 }

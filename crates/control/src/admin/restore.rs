@@ -10,7 +10,6 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use shardroot_backup::Found;
-use shardroot_store::Level;
 use shardroot_wire::pb::{
     ClusterMap, Description, Intent, Placement, RestoreRequest, Role, Seat, StoreId,
 };
@@ -305,8 +304,7 @@ impl Restore<'_> {
         }
         let noted = self.archive.restarts.values().flatten().map(|it| it.generation);
         let known = Vec::from_iter(old.placements.iter().chain(&self.archive.catalogue));
-        let restore =
-            create::Recreation::after(self.fleet, &known, &Vec::from_iter(noted), Level::HIGHEST);
+        let restore = create::Recreation::after(self.fleet, &known, &Vec::from_iter(noted));
         let backed_up_seq = self.archive.highest_seq();
         for plan in &mut map.placements {
             plan.backed_up_seq = backed_up_seq;

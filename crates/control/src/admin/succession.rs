@@ -90,18 +90,13 @@ pub async fn check(
 /// The plan for `machines` to take the place of `lost`. It comes after the generation of their seed too.
 pub fn plan(
     fleet: &Fleet,
-    map: &ClusterMap,
     lost: &Placement,
     machines: &[Machine],
     new: &[Description],
 ) -> Placement {
     let seeds = new.iter().flat_map(|it| it.seed).filter(|it| it.partition == Some(lost.partition));
     let seeds = Vec::from_iter(seeds.filter_map(|seed| seed.generation));
-    Recreation::after(fleet, &[lost], &seeds, map.level()).of(create::plan(
-        fleet,
-        lost.partition,
-        machines,
-    ))
+    Recreation::after(fleet, &[lost], &seeds).of(create::plan(fleet, lost.partition, machines))
 }
 
 /// The loss if `new` nodes hold nothing, unless the partition was never more than planned.

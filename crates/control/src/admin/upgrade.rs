@@ -98,8 +98,8 @@ mod tests {
                 addr: host(at).addr,
                 role: if at == 0 { Role::Leader } else { Role::Follower }.into(),
                 members: members.clone(),
-                highest_level: if "nf".contains(kind) { 5 } else { 0 },
-                floor: if kind == 'f' { 5 } else { 0 },
+                highest_level: if "nf".contains(kind) { 6 } else { 5 },
+                floor: if kind == 'f' { 6 } else { 5 },
                 ..Description::default()
             };
             Report { host: host(at), answer: (kind != '-').then_some(node).ok_or("down".into()) }
@@ -132,10 +132,10 @@ mod tests {
             let map = ClusterMap { placements: placements.into(), level, ..<_>::default() };
             Vec::from_iter(problems(&map, &crews.map(crew)).iter().map(|it| it.severity))
         };
-        assert_eq!(severities(0, ["ooo", "oo-"]), []);
-        assert_eq!(severities(0, ["fff", "noo"]), [Severity::Warning]);
-        assert_eq!(severities(0, ["ffo", "fff"]), [Severity::Degraded, Severity::Warning]);
-        assert_eq!(severities(5, ["fff", "nno"]), [Severity::Degraded]);
-        assert_eq!(severities(5, ["fff", "fff"]), []);
+        assert_eq!(severities(5, ["ooo", "oo-"]), []);
+        assert_eq!(severities(5, ["fff", "noo"]), [Severity::Warning]);
+        assert_eq!(severities(5, ["ffo", "fff"]), [Severity::Degraded, Severity::Warning]);
+        assert_eq!(severities(6, ["fff", "nno"]), [Severity::Degraded]);
+        assert_eq!(severities(6, ["fff", "fff"]), []);
     }
 }

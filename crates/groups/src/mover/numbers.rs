@@ -13,11 +13,11 @@ use crate::edits::Edits;
 use crate::fleet::{Ask, Bookmark, NumberPage, Reply, reply};
 use crate::numbers::raise;
 use crate::records::{Move, Stage};
-use crate::{Fleet, Result, level4};
+use crate::{Fleet, Result};
 
 impl<F: Fleet> Mover<'_, F> {
     /// Copies those that are left, at the move's rate.
-    pub(super) async fn numbers(&mut self, is_sealed: bool) -> Result<()> {
+    pub(super) async fn numbers(&mut self) -> Result<()> {
         let (pool, Move { id, source, target, from: copy, positions, pace, .. }) =
             (self.pool, self.booked);
         let (_, saved) = pool.record(target.partition, Stage::numbers_key(*id)).await?;
@@ -27,12 +27,6 @@ impl<F: Fleet> Mover<'_, F> {
             let ask = Ask::Numbers { copy: *copy, positions: positions.clone(), from, limit };
             let NumberPage { root, numbers, nameless, next } =
                 reply!(pool.ask(*source, ask).await?, Reply::Numbers(page) => page);
-            if !numbers.is_empty() {
-                level4::numbers::check_target(
-                    pool.0.may_have_old_peers(target.partition),
-                    is_sealed,
-                )?;
-            }
             let (mut due, to) = (pool.0.now(), self.to());
             self.progress.value.read = self.progress.value.read.max(root).max(nameless);
             for marker in numbers.into_iter().flat_map(|(id, number)| raise(to, id, number)) {

@@ -2,7 +2,7 @@
 //!
 //! Those must stay until their receivers cannot lose them. So they go to an outbox that has only a hash
 //! of the name, the oldest first, and there a courier treats them like any others. They keep their ids
-//! and their marks, so a receiver cannot tell. Release 0.5.0 would misread such keys.
+//! and their marks, so a receiver cannot tell.
 
 use shardroot_types::{Commit, Expect, Page, Result, Scan};
 

@@ -4,8 +4,6 @@
 
 use std::collections::BTreeSet;
 
-use shardroot_store::{Level, Levels};
-
 use super::Ballot;
 use crate::inquiry::Inquiry;
 use crate::membership::{self, Guards, Membership, Relief, Seat, VOTERS};
@@ -175,7 +173,7 @@ fn recovery(node: &Node, inquiry: &Inquiry, survivors: &BTreeSet<NodeId>, plan: 
     let forced =
         Membership { short_leases: guards.awaits_leases && inquiry.are_leases_short(), ..forced };
     guards.awaits_copy &= survivors.len() == 1 && forced.seats.len() > 1;
-    let forced = if lineage.is_some() { forced.raised(Levels::at(Level::FIVE)) } else { forced };
+    let lineage = Some(lineage);
     let membership =
         Membership { epoch, guards, lineage, relief: Relief::Barred, witness: None, ..forced };
     Charter { membership, term: first.term - 1, relieved: None }

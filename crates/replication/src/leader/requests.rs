@@ -4,8 +4,6 @@
 //! health. The first therefore reserves the partition. That is part of the membership, since a
 //! drain of the leader ends with another node leading.
 
-use shardroot_store::Level;
-
 use super::Leader;
 use super::handover::LAST_ANSWERS;
 use super::witness;
@@ -205,8 +203,8 @@ impl Leader {
 
     pub fn add_standbys(&mut self, node: &Node, new: &[Member], order: &Regions) -> Progress {
         let members = &node.members;
-        if members.levels.level < Level::FIVE || !members.guards.leased {
-            let why = "standbys need a catalogue, and a cluster whose upgrade has ended";
+        if !members.guards.leased {
+            let why = "standbys need a catalogue";
             return Err(Refusal::Unavailable(why.into()));
         } else if order.standby.is_none() || *order != *node.config.process.regions() {
             return Err(Refusal::Invalid("another command has changed the regions".into()));

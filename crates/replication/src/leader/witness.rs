@@ -15,7 +15,6 @@ pub(super) fn may_begin(node: &Node) -> bool {
     let members = &node.members;
     members.witness.is_none()
         && node.config.process.is_own_witness()
-        && !members.levels.may_have_old_peers()
         && (members.epoch, members.removed.len()) == (0, 0)
         && !members.is_joint()
 }

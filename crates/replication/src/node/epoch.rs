@@ -8,9 +8,8 @@
 //! that has its entry may lead there. Whoever has heard of it can never lead the old history again.
 //! Which recovery stands, if several were forced, is for [`Sides`](crate::Sides) to say.
 
-use shardroot_store::Level;
-
 use super::Node;
+use crate::NodeId;
 use crate::log::Position;
 use crate::peers::Peer;
 use crate::sides::{Lineage, Side};
@@ -51,21 +50,23 @@ impl Node {
 
     /// The epoch of a forced recovery, the first place that its entry could have, and its lineage. It
     /// comes after all that this node has heard of, and after the term `listed`.
-    pub fn draw_recovery(&self, listed: u64) -> (u64, Position, Option<Lineage>) {
+    pub fn draw_recovery(&self, listed: u64) -> (u64, Position, Lineage) {
         let (sides, random) = (self.config.process.sides(), (self.env.random)());
         let begun = [self.raft.term, listed].map(era);
         let heard = [sides.latest_era(), self.removed_in.unwrap_or(0)];
         let known = begun.into_iter().chain(heard).fold(0, u64::max);
-        // This log may be from before the level rose, which any lineage shows too.
-        let level = self.members.levels.level.max(self.config.process.level());
-        let is_named = level >= Level::FIVE || sides.have_a_lineage();
-        let dated = self.era_by_the_clock(random).filter(|&dated| !is_named && dated > known + 1);
         // The first era after those that it ends may have closed a dispute among them.
-        let next = dated.unwrap_or(known + 2 + random % MOST_SKIPPED);
+        let next = known + 2 + random % MOST_SKIPPED;
         let first = Position { term: dawn(next) + 1, index: self.last().index + 1 };
         let survivor = (self.me(), self.removed_in.is_some());
-        let lineage = is_named.then(|| sides.succeed(&self.side(), survivor, begun));
+        let lineage = sides.succeed(&self.side(), survivor, begun);
         (self.log_epoch() + next - era(self.last().term), first, lineage)
+    }
+
+    /// A node that this history has removed may have had a recovery that nobody went on from. If that
+    /// was below level 5, it has no lineage, and only the map can tell. Otherwise its hello has said so.
+    pub fn may_be_abandoned(&self, from: NodeId, term: u64) -> bool {
+        era(term) > era(self.raft.term) && self.members.removed.contains(&from)
     }
 
     /// Whether a forced recovery has begun that this log lacks, and so must not lead in.

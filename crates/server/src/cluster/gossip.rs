@@ -10,9 +10,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use shardroot_control::placing::{self, bear_witness, check_generation, correction};
-use shardroot_control::{generations, level4, regions};
+use shardroot_control::{generations, regions, stamps};
 use shardroot_replication::era;
 
+use shardroot_store::Level;
 use shardroot_wire::pb::peer_client::PeerClient;
 use shardroot_wire::pb::{self, ClusterMap, Placement, Seat};
 use shardroot_wire::{PROTOCOL_VERSION, check_version};
@@ -177,13 +178,11 @@ pub async fn publish(shared: &Arc<Shared>, seat: &Seat) -> String {
             let view = views.borrow_and_update();
             (view.leads.clone(), era(view.standing.term))
         };
-        if let Some(abandoned) =
-            held.and_then(|it| level4::recoveries::why_abandoned(seat, era, it))
-        {
+        if let Some(abandoned) = held.and_then(|it| stamps::why_abandoned(seat, era, it)) {
             return abandoned;
         }
-        let (sides, now) = (shared.process.sides(), shared.env.clock.wall_micros());
-        if let Some(placement) = placing::news(&map, seat, (era, leading), sides, now) {
+        let sides = shared.process.sides();
+        if let Some(placement) = placing::news(&map, seat, (era, leading), sides) {
             announce(shared, seat, placement).await;
         }
         tokio::select! {
@@ -298,6 +297,7 @@ async fn call(
         placements,
         level,
         regions,
+        highest: Level::HIGHEST.number(),
     };
     let call = |channel| async { PeerClient::new(channel).gossip(request).await };
     Ok(shared.peers.call(addr, CALL_TIMEOUT, call).await?.map)
@@ -306,12 +306,14 @@ async fn call(
 /// The other side of [`exchange`].
 pub async fn answer(
     shared: &Arc<Shared>,
-    pb::GossipRequest { version, cluster, digest, placements, level, regions }: pb::GossipRequest,
+    request: pb::GossipRequest,
 ) -> Result<pb::GossipResponse, Status> {
+    let pb::GossipRequest { version, cluster, digest, placements, level, regions, highest } =
+        request;
     check_version(version)?;
     seat::check_cluster(shared.seat()?, cluster.as_ref())?;
     if !placements.is_empty() {
-        super::releases::check_news(level, shared.map.load().level())?;
+        super::releases::check_news((level, highest), shared.map.load().level())?;
         shared.absorb_map(ClusterMap { cluster, placements, level, regions }).await?;
     }
     let differs = *shared.map.digest.borrow() != digest;
@@ -351,7 +353,7 @@ impl Shared {
         let own = map::placement(&map, seat.partition);
         if let Some(own) = own.filter(|own| own.generation == seat.generation) {
             self.process.note_sides(map::sides_of([own]));
-            self.process.note_era(level4::recoveries::open_era(own));
+            self.process.note_era(stamps::open_era(own));
         }
     }
 

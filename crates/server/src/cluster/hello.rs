@@ -31,7 +31,7 @@ pub fn check_release(
         Err(format!(
             "{from}, whose partition needs level {version}: upgrade this node, which speaks {own}"
         ))
-    } else if Level::spoken(*version).is_none() {
+    } else if Level::is_bygone(*highest) {
         Err(format!(
             "{from}, which speaks only level {version}: this release works beside level {lowest}, \
              so upgrade the cluster to each release in turn"
@@ -61,17 +61,18 @@ mod tests {
             let hello = Hello { version, highest, from: "db1:7400".into(), ..Hello::default() };
             check_release(&hello, floor).err().inspect(|why| assert!(why.starts_with("db1:7400")))
         };
-        for earlier in 0..4 {
-            assert!(refusal(earlier, 0, Level::FOUR).unwrap().contains("each release in turn"));
+        for earlier in 0..5 {
+            assert!(refusal(earlier, 0, Level::FIVE).unwrap().contains("each release in turn"));
         }
-        assert_eq!(refusal(4, 0, Level::FOUR), None);
-        assert!(refusal(4, 0, Level::FIVE).unwrap().ends_with("upgrade it"));
-        for floor in [Level::FOUR, Level::FIVE] {
+        // Release 0.6.0 asks for no more than level 4 when it fetches.
+        assert_eq!([4, 5].map(|version| refusal(version, 5, Level::FIVE)), [None, None]);
+        assert!(refusal(5, 5, Level::SIX).unwrap().ends_with("upgrade it"));
+        for floor in [Level::FIVE, Level::SIX] {
             assert_eq!(
-                [(4, 5), (5, 5), (5, 6)].map(|it| refusal(it.0, it.1, floor)),
+                [(5, 6), (6, 6), (6, 7)].map(|it| refusal(it.0, it.1, floor)),
                 [None, None, None]
             );
-            assert!(refusal(6, 6, floor).unwrap().contains("upgrade this node"));
+            assert!(refusal(7, 7, floor).unwrap().contains("upgrade this node"));
         }
     }
 }

@@ -10,9 +10,7 @@ use shardroot_wire::pb::peer_server::Peer;
 use shardroot_wire::pb::{self, Chunk, Envelope, FetchRequest};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::control::refusal_status;
-use super::{Shared, blocking, catalogue, gossip, hello, link, seat, source};
-use crate::level4::old_disks::check_release;
+use super::{Shared, catalogue, gossip, hello, link, seat, source};
 
 type Answers<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -55,14 +53,11 @@ impl Peer for Service {
     ) -> Result<Response<Answers<Chunk>>, Status> {
         let mut requests = request.into_inner();
         let opening = requests.message().await?.unwrap_or_default();
-        let (from, meant) = hello::parse(opening.hello.clone(), Level::LOWEST)?;
+        // The last release reads this one's files, but not a membership above its own level.
+        const _: () = assert!(shardroot_store::format::VERSION == 5, "refuse it any later format");
+        let floor = self.0.view.borrow().levels.floor;
+        let (_, meant) = hello::parse(opening.hello.clone(), floor)?;
         seat::check(self.0.seat()?, &meant)?;
-        if opening.hello.as_ref().is_some_and(|it| Level::nearest(it.highest) < Level::HIGHEST) {
-            return Err(Status::failed_precondition(format!(
-                "its files are in a later format, so {from} needs a peer of its own release, or \
-                 must be upgraded"
-            )));
-        }
         let chunks = source::serve(&self.0, &opening, requests).await?;
         Ok(self.while_running(chunks.boxed()))
     }
@@ -71,12 +66,8 @@ impl Peer for Service {
         &self,
         request: Request<pb::VotersRequest>,
     ) -> Result<Response<pb::Voters>, Status> {
-        let (request, store) = (request.into_inner(), self.0.view.borrow().store.clone());
-        if let Some(store) = store.filter(|_| request.highest == 0) {
-            self.0.inbox()?.read_barrier().await.map_err(refusal_status)?;
-            let request = request.clone();
-            blocking(move || check_release(&store, &request)).await?;
-        }
+        let request = request.into_inner();
+        super::releases::check(request.highest, Level::LOWEST)?;
         catalogue::answer(&self.0, request).await.map(Response::new)
     }
 

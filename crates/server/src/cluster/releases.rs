@@ -4,28 +4,25 @@
 //! and so may a partition that the last release's command has created since.
 
 use shardroot_store::Level;
-use shardroot_wire::pb::PoolCall;
 use tonic::Status;
 
-fn check(highest: Level, level: Level) -> Result<(), Status> {
-    let why = "the caller runs an earlier release than its cluster: upgrade it";
-    if highest < level { Err(Status::failed_precondition(why)) } else { Ok(()) }
+/// Refuses a caller that speaks no more than `highest`, in a cluster at `level`.
+pub fn check(highest: u32, level: Level) -> Result<(), Status> {
+    let why = if Level::is_bygone(highest) {
+        "the caller runs a release before 0.6.0: upgrade the cluster to each release in turn"
+    } else if Level::nearest(highest) < level {
+        "the caller runs an earlier release than its cluster: upgrade it"
+    } else {
+        return Ok(());
+    };
+    Err(Status::failed_precondition(why))
 }
 
-/// Refuses a call of the pool that a partition at `level` must not answer.
-pub fn check_call(call: &PoolCall, level: Level) -> Result<(), Status> {
-    if call.caller.is_none() {
-        return Err(Status::failed_precondition(
-            "the caller runs a release before 0.5.0: upgrade the cluster to each release in turn",
-        ));
-    }
-    check(Level::nearest(call.highest), level)
-}
-
-/// Refuses placements from a node that has `named` no level. It may still read the map, which may
-/// tell it to stop.
-pub fn check_news(named: u32, level: Level) -> Result<(), Status> {
-    check(if named == 0 { Level::FOUR } else { Level::HIGHEST }, level)
+/// The same for a node that brings placements. It may still read the map, which may tell it to stop.
+///
+/// Release 0.6.0 gives no `highest`, but unlike those before it, it has `named` its map's level.
+pub fn check_news((named, highest): (u32, u32), level: Level) -> Result<(), Status> {
+    check(if highest == 0 && named > 0 { Level::FIVE.number() } else { highest }, level)
 }
 
 #[cfg(test)]
@@ -34,18 +31,10 @@ mod tests {
 
     #[test]
     fn the_last_release_is_heard_until_the_level_rises_and_an_earlier_one_never() {
-        let call = |caller: bool, highest| PoolCall {
-            caller: caller.then(Default::default),
-            highest,
-            ..PoolCall::default()
-        };
-        let calls = [call(false, 0), call(true, 0), call(true, 5)];
-        let heard = |level| calls.each_ref().map(|call| check_call(call, level).is_ok());
-        assert_eq!(
-            [Level::FOUR, Level::FIVE].map(heard),
-            [[false, true, true], [false, false, true]]
-        );
-        let heard = |level| [0, 4, 5].map(|named| check_news(named, level).is_ok());
-        assert_eq!([Level::FOUR, Level::FIVE].map(heard), [[true; 3], [false, true, true]]);
+        let expected = [[false, true, true], [false, false, true]];
+        let heard = |level| [0, 5, 6].map(|highest| check(highest, level).is_ok());
+        assert_eq!([Level::FIVE, Level::SIX].map(heard), expected);
+        let heard = |level| [(0, 0), (5, 0), (5, 6)].map(|it| check_news(it, level).is_ok());
+        assert_eq!([Level::FIVE, Level::SIX].map(heard), expected);
     }
 }

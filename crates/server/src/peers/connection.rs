@@ -25,7 +25,6 @@ use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
 use super::Meter;
-use crate::level4::crowd;
 
 /// TCP ends a connection whose machine has acknowledged nothing for this long, idle or not. Its own
 /// limit is a quarter of an hour. Unlike a ping, an acknowledgement waits behind no large message.
@@ -121,14 +120,7 @@ impl Connection {
     /// none, which is 0. Every release answers this call, whatever state its disk is in.
     pub async fn check_node(&self, addr: &str, cluster: u64) -> Result<(), Status> {
         let mut node = StoreClient::new(self.channel.clone());
-        let ask = async {
-            match node.locate(pb::LocateRequest::default()).await {
-                Err(refusal) if crowd::claim_place(&self.channel, &refusal).await => {
-                    node.locate(pb::LocateRequest::default()).await
-                }
-                answer => answer,
-            }
-        };
+        let ask = node.locate(pb::LocateRequest::default());
         let answer = timeout(PING_AFTER + PING_TIMEOUT, ask).await;
         let answer = answer.map_err(|_| Status::unavailable("it did not answer"))?;
         let found = answer.map_err(|it| Status::unavailable(it.message()))?.into_inner();

@@ -91,8 +91,8 @@ fn join(asks: &[Ask], is_commit: bool) -> Ask {
     if is_commit { Ask::Commits(commits) } else { Ask::Read(reads) }
 }
 
-/// The answers to the first of `asks`. One with none must be asked alone: a node of 0.5.0 takes one commit
-/// in a call, one read may have met damage that the others do not need, and scans share a limit of bytes.
+/// The answers to the first of `asks`. One with none must be asked alone: one read may have met damage that
+/// the others do not need, and scans share a limit of bytes.
 fn part(asks: &[Ask], joined: Answer) -> Vec<Option<Answer>> {
     match joined {
         Ok((origin, Reply::Commits(outcomes))) => outcomes

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use rangemap::RangeMap;
-use shardroot_groups::level4::doubts::may_lack_attempt;
+use shardroot_groups::doubts::may_lack_attempt;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::timers::Agenda;
 use shardroot_groups::{Author, Position, Seat, Translator, keys};

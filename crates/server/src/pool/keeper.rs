@@ -48,7 +48,7 @@ pub(crate) async fn keep(service: Arc<Service>, is_backed_up: bool) {
     }
     tokio::join!(
         vouch(&service),
-        crate::level4::recall::recall(&service),
+        super::recall::recall(&service),
         carry_on(&service),
         thaw(&service),
         tidy(&service),

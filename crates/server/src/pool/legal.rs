@@ -10,7 +10,7 @@ use shardroot_groups::fleet::Carry;
 use shardroot_groups::legal::Preserved;
 use shardroot_groups::records::{Part, Saved, State};
 use shardroot_groups::{Host, Positions};
-use shardroot_store::{Group, Level, Store};
+use shardroot_store::{Group, Store};
 use shardroot_wire::{pb, status_of};
 use tonic::Status;
 
@@ -26,10 +26,7 @@ impl Service {
         self: &Arc<Self>,
         pb::ChangeHoldRequest { header, group, name, remove }: pb::ChangeHoldRequest,
     ) -> Result<(), Status> {
-        let (store, view, group) = self.aim_at(header, group).await?;
-        if let Some(upgrade) = self.deeds.upgrade.unfinished(&store) {
-            upgrade.allows(Level::FIVE).map_err(Status::invalid_argument)?;
-        }
+        let (_, view, group) = self.aim_at(header, group).await?;
         let (survey, deed) = (&view.survey, deed_of(&view, &group)?);
         let commit = match remove {
             true => survey.remove_hold(deed, &group.name, &name),

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use shardroot_groups::fleet::{Ask, Call, Reply};
+use shardroot_groups::fleet::{Call, Reply};
 use shardroot_groups::records::Survey;
 use shardroot_groups::{CATALOGUE, Fault, Fleet, Pool, Result, records};
 use shardroot_replication::era;
@@ -15,7 +15,7 @@ use shardroot_store::observer::Origin;
 use shardroot_wire::pb::{self, pool_client::PoolClient};
 use shardroot_wire::trailers;
 use tokio::time::timeout;
-use tonic::{Code, Status};
+use tonic::Status;
 
 use crate::cluster::map;
 use crate::service::Service;
@@ -134,18 +134,6 @@ impl Fleet for Links {
                     leaders.lock().insert(partition, addr.into());
                     return answer;
                 }
-                // Release 0.5.0 cannot decode it, and has not kept the answer.
-                Err(status)
-                    if status.code() == Code::InvalidArgument
-                        && matches!(
-                            call.ask,
-                            Ask::Numbers { .. } | Ask::Ahead(_) | Ask::Commits(_)
-                        ) =>
-                {
-                    return Err(Fault::Refused(format!(
-                        "{addr} runs an older release: upgrade {name} first"
-                    )));
-                }
                 Err(status) => {
                     let leader = status.metadata().get(trailers::LEADER);
                     likeliest = leader.and_then(|it| it.to_str().ok()).map(Into::into);
@@ -172,11 +160,6 @@ impl Fleet for Links {
 
     fn awaits_copy(&self, partition: u32) -> bool {
         self.0.standing().partition == partition && self.0.replica.awaits_copy()
-    }
-
-    fn may_have_old_peers(&self, partition: u32) -> bool {
-        self.0.standing().partition == partition
-            && self.0.replica.store().is_some_and(|store| store.levels().may_have_old_peers())
     }
 
     fn now(&self) -> Duration {

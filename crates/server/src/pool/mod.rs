@@ -14,6 +14,7 @@
 //! | `controller`, `meter` | Has the catalogue's leader replace and balance, and tells it the load |
 //! | `post`, `shares` | Has a leader deliver its groups' letters, and shares its couriers out |
 //! | `posted` | Tells those tasks of new letters and rules |
+//! | `recall` | Has senders deliver again what a lone node may have lost |
 //! | `drain`, `release` | Waits for letters before a dump or an erasure, and deletes those that are kept |
 //! | `rpc`, `steering` | The operator's requests |
 
@@ -32,6 +33,7 @@ mod meter;
 mod post;
 mod posted;
 mod queries;
+mod recall;
 mod release;
 mod rpc;
 mod scour;
@@ -71,5 +73,5 @@ pub(crate) struct Pooling {
     has_led_alone: OnceLock<()>,
     /// Set once this node has no deed that its disk's age could have brought back.
     pub vouched: SetOnce<()>,
-    pub recalls: crate::level4::recall::Recalls,
+    pub recalls: recall::Recalls,
 }

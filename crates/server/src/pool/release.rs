@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use shardroot_groups::fleet::Carry;
 use shardroot_groups::records::{Part, Saved, Site};
 use shardroot_groups::{Gone, Host, Kept, Letters, Outbox, Position, Positions};
-use shardroot_store::{Bytes, Commit, Level, Store};
+use shardroot_store::{Bytes, Commit, Store};
 use shardroot_wire::pb;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
@@ -80,8 +80,7 @@ impl Service {
             let (own, part, name) = (under(store, deed), deed.value.clone(), group.clone());
             let found = blocking(move || Host::outboxes(&own, &part, Some(&name))).await?;
             let found = BTreeSet::from_iter(found).into_iter();
-            // Any partition may come to have them, by a move.
-            let disowns = |it: &Outbox| store.levels().level >= Level::FIVE && it.is_from(&group);
+            let disowns = |it: &Outbox| it.is_from(&group);
             tasks.extend(found.map(|it| self.condemn_one(store, (site, deed), disowns(&it), it)));
         }
         stream::iter(tasks).buffer_unordered(AT_ONCE).try_collect().await

@@ -225,16 +225,13 @@ impl Groups for Rpc {
 impl Pool for Rpc {
     async fn call(&self, request: Request<pb::PoolCall>) -> Result<Response<pb::PoolReply>> {
         let level = self.0.replica.store().map_or(Level::LOWEST, |store| store.levels().level);
-        releases::check_call(request.get_ref(), level)?;
+        releases::check(request.get_ref().highest, level)?;
         self.0.check_caller(request.get_ref())?;
-        let pb::PoolCall { header, call, highest, caller, .. } = request.into_inner();
+        let pb::PoolCall { header, call, caller, .. } = request.into_inner();
         let call: Call = records::decode(&call).map_err(status_of)?;
         let witness = caller.map(|it| it.partition).filter(|_| call.ask.is_delivery());
         let is_note = is_note(&call.ask);
-        let answer = match shardroot_groups::level4::revivals::check_old_caller(&call.ask) {
-            Err(fault) if highest <= Level::FOUR.number() => Err(fault),
-            _ => self.0.answer_call(&header.unwrap_or_default(), call).await?,
-        };
+        let answer = self.0.answer_call(&header.unwrap_or_default(), call).await?;
         match answer {
             Ok((_, Reply::Commit(seq))) if is_note => self.0.replica.took_note(seq),
             _ if is_note => {}

@@ -9,7 +9,6 @@ use shardroot_store::Store;
 use tokio::time::sleep;
 
 use super::keeper::{led, note};
-use crate::level4;
 use crate::service::{Service, blocking, compact};
 
 /// How often it looks for new drops, and tries again after a failure.
@@ -17,7 +16,7 @@ const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(5)];
 
 /// Runs for as long as the node does.
 pub(super) async fn scour(service: &Arc<Service>) {
-    let (mut clean_at, mut done) = (None, level4::scour::Done::new());
+    let mut clean_at = None;
     loop {
         sleep(PAUSES[0]).await;
         let (Some(view), Some(store)) = (led(service).await, service.replica.store()) else {
@@ -27,10 +26,7 @@ pub(super) async fn scour(service: &Arc<Service>) {
         if clean_at == Some((site, seq)) {
             continue;
         }
-        let scoured = match store.levels().may_have_old_peers() {
-            true => level4::scour::round(service, site, &mut done).await,
-            false => round(service, &store, site).await,
-        };
+        let scoured = round(service, &store, site).await;
         match note("a dropped range is still on disk", scoured) {
             Some(()) => clean_at = Some((site, seq)),
             None => sleep(PAUSES[1]).await,

@@ -32,7 +32,7 @@ pub(crate) struct Debts {
     claims: BTreeMap<ShardId, usize>,
     /// The store leaves its debts to callers for now.
     pub are_deferred: bool,
-    /// A replica was compacted while its partition could log no order. See `level4::compacted`.
+    /// A replica was compacted while its partition could log no order.
     pub has_unlogged: bool,
     /// Nothing was owed as of the order with this index.
     clear_at: u64,

@@ -192,15 +192,6 @@ impl Image {
     pub fn pages(&self) -> Vec<Vec<u8>> {
         let mut pages = vec![serialized(&self.catalog.overview)];
         pages.extend(encode_pages(&self.catalog.shards));
-        self.with_clients(pages)
-    }
-
-    /// The same for release 0.5.0, if it [fits](Catalog::fits_format_4). Only level 4 needs it.
-    pub fn pages_in_format_4(&self) -> Option<Vec<Vec<u8>>> {
-        self.catalog.pages_in_format_4().map(|pages| self.with_clients(pages))
-    }
-
-    fn with_clients(&self, mut pages: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
         pages.extend(encode_pages(self.catalog.clients.pages()));
         pages.extend(encode_pages(&self.catalog.clients.traces.pages));
         pages

@@ -14,7 +14,7 @@ use crate::governor::Backlog;
 use crate::shared::Shared;
 use crate::space::{Booking, NoRoom, Room};
 use crate::tree::{Merge, Output, TableMeta, TableSet, Unreviewed};
-use crate::{Error, Level, Result, Seq, ShardId};
+use crate::{Error, Result, Seq, ShardId};
 
 type Locked<'a> = MutexGuard<'a, Planner>;
 
@@ -220,7 +220,7 @@ impl Maintenance {
             next_id: &|| self.shared.new_table_id(),
             table_bytes: usual.min(room.max(usual / 64)),
             block_bytes: budget.block(holds_most),
-            packs: holds_most && self.shared.levels.load().level >= Level::FIVE,
+            packs: holds_most,
             spare_bytes: level.spare().bytes / 2,
             cancelled: &self.shared.closing,
         };

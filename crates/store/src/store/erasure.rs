@@ -10,6 +10,7 @@ use shardroot_tree::retention::RULES_SHARD;
 
 use super::{Store, may_wait};
 use crate::format::purge_mark;
+use crate::format::{Dir, Name};
 use crate::pipeline::{Pipeline, Role};
 use crate::shared::Part;
 use crate::{Error, Result, ShardId};
@@ -84,10 +85,10 @@ impl Store {
     }
 
     /// While leading: has every copy compact `shards`, also one that is down or starts on an old disk.
-    /// It gives `None` for a store that has no copies, and for one whose peers may not know such orders.
+    /// It gives `None` for a store that has no copies.
     #[doc(hidden)]
     pub fn order_compaction(&self, shards: Range<ShardId>) -> Result<Option<CompactionOrder>> {
-        if !self.is_replica() || self.levels().may_have_old_peers() {
+        if !self.is_replica() {
             return Ok(None);
         }
         let (pipeline, index) = (self.core.pipeline.clone(), Arc::<OnceLock<_>>::default());
@@ -150,6 +151,15 @@ impl Store {
         self.core.ledger.lock().last_compaction > 0 || self.core.debts.lock().has_unlogged
     }
 
+    /// Has [`was_compacted`](Self::was_compacted) cover the file `compacted`, which a replica left
+    /// while its partition, below level 5, could log no order. It reads the disk.
+    #[doc(hidden)]
+    pub fn recall_compactions(&self) -> Result<()> {
+        let has_mark = self.core.files.list(Dir::Top)?.contains(&Name::Compacted);
+        self.core.debts.lock().has_unlogged |= has_mark;
+        Ok(())
+    }
+
     /// Runs a `compaction`, which is told what shards `only` means, and says what came of it.
     fn reporting(
         &self,
@@ -169,7 +179,7 @@ impl Store {
             Vec::from_iter(chosen.map(|it| it.1.bytes()).filter(|bytes| *bytes > 0))
         };
         let before = sizes();
-        self.marking_unlogged(!before.is_empty(), || compaction(&is_chosen))?;
+        compaction(&is_chosen)?;
         Ok(Compacted {
             shards: before.len() as u64,
             bytes_before: before.iter().sum(),

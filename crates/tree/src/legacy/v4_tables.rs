@@ -64,7 +64,7 @@ impl Upgrade<tree::Run> for Run {
     }
 }
 
-/// For the backups that release 0.5.0 must read.
+/// Format 2 is upgraded through this one.
 impl From<&tree::Run> for Run {
     fn from(run: &tree::Run) -> Self {
         Self(run.seq, run.tables.iter().map(|it| convert!(it.clone() => TableMeta {})).collect())

@@ -149,7 +149,7 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Has its data blocks packed in columns, which release 0.5.0 cannot read.
+    /// Has its data blocks packed in columns.
     pub fn pack(&mut self) {
         self.output.packer = Some(Packer::new());
     }

@@ -23,7 +23,7 @@ pub struct Output<'a> {
     pub table_bytes: u64,
     /// The size at which a data block ends.
     pub block_bytes: usize,
-    /// Whether to pack data blocks for size, at some cost to reads. Release 0.5.0 cannot read those.
+    /// Whether to pack data blocks for size, at some cost to reads.
     pub packs: bool,
     /// What a flush may write beyond its own log, to merge the tables of numbers.
     pub spare_bytes: u64,

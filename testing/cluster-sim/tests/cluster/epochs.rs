@@ -9,7 +9,7 @@ use shardroot_sim::Survival;
 use shardroot_store::disk::Files;
 use shardroot_store::format::Dir;
 use shardroot_store::observer::{Cursor, Observer, Stale};
-use shardroot_store::{Commit, Head, Level, Store};
+use shardroot_store::{Commit, Head, Store};
 
 use crate::id;
 
@@ -370,45 +370,4 @@ fn lost_nodes_whose_map_shows_the_recovery_elect_nobody() {
     cluster.run_for(ms(3000));
     assert_eq!(cluster.leader(), None);
     assert!(cluster.nodes[leader].waiting().contains("a forced recovery has begun"));
-}
-
-#[test]
-fn at_level_4_the_heartbeats_of_a_survivor_that_was_replaced_depose_nobody() {
-    let mut cluster = Cluster::new(12);
-    cluster.level = Level::FOUR;
-    // A catalogue would tell the others of the recovery before they could go on.
-    cluster.catalogue = None;
-    cluster.create();
-    let leader = cluster.await_health();
-    let survivor = (leader + 1) % 3;
-    force_alone(&mut cluster, leader, survivor);
-    let new = cluster.add_node();
-    let request = Request::Replace { old: id(survivor), new: cluster.nodes[new].config.me.clone() };
-    assert_eq!(cluster.request(leader, request), Ok(()));
-    cluster.start(new);
-    let status = move |cluster: &Cluster| cluster.nodes[leader].status().unwrap();
-    cluster.wait_for("the removal", |it| status(it).members.len() == 3);
-    cluster.run_for(ms(1000));
-    cluster.network.cuts.clear();
-    cluster.run_for(ms(5000));
-    assert_eq!(status(&cluster).role, Role::Leader);
-}
-
-#[test]
-fn at_level_4_of_two_recoveries_that_never_met_the_later_has_the_higher_era() {
-    for seed in 0..12 {
-        let mut cluster = Cluster::with(seed, shardroot_cluster_sim::Arbiter::Operator);
-        cluster.level = Level::FOUR;
-        cluster.create();
-        (0..3).for_each(|node| cluster.kill(node));
-        let [first, second] = [seed as usize % 2, 1 - seed as usize % 2].map(|node| {
-            cluster.start(node);
-            cluster.run_for(ms(2000));
-            assert_eq!(cluster.request(node, crate::FORCE), Ok(()));
-            let term = cluster.status().unwrap().term;
-            cluster.kill(node);
-            term
-        });
-        assert!(first < second, "seed {seed}");
-    }
 }

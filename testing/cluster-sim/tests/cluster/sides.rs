@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use shardroot_cluster_sim::{Arbiter, Cluster, ms};
 use shardroot_replication::{Input, Request, Role, Sides, era};
 use shardroot_sim::{Rng, Survival};
-use shardroot_store::{Commit, Level};
+use shardroot_store::Commit;
 
 use crate::{FORCE, id};
 
@@ -157,13 +157,11 @@ fn a_side_that_has_replaced_the_survivor_disputes_it_unless_the_catalogue_has_fe
 
 /// A node that is filled again passes through every era of the log, and none may look like a rival.
 #[test]
-fn a_recovery_ends_all_those_of_level_4_that_came_before_it() {
+fn a_recovery_ends_all_those_that_came_before_it() {
     let mut cluster = Cluster::with(4, Arbiter::Operator);
-    cluster.level = Level::FOUR;
     cluster.create();
     let mut eras = Vec::new();
-    for level in [Level::FOUR, Level::FOUR, Level::FOUR, Level::FIVE] {
-        cluster.level = level;
+    for _ in 0..4 {
         (0..3).for_each(|node| cluster.kill(node));
         cluster.start(0);
         assert_eq!(cluster.request(0, FORCE), Ok(()));

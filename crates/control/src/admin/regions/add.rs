@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use shardroot_store::Level;
 use shardroot_wire::pb::{ClusterMap, Host, Placement, Regions, StandbysRequest};
 
 use super::{announce, check_catalogue, created, for_all, is_switching, remind};
@@ -151,10 +150,6 @@ fn order_to_add(map: &ClusterMap, name: &str, trios: &[Vec<Machine>]) -> Result<
     ensure!(
         (1..=NAME_BYTES).contains(&name.len()) && name.bytes().all(is_plain),
         "a region's name has 1 to {NAME_BYTES} letters, digits, dots, dashes and underscores"
-    );
-    ensure!(
-        map.level() >= Level::FIVE,
-        "a standby region needs every node to be upgraded: `cluster status` names the next"
     );
     let known = map.regions.clone();
     let known = known.unwrap_or_else(|| Regions { active: HOME.into(), ..Regions::default() });

@@ -388,10 +388,6 @@ impl<'a> Round<'a> {
         if encoded.is_empty() {
             return Ok(Verdict::Unchanged);
         }
-        if encoded.is_timed && pipeline.shared.levels.load().may_have_old_peers() {
-            let why = "timers wait until every node of this partition has been upgraded";
-            return Err(Stop::Failed(CommitError::Invalid(why.into())));
-        }
         if encoded.has_puts && pipeline.shared.governor.refuses() {
             pipeline.shared.emit(Event::Full);
             let message = "checkpoints keep failing, and a restart could not replay more; \

@@ -129,14 +129,6 @@ fn ahead<'a>(cursor: &'a Cursor<'_>) -> Step<Option<(&'a [u8], Number, Seq)>> {
 }
 
 impl Numbers {
-    /// What release 0.5.0 stores of them, unless this one has listed any. Only level 4 needs it.
-    pub(crate) fn in_format_4(&self) -> Option<Option<impl Serialize>> {
-        let Contents { inherited, .. } = self.contents();
-        let has_no_other =
-            *self == Contents { inherited: inherited.clone(), ..<_>::default() }.into();
-        has_no_other.then(|| inherited.map(|it| (it.highest, it.floors, it.forgotten)))
-    }
-
     /// Whether the shard's tables have yet to be [read for them](Tree::learn_numbers).
     pub fn is_unlearned(&self) -> bool {
         self.inherited().is_some_and(|it| it.is_unlearned)

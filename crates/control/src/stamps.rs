@@ -1,38 +1,13 @@
-//! How release 0.5.0 ranks forced recoveries in the map: by the clocks of their leaders.
+//! Ranks the forced recoveries that a stored map has from below level 5, by the clocks of their leaders.
 //!
-//! Only a placement that was written at level 4 has the stamps that these rules read.
+//! No placement gets such stamps now, but one keeps those that it has.
 
 use std::collections::BTreeSet;
 
 use shardroot_replication::{VoterList, era};
-use shardroot_wire::pb::{ClusterMap, Placement, Seat, Stamp};
+use shardroot_wire::pb::{ClusterMap, Placement, Seat};
 
 use crate::map;
-
-/// How many of the nodes that have left a partition its placement keeps the time of.
-const DEPARTURES: usize = 16;
-/// How many earlier recoveries it names.
-const EARLIER_ERAS: usize = 16;
-
-/// Adds the times to a placement with which the leader in `seat` replaces `held`.
-pub(crate) fn stamped(
-    new: Placement,
-    seat: &Seat,
-    held: Option<&Placement>,
-    micros: u64,
-) -> Placement {
-    let held = held.cloned().unwrap_or_default();
-
-    let left = held.hosts.iter().filter(|old| new.hosts.iter().all(|it| it.id != old.id));
-    let left = left.map(|it| Stamp { node: it.id, micros });
-    let ended = [held.era, held.rival].into_iter().filter(|&it| it > 0 && new.era > held.era);
-    Placement {
-        written: (new.era > 0).then_some(Stamp { node: seat.id, micros }),
-        departures: left.chain(held.departures).take(DEPARTURES).collect(),
-        earlier: ended.chain(held.earlier).take(EARLIER_ERAS).collect(),
-        ..new
-    }
-}
 
 /// The one of two placements of a generation that stands. An abandoned recovery's gives way, though
 /// its rank is `high`.
@@ -103,7 +78,7 @@ pub(crate) fn may_be_abandoned(
 mod tests {
     use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-    use shardroot_wire::pb::Host;
+    use shardroot_wire::pb::{Host, Stamp};
 
     use super::*;
 
@@ -113,7 +88,21 @@ mod tests {
 
     static CLOCK: AtomicU64 = AtomicU64::new(1 << 50);
 
-    /// What a leader publishes at level 4.
+    /// Adds the times to a placement with which the leader in `seat` replaces `held`.
+    fn stamped(new: Placement, seat: &Seat, held: Option<&Placement>, micros: u64) -> Placement {
+        let held = held.cloned().unwrap_or_default();
+        let left = held.hosts.iter().filter(|old| new.hosts.iter().all(|it| it.id != old.id));
+        let left = left.map(|it| Stamp { node: it.id, micros });
+        let ended = [held.era, held.rival].into_iter().filter(|&it| it > 0 && new.era > held.era);
+        Placement {
+            written: (new.era > 0).then_some(Stamp { node: seat.id, micros }),
+            departures: left.chain(held.departures).collect(),
+            earlier: ended.chain(held.earlier).collect(),
+            ..new
+        }
+    }
+
+    /// What a leader published at level 4.
     fn published(seat: &Seat, era: u64, hosts: Vec<Host>, held: Option<Placement>) -> Placement {
         let version = held.as_ref().map_or(0, |held| held.version) + 1;
         let new = Placement { era, version, hosts, ..Placement::default() };

@@ -1,5 +1,5 @@
 //! Has senders deliver again what a lone node may lack: in each new epoch, after a revival, and when it starts on a disk that
-//! 0.5.0 has served from. That release takes no notes, so the disk may be an old copy. Its own lone nodes ask the same.
+//! 0.5.0 has served from. That release takes no notes, so the disk may be an old copy.
 //!
 //! The node serves meanwhile, as letters may always be late. Only dumps and erasures of its groups wait.
 //! If its partition grows meanwhile, a record has each later leader do the same, until one has ended.
@@ -11,9 +11,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use shardroot_groups::doubts::was_lone;
 use shardroot_groups::fleet::Carry;
-use shardroot_groups::level4::doubts::was_lone;
-use shardroot_groups::level4::recall::setbacks;
+use shardroot_groups::recall::setbacks;
 use shardroot_groups::records::{Site, Survey};
 use shardroot_groups::{Fleet, Host, Letters, Position, Positions};
 use shardroot_store::{Seq, Store};
