@@ -11,7 +11,7 @@ mod agenda;
 #[cfg(feature = "host")]
 mod timekeeper;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -77,22 +77,45 @@ pub fn set(copy: Copy, key: &Bytes, appended: Option<u32>, after: Duration, plac
 
 /// Turns each [`Op::DeleteAfter`] among `ops`, which have stored keys, into its timer.
 pub(crate) fn set_all(copy: Copy, ops: &mut [Op]) -> Result<(), String> {
-    let mut appends = None;
-    for place in 0..ops.len() {
-        let Op::DeleteAfter { key, is_appended, after, .. } = &ops[place] else { continue };
+    let mut numbered = timers::numbered(ops).into_iter().peekable();
+    for (place, op) in ops.iter_mut().enumerate() {
+        let Op::DeleteAfter { key, after, .. } = &*op else { continue };
         timers::check(*after)?;
-        let prefix = |(at, op): (u32, &Op)| op.numbered_by(at).map(|(key, by)| (key.clone(), by));
-        let all = || HashMap::<_, _>::from_iter((0..).zip(&*ops).filter_map(prefix));
-        let appended = match place.checked_sub(1).and_then(|at| prefix((at as u32, &ops[at]))) {
-            _ if !is_appended => None,
-            Some((before, at)) if before == key => Some(at),
-            _ => Some(*appends.get_or_insert_with(all).get(key).ok_or(
-                "a timer is for an appended key, but the commit has no append to that prefix",
-            )?),
-        };
-        ops[place] = set(copy, key, appended, *after, place);
+        let why = "a timer is for an appended key, but the commit has no append to that prefix";
+        let writer = numbered.next_if(|it| it.timer == place).map(|it| it.writer.ok_or(why));
+        let appended = writer.transpose()?.map(|(_, append)| append);
+        *op = set(copy, key, appended, *after, place);
     }
     Ok(())
+}
+
+/// For each of a caller's `ops`, how long the value that it writes was to last. A timer on such a value
+/// has the same, and any other operation has none.
+pub(crate) fn lives(ops: &[Op]) -> Vec<Option<Duration>> {
+    // Each written key, and each timer's: its lane, what was given of it, and the append that ends it.
+    let mut names = Vec::from_iter((0..).zip(ops).map(|(at, op)| match op {
+        Op::Put { shard, key, .. }
+        | Op::Add { shard, key, .. }
+        | Op::DeleteAfter { shard, key, .. } => Some((*shard, key, None)),
+        Op::PutWith { shard, key, blanks, .. } if Blank::length(blanks, true) == 0 => {
+            Some((*shard, key, None))
+        }
+        _ => op.numbered_by(at).map(|(prefix, append)| (op.shard(), prefix, Some(append))),
+    }));
+    for it in timers::numbered(ops) {
+        names[it.timer] = it.writer.and_then(|(at, _)| names[at]);
+    }
+    let (mut shortest, mut written) = (HashMap::new(), HashSet::new());
+    for (op, name) in ops.iter().zip(&names).filter_map(|(op, name)| Some((op, (*name)?))) {
+        match op {
+            Op::DeleteAfter { after, .. } => {
+                _ = shortest.entry(name).and_modify(|it| *it = *after.min(it)).or_insert(*after);
+            }
+            _ => _ = written.insert(name),
+        }
+    }
+    let life = |name| shortest.get(&name).copied().filter(|_| written.contains(&name));
+    names.into_iter().map(|name| life(name?)).collect()
 }
 
 /// The operation of a take that sets the clock of `copy` going from `time`.

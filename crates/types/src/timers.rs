@@ -6,12 +6,13 @@
 //! Deadlines are microseconds on the *clock* of their copy. That is the partition's, plus the
 //! [`Skew`] that the copy came with. Neither ever gains on real time.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::stored::{OWN, hex};
-use crate::{Commit, Level, Op, ShardId, limits};
+use crate::{Commit, Fill, Level, Op, ShardId, limits};
 
 /// The hex digits of a time or a `seq` in a timer's key.
 pub const DIGITS: usize = 14;
@@ -75,7 +76,88 @@ pub fn check(after: Duration) -> Result<(), String> {
     Ok(())
 }
 
+/// A timer on an appended key, and the operation that writes that key.
+pub struct Numbered {
+    /// The timer's place among its commit's operations.
+    pub timer: usize,
+    /// The operation's place, and that of the append whose number it has. There may be none.
+    pub writer: Option<(usize, u32)>,
+    /// Another operation could be meant, which writes another key.
+    pub is_unclear: bool,
+}
+
+/// Those among `ops`. Such a timer names only a prefix. It is for the operation just before it, or else
+/// for the last that puts a number after that prefix.
+pub fn numbered(ops: &[Op]) -> Vec<Numbered> {
+    let writer = |at: usize| {
+        let (prefix, append) = ops[at].numbered_by(at as u32)?;
+        Some(((ops[at].shard(), prefix), (at, append)))
+    };
+    let all = || {
+        let mut all = HashMap::new();
+        for (prefix, found) in (0..ops.len()).filter_map(writer) {
+            let (last, is_unclear) = all.entry(prefix).or_insert((found, false));
+            *is_unclear |= std::mem::replace(last, found).1 != found.1;
+        }
+        all
+    };
+    let (mut numbered, mut by_prefix) = (Vec::new(), None);
+    for (timer, op) in ops.iter().enumerate() {
+        let Op::DeleteAfter { shard, key, is_appended: true, .. } = op else { continue };
+        let found = match timer.checked_sub(1).and_then(writer) {
+            Some((prefix, found)) if prefix == (*shard, key) => Some((found, false)),
+            _ => by_prefix.get_or_insert_with(all).get(&(*shard, key)).copied(),
+        };
+        let (writer, is_unclear) = (found.map(|it| it.0), found.is_some_and(|it| it.1));
+        numbered.push(Numbered { timer, writer, is_unclear });
+    }
+    numbered
+}
+
+/// Adds `timers` to `ops`. Each comes with the place of the operation that it is for, in order.
+///
+/// They go last, so that the others keep their places, unless one would then be taken for another's.
+pub fn attach(mut ops: Vec<Op>, timers: Vec<(usize, Op)>) -> Vec<Op> {
+    let (count, owners) = (ops.len(), Vec::from_iter(timers.iter().map(|it| it.0)));
+    ops.extend(timers.into_iter().map(|it| it.1));
+    let is_right = |it: &Numbered| {
+        let owner = it.timer.checked_sub(count).map(|nth| owners[nth]);
+        let append = owner.and_then(|at| ops[at].numbered_by(at as u32)).map(|it| it.1);
+        owner.is_none() || (!it.is_unclear && it.writer.map(|it| it.1) == append)
+    };
+    if owners.is_empty() || numbered(&ops).iter().all(is_right) {
+        return ops;
+    }
+    let mut timers = owners.iter().zip(ops.split_off(count)).peekable();
+    let mut all = Vec::with_capacity(count + owners.len());
+    for (at, mut op) in ops.into_iter().enumerate() {
+        if let Op::PutWith { blanks, .. } = &mut op {
+            for blank in blanks {
+                if let Fill::Number(append) = &mut blank.fill {
+                    *append += owners.partition_point(|it| *it < *append as usize) as u32;
+                }
+            }
+        }
+        all.push(op);
+        all.extend(timers.next_if(|it| *it.0 == at).map(|it| it.1));
+    }
+    all
+}
+
 impl Commit {
+    /// Refuses a timer that could be for either of two keys. A letter that is already posted is not
+    /// checked again.
+    pub fn check_timers(&self) -> Result<(), String> {
+        let lists = self.letters.iter().map(|it| &it.ops).chain([&self.ops]);
+        lists.flat_map(|ops| numbered(ops)).find(|it| it.is_unclear).map_or(Ok(()), |it| {
+            Err(format!(
+                "operation {} is a timer for an appended key, and several have that prefix: \
+                 send it just after the one that it is for",
+                it.timer
+            ))
+        })
+    }
+
     /// Adds an [`Op::DeleteAfter`] of `key`.
     pub fn delete_after(self, lane: ShardId, key: impl Into<Bytes>, after: Duration) -> Self {
         self.op(Op::DeleteAfter { shard: lane, key: key.into(), is_appended: false, after })
@@ -118,6 +200,28 @@ impl Op {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 1700.
+    #[test]
+    fn a_timer_is_for_its_own_key_among_several_with_one_prefix() {
+        let copy = ["inbox/".into(), crate::Piece::NumberOf(1)];
+        let commit = Commit::new().put(1, "k", "").append(1, "m/", "").put_joined(2, &copy, &[]);
+        let ops = commit.append(2, "inbox/", "").append(3, "inbox/", "").ops;
+        for (owners, keeps_places) in [(&[0, 1, 4][..], true), (&[0, 1, 2], false), (&[3], false)] {
+            let timer = |&at: &usize| (at, ops[at].expiry(Duration::from_secs(1)).unwrap());
+            let all = attach(ops.clone(), owners.iter().map(timer).collect());
+            assert_eq!(all.starts_with(&ops) && owners != [3], keeps_places);
+            let name = |ops: &[Op], at: usize| {
+                let (prefix, append) = ops[at].numbered_by(at as u32)?;
+                Some((ops[at].shard(), prefix.clone(), ops[append as usize].clone()))
+            };
+            let found = numbered(&all).into_iter().map(|it| name(&all, it.writer?.0));
+            assert!(found.flatten().eq(owners.iter().filter_map(|&at| name(&ops, at))));
+            assert!(Commit { ops: all, ..Commit::new() }.check_timers().is_ok());
+        }
+        let last = ops[2].expiry(Duration::from_secs(1)).unwrap();
+        assert!(Commit { ops, ..Commit::new() }.op(last).check_timers().is_err());
+    }
 
     #[test]
     fn no_key_of_a_caller_passes_for_a_timer() {

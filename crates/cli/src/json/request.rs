@@ -358,13 +358,12 @@ fn each<R, T>(list: &str, raw: Vec<R>, mut build: impl FnMut(R) -> Result<T>) ->
 }
 
 impl RawOp {
-    /// The timers of puts and appends come last, so that the others keep their places.
     fn all(raw: Vec<Self>, places: &mut Places) -> Result<Vec<Op>> {
         let (mut ops, mut timers, mut joined) = (Vec::with_capacity(raw.len()), Vec::new(), 0);
         each("ops", raw, |mut it| {
             let (after, op) = (it.expire_after.take(), it.build(places, &ops)?);
             if let Some(after) = after {
-                timers.push(op.expiry(after.parse::<Span>()?.0).ok_or(NO_EXPIRY)?);
+                timers.push((ops.len(), op.expiry(after.parse::<Span>()?.0).ok_or(NO_EXPIRY)?));
             }
             // A few bytes of JSON can stand for a long key.
             joined += if let Op::PutWith { .. } = op { op.bytes() } else { 0 };
@@ -377,8 +376,7 @@ impl RawOp {
             ops.push(op);
             Ok(())
         })?;
-        ops.append(&mut timers);
-        Ok(ops)
+        Ok(shardroot_store::timers::attach(ops, timers))
     }
 
     fn build(mut self, places: &mut Places, earlier: &[Op]) -> Result<Op> {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -220,19 +221,12 @@ impl<F: Fleet> Round<'_, F> {
         let mut saved = self.apply(&group, whole, &notes).await;
         // If the fault is not the letter's, these fail too.
         if let Err(Fault::Changed(why)) = &saved {
-            let text = Bytes::from(describe(self.outbox, why, &group, &ops));
-            // The text has the letter's values, so it lasts no longer than any of them would have.
-            let after =
-                |op: &Op| if let Op::DeleteAfter { after, .. } = op { Some(*after) } else { None };
-            let timed =
-                |it| ops.iter().filter_map(after).min().into_iter().fold(it, Commit::expire_after);
-            let aside = Commit::new().append(0, UNDELIVERED, text.clone());
-            saved = self.apply(&group, timed(aside), &notes).await;
+            let texts = texts(self.outbox, why, &group, &ops);
+            let key = format!("{UNDELIVERED}from-{}-{course:x}-{id:x}", self.outbox.position());
+            saved = self.apply(&group, set_aside(&texts, &key, true), &notes).await;
             // The receiver's keys may leave no number for an append.
             if let Err(Fault::Changed(_)) = saved {
-                let from = self.outbox.position();
-                let key = format!("{UNDELIVERED}from-{from}-{course:x}-{id:x}");
-                saved = self.apply(&group, timed(Commit::new().put(0, key, text)), &notes).await;
+                saved = self.apply(&group, set_aside(&texts, &key, false), &notes).await;
             }
         }
         self.has_saved(notes, saved)
@@ -330,6 +324,30 @@ impl<F: Fleet> Round<'_, F> {
     }
 }
 
+/// A letter as one text for each time that its values were to last, the longest first. So each value is
+/// kept for just as long as it would have been.
+fn texts(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> Vec<(Bytes, Option<Duration>)> {
+    let mut by_life = std::collections::BTreeMap::<_, Vec<_>>::new();
+    for (op, life) in ops.iter().zip(crate::timers::lives(ops)) {
+        by_life.entry((life.is_none(), life)).or_default().push(op.clone());
+    }
+    let text = |((_, life), ops): (_, Vec<_>)| (describe(outbox, why, to, &ops).into(), life);
+    let none = ops.is_empty().then_some(((true, None), Vec::new()));
+    by_life.into_iter().rev().chain(none).map(text).collect()
+}
+
+/// The commit that keeps those. The first is appended if it `may_append`, and the rest are named by `key`.
+fn set_aside(texts: &[(Bytes, Option<Duration>)], key: &str, may_append: bool) -> Commit {
+    texts.iter().enumerate().fold(Commit::new(), |commit, (nth, (text, life))| {
+        let commit = match nth {
+            0 if may_append => commit.append(0, UNDELIVERED, text.clone()),
+            0 => commit.put(0, key.to_owned(), text.clone()),
+            _ => commit.put(0, format!("{key}-{nth}"), text.clone()),
+        };
+        life.iter().copied().fold(commit, Commit::expire_after)
+    })
+}
+
 /// A letter as text: its sender, why it failed, and a line for each operation.
 fn describe(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> String {
     let quote = |bytes: &Bytes| format!("\"{}\"", bytes.escape_ascii());
@@ -354,4 +372,31 @@ fn describe(outbox: &Outbox, why: &str, to: &Group, ops: &[Op]) -> String {
         write!(text, "\n{name} {} {} {rest}", quote(lane), quote(key)).expect("a string has room");
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 1704.
+    #[test]
+    fn each_value_of_an_undelivered_letter_lasts_as_long_as_it_would_have() {
+        let [short, long] = [2, 60].map(Duration::from_secs);
+        let letter = Commit::new().append(0, "m/", "lasting").delete_after(0, "typing", short);
+        let letter = letter.append(0, "n/", "short").expire_after(short).put(0, "code", "long");
+        let ops = letter.delete_after(0, "code", long).ops;
+        let texts = texts(&Outbox::new(b"ann", b"bob"), "why", &Group::new("bob"), &ops);
+        let values = |text: &Bytes| {
+            let has = |it: &&str| str::from_utf8(text).unwrap().contains(*it);
+            Vec::from_iter(["lasting", "long", "short"].into_iter().filter(has)).concat()
+        };
+        let found = Vec::from_iter(texts.iter().map(|(text, life)| (values(text), *life)));
+        let wanted = [("lasting", None), ("long", Some(long)), ("short", Some(short))];
+        assert_eq!(found, wanted.map(|(value, life)| (value.to_owned(), life)));
+        let kept = set_aside(&texts, "undelivered/k", true).ops;
+        assert_eq!(
+            crate::timers::lives(&kept),
+            [None, Some(long), Some(long), Some(short), Some(short)]
+        );
+    }
 }

@@ -205,6 +205,7 @@ impl Placer<'_> {
         // So it must not run under a tenure that began after it was sent.
         let stays = commit.id.as_ref().is_some_and(|id| !id.follows_group());
         self.2.iter().try_for_each(|upgrade| upgrade.check(commit))?;
+        commit.check_timers().map_err(CommitError::Invalid)?;
         let placed = match (&self.0, commit.group.take()) {
             (None, None) if commit.is_keyed() => Err("an idempotency key needs a group".into()),
             (None, None) => Ok(()),
