@@ -115,19 +115,24 @@ class Pool:
 
 
 class UpgradedPool(Pool):
-    """One of the previous release, which takes no notes. Nodes that start later run this one."""
+    """One of release 0.5.0, which takes no notes. This one does not work beside that, so the first
+    node to start again takes the others and the commands with it."""
 
     def __init__(self, *flags: object, partitions: int = 2) -> None:
-        self.own = rig.use_previous_release()
+        self.own = rig.use_previous_release("SHARDROOT_0_5")
         super().__init__(*flags, partitions=partitions)
 
-    def form(self, linger: str = "0s") -> UpgradedPool:
-        super().form(linger)
-        rig.BIN = self.own
-        return self
+    def start(self, *nodes: int) -> None:
+        if self.children and self.own != rig.BIN:
+            running = [n for n, child in self.children.items() if child.poll() is None]
+            for n in running:
+                stop(self.children[n])
+            rig.BIN = self.own
+            super().start(*running)
+        super().start(*nodes)
 
     def upgrade(self, partition: int) -> None:
-        """Restarts a lone node. A range can move only between nodes of one release."""
+        """Restarts a lone node."""
         stop(self.children[partition])
         need(not self.start_lone(partition), "an upgraded node takes its disk for an old one")
 

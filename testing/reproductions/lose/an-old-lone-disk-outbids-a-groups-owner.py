@@ -1,7 +1,7 @@
 """A group moves from one lone node to another, and is written there. While that node is paused, the
 first comes back on a copy of its disk from before the move, and another group leaves the same range.
 The group's own partition has lost nothing, so its value must last. With `control` no other group moves.
-With `upgraded` the previous release wrote that disk, so no note shows its age.
+With `upgraded` the previous release wrote that disk, and runs the other nodes.
 """
 
 import os

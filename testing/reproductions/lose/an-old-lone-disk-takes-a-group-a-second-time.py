@@ -1,7 +1,7 @@
 """A lone node's disk is copied while a group is moving to it. The move ends, and the group moves on
 and is written there. While that node is paused, the first comes back on the copy. Nobody may be given
 the old value, and the new one must last. With `control` the disk is not old.
-With `upgraded` the previous release wrote that disk, so no note shows its age.
+With `upgraded` the previous release wrote that disk, and runs the other nodes.
 """
 
 import os

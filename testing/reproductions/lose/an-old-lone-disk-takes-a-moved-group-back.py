@@ -1,7 +1,7 @@
 """A group moves from one lone node to another. The first then comes back on a copy of its disk from
 before the move. The group's own partition has had no fault, and the catalogue knows of the move, so
 nobody may be given the old value. With `control` the disk is not old.
-With `upgraded` the previous release wrote that disk, so no note shows its age.
+With `upgraded` the previous release wrote that disk, and runs the other nodes.
 """
 
 import os

@@ -1,8 +1,4 @@
-"""While a partition has a node of 0.5.0, it can log no compaction. `erase` must then fail if a copy is
-down, and reach all three otherwise. After the upgrade it needs no copy to be up.
-
-SHARDROOT_PREVIOUS names the binary of 0.5.0.
-"""
+"""`erase` reaches a copy that is down, beside a node of SHARDROOT_PREVIOUS and after the upgrade."""
 
 import os
 
@@ -63,14 +59,13 @@ for node in (3, 4, 5, 0, 1):
     restart(node, NEW)
 
 secret = plant()
-if "a copy was not compacted" not in erase_without(0).stderr:
-    verdict(False, "beside 0.5.0, erase does not fail though it has missed a copy")
-run("erase", *pool.at, "--group", "acme")
+if (erased := erase_without(0)).returncode:
+    verdict(False, f"beside the last release, erase fails: {erased.stderr}")
 if not within(30, lambda: not tables_with(secret)):
-    verdict(False, f"beside 0.5.0, the value stays in {tables_with(secret)}")
+    verdict(False, f"beside the last release, the value stays in {tables_with(secret)}")
 
 restart(2, NEW)
-need(within(60, lambda: '"level":4' not in call("cluster", "status", *pool.at).stdout), "no rise")
+need(within(60, lambda: '"level":5' not in call("cluster", "status", *pool.at).stdout), "no rise")
 secret = plant()
 erased = erase_without(0)
 is_gone = within(30, lambda: not tables_with(secret))

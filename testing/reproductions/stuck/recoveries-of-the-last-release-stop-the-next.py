@@ -1,6 +1,6 @@
 """What forced recoveries of 0.5.0 have stored still works after the upgrade.
 
-SHARDROOT_PREVIOUS names that release's binary. Under it a lagging node is forced on and dies, and the
+SHARDROOT_0_5 names that release's binary. Under it a lagging node is forced on and dies, and the
 others replace it, and are then forced on twice. They are upgraded, and forced on again with a clock that
 is a day slow. The emptied members then replay every era, and nothing may stop or be lost.
 """
@@ -14,7 +14,7 @@ from rig import TMP, Cluster, call, need, run, spawn, verdict, within
 
 from harness.clock import Clock
 
-need(previous := os.environ.get("SHARDROOT_PREVIOUS"), "this needs the binary of 0.5.0")
+need(previous := os.environ.get("SHARDROOT_0_5"), "this needs the binary of 0.5.0")
 present, rig.BIN = rig.BIN, previous
 cluster = Cluster("--memory", "16MiB", spares=1).form()
 addrs, saved = cluster.addrs, []
@@ -70,7 +70,7 @@ if not within(60, is_healthy, 0.5):
     verdict(False, f"the upgrade stops it: {cluster.problems()}")
 if not within(30, lambda: cluster.children[0].poll() == 78):
     verdict(False, "the survivor of the abandoned recovery does not exit")
-is_raised = within(60, lambda: '"level":5' in call("cluster", "status", "--all", *at).stdout, 0.5)
+is_raised = within(60, lambda: '"level":6' in call("cluster", "status", "--all", *at).stdout, 0.5)
 need(is_raised, "the level does not rise")
 lose_two()
 if not within(60, is_healthy, 0.5) or within(15, lambda: not is_healthy(), 0.5):

@@ -25,7 +25,7 @@ def append(prefixes):
     return [int(it["appended"][0][-20:]) for it in apply(ops)]
 
 
-present = rig.use_previous_release()
+present = rig.use_previous_release("SHARDROOT_0_5")
 pool = Pool().form()
 name = pool.group_in(0)
 group = *pool.at, "--group", name

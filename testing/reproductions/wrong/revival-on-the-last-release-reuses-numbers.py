@@ -1,6 +1,6 @@
 """After a revival during an upgrade, an imported prefix's appends go on above the lost ones.
 
-SHARDROOT_PREVIOUS names 0.5.0. A group moves from partition 1 to 0, and all but partition 1 is upgraded.
+SHARDROOT_PREVIOUS names the last release. A group moves from partition 1 to 0, and all but partition 1 is upgraded.
 Partition 0 goes back to before the move, so the copy that lingers on 1 is to be revived. That is
 compacted and upgraded too. With `follower` each has three copies, and only one follower of partition 1
 is old until then. That one leads in the end.

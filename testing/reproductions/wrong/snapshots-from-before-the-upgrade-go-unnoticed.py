@@ -1,7 +1,7 @@
-"""Bug 1284: a partition's machines go back to snapshots from before the upgrade, and so to 0.5.0.
+"""Bug 1284: a partition's machines go back to snapshots from before the upgrade, and so to the last release.
 The catalogue is up and has a later note, so the partition must not serve its old data.
 
-`three`: three copies, which nothing stops (guarantees.md).
+`three`: three copies.
 `risen`: the whole upgrade had ended.
 `control`: the old disks start under this release.
 """
@@ -46,7 +46,7 @@ need(put("old"), "no commit")
 for n in [*range(count - 3, count), *(pool.nodes(1) if "risen" in sys.argv else ()), *own]:
     upgrade(n)
 if "risen" in sys.argv:
-    need(within(60, lambda: all(it["level"] == 5 for it in status()["catalogue"])), "no rise")
+    need(within(60, lambda: all(it["level"] == 6 for it in status()["catalogue"])), "no rise")
 need(put("new"), "no commit")
 time.sleep(5)  # A note takes about a second.
 for n in own:
