@@ -254,3 +254,18 @@ These changed after 4c06cdf3, and were read in the same way.
 `wrong/revival-on-the-last-release-reuses-numbers follower` once could not make its node lead by killing the others in turn. It now pauses the third node, and has the leader hand over. Its verdict is the same.
 
 Two tests in the node's `failover.rs` now force their setups, and assert what they did. One freezes the old nodes until its client has the new map, since they could answer first, and makes its clients after the first map. The other starts its two streams in turn, since they could share one barrier. On crowded cores the first still failed 3 of 500 runs. The one that was read had its first commit refused, before any recreation, since the client took a mock node for a stranger. That is not traced.
+
+## With level 6
+
+Running nodes of 0.5.0 are now refused, so the tests that needed one beside this build changed.
+
+| Test | Change |
+|---|---|
+| The backups' `level4.rs`, and two tests of recoveries at level 4 in the cluster's simulation | Deleted with the code that wrote format 4 and drew eras from clocks. `stuck/recoveries-of-the-last-release-stop-the-next` still opens what the real 0.5.0 stored of those |
+| `a_recovery_ends_all_those_that_came_before_it` | Its first three recoveries now have lineages |
+| `only_a_state_that_is_new_is_progress` | Gives the fetched bytes in their field, where 0.5.0 gave them in words |
+| `UpgradedPool`, in the scripts of lone disks | 0.5.0 still makes the disks. All nodes are upgraded together, where some stayed old |
+| The three `an-old-lone-disk-… upgraded` | Their old disk is of 0.6.0, which takes notes. **Weaker** for a disk of 0.5.0 |
+| `erase-in-a-mixed-partition-misses-no-copy` | Beside 0.6.0 an erasure must reach a copy that is down, where beside 0.5.0 it had to fail |
+| `testing/upgrade` | No failed move is excused. Timers must work throughout, where they had to be refused |
+| The control simulation's upgrade | No longer expects a hold or an erasure to be refused |

@@ -5,7 +5,7 @@ python testing/upgrade calm|storm [SEED]
 SHARDROOT_PREVIOUS names that binary, and SHARDROOT the new one. Commits, letters, moves, feeds and
 scheduled backups go on throughout, half of them through the old binary's client.
 
-`calm` is the manual's loop. No request may fail, but for a move between the two releases. No alert
+`calm` is the manual's loop. No request may fail, and no alert
 may fire, so it needs `prometheus`. It prints the longest commit, which it judges only with
 `--timed`, for an idle machine.
 `storm` takes the nodes in a random order among kills and pauses, and has a lone partition too. It

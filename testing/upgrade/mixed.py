@@ -17,7 +17,7 @@ from harness import launch
 
 NEW, OLD = rig.BIN, os.environ.get("SHARDROOT_PREVIOUS", "")
 need(Path(OLD).is_file(), "SHARDROOT_PREVIOUS does not name the last release's binary")
-OLD_LEVEL, NEW_LEVEL = 4, 5
+OLD_LEVEL, NEW_LEVEL = 5, 6
 BACKUPS = TMP / "backups"
 PATIENCE_S = 120  # for anything that must happen, on a loaded machine
 BEGAN = time.monotonic()
@@ -130,40 +130,30 @@ class Mixed:
         """The level waits for the last node, and an old member can read its partition's backups."""
         if any(node.binary == OLD for node in self.nodes):
             expect(NEW_LEVEL not in self.levels(), "the level has risen beside an old node")
-            self.check_new_features_wait()
+            self.check_timers()
         for number, crew in enumerate(self.partitions):
             if any(node.binary == OLD for node in crew):
                 run(OLD, "backup", "check", "--from", BACKUPS / f"partition-{number}")
 
-    def set_timer(self, group: str) -> Json:
-        put = ("put", *self.at, "--group", group, "--expire-after", "1s", "k", "v", "--json")
-        return (parse(call(NEW, *put).stdout) or [{}])[0]
+    def check_timers(self) -> None:
+        """They are taken and run out, whichever release leads."""
+        key = ("--group", "timed", *self.at, "k")
 
-    def check_new_features_wait(self) -> None:
-        """No node takes a timer, and an upgraded leader names a node that is behind."""
-        old = [node.addr for node in self.nodes if node.binary == OLD]
+        def is_set() -> bool:
+            return not call(NEW, "put", *key, "v", "--expire-after", "1s").returncode
 
-        def names_one() -> bool:
-            answers = [self.set_timer(f"timed {n}") for n in range(4)]
-            expect(all("seq" not in it for it in answers), f"a timer was saved: {answers}")
-            refusals = [it["message"] for it in answers if it.get("error") == "invalid"]
-            return any(f"upgrade {addr}" in why for why in refusals for addr in old)
+        def has_gone() -> bool:
+            return any(it.get("value", 0) is None for it in parse(call(NEW, "get", *key).stdout))
 
-        has_new_leader = any(all(it.binary == NEW for it in crew) for crew in self.partitions)
-        is_named = within(PATIENCE_S if has_new_leader else 0, names_one, 0.2)
-        expect(is_named or not has_new_leader, f"no refusal of a timer names any of {old}")
+        expect(within(PATIENCE_S, is_set, 0.2), "no timer is set")
+        expect(within(PATIENCE_S, has_gone, 0.2), "a timer does not run out")
 
     def await_rise(self) -> None:
         has_risen = within(PATIENCE_S, lambda: self.levels() == {NEW_LEVEL}, 0.2)
         expect(has_risen, f"the levels stay at {self.levels()}")
         self.has_risen = True
         say("the level has risen")
-        expect(within(PATIENCE_S, lambda: "seq" in self.set_timer("timed"), 0.2), "no timer is set")
-        get = ("get", *self.at, "--group", "timed", "k")
-        has_gone = within(
-            PATIENCE_S, lambda: parse(call(NEW, *get).stdout)[0]["value"] is None, 0.2
-        )
-        expect(has_gone, "a timer does not run out")
+        self.check_timers()
 
     def await_backups(self) -> None:
         """Until each partition's last backup has all that the partition has saved by now."""

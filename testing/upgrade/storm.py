@@ -84,7 +84,7 @@ class Storm:
         node.start(OLD)
         is_told = within(PATIENCE_S, lambda: "earlier release" in str(self.pool.status()), 0.2)
         expect(is_told, f"nothing names the old node: {self.pool.status().get('problems')}")
-        is_called = within(PATIENCE_S, lambda: "protocol version 5" in self.pool.logs(), 0.2)
+        is_called = within(PATIENCE_S, lambda: "needs level 6" in self.pool.logs(), 0.2)
         self.traffic.await_progress()
         expect(is_called and not (node.dir / "member").exists(), "the old node has taken its seat")
         self.upgrade(node)

@@ -4,7 +4,6 @@ import collections
 import itertools
 import json
 import random
-import re
 import subprocess
 import threading
 import time
@@ -20,7 +19,6 @@ GROUPS = [f"g{n}" for n in range(8)]
 BULK_PER_S = 400
 LONGEST_COMMIT_S = 0.2
 # The only way that a move may fail with no fault, from a partition's first upgrade until the rise.
-BETWEEN_RELEASES = re.compile("was cancelled: .*(runs an older release|finish the upgrade first)")
 
 
 @dataclass
@@ -139,16 +137,10 @@ class Traffic:
             where = ("--group", self.dice.choice(GROUPS), "--to", to)
             has_risen = self.pool.has_risen
             done = call(binary, "cluster", "move", *self.flags, *where)
-            # A node of 0.5.0 may refuse a repeated request for the move that the first has opened.
-            if not has_risen and f"is moving to partition {to}: wait for that" in done.stderr:
-                say("following the move of", *where)
-                done = call(binary, "cluster", "move", *self.flags, *where)
             self.moves += '"tenure"' in done.stdout
             say("moving", *where, done.stdout.strip() or done.stderr.strip())
             self.late_moves += has_risen and '"tenure"' in done.stdout
-            has_begun = any(it.binary == NEW for crew in self.pool.partitions for it in crew)
-            is_excused = has_begun and not has_risen and BETWEEN_RELEASES.search(done.stderr)
-            self.failed_moves += [done.stderr] * bool(done.returncode and not is_excused)
+            self.failed_moves += [done.stderr] * bool(done.returncode)
 
     def await_progress(self) -> None:
         """Until every group has saved a few more commits."""

@@ -77,13 +77,4 @@ impl Storm {
             demand!(found.is_none(), "after a purge {found:?} has {text}, of the group {victim}");
         }
     }
-
-    /// While a partition is being upgraded, an erasure fails if one of its copies is down.
-    pub fn erase_beside_a_gap(&mut self, partition: u32) {
-        let group = noise();
-        if self.home_of(&group) == Some(partition) {
-            let erased = self.command(&format!("erase --group {group} --timeout 5s --addr ALL"));
-            demand!(!erased.is_ok, "an erasure has succeeded, though it has missed a copy");
-        }
-    }
 }

@@ -4,7 +4,7 @@ use shardroot_world::stage::Machine;
 
 use crate::commands::Job;
 use crate::fleet::addr;
-use crate::storm::{CATALOGUE, Kind, Storm};
+use crate::storm::{CATALOGUE, Storm};
 use crate::story::{chance, pick, some_time};
 
 impl Storm {
@@ -78,22 +78,6 @@ impl Storm {
         for machine in [self.roster.get(&CATALOGUE).cloned().unwrap_or_default(), rest].concat() {
             tell!("node {} is upgraded", machine.0);
             self.fleet.stop(machine);
-            if self.kind == Kind::Pool && chance(0.3) {
-                let set =
-                    self.command("legal-hold set --group g --name case --timeout 2s --addr ALL");
-                let is_refused = !set.is_ok && !set.errors.contains("in force");
-                demand!(is_refused, "a hold is set beside a node of the last release");
-            }
-            let partition =
-                self.roster.range(..CATALOGUE).find(|it| it.1.len() > 1 && it.1.contains(&machine));
-            if let Some((&partition, _)) =
-                partition.filter(|_| self.kind == Kind::Pool && chance(0.4))
-            {
-                self.calm();
-                self.fleet.kill(machine);
-                self.erase_beside_a_gap(partition);
-                self.stir();
-            }
             self.fleet.node(machine).is_old = false;
             self.fleet.node(machine).snapshots.clear();
             self.fleet.start(machine);
@@ -107,7 +91,7 @@ impl Storm {
         self.until(|storm| {
             let status = storm.status();
             let mut nodes = storm.roster.keys().flat_map(|it| status.nodes(*it));
-            nodes.find(|it| it["level"] != 5).map(|it| format!("the level does not rise: {it}"))
+            nodes.find(|it| it["level"] != 6).map(|it| format!("the level does not rise: {it}"))
         });
     }
 }
