@@ -336,6 +336,11 @@ impl Store {
         Store { epoch: Some(epoch), ..self }
     }
 
+    /// Whether both are handles of one open store, for one epoch.
+    pub fn is_same_as(&self, other: &Store) -> bool {
+        Arc::ptr_eq(&self.core, &other.core) && self.epoch == other.epoch
+    }
+
     /// A handle whose reads fail as [`Moved`](Error::Moved) unless, at their own root, the
     /// [deed](crate::DEEDS_SHARD) has that `tenure`. Keep it: its clones share what it has checked.
     pub fn under(self, deed: impl Into<Bytes>, tenure: Seq) -> Store {

@@ -47,6 +47,8 @@ pub(super) struct Batch {
 /// Where a stream's batches come from.
 struct Inlet {
     messages: Requests<Bytes>,
+    /// A message that could not join the last batch.
+    ahead: Option<Bytes>,
     room: Arc<Semaphore>,
     progress: Option<Progress>,
     /// Whether a barrier has ever taken less than a [`TICK`].
@@ -72,8 +74,8 @@ impl Service {
         messages: Requests<Bytes>,
     ) -> BoxStream<'_, Result<(Store, Batch), Status>> {
         let room = Arc::new(Semaphore::new(HELD_BYTES));
-        let (progress, is_near, has_joined) = Default::default();
-        let inlet = Inlet { messages, room, progress, is_near, has_joined };
+        let (ahead, progress, is_near, has_joined) = Default::default();
+        let inlet = Inlet { messages, ahead, room, progress, is_near, has_joined };
         let barriers = try_unfold(inlet, move |mut inlet| async move {
             let Some((header, mut batch)) = self.next_batch(&mut inlet).await? else {
                 return Ok(None);
@@ -102,7 +104,11 @@ impl Service {
     /// node with none, it joins a barrier that is coming anyway. Failing that, it first waits for the
     /// timer's next tick, when all streams wake together.
     async fn next_batch(&self, inlet: &mut Inlet) -> Result<Option<(pb::Header, Batch)>, Status> {
-        let Some(first) = inlet.messages.try_next().await? else { return Ok(None) };
+        let first = match inlet.ahead.take() {
+            None => inlet.messages.try_next().await?,
+            ahead => ahead,
+        };
+        let Some(first) = first else { return Ok(None) };
         let (since, mut bytes, mut groups) = (Instant::now(), first.len(), Vec::new());
         let mut header = split_read_batch(&first, GROUP_QUERIES, &mut groups)?;
         let progress = *inlet.progress.insert(self.progress(inlet.progress, since));
@@ -113,9 +119,14 @@ impl Service {
         while bytes < BATCH_BYTES
             && let Some(Some(more)) = inlet.messages.try_next().now_or_never().transpose()?
         {
-            bytes += more.len();
-            self.serving(&header)?;
-            header = split_read_batch(&more, GROUP_QUERIES, &mut groups)?;
+            let before = groups.len();
+            let Some(both) = join(&header, split_read_batch(&more, GROUP_QUERIES, &mut groups)?)
+            else {
+                groups.truncate(before);
+                inlet.ahead = Some(more);
+                break;
+            };
+            (header, bytes) = (both, bytes + more.len());
         }
         let room = inlet.room.clone().acquire_many_owned(bytes.min(HELD_BYTES) as u32).await;
         let _room = room.expect("it is never closed");
@@ -137,5 +148,51 @@ impl Service {
             rate >= BUSY_READS_PER_S && seq > last.seq
         });
         Progress { at, reads, seq, is_busy }
+    }
+}
+
+/// A header that asks for all that either does, if there is one.
+fn join(first: &pb::Header, second: pb::Header) -> Option<pb::Header> {
+    // It has no `..`, so that no new field can go unjudged.
+    let pb::Header {
+        version,
+        partition,
+        store_id,
+        epoch,
+        seen_seq,
+        generation,
+        relayed,
+        group,
+        seen,
+        max_stale_micros,
+    } = first;
+    let is_alike = (*version, *partition, *epoch, *generation, *relayed)
+        == (second.version, second.partition, second.epoch, second.generation, second.relayed)
+        && (store_id, group) == (&second.store_id, &second.group)
+        // Only on one line does a later waypoint stand for an earlier one.
+        && seen.zip(second.seen).is_none_or(|(first, second)| first.line == second.line);
+    is_alike.then(|| pb::Header {
+        seen_seq: second.seen_seq.max(*seen_seq),
+        seen: seen.iter().copied().chain(second.seen).max_by_key(|it| it.seq),
+        // `None` allows no staleness, and is the least.
+        max_stale_micros: second.max_stale_micros.min(*max_stale_micros),
+        ..second
+    })
+}
+
+#[test]
+fn joined_headers_ask_for_all_that_either_does() {
+    let header = |seen_seq, line, max_stale_micros| {
+        let seen = Some(pb::Waypoint { seq: seen_seq, line });
+        pb::Header { seen_seq, seen, max_stale_micros, ..<_>::default() }
+    };
+    for (first, second, both) in [
+        (header(9, 1, None), header(3, 1, Some(5)), Some(header(9, 1, None))),
+        (header(3, 1, Some(2)), header(9, 1, Some(5)), Some(header(9, 1, Some(2)))),
+        (header(3, 1, None), pb::Header::default(), Some(header(3, 1, None))),
+        (header(3, 1, None), header(9, 2, None), None),
+        (pb::Header { epoch: 2, ..<_>::default() }, pb::Header::default(), None),
+    ] {
+        assert_eq!([join(&first, second.clone()), join(&second, first)], [both.clone(), both]);
     }
 }

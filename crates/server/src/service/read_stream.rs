@@ -93,16 +93,31 @@ impl Service {
         Ok(())
     }
 
-    /// Starts on all the `batches` whose barriers have ended. Long ones are spread over the read
-    /// threads, so that one stream is not held to one core.
+    /// Starts on all the `batches` whose barriers have ended, each at the store that it was cleared for.
     async fn answer(
         self: &Arc<Self>,
         batches: Vec<(Store, Batch)>,
         outlet: &Arc<Outlet>,
         turns: &Arc<Semaphore>,
     ) {
-        let (mut stores, batches): (Vec<_>, Vec<_>) = batches.into_iter().unzip();
-        let Some(store) = stores.pop() else { return };
+        let mut batches = batches.into_iter().peekable();
+        while let Some((store, first)) = batches.next() {
+            let mut alike = vec![first];
+            while let Some((_, next)) = batches.next_if(|it| it.0.is_same_as(&store)) {
+                alike.push(next);
+            }
+            self.answer_at(store, alike, outlet, turns).await;
+        }
+    }
+
+    /// Long batches are spread over the read threads, so that one stream is not held to one core.
+    async fn answer_at(
+        self: &Arc<Self>,
+        store: Store,
+        batches: Vec<Batch>,
+        outlet: &Arc<Outlet>,
+        turns: &Arc<Semaphore>,
+    ) {
         let (cleared, groups) = Cleared::new((self, outlet), store, batches);
         let submit = async |queries| {
             let _turn = turns.clone().acquire_owned().await.expect("it is never closed");

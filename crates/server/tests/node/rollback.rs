@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use futures_util::stream;
 use shardroot_client::{Client, Cursor};
+use shardroot_wire::pb;
 use tempfile::TempDir;
 
 use crate::retries::copy_tree;
@@ -87,4 +89,27 @@ async fn an_idle_client_notices_a_rollback() {
         client.get(1, "count").await.unwrap_err().to_string().contains("rolled back")
     };
     eventually("it has noticed", has_noticed).await;
+}
+
+#[tokio::test]
+async fn each_message_of_a_stream_is_judged_by_its_own_header() {
+    let rig = Rig::start().await;
+    let batch = |tag, header| pb::ReadBatch {
+        header: Some(header),
+        queries: vec![pb::Query { tag, ..<_>::default() }],
+    };
+    let answered = async |headers: [pb::Header; 2]| {
+        // They leave together, so the node takes them together.
+        let batches = stream::iter((0..).zip(headers).map(move |(tag, it)| batch(tag, it)));
+        let mut answers = rig.rpc().read_stream(batches).await.unwrap().into_inner();
+        let mut count = 0;
+        while let Ok(Some(batch)) = answers.message().await {
+            count += batch.replies.len();
+        }
+        count
+    };
+    let (none, ahead) = (pb::Header::default(), pb::Header { seen_seq: 9, ..<_>::default() });
+    let named = pb::Header { partition: Some(0), ..<_>::default() };
+    assert_eq!(answered([ahead, none.clone()]).await, 0);
+    assert_eq!(answered([named, none]).await, 2);
 }
