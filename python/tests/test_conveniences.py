@@ -154,6 +154,9 @@ def test_a_commit_uses_its_own_appended_key(pool, group, name):
     eventually(lambda: len(list(group.entries(Scan("index")))) == 1)
     with pytest.raises(ValueError):
         Commit().put("index", key, "")
+    for spell in str, "{:>20}".format, "by/%s".__mod__, lambda it: f"by/{it.number}":
+        with pytest.raises(TypeError, match="list of pieces"):
+            spell(key)
     with pytest.raises(Invalid):
         group.commit(commit.put("index", [key, "/x"], "", expire_after=1))
 

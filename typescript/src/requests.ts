@@ -150,6 +150,19 @@ export class Appended {
   get number(): Appended {
     return new Appended(this.commit, this.op, "numberOf");
   }
+
+  /** Throws, since only the store knows the key. */
+  toString(): never {
+    throw new TypeError(
+      "an appended key is not known yet, so it cannot be part of a string: give `put` a list " +
+        'of pieces, such as ["index/", appended.number]',
+    );
+  }
+
+  /** Throws too. */
+  toJSON(): never {
+    return this.toString();
+  }
 }
 
 /** A key or a value that is joined from these. */

@@ -307,6 +307,9 @@ test("transactions, conflicts, appended keys, whole scans, listings and mirrors"
   const [key] = (await acme.commit(commit)).appended;
   assert.equal(`m/${(await acme.get("index", `by/${key}`)).value}`, `${key}`);
   assert.throws(() => new Commit().put("c", commit.appended(), ""), TypeError);
+  for (const spell of [(it) => `by/${it}`, (it) => ["by", it].join("/"), JSON.stringify]) {
+    assert.throws(() => spell(commit.appended().number), /list of pieces/);
+  }
   const keys = await all(acme.entries({ lane: "many", prefix: "k/" }), (it) => `${it.key}`);
   assert.deepEqual([keys.length, new Set(keys).size], [5000, 5000]);
 

@@ -97,6 +97,15 @@ class Appended:
         """Stands for only that key's 20 digits."""
         return replace(self, _is_whole=False)
 
+    def __str__(self) -> str:
+        raise TypeError(
+            "an appended key is not known yet, so it cannot be part of a string: give `put` a list "
+            'of pieces, such as ["index/", appended.number]'
+        )
+
+    def __format__(self, spec: str) -> str:
+        return str(self)
+
 
 # A key or a value that is joined from these.
 Pieces = Data | Appended | list[Data | Appended] | tuple[Data | Appended, ...]
