@@ -7,14 +7,15 @@ use std::str::FromStr;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
-use shardroot_types::{Error, Group, Result, Seq};
-use xxhash_rust::xxh3::xxh3_64;
+use shardroot_types::{Bytes, Error, Group, Result, Seq};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Passed, key};
 use crate::records::{self, Site};
 use crate::{Position, Positions};
 
-/// Where a feed of the pool, or of one group, resumes. Its text has about 90 bytes for each partition.
+/// Where a feed of the pool, or of one group, resumes. Its text has about 90 bytes for each partition,
+/// and 40 more for each range that has been moved away from its neighbours.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PoolCursor {
     /// Positions begin with a snapshot, and get another after a reset.
@@ -22,11 +23,14 @@ pub struct PoolCursor {
     is_of_group: bool,
     /// Each of its positions is in exactly one. No two have the same leg.
     legs: Vec<(Leg, Positions)>,
-    /// These two stand behind the record, where the cursors of 0.4.0 have nothing.
+    /// The rest stands behind the record, where the cursors of 0.4.0 have nothing.
     #[serde(skip)]
     pub(super) cluster: u64,
     #[serde(skip)]
     passed: Passed,
+    /// A hash of the lanes that it follows. The cursors of 0.6.0 have none.
+    #[serde(skip)]
+    lanes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,10 +59,12 @@ pub(super) struct FeedPlace {
 
 impl PoolCursor {
     /// The start of a feed of `group` or the pool: `after` a cursor of such a feed, or else at the
-    /// present. A cursor remembers `snapshot`. One that had none gets it after a reset.
+    /// present. A cursor remembers `snapshot`. One that had none, or had that of other lanes, gets it
+    /// after a reset.
     pub fn new(group: Option<&Group>, after: Option<Self>, snapshot: bool) -> Result<Self> {
         group.map_or(Ok(()), Group::check).map_err(Error::Invalid)?;
         let own = group.map_or_else(Positions::all, |it| Position::of(&it.name).into());
+        let lanes = group.map(|it| hash_of(&it.lanes));
         let Some(after) = after else {
             let (legs, passed) = (vec![(Leg::New, own)], Passed::default());
             return Ok(Self {
@@ -67,6 +73,7 @@ impl PoolCursor {
                 legs,
                 cluster: 0,
                 passed,
+                lanes,
             });
         };
         if Positions::from_iter(after.legs.iter().map(|it| &it.1)) != own {
@@ -77,10 +84,16 @@ impl PoolCursor {
             };
             return Err(Error::Invalid(format!("that cursor is from a feed of {whose}")));
         }
-        if snapshot && !after.dumps {
-            return Ok(Self { dumps: true, legs: vec![(Leg::Lost, own)], ..after });
+        let has_snapshot = after.dumps && after.lanes.is_none_or(|it| Some(it) == lanes);
+        if (snapshot || after.dumps) && !has_snapshot {
+            return Ok(Self { dumps: true, legs: vec![(Leg::Lost, own)], lanes, ..after });
         }
-        Ok(after)
+        Ok(Self { lanes, ..after })
+    }
+
+    /// Whether a feed that goes on from here first gives the keys of some groups.
+    pub fn awaits_snapshot(&self) -> bool {
+        self.dumps && self.legs().any(|leg| matches!(leg, Leg::New | Leg::Lost))
     }
 
     /// The nonce of the cluster that it is of, or 0 if that is not known.
@@ -172,6 +185,11 @@ impl PoolCursor {
     }
 }
 
+/// Neither their order nor a repeat counts.
+fn hash_of(lanes: &[Bytes]) -> u64 {
+    BTreeSet::from_iter(lanes).into_iter().fold(0, |seed, lane| xxh3_64_with_seed(lane, seed))
+}
+
 fn checksum(record: &[u8]) -> [u8; 4] {
     (xxh3_64(record) as u32).to_le_bytes()
 }
@@ -179,7 +197,7 @@ fn checksum(record: &[u8]) -> [u8; 4] {
 impl fmt::Display for PoolCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let passed = Vec::from_iter(self.sites().map(|site| self.passed.of(site)));
-        let record = records::encode(&(self, self.cluster, passed));
+        let record = records::encode(&(self, self.cluster, passed, self.lanes));
         formatter
             .write_str(&BASE64_URL_SAFE_NO_PAD.encode([&record, &checksum(&record)[..]].concat()))
     }
@@ -192,8 +210,10 @@ impl FromStr for PoolCursor {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
         match bytes.split_last_chunk() {
             Some((record, sum)) if checksum(record) == *sum => records::decode(record)
-                .map(|(cursor, cluster, passed): (Self, _, Vec<_>)| Self {
+                .or_else(|_| records::decode(record).map(|(a, b, c)| (a, b, c, None)))
+                .map(|(cursor, cluster, passed, lanes): (Self, _, Vec<_>, _)| Self {
                     cluster,
+                    lanes,
                     passed: cursor.sites().zip(passed).collect(),
                     ..cursor
                 })
@@ -221,5 +241,34 @@ mod tests {
             let resumed = PoolCursor::new(None, Some(cursor), asks).unwrap();
             assert_eq!(resumed.of(Leg::Lost) == Positions::all(), asks && !had);
         }
+    }
+
+    #[test]
+    fn a_snapshot_of_some_lanes_does_not_stand_for_that_of_others() {
+        let site = Site { partition: 0, origin: Origin { id: 1, epoch: 1 } };
+        let group = |lanes: &[&'static str]| Group {
+            lanes: lanes.iter().map(|&it| it.into()).collect(),
+            ..Group::new("g")
+        };
+        let placed = |snapshot| {
+            let mut cursor = PoolCursor::new(Some(&group(&["a", "b"])), None, snapshot).unwrap();
+            let place = FeedPlace { site, seq: 7, copy: 1, revived: 0 };
+            cursor.place(Leg::At(place), cursor.unplaced());
+            cursor
+        };
+        let restarts = |text: &str, lanes| {
+            let resumed = PoolCursor::new(Some(&group(lanes)), Some(text.parse().unwrap()), false);
+            !resumed.unwrap().of(Leg::Lost).is_empty()
+        };
+        let [copy, plain] = [true, false].map(|it| placed(it).to_string());
+        for lanes in [&["a", "b", "c"][..], &["a"], &["ab"], &["a", "b", ""], &[]] {
+            assert!(restarts(&copy, lanes) && !restarts(&plain, lanes), "{lanes:?}");
+        }
+        assert!(!restarts(&copy, &["b", "a", "b"]));
+
+        // 0.6.0 wrote no lanes, and reads none.
+        let record = records::encode(&(placed(true), 5u64, vec![Passed::default().of(site)]));
+        let old = BASE64_URL_SAFE_NO_PAD.encode([&record, &checksum(&record)[..]].concat());
+        assert!(!restarts(&old, &["c"]) && old.parse::<PoolCursor>().unwrap().cluster == 5);
     }
 }

@@ -182,6 +182,7 @@ impl<S: Source> Feed<S> {
     }
 
     /// Whether it has given any snapshot, and every commit that was saved before it was first polled.
+    /// That ends when a reset is due, until it has given what follows that.
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up
     }
@@ -229,7 +230,10 @@ impl<S: Source> Feed<S> {
             break;
         }
         let has_arrived = |leg: &Leg| matches!(leg, Leg::At(it) if self.goals.get(&key(it.site)).is_some_and(|goal| it.seq >= *goal));
-        self.has_caught_up = self.has_caught_up || self.cursor.legs().all(has_arrived);
+        self.has_caught_up = match self.has_caught_up {
+            true => self.cursor.legs().all(|leg| *leg != Leg::Lost),
+            false => self.cursor.legs().all(has_arrived),
+        };
         match self.failure.take_if(|_| events.is_empty()) {
             Some(error) => Poll::Ready(Err(error)),
             None if has_heard => Poll::Ready(Ok(events)),
