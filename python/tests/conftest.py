@@ -65,8 +65,8 @@ class Processes(Launcher):
     def __init__(self):
         super().__init__(signal.SIGTERM)
 
-    def start(self, argv, stdin=None):
-        return super().start(argv, stdin=stdin, stdout=subprocess.PIPE, text=True)
+    def start(self, argv, **streams):
+        return super().start(argv, stdout=subprocess.PIPE, text=True, **streams)
 
 
 class Node:

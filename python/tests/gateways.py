@@ -12,13 +12,13 @@ JSON = {"Content-Type": "application/json"}
 
 
 class Gateway:
-    def __init__(self, processes, addrs, *flags):
-        self.processes, self.addr = processes, "127.0.0.1:0"
+    def __init__(self, processes, addrs, *flags, **streams):
+        self.processes, self.addr, self.streams = processes, "127.0.0.1:0", streams
         self.argv = [SHARDROOT, "gateway", "--addr", addrs, *flags]
         self.start()
 
     def start(self):
-        self.process = self.processes.start([*self.argv, "--listen", self.addr])
+        self.process = self.processes.start([*self.argv, "--listen", self.addr], **self.streams)
         self.ready = json.loads(self.process.stdout.readline())
         self.addr = self.ready["addr"]
 

@@ -297,12 +297,15 @@ def test_dumps_snapshots_and_range_deletes_are_audited(pooled):
     flood = [wipe(prefix="m/")] * 150 + [wipe(start="", end=None)]
     letter = {"group": "other", "ops": [wipe(start="", end=None)]}
     assert gateway.apply({"group": "audited", "ops": flood, "send": [letter]})[0] == 200
+    rule = {"op": "set_retention", "keys": "r" * 64 + "/secret/", "after": "1d"}
+    assert gateway.apply({"group": "audited", "ops": [rule]})[0] == 200
     for text in [
         "dump of group 'audited'",
         "snapshot of group 'audited', lane 'c/9'",
         "delete_range from 'm/' to 'm0' in group 'audited', lane 'c/9'",
         "delete_range from '' to the end in group 'audited'",
         "delete_range from '' to the end in group 'other'",
+        f"expire {'r' * 64}... after 86400s in group audited",
     ]:
         eventually(lambda text=text: logged(text))
     eventually(

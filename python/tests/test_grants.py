@@ -3,6 +3,7 @@
 import json
 from importlib import import_module
 from pkgutil import iter_modules
+from secrets import token_hex
 from types import SimpleNamespace
 
 import grpc
@@ -11,6 +12,8 @@ from google.protobuf.message_factory import GetMessageClass
 
 from conftest import DIRECT, SHARDROOT, Processes, example, free_addr, run
 from shardroot import Client, Commit, Denied, Identity, Tls, v1
+from shardroot.v1.groups_pb2 import RangeList
+from shardroot.v1.node_pb2 import NodeInfo
 
 FILES = [import_module(f"shardroot.v1.{it.name}").DESCRIPTOR for it in iter_modules(v1.__path__)]
 CALLS = {
@@ -114,7 +117,7 @@ def test_a_node_denies_every_call_that_does_not_stay_in_the_granted_groups(pool)
 
 def test_only_a_writer_may_spend_a_number_and_only_in_the_pool(pool):
     def hollow(name):
-        request = CALLS["Store/Commit"](commit={"id": {"client": name, "number": 9}})
+        request = CALLS["Store/Commit"](commit={"id": {"client": name, "number": 9, "since": 0}})
         return request.SerializeToString()
 
     # Other callers may choose this name, so a limited certificate cannot spend its numbers.
@@ -161,3 +164,50 @@ def test_a_limited_certificate_uses_up_no_numbers_of_another_group(pool):
         assert service.group("acme").commit(pay, high) == receipt
         receipt = service.group("acme").commit(pay, Identity("bot", 1))
         assert tenant.group("acme").commit(pay, Identity("bot", 1)) == receipt
+
+
+def call(pool, name, **fields):
+    ca, cert, key = (it.read_bytes() for it in pool.files("tenant"))
+    with grpc.secure_channel(pool.addr, grpc.ssl_channel_credentials(ca, key, cert), DIRECT) as to:
+        return to.unary_unary(f"/shardroot.v1.{name}")(CALLS[name](**fields).SerializeToString())
+
+
+def test_a_limited_certificate_leaves_no_lasting_name_outside_its_share(pool):
+    node = NodeInfo.FromString(call(pool, "Store/Locate"))
+    put = {"group": {"name": b"acme"}, "ops": [{"put": {"key": b"k"}}]}
+    for commit, born in (put, {"born": node.fence}), ({}, {}):
+
+        def send(commit=commit, born=born, **since):
+            id = {"client": token_hex(12).encode(), "number": 1, **born, **since}
+            header = {"seen_seq": node.head.seq}
+            call(pool, "Store/Commit", header=header, commit={"id": id, **commit})
+
+        for unproven in {}, {"since": 2**60}:
+            with pytest.raises(grpc.RpcError, match="must send `since`"):
+                send(**unproven)
+        send(since=node.head.seq)
+
+
+def test_a_limited_certificate_is_told_no_sizes(pool):
+    with Client(pool.addr, tls=Tls(*pool.files("write"))) as client:
+        client.group("large").commit(Commit().put("", "k", token_hex(10_000)))
+    ranges = RangeList.FromString(call(pool, "Groups/Ranges", sizes=True)).ranges
+    assert ranges and not any(it.bytes for it in ranges)
+    for who, is_told in ("tenant", False), ("read", True):
+        flags = map("--tls-{}={}".format, ["ca", "cert", "key"], pool.files(who))
+        assert ('"bytes"' in run(SHARDROOT, "ranges", "--addr", pool.addr, *flags)) == is_told
+
+
+def test_a_limited_certificate_makes_identities_for_its_own_group(pool):
+    with Client(pool.addr, tls=Tls(*pool.files("tenant"))) as client:
+        acme, once = client.group("acme"), Commit().if_absent("", "once").put("", "once", "")
+        identity = acme.identity("maker", 1)
+        assert acme.commit(once, identity) == acme.commit(once, identity)
+
+
+def test_a_request_with_no_group_is_denied_before_it_can_end_a_shared_stream(pool):
+    # No node is there to say so.
+    with Client(free_addr(), tls=Tls(*pool.files("tenant")), timeout=5) as client:
+        for mistake in lambda: client.get(0, "k"), lambda: client.commit(Commit().put(0, "k", "")):
+            with pytest.raises(Denied, match="name one of them"):
+                mistake()

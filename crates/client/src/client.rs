@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use shardroot_wire::Malformed;
+use shardroot_wire::{Malformed, Right};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -19,8 +19,8 @@ use crate::route::{Failure, Node, Route};
 use crate::scan;
 use crate::search::Want;
 use crate::{
-    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Identity, Outcome, Page, Read, Reads,
-    Result, Scan, ShardId, Versioned,
+    Answer, Bytes, Cause, Commit, CommitError, Config, Error, Group, Identity, Outcome, Page, Read,
+    Reads, Result, Scan, ShardId, Versioned,
 };
 
 /// Sends requests to one partition. Clones are cheap, and share one ordered stream of commits.
@@ -154,7 +154,8 @@ impl Client {
 
     /// Like [`read`](Self::read), with a callback. It must be quick, and must not block.
     pub fn submit_read(&self, reads: Vec<Read>, done: impl FnOnce(Result<Reads>) + Send + 'static) {
-        match Query::new(reads, None) {
+        let allowed = if reads.is_empty() { Ok(()) } else { self.check_grant(Right::Read, None) };
+        match allowed.and_then(|()| Query::new(reads, None)) {
             Ok(query) => self.readers().submit(query, self.is_named, contained(done)),
             Err(error) => contained(done)(Err(error)),
         }
@@ -176,6 +177,13 @@ impl Client {
             route.stream(self.is_named, open).await.inspect(|_| route.fleet.known.glimpses.note())
         };
         scan::at_one_root(scan, route.fleet.config.timeout, |reads| self.read(reads), pin).await
+    }
+
+    /// Denies what a limited certificate does not allow. A node would end the stream for that, and so
+    /// fail other requests too.
+    pub(crate) fn check_grant(&self, right: Right, group: Option<&Group>) -> Result<()> {
+        let Some(tls) = &self.route().fleet.config.tls else { return Ok(()) };
+        tls.check_grant(right, group.map(|it| &it.name[..])).map_err(Error::Denied)
     }
 
     pub(crate) fn route(&self) -> &Arc<Route> {

@@ -134,9 +134,15 @@ impl Client {
 
     /// Waits for a leader, and asks it about the partition.
     pub async fn leader(&self) -> Result<Leader> {
-        let route = self.route();
+        self.leader_for(None).await
+    }
+
+    /// The same on behalf of a `group`, as a certificate that is limited to groups must ask.
+    pub(crate) async fn leader_for(&self, group: Option<crate::Group>) -> Result<Leader> {
+        let (route, group) = (self.route(), &group.map(pb::Group::from));
         let call = |node: Node| async move {
-            let request = pb::ReadRequest { header: route.header(), reads: Vec::new() };
+            let header = pb::Header { group: group.clone(), ..route.header().unwrap_or_default() };
+            let request = pb::ReadRequest { header: Some(header), reads: Vec::new() };
             let head = parse_head(node.rpc().read(request).await?.into_inner().head.as_ref())?;
             route.seen.saw(head.seq);
             let cursor = self.cursor(head.seq).ok_or(Malformed("a store needs an id"))?;

@@ -130,13 +130,10 @@ impl Query {
             Some(group) => group.lanes.iter().flatten().chain(&group.name).fold(0, mix),
             None => reads.first().map_or(0, Read::shard),
         };
-        Ok(Self {
-            query: EncodedQuery::new(reads, group),
-            cost,
-            shard,
-            began: Instant::now(),
-            is_routed: false,
-        })
+        let query = EncodedQuery::new(reads, group);
+        // With the names of its lanes, so that no batch of several passes a limit either.
+        let cost = cost.max(query.checked_len()?);
+        Ok(Self { query, cost, shard, began: Instant::now(), is_routed: false })
     }
 
     /// The same, with its group's `tenure`.

@@ -11,7 +11,7 @@ use tonic::Status;
 use tonic::codec::{self, BufferSettings, DecodeBuf};
 use tonic_prost::ProstEncoder;
 
-use crate::pb;
+use crate::{MAX_MESSAGE_BYTES, pb};
 
 /// The most parts in a request: commits, conditions, operations, queries and reads. An empty part
 /// takes 2 bytes on the wire and over 100 in memory, so a limit on bytes alone would not do.
@@ -21,6 +21,9 @@ const PARTS_FIELD: u32 = 2;
 /// Or they are the lanes of a group, which has this field in a header, a commit and a query.
 const GROUP_FIELD: u32 = 15;
 const SEND_FIELD: u32 = 14;
+/// The most that a batch adds to its one request: a header, a tenure, and a tag or a client's own identity.
+const BATCH_BYTES: usize = 1 << 10;
+const BATCH_PARTS: usize = 8;
 
 /// Encodes `T` and decodes `U`.
 pub(crate) struct Codec<T, U>(PhantomData<(T, U)>);
@@ -85,13 +88,38 @@ pub(crate) fn check_parts(request: &[u8]) -> Result<(), Status> {
 /// How many parts a request has, unless that is too many.
 pub(crate) fn parts_within_limit(request: &[u8]) -> Result<usize, Status> {
     let parts = count_parts(request, 0).map_err(malformed)?;
+    check_count(parts).map(|()| parts)
+}
+
+fn check_count(parts: usize) -> Result<(), Status> {
     if parts > MAX_PARTS {
         return Err(Status::invalid_argument(format!(
-            "request too large: {parts} parts, and a commit's limit is {COMMIT_OPS} operations; \
-             split it"
+            "request too large: {parts} parts, and the limit is {MAX_PARTS}; split it. Operations, \
+             conditions, reads, lanes and letters all count"
         )));
     }
-    Ok(parts)
+    Ok(())
+}
+
+/// Refuses a request of too many `bytes`.
+pub fn check_length(bytes: usize) -> Result<(), Status> {
+    if bytes > MAX_MESSAGE_BYTES {
+        return Err(Status::invalid_argument(format!(
+            "message too large: {bytes} bytes, and the limit is {MAX_MESSAGE_BYTES}; split it"
+        )));
+    }
+    Ok(())
+}
+
+/// Refuses the `fields` of a commit or a query, with so many `more` bytes, if a node would refuse a
+/// batch of only that one. The node could only end its stream, which other requests share.
+pub(crate) fn check_alone(fields: &[u8], more: usize) -> Result<(), Status> {
+    check_length(fields.len() + more + BATCH_BYTES)?;
+    // A part takes at least two bytes.
+    if fields.len() / 2 + BATCH_PARTS > MAX_PARTS {
+        check_count(count_parts(fields, 1).map_err(malformed)? + BATCH_PARTS)?;
+    }
+    Ok(())
 }
 
 /// Every call allocates both of its buffers, so they start small.

@@ -61,6 +61,11 @@ impl EncodedCommit {
         commit.attempt(None).unwrap_or_default()
     }
 
+    /// Its size, unless no node would take it.
+    pub fn checked_len(&self) -> tonic::Result<usize> {
+        self.rest.checked_len(self.id.as_ref().map_or(0, Message::encoded_len))
+    }
+
     /// The same, with its group's `tenure`.
     pub fn under(&self, tenure: Seq) -> Self {
         Self { id: self.id.clone(), rest: self.rest.under(tenure) }

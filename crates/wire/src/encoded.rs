@@ -13,7 +13,7 @@ use tonic::codegen::tokio_stream::Stream;
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::codec::Decoder;
+use crate::codec::{Decoder, check_alone};
 
 /// The field numbers of a request's `group`, and of `Group.tenure`.
 const GROUP: u32 = 15;
@@ -38,6 +38,11 @@ impl Encoded {
 
     pub fn fields(&self) -> Bytes {
         self.fields.clone()
+    }
+
+    /// Its size, unless no node would take it with so many `more` bytes.
+    pub fn checked_len(&self, more: usize) -> Result<usize, Status> {
+        check_alone(&self.fields, more).map(|()| self.len() + more)
     }
 
     pub fn len(&self) -> usize {

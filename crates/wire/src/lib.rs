@@ -25,7 +25,7 @@ use shardroot_types::{Bytes, Head, Level, Levels, Root, limits};
 use tonic::Status;
 
 pub use change_stream::{ChangeStream, Counted};
-pub use codec::decode;
+pub use codec::{check_length, decode};
 pub use commit::is_undecided;
 pub use commit_batch::{ReceivedBatch, Sender};
 pub use commit_stream::{EncodedBatch, EncodedCommit, commit_stream};

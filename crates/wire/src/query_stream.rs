@@ -32,6 +32,11 @@ impl EncodedQuery {
         }))
     }
 
+    /// Its size, unless no node would take it.
+    pub fn checked_len(&self) -> tonic::Result<usize> {
+        self.0.checked_len(0)
+    }
+
     /// The same, with its group's `tenure`.
     pub fn under(&self, tenure: Seq) -> Self {
         Self(self.0.under(tenure))

@@ -24,7 +24,7 @@ need("cursor" in next(feed), "the feed did not start")
 pool.kill(1)
 until, cursors = time.monotonic() + 20, 0
 for line in feed:
-    if set(line) != {"cursor"}:
+    if set(line) - {"caught_up"} != {"cursor"}:
         verdict("partition 1" in json.dumps(line), f"it said {line}")
     cursors += 1
     if time.monotonic() > until:

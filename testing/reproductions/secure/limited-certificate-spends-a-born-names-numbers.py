@@ -27,7 +27,8 @@ def send(group, client, number, is_empty=False):
     keys = grpc.ssl_channel_credentials(*(it.read_bytes() for it in files(group)))
     with grpc.secure_channel(addr, keys, [("grpc.enable_http_proxy", 0)]) as channel:
         node = node_pb2.NodeInfo.FromString(channel.unary_unary("/shardroot.v1.Store/Locate")(b""))
-        commit = commit_pb2.Commit(id=dict(client=client.encode(), number=number, born=node.fence))
+        id = dict(client=client.encode(), number=number, born=node.fence, since=node.head.seq)
+        commit = commit_pb2.Commit(id=id)
         if not is_empty:
             commit.group.name = group.encode()
             commit.ops.add(put=dict(key=b"k", value=b"v"))

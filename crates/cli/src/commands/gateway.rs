@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use futures_util::future::OptionFuture;
 use serde_json::json;
+use shardroot_client::Config;
 use shardroot_server::Port;
 
 use crate::args::{Remote, Size};
@@ -41,7 +42,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let port = Port::open(&listen, tls.is_some() || insecure).await?;
         let metrics = OptionFuture::from(metrics.as_deref().map(|it| Port::open(it, true)));
         let metrics = metrics.await.transpose()?;
-        let settings = Settings { tls, hosts, memory: memory.0 as usize };
+        let timeout = remote.timeout.map_or(Config::default().timeout, |it| it.0);
+        let settings = Settings { tls, hosts, memory: memory.0 as usize, timeout };
         let mut stop = Box::pin(stop);
         let gateway = tokio::select! {
             client = remote.connect() => Gateway::new(client?, settings),

@@ -8,6 +8,7 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use shardroot_client::{Client, Location};
 use shardroot_store::Group;
+use shardroot_wire::Right;
 use shardroot_wire::pb::RangeState;
 
 use crate::args::{Place, Target};
@@ -48,7 +49,8 @@ struct Range<'a> {
     shards: u32,
     tenure: u64,
     state: &'static str,
-    bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bytes: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     from: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -72,12 +74,14 @@ pub fn locate(args: LocateArgs, out: Output) -> Result<()> {
 
 pub fn ranges(args: RangesArgs, out: Output) -> Result<()> {
     let client = connect(&args.target)?;
+    let tls = args.target.remote.tls.load()?;
+    let sizes = tls.is_none_or(|it| it.check_grant(Right::Read, None).is_ok());
     runtime::block_on(async {
         let partitions = match args.target.remote.partition {
             Some(only) => vec![only],
             None => client.map().await?.created(),
         };
-        let ask = async |partition| (partition, client.partition(partition).ranges(true).await);
+        let ask = async |partition| (partition, client.partition(partition).ranges(sizes).await);
         let (mut lists, mut failure, mut has_pool) =
             (stream::iter(partitions).map(ask).buffered(64), None, false);
         while let Some((partition, list)) = lists.next().await {
@@ -95,7 +99,7 @@ pub fn ranges(args: RangesArgs, out: Output) -> Result<()> {
                     RangeState::Left => ("left", None, None),
                 };
                 let (positions, shards, tenure) = (&range.positions, range.shards, range.tenure);
-                let (bytes, stale) = (range.bytes, range.stale);
+                let (bytes, stale) = (sizes.then_some(range.bytes), range.stale);
                 out.line(&Range {
                     positions,
                     partition,

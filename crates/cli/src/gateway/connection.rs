@@ -8,22 +8,26 @@ use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{Request, Version};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use shardroot_server::Permit;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf, Ready};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::Gateway;
 use super::metrics::Counted;
 use super::reply::{self, JSON, Trouble};
+use crate::json::Failure;
 
 /// The most that a connection holds: a request's head, and TLS's buffers.
 pub const BYTES: usize = HEAD_BYTES + (32 << 10);
@@ -41,6 +45,10 @@ const IDLE_IN_A_CROWD: Duration = Duration::from_secs(5);
 /// its answer. So it has this long to finish.
 const LINGER: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_secs(1);
+/// The most that the system queues and has not sent. It reports room only once much of its queue is
+/// free, so behind a long one a slow reader would look like one that has stopped.
+const UNSENT_BYTES: u32 = 32 << 10;
+const STOPPED: &str = "closed: this gateway has stopped: send it again at another";
 
 /// How a connection came.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,8 +66,10 @@ enum State {
     Idle,
     /// A request's head is due.
     Head,
-    /// A handler has the request, or its answer is being sent.
-    Busy,
+    /// A handler has the request.
+    Taken,
+    /// Its answer is being sent.
+    Answering,
 }
 
 /// The state, and for how long it has lasted, in whole ticks.
@@ -70,8 +80,8 @@ struct Pace {
     unread: Option<Duration>,
 }
 
-/// A stream that notes its pace.
-struct Paced<'a, S>(&'a mut S, Arc<Mutex<Pace>>);
+/// A stream that notes its pace. Its socket can be looked at meanwhile.
+struct Paced<'a, S>(&'a Mutex<S>, Arc<Mutex<Pace>>);
 
 /// Keeps its connection busy until the last of an answer has been handed over.
 struct Answering(Arc<Mutex<Pace>>);
@@ -81,8 +91,9 @@ pub async fn serve(gateway: Arc<Gateway>, (socket, from): (TcpStream, SocketAddr
     socket.set_nodelay(true).ok();
     // A quiet feed writes nothing, and so would never learn that its caller's machine is gone.
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(UNREAD)).ok();
+    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES).ok();
     let Some(tls) = gateway.settings.tls.as_ref().filter(|_| way != Entrance::Monitor) else {
-        return converse(&gateway, socket, Permit::unlimited(from), way).await;
+        return converse(&gateway, socket, |it| it, Permit::unlimited(from), way).await;
     };
     // Boxed, so that a plain connection's task does not carry room for a TLS one.
     Box::pin(async {
@@ -90,7 +101,7 @@ pub async fn serve(gateway: Arc<Gateway>, (socket, from): (TcpStream, SocketAddr
         match gateway.stopping.run_until_cancelled(handshake).await {
             Some(Ok(Ok(stream))) => {
                 let permit = Permit::of(from, stream.chain());
-                converse(&gateway, stream, permit, way).await;
+                converse(&gateway, stream, |it| it.get_mut().get_ref().0, permit, way).await;
             }
             Some(Ok(Err(error))) => {
                 gateway.metrics.bad_handshakes.inc();
@@ -103,51 +114,82 @@ pub async fn serve(gateway: Arc<Gateway>, (socket, from): (TcpStream, SocketAddr
     .await;
 }
 
-async fn converse(
+async fn converse<S: AsyncRead + AsyncWrite + Unpin>(
     gateway: &Arc<Gateway>,
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: S,
+    socket: fn(&mut S) -> &TcpStream,
     permit: Permit,
     entrance: Entrance,
 ) {
     let pace = Pace { state: State::Head, lasted: Duration::ZERO, unread: None };
-    let (pace, permit) = (Arc::new(Mutex::new(pace)), &permit);
-    let respond = service_fn(|request| {
-        pace.lock().enter(State::Busy);
+    let (pace, permit, stream) = (Arc::new(Mutex::new(pace)), &permit, Mutex::new(stream));
+    let is_unchunked = AtomicBool::new(false);
+    let respond = service_fn(|request: Request<_>| {
+        pace.lock().enter(State::Taken);
+        // A feed would look whole after any orderly close, even the system's after a kill. So until
+        // the answer has ended, a close resets the connection.
+        if request.version() == Version::HTTP_10 && !is_unchunked.swap(true, Relaxed) {
+            SockRef::from(socket(&mut stream.lock())).set_linger(Some(Duration::ZERO)).ok();
+        }
         let answering = Answering(pace.clone());
         async move {
             let reply = gateway.respond(request, permit, entrance).await;
             Ok::<_, Infallible>(reply.map(|body| answering.until_end_of(body)))
         }
     });
-    let overdue = {
+    let cut_in = {
         let mut http = http1::Builder::new();
         // Without vectored writes it would copy an answer, and the copy would not be counted.
         http.writev(true).max_buf_size(HEAD_BYTES).keep_alive(entrance == Entrance::Main);
-        let paced = TokioIo::new(Paced(&mut stream, pace.clone()));
-        let mut connection = pin!(http.header_read_timeout(None).serve_connection(paced, respond));
+        // A caller that has shut its sending side may still wait for its answer.
+        http.half_close(true).header_read_timeout(None);
+        let paced = TokioIo::new(Paced(&stream, pace.clone()));
+        let mut connection = pin!(http.serve_connection(paced, respond));
         let (mut tick, mut is_stopping) = (pin!(sleep(TICK)), false);
         loop {
             tokio::select! {
                 biased;
-                _ = &mut connection => break None,
+                ended = &mut connection => match ended {
+                    Err(_) if is_unchunked.load(Relaxed) => return,
+                    _ => break None,
+                },
                 () = &mut tick => tick.set(sleep(TICK)),
             }
             if !is_stopping && gateway.stopping.is_cancelled() {
                 is_stopping = true;
                 connection.as_mut().graceful_shutdown();
             }
-            if let Some(state) = pace.lock().overdue_after_tick(gateway.is_crowded()) {
+            let (has_left, is_crowded) =
+                (departure(socket(&mut stream.lock())), gateway.is_crowded());
+            let mut pace = pace.lock();
+            if let Some(state) = pace.overdue_after_tick(is_crowded) {
+                if state != State::Idle {
+                    gateway.metrics.cut_off.inc();
+                }
                 break Some(state);
+            }
+            if has_left.is_write_closed()
+                || has_left.is_read_closed() && is_crowded && pace.lasted > IDLE_IN_A_CROWD
+            {
+                return;
+            }
+            if is_stopping && gateway.drained.is_cancelled() {
+                break Some(pace.unread.map_or(pace.state, |_| State::Answering));
             }
         }
     };
-    if overdue.is_some_and(|state| state != State::Idle) {
-        gateway.metrics.cut_off.inc();
+    let last_word = match cut_in {
+        Some(State::Answering) => return,
+        Some(State::Head) => Some(Trouble::too_slow(format!("no head came in {PATIENCE:?}"))),
+        Some(State::Taken) => Some(Failure::new("unknown", STOPPED).into()),
+        Some(State::Idle) | None => None,
+    };
+    let mut stream = stream.into_inner();
+    if is_unchunked.into_inner() {
+        SockRef::from(socket(&mut stream)).set_linger(None).ok();
     }
     let farewell = async {
-        if overdue == Some(State::Head) {
-            stream.write_all(&too_slow()).await?;
-        }
+        stream.write_all(&last_word.map(response).unwrap_or_default()).await?;
         stream.shutdown().await?;
         match gateway.stopping.is_cancelled() && pace.lock().state == State::Idle {
             true => Ok(0),
@@ -157,9 +199,15 @@ async fn converse(
     timeout(LINGER, farewell).await.ok();
 }
 
-/// The whole response to a head that never ended, which the HTTP library has no way to answer.
-fn too_slow() -> Vec<u8> {
-    let Trouble { status, failure } = Trouble::too_slow(format!("no head came in {PATIENCE:?}"));
+/// Which sides of `socket` are known to be closed. A caller that has gone looks like one that has only
+/// shut its sending side, until a write or a keep-alive is refused.
+fn departure(socket: &TcpStream) -> Ready {
+    let known = socket.ready(Interest::READABLE | Interest::WRITABLE).now_or_never();
+    known.and_then(Result::ok).unwrap_or(Ready::EMPTY)
+}
+
+/// A whole response, where the HTTP library has no way to give one.
+fn response(Trouble { status, failure }: Trouble) -> Vec<u8> {
     let body = reply::line(&failure);
     let fields = format!("content-type: {JSON}\r\ncontent-length: {}", body.len());
     [format!("HTTP/1.1 {status}\r\n{fields}\r\nconnection: close\r\n\r\n").into(), body].concat()
@@ -176,13 +224,13 @@ impl Pace {
         if let Some(unread) = &mut self.unread {
             *unread += TICK;
             self.lasted = Duration::ZERO;
-            return (*unread > UNREAD).then_some(State::Busy);
+            return (*unread > UNREAD).then_some(State::Answering);
         }
         let limit = match self.state {
             State::Idle if is_crowded => IDLE_IN_A_CROWD,
             State::Idle => IDLE,
             State::Head => PATIENCE,
-            State::Busy => Duration::MAX,
+            State::Taken | State::Answering => Duration::MAX,
         };
         (self.lasted > limit).then_some(self.state)
     }
@@ -193,6 +241,7 @@ impl Answering {
     where
         B: hyper::body::Body,
     {
+        self.0.lock().enter(State::Answering);
         http_body_util::BodyExt::map_err(body, move |error| {
             let _kept = &self;
             error
@@ -208,12 +257,12 @@ impl Drop for Answering {
 
 impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        let read = Pin::new(&mut *self.0).poll_read(context, buffer);
+        let read = Pin::new(&mut *self.0.lock()).poll_read(context, buffer);
         if buffer.filled().len() > before
             && let mut pace = self.1.lock()
             && pace.state == State::Idle
@@ -226,7 +275,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Paced<'_, S> {
 
 impl<S: AsyncWrite + Unpin> Paced<'_, S> {
     fn noting<T>(&mut self, write: impl FnOnce(Pin<&mut S>) -> Poll<T>) -> Poll<T> {
-        let (written, mut pace) = (write(Pin::new(self.0)), self.1.lock());
+        let written = write(Pin::new(&mut self.0.lock()));
+        let mut pace = self.1.lock();
         pace.unread = written.is_pending().then(|| pace.unread.unwrap_or_default());
         written
     }
@@ -250,7 +300,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<'_, S> {
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
+        self.0.lock().is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -37,8 +37,9 @@ use self::room::Room;
 pub const LEAST_MEMORY: u64 = 16 << 20;
 /// Connections beyond the limit, each of which gets one answer that says so.
 const SPARE_CONNECTIONS: usize = 64;
-/// How long a stopping gateway goes on answering the requests that it has taken.
-const DRAIN: Duration = Duration::from_secs(20);
+/// A stopping gateway gives the requests that it has taken their timeout, and this much more. It then
+/// has as long again to tell those that are left.
+const GRACE: Duration = Duration::from_secs(4);
 /// A cluster that takes longer to answer is not reachable.
 const READY_WAIT: Duration = Duration::from_secs(2);
 const OPEN_API: &str = include_str!("openapi.json");
@@ -51,6 +52,8 @@ pub struct Settings {
     /// See [`browsers::check`].
     pub hosts: Vec<String>,
     pub memory: usize,
+    /// Its client's.
+    pub timeout: Duration,
 }
 
 pub struct Gateway {
@@ -66,15 +69,27 @@ pub struct Gateway {
     partitions: Mutex<HashSet<u32>>,
     metrics: Metrics,
     stopping: CancellationToken,
+    /// It has then waited long enough for the requests that it had taken.
+    drained: CancellationToken,
 }
 
 impl Gateway {
     pub fn new(client: Client, settings: Settings) -> Arc<Self> {
         let [lasting, passing] = [(); 2].map(|()| Room::new(settings.memory / 2));
-        let (partitions, metrics, stopping) = Default::default();
+        let (partitions, metrics, stopping, drained) = Default::default();
         watch::count_batches(&client, passing.clone());
         let seats = shardroot_store::connection_limit();
-        Arc::new(Self { client, settings, lasting, seats, passing, partitions, metrics, stopping })
+        Arc::new(Self {
+            client,
+            settings,
+            lasting,
+            seats,
+            passing,
+            partitions,
+            metrics,
+            stopping,
+            drained,
+        })
     }
 
     /// Serves until `stop`, and then answers the requests that it has taken.
@@ -106,8 +121,10 @@ impl Gateway {
         drop((port, monitor));
         self.stopping.cancel();
         tasks.close();
-        if timeout(DRAIN, tasks.wait()).await.is_err() {
-            tracing::warn!("stopping with requests in flight: their callers get no answer");
+        if timeout(self.settings.timeout.saturating_add(GRACE), tasks.wait()).await.is_err() {
+            tracing::warn!("stopping with requests in flight: their outcome is unknown");
+            self.drained.cancel();
+            timeout(GRACE, tasks.wait()).await.ok();
         }
     }
 

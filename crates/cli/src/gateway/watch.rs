@@ -48,6 +48,8 @@ const HEADERS: [(&str, &str); 4] = [
 /// The lines that the caller has yet to be sent.
 struct Chunks {
     room: Arc<Room>,
+    /// Whose they are, and of which group.
+    asked: (Permit, Option<Group>),
     has_snapshots: bool,
     lines: Buffer,
     sender: mpsc::Sender<Result<Bytes, Trouble>>,
@@ -61,13 +63,11 @@ impl Gateway {
     ) -> Result<Reply, Trouble> {
         let (wanted, partition) = parse(Query::new(query))?;
         permit.check(Right::Read, wanted.group.as_ref()).map_err(Trouble::denied)?;
-        if wanted.snapshot {
-            permit.note_snapshot(wanted.group.as_ref());
-        }
         let (client, held) = (self.client_of(partition).await?, self.lasting.take(FEED_BYTES)?);
         let ((sender, mut receiver), this) = (mpsc::channel(1), self.clone());
         let (room, lines) = (this.passing.clone(), this.passing.buffer());
-        let mut chunks = Chunks { room, has_snapshots: wanted.snapshot, lines, sender };
+        let asked = (permit.clone(), wanted.group.clone());
+        let mut chunks = Chunks { room, asked, has_snapshots: false, lines, sender };
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let _open = (held, super::metrics::Counted::among(&this.metrics.feeds));
             let ended = this.stopping.run_until_cancelled(follow(&wanted, &client, &mut chunks));
@@ -109,6 +109,11 @@ pub fn count_batches(client: &Client, room: Arc<Room>) {
 impl Sink for Chunks {
     fn push(&mut self, line: &impl Serialize) -> anyhow::Result<()> {
         Ok(self.lines.push(line)?)
+    }
+
+    fn begin_snapshot(&mut self) {
+        self.asked.0.note_snapshot(self.asked.1.as_ref());
+        self.has_snapshots = true;
     }
 
     async fn flush(&mut self) -> anyhow::Result<()> {

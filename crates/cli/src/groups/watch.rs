@@ -1,5 +1,6 @@
 //! `shardroot watch --group` and `--groups`
 
+use std::mem::replace;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -39,6 +40,10 @@ enum Line<'a> {
     },
     Cursor {
         cursor: String,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        caught_up: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        outage: Option<String>,
     },
 }
 
@@ -49,24 +54,30 @@ pub async fn print(
     follows: bool,
     lines: &mut impl Sink,
 ) -> Result<()> {
-    let mut printed: Option<Instant> = None;
+    let (mut printed, mut is_dumping) = (None::<Instant>, false);
     loop {
-        let events = match watch.next().await {
+        // A cursor or a reset can call for one too.
+        if !replace(&mut is_dumping, watch.cursor().awaits_snapshot()) && is_dumping {
+            lines.begin_snapshot();
+        }
+        let had_caught_up = watch.has_caught_up();
+        let (events, outage) = match watch.next().await {
             Err(Error::Unavailable(why)) if is_of_pool && follows && printed.is_some() => {
                 tracing::warn!("some groups' commits wait: {why}");
-                continue;
+                (Vec::new(), Some(why))
             }
-            events => events?,
+            events => (events?, None),
         };
         events.iter().try_for_each(|event| print_event(event, lines))?;
-        let ends = !follows && watch.has_caught_up();
+        let caught_up = watch.has_caught_up();
+        let is_news = caught_up != had_caught_up || outage.is_some();
         let is_due = printed.is_none_or(|at| at.elapsed() >= CURSOR_EVERY);
-        if ends || is_due || !(is_of_pool || events.is_empty()) {
-            lines.push(&Line::Cursor { cursor: watch.cursor().to_string() })?;
+        if is_news || is_due || !(is_of_pool || events.is_empty()) {
+            lines.push(&Line::Cursor { cursor: watch.cursor().to_string(), caught_up, outage })?;
             printed = Some(Instant::now());
         }
         lines.flush().await?;
-        if ends {
+        if caught_up && !follows {
             return Ok(());
         }
     }

@@ -38,6 +38,9 @@ pub(crate) trait Sink {
 
     /// Hands everything so far to the reader.
     async fn flush(&mut self) -> Result<()>;
+
+    /// Says that the keys of a snapshot are about to be asked for.
+    fn begin_snapshot(&mut self) {}
 }
 
 impl Sink for Lines {

@@ -1,5 +1,6 @@
 //! A pool of partitions that hold groups.
 
+mod callers;
 mod copying;
 mod legal;
 mod letters;

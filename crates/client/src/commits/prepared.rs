@@ -27,17 +27,22 @@ impl Prepared {
         let name = commit.id.as_ref().map_or(0, |id| id.client.len());
         let parts = 1 + commit.parts();
         let cost = commit.bytes() + name + OVERHEAD * parts;
-        // The node checks every commit, but one that breaks the limits may not fit in a message.
+        // The node checks every commit, but this names the limit of one that may not fit in a message.
         if cost > limits::VALUE_BYTES {
             commit.validate(u32::MAX)?;
         }
         let is_add = |op: &Op| matches!(op, Op::Add { .. });
         let may_be_void = !commit.conditions.is_empty()
             || commit.ops.iter().any(|op| commit.skip_unchanged || is_add(op));
+        let bare_under = commit.id.as_ref().and_then(bare_under);
+        let commit = EncodedCommit::from(commit);
+        let length =
+            commit.checked_len().map_err(|it| CommitError::Invalid(it.message().into()))?;
         Ok(Self {
-            bare_under: commit.id.as_ref().and_then(bare_under),
-            commit: commit.into(),
-            cost,
+            bare_under,
+            commit,
+            // With the names of its lanes, so that no batch of several passes a limit either.
+            cost: cost.max(length),
             began: Instant::now(),
             is_routed: false,
             is_empty: parts == 1,

@@ -23,14 +23,14 @@ use futures_util::StreamExt;
 use shardroot_groups::Position;
 use shardroot_types::{Identity, Origin};
 use shardroot_wire::pb::groups_client::GroupsClient;
-use shardroot_wire::{Malformed, pb};
+use shardroot_wire::{Malformed, Right, pb};
 use tokio::sync::oneshot;
 use tonic::transport::Channel;
 
 pub use self::dump::{GroupDump, LaneEntries};
 pub use self::feed::GroupWatch;
 pub use self::mirror::{Mirror, Update, Updates};
-use self::router::Router;
+use self::router::{Router, unsent};
 use crate::client::contained;
 use crate::commits::{Caller, Prepared, Unsaved};
 use crate::identity::{Home, finding_out};
@@ -39,8 +39,8 @@ use crate::route::{Failure, Node};
 use crate::scan;
 use crate::search::Want;
 use crate::{
-    Answer, Bytes, Client, Commit, CommitError, Error, Group, Outcome, Page, Read, Reads, Receipt,
-    Result, Scan, Seq, ShardId, Versioned,
+    Answer, Bytes, Cause, Client, Commit, CommitError, Error, Group, Outcome, Page, Read, Reads,
+    Receipt, Result, Scan, Seq, ShardId, Versioned,
 };
 
 /// What a client and its siblings share. One that uses no group starts nothing.
@@ -161,6 +161,11 @@ impl Client {
         if commit.group.is_some() {
             return self.router().commit(commit, caller, Box::new(done));
         }
+        if commit.parts() > 0
+            && let Err(why) = self.check_grant(Right::Write, None)
+        {
+            return done(Err(unsent(commit.id.map(finding_out), Cause::Closed, why)), None);
+        }
         let (home, own) = (Home::named_by(commit.id.as_ref()), self.route().partition);
         // It may have been meant for this partition, so it must not run in another.
         if matches!(home, Ok(Some(home)) if home.partition != own) {
@@ -263,9 +268,15 @@ impl GroupReader {
 
     async fn birth(&self) -> Result<(u64, Option<Home>)> {
         let steps = async {
-            let Location { position, partition, tenure } = self.locate().await?;
-            let client = self.router.client.partition(partition);
-            let leader = client.leader().await?;
+            let (client, leader, Location { position, tenure, .. }) = loop {
+                let at = self.locate().await?;
+                let client = self.router.client.partition(at.partition);
+                let group = Group { tenure: at.tenure, ..Group::new(self.group.name.clone()) };
+                match client.leader_for(Some(group)).await {
+                    Err(error) if error.is_moved() => {}
+                    leader => break (client, leader?, at),
+                }
+            };
             let born = leader.fence.wrapping_add(tenure);
             let revived = match leader.lone {
                 true => Identity::OF_LONE_NODE,

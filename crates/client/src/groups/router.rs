@@ -118,10 +118,7 @@ impl Router {
 
     fn admit(&self, right: Right, group: &Group) -> Result<Position> {
         group.check().map_err(Error::Invalid)?;
-        // A node would end the stream, and so fail other groups' requests too.
-        if let Some(tls) = &self.client.route().fleet.config.tls {
-            tls.check_grant(right, &group.name).map_err(Error::Denied)?;
-        }
+        self.client.check_grant(right, Some(group))?;
         Ok(Position::of(&group.name))
     }
 
@@ -393,7 +390,7 @@ impl Job {
     }
 }
 
-fn unsent(identity: Option<Identity>, cause: Cause, why: Error) -> Unsaved {
+pub(super) fn unsent(identity: Option<Identity>, cause: Cause, why: Error) -> Unsaved {
     let error = match &why {
         Error::Invalid(why) => CommitError::Invalid(why.clone()),
         // An earlier process may have sent it.

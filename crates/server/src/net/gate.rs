@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use prost::encoding::{WireType, decode_key, decode_varint, skip_field};
-use shardroot_store::limits;
 use shardroot_wire::{Grants, Right};
 
 /// The fields of `commit.proto` and `read.proto` that lead to groups' names.
@@ -15,8 +14,6 @@ const REQUESTS: u32 = 2;
 const GROUP: u32 = 15;
 const SEND: u32 = 14;
 const NAME: u32 = 1;
-
-pub(super) const UNNAMED: &str = "this certificate is limited to some groups: name one of them";
 
 /// What one call's messages may name.
 #[derive(Clone)]
@@ -93,9 +90,9 @@ impl Gate {
         let mut is_named = false;
         visit(message, path, &mut |name| {
             is_named = true;
-            self.0.check(right, &name[..name.len().min(limits::GROUP_BYTES + 1)])
+            self.0.check(right, Some(name))
         })?;
-        if is_named { Ok(()) } else { Err(UNNAMED.into()) }
+        if is_named { Ok(()) } else { self.0.check(right, None) }
     }
 }
 

@@ -10,8 +10,7 @@ use std::sync::Arc;
 use futures_util::stream;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Bytes, Frame};
-use shardroot_store::limits;
-use shardroot_wire::{MAX_MESSAGE_BYTES, Malformed};
+use shardroot_wire::{Malformed, check_length};
 use tonic::{Status, body::Body};
 
 use super::inflow::Inflow;
@@ -114,12 +113,7 @@ impl Meter {
     }
 
     async fn start(&mut self, length: usize) -> Result<(), Status> {
-        if length > MAX_MESSAGE_BYTES {
-            return Err(Status::invalid_argument(format!(
-                "message too large: {length} bytes, and a commit's limit is {}",
-                limits::COMMIT_BYTES
-            )));
-        }
+        check_length(length)?;
         self.remaining = length;
         if length > SMALL {
             // Waiting for room while holding some could leave every caller waiting.

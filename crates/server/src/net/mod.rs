@@ -357,7 +357,6 @@ impl Front {
     /// Hands a call to the generated services.
     fn route(&self, request: Request<Inflow>, caller: &Caller, gate: Option<Gate>) -> Answer {
         let path = request.uri().path();
-        let names_its_caller = Access::needed_for(path) == Access::Admin;
         let mut request = match Access::needed_for(path) {
             _ if gate.is_some() => {
                 let (head, body) = request.into_parts();
@@ -368,9 +367,7 @@ impl Front {
             Access::Peer => request.map(Body::new),
             _ => request.map(|body| Meter::new(body, &self.rooms, &caller.holders).into_body()),
         };
-        if names_its_caller {
-            request.extensions_mut().insert(caller.who.clone());
-        }
+        request.extensions_mut().insert(caller.who.clone());
         self.routes.clone().call(request).boxed()
     }
 }

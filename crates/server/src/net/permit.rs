@@ -8,10 +8,10 @@ use rustls_pki_types::CertificateDer;
 use shardroot_store::{Commit, Group};
 use shardroot_wire::{Grants, Right};
 
-use super::gate::UNNAMED;
 use super::{Access, Who, who};
 
 /// One connection's rights. It logs to the audit log what a node would.
+#[derive(Clone)]
 pub struct Permit {
     /// Its certificate's role. Without TLS there is nothing to check.
     pub(super) access: Option<Access>,
@@ -41,10 +41,9 @@ impl Permit {
     /// Fails, with the reason, unless it has `right` for `group`. With none, that is for all keys.
     pub fn check(&self, right: Right, group: Option<&Group>) -> Result<(), String> {
         let needed = if right == Right::Write { Access::Write } else { Access::Read };
-        let allowed = match (&self.grants, group) {
-            (Some(grants), Some(group)) => grants.check(right, &group.name),
-            (Some(_), None) => Err(UNNAMED.into()),
-            (None, _) => self.access.map_or(Ok(()), |it| it.covers(needed, "this request")),
+        let allowed = match &self.grants {
+            Some(grants) => grants.check(right, group.map(|it| &it.name[..])),
+            None => self.access.map_or(Ok(()), |it| it.covers(needed, "this request")),
         };
         allowed.inspect_err(|why| self.who.is_denied(why))
     }

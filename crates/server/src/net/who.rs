@@ -53,6 +53,7 @@ struct Known {
     subject: Option<String>,
     serial: Option<String>,
     is_confined: bool,
+    may_write_all: bool,
     /// The last call that was polled or denied, and how often in a row.
     last_call: Mutex<(String, u64)>,
     range_deletes: Mutex<Quota>,
@@ -97,6 +98,7 @@ impl Who {
         Self(Arc::new(Known {
             from,
             is_confined,
+            may_write_all: chain.is_empty() || !is_confined && Access::of(chain) >= Access::Write,
             subject,
             serial,
             last_call: Mutex::default(),
@@ -107,6 +109,11 @@ impl Who {
     /// Whether its certificate is limited to some groups.
     pub fn is_confined(&self) -> bool {
         self.0.is_confined
+    }
+
+    /// Whether it may write every group, and so is trusted with what all of them share.
+    pub fn may_write_all(&self) -> bool {
+        self.0.may_write_all
     }
 
     /// Its certificate's subject, if that is so limited.
@@ -175,10 +182,8 @@ impl Who {
 
     /// Logs an erasure, range deletes and changes of rules in `commit`, since each can empty a store.
     pub fn commits(&self, commit: &Commit) {
-        let group = || {
-            let name = commit.group.as_ref().map(|it| String::from_utf8_lossy(&it.name));
-            name.map(|name| format!("group {name}")).unwrap_or_default()
-        };
+        let name = commit.group.as_ref().map(|it| &it.name);
+        let group = || name.map(|it| format!("group {}", excerpt(it))).unwrap_or_default();
         if commit.is_erasure() {
             return self.asks(&format!("erase {}", group()));
         }
@@ -196,8 +201,7 @@ impl Who {
     /// Logs a change of a rule, which holds `within` some groups unless that is empty.
     pub fn changes_rule(&self, within: &str, pattern: &[u8], after: Option<Duration>) {
         let after = after.map_or("never".into(), |after| format!("after {after:?}"));
-        let (pattern, link) =
-            (String::from_utf8_lossy(pattern), if within.is_empty() { "" } else { " in " });
+        let (pattern, link) = (excerpt(pattern), if within.is_empty() { "" } else { " in " });
         self.asks(&format!("retention: expire {pattern} {after}{link}{within}"));
     }
 
@@ -262,9 +266,20 @@ impl Who {
 }
 
 /// The start of a name or a key. The whole could be long, and the log outlives an erasure.
-fn quote(bytes: &[u8]) -> String {
+fn cut(bytes: &[u8]) -> (&[u8], &'static str) {
     let (start, rest) = bytes.split_at(bytes.len().min(limits::GROUP_BYTES));
-    format!("'{}'{}", start.escape_ascii(), if rest.is_empty() { "" } else { "..." })
+    (start, if rest.is_empty() { "" } else { "..." })
+}
+
+fn quote(bytes: &[u8]) -> String {
+    let (start, more) = cut(bytes);
+    format!("'{}'{more}", start.escape_ascii())
+}
+
+/// The same as bare text.
+fn excerpt(bytes: &[u8]) -> String {
+    let (start, more) = cut(bytes);
+    format!("{}{more}", String::from_utf8_lossy(start))
 }
 
 /// Logs a handshake that failed over a certificate. Port scans and probes fail in other ways.

@@ -68,7 +68,9 @@ impl Groups for Rpc {
     }
 
     async fn ranges(&self, request: Request<pb::RangesRequest>) -> Result<Response<pb::RangeList>> {
-        self.0.ranges(request.into_inner()).await.map(Response::new)
+        // A range may hold one other tenant alone.
+        let sizes = request.get_ref().sizes && !Who::of(&request).is_confined();
+        self.0.ranges(pb::RangesRequest { sizes, ..request.into_inner() }).await.map(Response::new)
     }
 
     async fn dump(&self, _: Request<pb::GroupDumpRequest>) -> Result<Response<Self::DumpStream>> {

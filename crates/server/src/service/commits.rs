@@ -20,7 +20,7 @@ use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 
 use super::commit_clock::{CommitClock, Groups};
-use super::identities::{mark_identity, receipt_moves};
+use super::identities::{Reached, mark_identity, receipt_moves};
 use super::outbox::{Outbox, Replies};
 use super::queue;
 use super::{Service, stopped};
@@ -107,13 +107,13 @@ impl Service {
         let commit = commit.and_then(|commit| commit.attempt(request.fence));
         let mut commit = commit.map_err(|malformed| commit_status(&invalid(malformed)))?;
         who.commits(&commit);
-        mark_identity(&mut commit, who);
         let (mut delivery, mut hold_back) = (None, PATIENCE);
         let header = request.header.unwrap_or_default();
         check_meant(header.partition, &commit).map_err(|error| commit_status(&error))?;
         let outcome = match self.for_commits(&header).await {
             Ok(store) => {
                 delivery = Some(store.delivery());
+                mark_identity(&mut commit, who, Reached::by(&store));
                 self.submit(&store, (commit, header.seen_seq), (who, share), &mut hold_back).await
             }
             Err(status) if status.code() == Code::Unavailable => {
@@ -232,7 +232,7 @@ impl Service {
             let follow = (0..count).map(|_| false.into()).collect();
             let recipient = Arc::new(Message { outbox: outbox.clone(), first, taken, follow });
             let (who, own, pause) = (who.clone(), recipient.clone(), share.pause_after(cost));
-            let mut groups = Groups::default();
+            let (mut groups, reached) = (Groups::default(), Reached::by(&store));
             stream.forward(first..first + count as u64, recipient, move |position, commit| {
                 let index = (position - first) as usize;
                 let taken = batch.take(index, fence, commit);
@@ -242,7 +242,7 @@ impl Service {
                 }
                 let taken = taken.inspect(|()| who.commits(commit));
                 own.taken.posted.note(commit);
-                mark_identity(commit, &who);
+                mark_identity(commit, &who, reached);
                 if receipt_moves(commit) && commit.group.as_ref().is_some_and(|it| it.tenure == 0) {
                     own.follow[index].store(true, Relaxed);
                 }

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Service;
+use crate::net::Who;
 
 /// The longest that a call is held.
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
@@ -26,8 +27,13 @@ const INTERREGNUM: Duration = Duration::from_millis(100);
 pub(super) struct Mirror(Mutex<Option<watch::Sender<pb::NodeInfo>>>);
 
 impl Service {
-    pub(super) async fn locate(self: &Arc<Self>, request: pb::LocateRequest) -> pb::NodeInfo {
-        if !request.unreached.is_empty() {
+    pub(super) async fn locate(
+        self: &Arc<Self>,
+        request: pb::LocateRequest,
+        who: &Who,
+    ) -> pb::NodeInfo {
+        // No node can check a complaint, and an election ends every tenant's `born`.
+        if !request.unreached.is_empty() && who.may_write_all() {
             self.replica.hear_complaint(request.unreached);
         }
         if let Some(known) = request.known.map(gist) {

@@ -1,21 +1,24 @@
 //! Mutual TLS, and what each role may do.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use shardroot_client::{Client, Commit, CommitError, Error};
 use shardroot_server::certs::Authority;
-use shardroot_server::{Access, Config, Tls, TlsFiles};
+use shardroot_server::{Access, Config, Replica, Standing, Tls, TlsFiles};
+use shardroot_store::Store;
 use shardroot_wire::pb::{self, store_client::StoreClient};
-use shardroot_wire::{CONNECT_TIMEOUT, Trusted};
+use shardroot_wire::{CONNECT_TIMEOUT, Right, Trusted};
 use tempfile::TempDir;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use crate::support::{Rig, assert_numbered, assert_says, eventually, loopback, numbered};
+use crate::support::{Rig, assert_numbered, assert_says, eventually, loopback, numbered, serve};
 
 struct Site {
     authority: Authority,
@@ -91,6 +94,48 @@ async fn each_role_may_do_its_part_and_no_more() {
             assert_eq!(allowed, role >= *needed, "{role} calling {call}");
         }
     }
+}
+
+/// A replica that only keeps the complaints that it hears.
+struct Listening(Arc<Mutex<Vec<String>>>);
+
+#[tonic::async_trait]
+impl Replica for Listening {
+    fn store(&self) -> Option<Store> {
+        None
+    }
+
+    fn standing(&self) -> Standing {
+        Standing::default()
+    }
+
+    async fn read_barrier(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn hear_complaint(&self, addr: String) {
+        self.0.lock().push(addr);
+    }
+}
+
+#[tokio::test]
+async fn only_a_caller_who_may_write_every_group_is_heard_against_a_leader() {
+    let (site, heard) = (Site::new(), Arc::default());
+    let tls = Some(Tls::load(site.files(Access::Peer)).unwrap());
+    let node = serve(Config { tls, ..loopback() }, Listening(Arc::clone(&heard))).await;
+    let limited = |right| site.authority.issue_limited("bot", &[(right, b"a".into())]).unwrap();
+    let complain = async |who: &str, files| {
+        let tls = Tls::load(files).unwrap();
+        let channel = shardroot_wire::dial(&node.addr().to_string(), Some(&tls)).unwrap();
+        let request = pb::LocateRequest { unreached: who.into(), ..<_>::default() };
+        StoreClient::new(channel).locate(request).await.unwrap();
+    };
+    complain("reads a group", limited(Right::Read)).await;
+    complain("writes a group", limited(Right::Write)).await;
+    for role in [Access::Read, Access::Write, Access::Admin] {
+        complain(&role.to_string(), site.files(role)).await;
+    }
+    assert_eq!(*heard.lock(), ["write", "admin"]);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use shardroot_types::limits::GROUP_BYTES;
 use x509_parser::extensions::GeneralName;
 
 const SCHEME: &str = "shardroot:";
@@ -66,11 +67,14 @@ impl Grants {
         self.0.values().any(|right| *right == Right::Write)
     }
 
-    /// Fails, with the reason, unless it has `right` for `group`.
-    pub fn check(&self, right: Right, group: &[u8]) -> Result<(), String> {
+    /// Fails, with the reason, unless it has `right` for `group`. It has none for keys of no group.
+    pub fn check(&self, right: Right, group: Option<&[u8]>) -> Result<(), String> {
+        let group = group.ok_or("this certificate is limited to some groups: name one of them")?;
         if self.0.get(group) >= Some(&right) {
             return Ok(());
         }
+        // The reason goes to the audit log.
+        let group = &group[..group.len().min(GROUP_BYTES)];
         let (verb, name, uri) = (right.name(), group.escape_ascii(), right.uri(group));
         Err(format!("this certificate may not {verb} group \"{name}\": use one with URI:{uri}"))
     }
@@ -93,8 +97,10 @@ mod tests {
         let names = [&b"a:b"[..], b"a", b"%61", b"*", b"\xff", b"A"];
         for name in names {
             let grants = Grants::of_uris([&*Right::Read.uri(name)].into_iter()).unwrap();
-            assert!(names.iter().all(|it| grants.check(Right::Read, it).is_ok() == (*it == name)));
-            assert!(grants.check(Right::Write, name).is_err());
+            assert!(
+                names.iter().all(|it| grants.check(Right::Read, Some(it)).is_ok() == (*it == name))
+            );
+            assert!(grants.check(Right::Write, Some(name)).is_err());
         }
     }
 }

@@ -131,7 +131,7 @@ impl Tls {
     }
 
     /// Fails if that is limited to groups, and lacks `right` for `group`.
-    pub fn check_grant(&self, right: Right, group: &[u8]) -> Result<(), String> {
+    pub fn check_grant(&self, right: Right, group: Option<&[u8]>) -> Result<(), String> {
         self.current().grants.as_ref().map_or(Ok(()), |it| it.check(right, group))
     }
 

@@ -50,14 +50,15 @@ impl Unprinted {
 
     /// The same for one read. A scan runs to its limit.
     pub fn answer(self: &Arc<Self>, writer: &Writer, read: Read) -> Pending {
-        let short = match read.clone() {
+        let (limit, short) = match read.clone() {
             Read::Scan(scan) => {
-                Read::Scan(Scan { max_bytes: scan.max_bytes.min(SHORT_SCAN), ..scan })
+                (scan.limit, Read::Scan(Scan { max_bytes: scan.max_bytes.min(SHORT_SCAN), ..scan }))
             }
-            get => get,
+            get => (1, get),
         };
-        let is_whole = |found: &Reads| match &found.answers[..] {
-            [Answer::Page(page)] => page.cursor.is_none() || size_of_reads(found) < SHORT_SCAN,
+        // A page's size proves nothing, since a node counts its keys as they are stored.
+        let is_whole = move |found: &Reads| match &found.answers[..] {
+            [Answer::Page(page)] => page.cursor.is_none() || page.entries.len() >= limit,
             _ => true,
         };
         let (writer, early) = (writer.clone(), self.read_early(writer, vec![short], is_whole));
@@ -71,12 +72,12 @@ impl Unprinted {
     }
 
     /// Gives `None` if the answers were not kept.
-    fn read_early(
+    fn read_early<W: FnOnce(&Reads) -> bool + Send + 'static>(
         self: &Arc<Self>,
         writer: &Writer,
         reads: Vec<Read>,
-        is_whole: fn(&Reads) -> bool,
-    ) -> impl Future<Output = Option<Result<Reads, Failure>>> + use<> {
+        is_whole: W,
+    ) -> impl Future<Output = Option<Result<Reads, Failure>>> + use<W> {
         let (this, (sender, kept)) = (self.clone(), oneshot::channel());
         writer.submit_read(reads, move |found| {
             let bytes = found.as_ref().map_or(0, size_of_reads);
