@@ -177,6 +177,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [shares](network/shares.md) | Keeping a flood outside the store, and counting for `top` |
 | [surroundings](network/surroundings.md) | A log that cannot be written, and callers that say nothing |
 | [waiting-requests](network/waiting-requests.md) | Requests that wait for a partition |
+| [what-a-tenant-may-affect](network/what-a-tenant-may-affect.md) | Complaints, traces and numbers, which all of a partition's tenants share |
 
 ## Clients and retries: `clients/`
 
@@ -190,6 +191,7 @@ Start with [where-the-time-goes](where-the-time-goes.md): the main job on separa
 | [large-pools](clients/large-pools.md) | What idle and waiting clients cost, and the first limit at 3,000 partitions |
 | [conveniences](clients/conveniences.md) | Transactions, conflicts' fields, listings and a feed that keeps a copy |
 | [gateway](clients/gateway.md) | HTTP for any language, within a bound on memory |
+| [one-request-fails-alone](clients/one-request-fails-alone.md) | Keeping a request that no node would take out of a shared stream |
 | [idempotency-keys](clients/idempotency-keys.md) | Retries through any gateway, and why a conflict is saved |
 | [python-client](clients/python-client.md) | One logic for the blocking and the async client |
 | [typescript-client](clients/typescript-client.md) | The same core for Node.js |
